@@ -64,6 +64,14 @@ impl Reference {
         }
     }
 
+    /// As [`Model::amend_late`].
+    pub fn amend_late(&mut self, amends: &Amends) {
+        match self {
+            Self::Model(model) => model.amend_late(amends),
+            Self::Engine(machine, ..) => _ = machine.apply(&Entry::Addendum(amends.clone().into())),
+        }
+    }
+
     /// The last block that ended.
     pub fn head(&self) -> BlockHead {
         match self {

@@ -49,6 +49,8 @@ pub(crate) struct Leading {
     settled_index: u64,
     /// Rules that wait for the next boundary.
     activating: Option<Rules>,
+    /// These wait for the next close.
+    pub addenda: Vec<Entry>,
 }
 
 impl Leading {
@@ -68,6 +70,7 @@ impl Leading {
             tenure_until: clock.now + TENURE,
             settled_index: last,
             activating: None,
+            addenda: Vec::new(),
         }
     }
 
@@ -226,6 +229,7 @@ impl Leading {
             let takes_requests = self.takes_requests(engine, clock.now);
             let Some(entry) = self.sequencer.next(now, takes_requests) else { break };
             if matches!(entry, Entry::Close { .. }) {
+                self.addenda.drain(..).for_each(|it| engine.append(Body::Venue(it)));
                 self.tell_lineup(engine);
             }
             engine.append(Body::Venue(entry));

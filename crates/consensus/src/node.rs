@@ -372,6 +372,14 @@ impl Consensus {
         leading.activate(&self.engine, self.clock.now, rules)
     }
 
+    /// Has a leader log an [`kestrel_types::Entry::Addendum`] before its next close. False on any other.
+    pub fn add_addendum(&mut self, amends: Box<kestrel_types::Amends>) -> bool {
+        self.leading
+            .as_mut()
+            .map(|leading| leading.addenda.push(kestrel_types::Entry::Addendum(amends)))
+            .is_some()
+    }
+
     /// On the leader, the rules at the end of its log. No forward will run under older ones.
     pub fn rules_for_forwards(&self) -> Option<Rules> {
         Some(self.leading.as_ref()?.sequencer.cursor().rules)

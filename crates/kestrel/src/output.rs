@@ -131,6 +131,17 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
                 [&it.voters, &it.observers].map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)));
             format!("rules {}, with voters {voters:?} and observers {observers:?}", it.rules)
         }
+        Event::Memo(ref memo) => match **memo {
+            Memo::Viewer { account, viewer, sees: true } => {
+                format!("account {account} added viewer {viewer}")
+            }
+            Memo::Viewer { account, viewer, .. } => {
+                format!("account {account} removed viewer {viewer}")
+            }
+            Memo::Ahead { account, key, .. } => {
+                format!("key {} of account {account} has a fast clock", key.0)
+            }
+        },
         Event::Marked(ref marks) => format!("{} market(s) marked", marks.len()),
         Event::Administered(ref admin) => {
             format!("the operator's action: {}", serde_json::to_string(admin).unwrap_or_default())

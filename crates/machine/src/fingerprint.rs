@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x3329e223231bea713eb7b1190dd3dc5f;
+    const OPEN: u128 = 0xb67db859ac3e93c8adb8f7c08352f73e;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

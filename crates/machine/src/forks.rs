@@ -26,6 +26,7 @@ impl Row for ForkRow {
 pub(crate) struct CutoffRow {
     pub address: SessionId,
     pub native: SessionId,
+    pub known: Option<crate::amends::Known>,
 }
 
 impl Row for CutoffRow {
@@ -202,7 +203,7 @@ impl Machine {
     pub(crate) fn take_floors(&mut self) {
         let history = self.forks.history();
         self.streams.floor = UpdateSeq(history.floor());
-        let of_fork = CutoffRow { address: SessionId(history.time().0), native: SessionId(0) };
+        let of_fork = CutoffRow { address: SessionId(history.time().0), ..CutoffRow::default() };
         self.keys.cutoff = self.forks.cutoff.unwrap_or(of_fork);
     }
 

@@ -172,6 +172,13 @@ impl Keys {
         }
     }
 
+    /// Proves an address's claim, as opening an account with it does.
+    pub fn vouch_for(&mut self, key: KeyRef) {
+        if let Some(row) = self.get(key).filter(crate::sessions::is_address) {
+            self.put(key, KeyRow { floor: VOUCHED, ..row });
+        }
+    }
+
     pub fn add(
         &mut self,
         account: AccountId,

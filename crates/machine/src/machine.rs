@@ -138,6 +138,7 @@ impl Machine {
             Entry::Fork(history) => self.fork(*history),
             Entry::Branch(history) => self.branch(*history),
             Entry::Amend(amends) => self.amend(amends),
+            Entry::Addendum(amends) => self.amend_late(amends),
             Entry::Lineup(lineup) => self.lineup = Some(lineup.clone()),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {

@@ -94,6 +94,11 @@ impl Machine {
             }
             Admission::Skip => return ahead.skip(request.ops.len()),
         };
+        if let Some(until) = self.sessions.ahead {
+            self.sessions.ahead = None;
+            self.tell_memo(Memo::Ahead { account, key: request.id.key, until });
+            self.outbox.number_all_but(None, &mut self.streams);
+        }
         let answer = Answer { id: request.id, ordinal: self.ordinal };
         self.ordinal += 1;
         if self.hold(request, answer, session) {
@@ -267,8 +272,12 @@ impl Machine {
             }
             Op::SetViewer { viewer, sees } => {
                 let viewer = self.known(*viewer)?;
+                let saw = self.slow.viewers(account).contains(&viewer);
                 self.slow.set_viewer(account, viewer, *sees)?;
                 self.emit(account, Event::Done);
+                if saw != *sees {
+                    self.tell_memo(Memo::Viewer { account, viewer, sees: *sees });
+                }
             }
             Op::ReserveMemory { deployer, bytes } => {
                 self.exchange.count_op(account)?;

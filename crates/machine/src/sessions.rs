@@ -88,6 +88,8 @@ pub(crate) struct Sessions {
     touched: Vec<(Slot, SessionRef, Option<SessionRow>)>,
     dropped: Vec<(SessionRef, SessionRow)>,
     pub forgotten: Forgotten,
+    /// What a [`Memo::Ahead`] is to say of the session that has just been opened.
+    pub ahead: Option<SessionId>,
 }
 
 pub(crate) fn is_address(key: &KeyRow) -> bool {
@@ -161,6 +163,7 @@ impl Sessions {
                     let (first, last) = (answer, UpdateSeq(answer.0 - 1));
                     return Admission::NotRun(NotRun { account, id, first, last });
                 }
+                self.ahead = self.newly_ahead(name, is_address(&key), age);
                 self.make_room(name.0, key, keys, age);
                 Admission::Run(self.open(name, key, answer))
             }
@@ -255,6 +258,15 @@ impl Sessions {
         age.rules.spares_the_present()
             && id > age.horizon()
             && self.by_name.range(early).nth(EARLY_MAX - 1).is_some()
+    }
+
+    /// The last id of a new session's stretch of time, if that lies ahead and is the key's furthest.
+    fn newly_ahead(&self, (key, id): SessionRef, is_nonce: bool, age: Age) -> Option<SessionId> {
+        let time = |id: SessionId| if is_nonce { id.0 } else { id.time().0 };
+        let end = |id| (time(id) - time(id) % NONCE_LEAD.0).saturating_add(NONCE_LEAD.0 - 1);
+        (time(id) > age.horizon().0 && self.highest(key).is_none_or(|it| end(it) < end(id))).then(
+            || if is_nonce { SessionId(end(id)) } else { SessionId::at(Millis(end(id)), u64::MAX) },
+        )
     }
 
     /// The session that a key forgets in order to open another, if it must.

@@ -49,6 +49,7 @@ impl Model {
         let (updates, last, open) = (BTreeMap::new(), BlockHead::default(), Block::default());
         let mut model = Self {
             cutoffs: None,
+            amended: None,
             now,
             slow,
             keys,

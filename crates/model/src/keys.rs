@@ -2,7 +2,7 @@
 
 use crate::exchange::need;
 use kestrel_types::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 const PAST_SESSIONS_MAX: usize = 128;
 const SESSIONS_MAX: usize = 1_024;
@@ -68,6 +68,16 @@ impl Key {
         };
         self.sessions.push(Session { id: id.session, highest: id.seq, answers: (first, next) });
         Ok(())
+    }
+
+    /// What the venue's account is told if this session is opened now.
+    pub fn runs_ahead(&self, id: SessionId, now: Millis) -> Option<SessionId> {
+        let shift = if matches!(self.grant.key, PublicKey::Address(_)) { 0 } else { 20 };
+        let stretch = |id: SessionId| u128::from(id.0 >> shift) / 10_000;
+        let is_furthest = self.sessions.iter().all(|it| stretch(it.id) < stretch(id));
+        let last = (((stretch(id) + 1) * 10_000) << shift) - 1;
+        (is_furthest && id.0 >> shift > now.0 + EARLY_FROM_MS)
+            .then(|| SessionId(last.try_into().unwrap_or(u64::MAX)))
     }
 
     /// Notes the update that really answered a request of a session, if that is remembered.
@@ -208,11 +218,11 @@ impl Keys {
         }
     }
 
-    /// Ends every native session, and raises floors to these sessions.
-    pub fn shut_out(&mut self, sessions: &BTreeSet<(AccountId, KeyId, SessionId)>) {
-        for &(who, id, session) in sessions {
-            self.get(who, id).into_iter().for_each(|key| key.floor = key.floor.max(session));
-        }
+    pub fn raise_floor(&mut self, (who, id, session): (AccountId, KeyId, SessionId)) {
+        self.get(who, id).into_iter().for_each(|key| key.floor = key.floor.max(session));
+    }
+
+    pub fn end_native_sessions(&mut self) {
         let is_native = |key: &&mut Key| matches!(key.grant.key, PublicKey::Ed25519(_));
         let natives = self.0.values_mut().flatten().filter(is_native);
         natives.flat_map(|key| &mut key.sessions).for_each(|session| session.highest = u64::MAX);

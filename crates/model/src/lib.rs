@@ -55,6 +55,8 @@ pub struct Model {
     held: Held,
     /// Those of the last restore, unless it was a bare fork.
     cutoffs: Option<[SessionId; 2]>,
+    /// The last abandoned block that it knew of, and how many accounts and markets it began with.
+    amended: Option<(Moment, usize, usize)>,
     /// What the open fast block is to tell of the members and rules.
     lineup: Option<Lineup>,
     last: BlockHead,
@@ -82,6 +84,7 @@ impl Model {
             updates,
             held: Held::default(),
             cutoffs: None,
+            amended: None,
             lineup: None,
             last,
             open: Block::default(),
@@ -113,12 +116,17 @@ impl Model {
         let cutoffs = self.cutoffs();
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
+        let ahead = key.runs_ahead(id.session, self.now.exchange.now);
         if let Err((first, last)) = key.admit(id, oldest, next, (cutoffs, self.now.exchange.now)) {
             let not_run = NotRun { account, id, first, last };
             return match self.held_of(account, id.key, id.session).is_empty() {
                 true => self.open.not_run.push(not_run),
                 false => self.held.not_run.push(not_run),
             };
+        }
+        if let Some(until) = ahead {
+            let memo = Memo::Ahead { account, key: id.key, until };
+            self.update(AccountId::VENUE, None, vec![Event::Memo(memo.into())]);
         }
         let ordinal = self.open.head.count;
         self.open.head.count += 1;
@@ -252,12 +260,7 @@ impl Model {
             Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
             Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
                 need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
-                self.now.paused.retain(|other| *other != program);
-                exchange.tell(who, Event::Done);
-                if paused {
-                    self.now.paused.insert(program);
-                    exchange.pull_orders(program);
-                }
+                self.pause(program, paused);
             }
             Op::CancelOnDisconnect(lease) => exchange.lease(who, request.id, lease.as_deref())?,
             Op::Disconnect { session, seq } => {
@@ -293,6 +296,15 @@ impl Model {
         }
         self.now.exchange.tell_venue(who, op, reference, deposits, result_at);
         Ok(())
+    }
+
+    fn pause(&mut self, program: AccountId, paused: bool) {
+        self.now.paused.retain(|other| *other != program);
+        self.now.exchange.tell(AccountId::VENUE, Event::Done);
+        if paused {
+            self.now.paused.insert(program);
+            self.now.exchange.pull_orders(program);
+        }
     }
 
     fn update(&mut self, account: AccountId, answer: Option<Answer>, events: Vec<Event>) {

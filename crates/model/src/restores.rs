@@ -1,6 +1,6 @@
 //! What a restore does to sessions, keys and accounts, as `docs/backups.md` gives it.
 
-use crate::{Model, exchange::need};
+use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
 
 impl Model {
@@ -19,6 +19,38 @@ impl Model {
 
     /// Ends a restore.
     pub fn amend(&mut self, amends: &Amends) {
+        let exchange = &self.now.exchange;
+        let time = exchange.history.time();
+        self.amended =
+            Some((amends.known_to, exchange.account_ids().len(), exchange.market_ids().len()));
+        self.make_amends(amends);
+        self.keys.end_native_sessions();
+        self.cutoffs = Some([SessionId(time.0), SessionId::at(time, u64::MAX)]);
+    }
+
+    /// Takes what a latecomer's records tell.
+    pub fn amend_late(&mut self, told: &Amends) {
+        let Some((known, accounts, markets)) = self.amended.filter(|it| it.0 < told.known_to)
+        else {
+            return;
+        };
+        self.amended = Some((told.known_to, accounts, markets));
+        let was_there = |who: AccountId| (who.0 as usize) < accounts;
+        let is_old_key = |who, id| was_there(who) && !told.added.contains(&(who, id));
+        let mut amends = told.clone();
+        amends.revoked.retain(|(who, id)| is_old_key(*who, *id));
+        amends.sessions.retain(|(who, id, _)| is_old_key(*who, *id));
+        amends.rights.retain(|(_, changed, _)| *changed > known);
+        amends.rights.retain(|(right, ..)| match *right {
+            Right::View { account, viewer } => was_there(account) && was_there(viewer),
+            Right::Run(who) | Right::OwnLimits(who) => was_there(who),
+            Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
+        });
+        amends.operators.retain(|_| amends.revoked.iter().any(|it| it.0 == AccountId::VENUE));
+        self.make_amends(&amends);
+    }
+
+    fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
         let (venue, exchange) = (AccountId::VENUE, &mut self.now.exchange);
         let known = amends.accounts.max(exchange.account_ids().len() as u32);
@@ -50,19 +82,74 @@ impl Model {
                 exchange.tell(who, Event::KeyRevoked(id));
             }
         }
-        self.keys.shut_out(&amends.sessions);
-        let time = exchange.history.time();
-        self.cutoffs = Some([SessionId(time.0), SessionId::at(time, u64::MAX)]);
+        let lost = Vec::from_iter(amends.rights.iter().filter(|it| !it.2).map(|it| it.0));
+        lost.iter().for_each(|right| self.take_away(*right, &lost));
+        for number in self.now.exchange.market_ids().len() as u16..amends.markets as u16 {
+            let (name, terms) = (format!("ABANDONED-{number}"), MarketTerms::default());
+            let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
+            self.act(Admin::ListMarket { spec, mark: Ticks(1) });
+            self.act(Admin::SettleMarket { market: MarketId(number), price: Ticks(1) });
+        }
+        self.now.exchange.end_request();
+        amends.sessions.iter().for_each(|session| self.keys.raise_floor(*session));
         self.publish();
+    }
+
+    fn take_away(&mut self, right: Right, all: &[Right]) {
+        use MarketStatus::*;
+        let Lanes { exchange, programs, paused, viewers, .. } = &self.now;
+        let status = |market| {
+            exchange.market_ids().contains(&market).then(|| exchange.market_info(market).status)
+        };
+        match right {
+            Right::View { account, viewer } if viewers.contains(&(account, viewer)) => {
+                self.now.set_viewer(account, viewer, false).expect("the viewer exists");
+            }
+            Right::Open(market)
+                if status(market) == Some(Open) && !all.contains(&Right::Unhalted(market)) =>
+            {
+                self.act(Admin::SetStatus { market, status: CancelOnly });
+            }
+            Right::Unhalted(market) if matches!(status(market), Some(Open | CancelOnly)) => {
+                self.act(Admin::SetStatus { market, status: Halted });
+            }
+            Right::Run(program)
+                if programs.contains_key(&program) && !paused.contains(&program) =>
+            {
+                self.act(Admin::PauseProgram { program, paused: true });
+            }
+            Right::OwnLimits(account) => {
+                let none = Admin::SetAccountLimits { account, limits: <_>::default() };
+                let own = Amendment::AccountLimits { account, limits: <_>::default() };
+                if exchange.amended(own).is_ok_and(|own| own != none) {
+                    self.act(none);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what an operator might have.
+    fn act(&mut self, admin: Admin) {
+        let (deposits, result_at) =
+            (self.now.exchange.net_deposits, self.now.exchange.events.len());
+        let op = Op::Admin(admin.clone().into());
+        match admin {
+            Admin::PauseProgram { program, paused } => self.pause(program, paused),
+            _ => self.now.exchange.execute(AccountId::VENUE, &op),
+        }
+        self.now.exchange.tell_venue(AccountId::VENUE, &op, None, deposits, result_at);
     }
 
     pub(crate) fn grant_owner(&mut self, who: AccountId, key: PublicKey) -> Result<(), Reject> {
         let exchange = &mut self.now.exchange;
         exchange.check_account(who)?;
-        let is_owned = self.keys.live(who).iter().any(|(_, key)| key.role == Role::Owner);
+        let owns = |it: &KeyGrant| it.role == Role::Owner && !it.key.is_nobodys();
+        let is_owned = self.keys.live(who).iter().any(|(_, key)| owns(key));
         let is_nobodys = self.now.programs.contains_key(&who) || exchange.fund.account == Some(who);
         need(!is_owned && !is_nobodys, Reject::NotPermitted)?;
         let id = self.keys.add(who, KeyGrant { key, role: Role::Owner })?;
+        self.keys.raise_floor((who, id, SessionId(self.keys.is_address(who, id).into())));
         exchange.tell(AccountId::VENUE, Event::Done);
         exchange.tell(who, Event::KeyAdded(id));
         Ok(())

@@ -12,6 +12,7 @@ impl Lanes {
 
     pub fn set_viewer(&mut self, who: AccountId, to: AccountId, sees: bool) -> Result<(), Reject> {
         self.exchange.check_account(to)?;
+        let is_change = self.viewers.contains(&(who, to)) != sees;
         if sees {
             let others = self.viewers_of(who).into_iter().filter(|viewer| *viewer != to);
             need(others.count() < VIEWERS_MAX, Reject::TableFull)?;
@@ -20,6 +21,10 @@ impl Lanes {
             self.viewers.remove(&(who, to));
         }
         self.exchange.tell(who, Event::Done);
+        if is_change {
+            let memo = Memo::Viewer { account: who, viewer: to, sees };
+            self.exchange.tell(AccountId::VENUE, Event::Memo(memo.into()));
+        }
         Ok(())
     }
 

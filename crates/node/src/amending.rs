@@ -14,7 +14,18 @@ pub(crate) fn from_records(
     (lineage, after): (Lineage, BlockId),
     cluster: &ClusterConfig,
 ) -> (Abandoned, Vec<String>) {
-    let (mut found, mut failures) = (Abandoned::new(lineage, after, now().wall), Vec::new());
+    let mut found = Abandoned::new(lineage, after, now().wall);
+    let failures = read(&mut found, stores, cluster);
+    (found, failures)
+}
+
+/// The same, on top of what has been found.
+pub(crate) fn read(
+    found: &mut Abandoned,
+    stores: &[Store],
+    cluster: &ClusterConfig,
+) -> Vec<String> {
+    let mut failures = Vec::new();
     for store in stores {
         let own = found.read(store);
         let cheaper = moved_to(store).and_then(|place| {
@@ -24,12 +35,12 @@ pub(crate) fn from_records(
             found.read(&cheaper)
         });
         if let Err(error) = own.and(cheaper) {
-            let (place, block) = (store.location(), after.number);
-            failures.push(format!("cannot read what {place} has after block {block}: {error:#}"));
+            let place = store.location();
+            failures.push(format!("cannot read what {place} has of later blocks: {error:#}"));
         }
     }
     found.amends.operators.extend(cluster.operators().iter().map(|it| PublicKey::Ed25519(it.0)));
-    (found, failures)
+    failures
 }
 
 /// The amends that a restored state needs, if any. `later` are states of the abandoned history.
@@ -40,8 +51,10 @@ pub(crate) fn for_restore(
 ) -> Result<Option<Box<Amends>>> {
     let mut known_to = after;
     for state in later {
-        found.amends.merge(restored.roster.learn_from(&state.roster, now().wall));
-        known_to = known_to.max(BlockId { number: state.end.cursor.block, lane: Lane::Fast });
+        let end = BlockId { number: state.end.cursor.block, lane: Lane::Fast };
+        let state = (&state.roster, (state.lineage.history(), end));
+        found.amends.merge(restored.roster.learn_from(state, now().wall));
+        known_to = known_to.max(end);
     }
     known_to = found.blocks.get(&known_to.next()).map_or(known_to, |run| run.end);
     let amended = restored.roster.amended(&found.amends);
@@ -50,21 +63,22 @@ pub(crate) fn for_restore(
         "every operator's key that it has was revoked later, and the cluster file names no new one. \
          Put the public half of today's key into the file's `operators`"
     );
-    report(&amended, &found.markets);
+    report(&amended);
+    if !found.settings.is_empty() {
+        let settings = Vec::from_iter(found.settings).join(", ");
+        eprintln!("later changes to these are abandoned: {settings}");
+    }
     eprintln!(
-        "nothing here tells of the blocks after {}: a key that was revoked since works again, and the \
-         number of an account that was opened since is given out again, unless another replica's \
+        "nothing here tells of the blocks after {}: a key or right that was revoked since works again, and the \
+         number of an account or market that was opened since is given out again, unless another replica's \
          restore knows of them. --abandoned names a data folder that does",
         known_to.number
     );
     let is_current = restored.end.cursor.rules.amends_restores();
-    if !is_current && !amended.is_empty() {
-        eprintln!("0.3.0 cannot run this history until those changes have left its log");
-    }
     Ok((is_current || !amended.is_empty()).then(|| found.amends.into()))
 }
 
-fn report(Amended { reserved, revoked, operators, orphans, .. }: &Amended, markets: &[String]) {
+fn report(Amended { reserved, revoked, operators, orphans, ops, .. }: &Amended) {
     for (account, key) in revoked {
         eprintln!("key {} of account {account} was revoked later, and stays so", key.0);
     }
@@ -85,10 +99,27 @@ fn report(Amended { reserved, revoked, operators, orphans, .. }: &Amended, marke
             reserved.end - 1
         );
     }
-    if !markets.is_empty() {
-        eprintln!(
-            "the markets {} were listed later. List them again in that order, or their numbers go to others",
-            markets.join(", ")
-        );
-    }
+    ops.iter().filter_map(describe).for_each(|line| eprintln!("{line}"));
+}
+
+fn describe((sender, op): &(AccountId, Op)) -> Option<String> {
+    let what = match op {
+        Op::SetViewer { viewer, .. } => format!("viewer {viewer} of account {sender} was removed"),
+        Op::Admin(admin) => match **admin {
+            Admin::SetStatus { market, status: MarketStatus::CancelOnly } => {
+                format!("market {} was set to cancels only", market.0)
+            }
+            Admin::SetStatus { market, .. } => format!("market {} was halted", market.0),
+            Admin::PauseProgram { program, .. } => format!("program {program} was paused"),
+            Admin::SetAccountLimits { account, .. } => {
+                format!("account {account} was put back to the venue's limits")
+            }
+            Admin::SettleMarket { market: MarketId(id), .. } => {
+                return Some(format!("market {id} was listed later, and no other gets its number"));
+            }
+            _ => return None,
+        },
+        _ => return None,
+    };
+    Some(format!("{what} later, and stays so"))
 }

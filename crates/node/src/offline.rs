@@ -210,13 +210,19 @@ impl RestoreArgs {
         let mut places = vec![self.records.clone().map_or_else(|| beside(&self.data), Ok)?];
         places.extend(self.records_from.clone());
         places.extend(SavedRecords::of(&self.from)?.into_iter().flat_map(|it| it.elsewhere()));
+        let mut failures = Vec::new();
         let open =
-            |place| Store::new(place, &venue).inspect_err(|why| eprintln!("{place}: {why:#}"));
+            |it| Store::new(it, &venue).map_err(|why| failures.push(format!("{it}: {why:#}")));
         let stores = Vec::from_iter(places.iter().flat_map(open));
-        let (found, failures) =
+        let (found, unread) =
             amending::from_records(&stores, (restored.lineage.clone(), origin.block()), cluster);
-        // A store that the backup names may be gone for good.
-        failures.iter().for_each(|why| eprintln!("{why}"));
+        for why in failures.into_iter().chain(unread) {
+            ensure!(
+                self.partial,
+                "{why}. Those records may tell of revoked keys; if they are gone for good, add --partial"
+            );
+            eprintln!("{why}");
+        }
 
         let state_of = |folder: &Path| {
             ensure!(folder::finished(folder)?.0.cluster == venue, "it is of another cluster");

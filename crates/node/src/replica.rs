@@ -226,6 +226,12 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
+    let (orderer, file) = (wiring.clone(), cluster.clone());
+    std::thread::Builder::new().name("addendum".into()).spawn(move || {
+        if let Some(amends) = history::addendum(&records.store, records.lineage, &file) {
+            orderer.post(Input::addendum(amends.into()));
+        }
+    })?;
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
         let wiring = wiring.clone();

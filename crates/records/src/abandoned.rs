@@ -1,4 +1,4 @@
-//! Reads what the files of abandoned blocks tell of accounts and keys, for a restore.
+//! Reads what the files of abandoned blocks tell of numbers and rights, for a restore.
 
 use crate::part::Part;
 use crate::schema::Cells;
@@ -8,7 +8,9 @@ use crate::table::TableFile;
 use anyhow::Result;
 use kestrel_archive::Blocks;
 use kestrel_types::*;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+
+const SUMMARY: &str = "_amends";
 
 /// What has been read of the blocks that a new history abandons.
 pub struct Abandoned {
@@ -20,8 +22,10 @@ pub struct Abandoned {
     read: HashSet<Part>,
     /// What they tell.
     pub amends: Amends,
-    /// The markets that were listed in them.
-    pub markets: Vec<String>,
+    /// If set, only histories before this one count.
+    pub before: Option<HistoryId>,
+    /// The settings that were changed in them.
+    pub settings: BTreeSet<String>,
     /// Those of them, in any history, that had a file.
     pub blocks: Blocks,
 }
@@ -29,17 +33,42 @@ pub struct Abandoned {
 impl Abandoned {
     /// Nothing yet.
     pub fn new(lineage: Lineage, after: BlockId, now: Millis) -> Self {
-        let (read, amends, markets, blocks) = Default::default();
-        Self { lineage, after, now, read, amends, markets, blocks }
+        let (read, amends, before, settings, blocks) = Default::default();
+        Self { lineage, after, now, read, amends, before, settings, blocks }
     }
 
     /// Reads every such file of a store, in sight or put away. One that is damaged leaves a gap.
     pub fn read(&mut self, store: &Store) -> Result<()> {
+        // A replica may be putting them away meanwhile. One that a pass misses shows in the next.
+        let mut fruitless = 0;
+        while fruitless < 2 {
+            let known = self.read.len();
+            self.read_listed(store)?;
+            fruitless = if self.read.len() == known { fruitless + 1 } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// What [`Abandoned::keep_summary`] left in a store for this history.
+    pub fn summary(store: &Store, history: HistoryId) -> Option<Amends> {
+        let (of, amends): (HistoryId, _) = codec::decode(&store.read_own(SUMMARY).ok()?).ok()?;
+        (of == history).then_some(amends)
+    }
+
+    /// Spares a replica's later starts the reading.
+    pub fn keep_summary(&self, store: &Store, history: HistoryId) -> Result<()> {
+        store.replace(SUMMARY, codec::encode(&(history, &self.amends)).into())
+    }
+
+    fn read_listed(&mut self, store: &Store) -> Result<()> {
         let survey = Survey::of(store, &self.lineage)?;
         let odd = survey.odd.values().flatten().copied();
         // What earlier restores abandoned, they have made amends for.
         let (history, after) = (self.lineage.history(), self.after);
-        let is_later = |it: &File| (it.part.history, it.part.end) > (history, after.next());
+        let before = self.before.unwrap_or(HistoryId(u64::MAX));
+        let is_later = |File { part, .. }: &File| {
+            (part.history, part.end) > (history, after.next()) && part.history < before
+        };
         for file in survey.chosen(&self.lineage.clone()).chain(odd).filter(is_later) {
             if !self.read.contains(&file.part)
                 && unless_lost(self.read_file(store, file))?.is_some()
@@ -55,31 +84,42 @@ impl Abandoned {
         let is_cut = file.part.history == self.lineage.history() && file.part.first <= self.after;
         TableFile::open(store, file.name())?.each_row(|group, row| match Cells(group, row) {
             cells if is_cut && cells.block()? <= self.after => Ok(()),
-            cells => self.note(&cells),
+            cells => self.note(&cells, (file.part.history, cells.block()?)),
         })
     }
 
-    fn note(&mut self, cells: &Cells) -> Result<()> {
-        let Subject::Account(account) = cells.subject()? else { return Ok(()) };
+    fn note(&mut self, cells: &Cells, at: Moment) -> Result<()> {
+        self.amends.known_to = self.amends.known_to.max(at);
+        let account = match cells.subject()? {
+            Subject::Account(account) => account,
+            Subject::Market(market) => {
+                self.amends.note_market(market);
+                return Ok(());
+            }
+        };
         self.amends.note_account(account);
         if let Some(RequestId { key, session, .. }) = cells.request()? {
             self.amends.note_session(account, key, session, self.now);
         }
-        if !matches!(cells.kind()?, RecordKind::Key | RecordKind::Action | RecordKind::Receipt) {
-            return Ok(());
-        }
-        match cells.record()?.event {
-            Event::Receipt(receipt) if receipt.outcome.is_ok() => {
-                receipt.program.into_iter().for_each(|it| self.amends.note_account(it));
-            }
-            Event::Administered(admin) => match *admin {
-                // With a deposit it has a record of its own.
-                Admin::OpenAccount { deposit: Atoms::ZERO, .. } => self.amends.unnumbered += 1,
-                Admin::ListMarket { spec, .. } => self.markets.push(spec.name),
-                _ => {}
-            },
-            event => self.amends.note_event(account, &event),
+        if matches!(cells.kind()?, RecordKind::Key | RecordKind::Action | RecordKind::Receipt) {
+            let event = cells.record()?.event;
+            self.amends.note_event((account, at), &event, self.now);
+            self.settings.extend(setting(&event));
         }
         Ok(())
     }
+}
+
+fn setting(event: &Event) -> Option<String> {
+    let Event::Administered(admin) = event else { return None };
+    Some(match **admin {
+        Admin::SetLimits(_) => "the venue's limits".into(),
+        Admin::SetGuards(_) => "the guards".into(),
+        Admin::SetTerms { market, .. }
+        | Admin::SetPositionCap { market, .. }
+        | Admin::HoldTakers { market, .. } => format!("the terms of market {}", market.0),
+        Admin::SetAccountLimits { account, .. } => format!("the limits of account {account}"),
+        Admin::ListMarket { ref spec, .. } => format!("the listing of {}", spec.name),
+        _ => return None,
+    })
 }

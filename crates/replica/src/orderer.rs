@@ -1,5 +1,6 @@
 //! Joins consensus to the log's disk, the peers, the gateways and the executor.
 
+mod addendum;
 mod admission;
 mod leaving;
 mod screening;
@@ -63,6 +64,8 @@ pub(crate) enum ToOrderer {
     Change(Caller, Change),
     Activate(Caller, Rules),
     Leave,
+    OwnAddendum(Box<Amends>),
+    PeersAddendum(Box<Amends>),
 }
 
 /// What an operator's command waits for.
@@ -93,6 +96,7 @@ pub(crate) struct Orderer {
     reached_at: Duration,
     newest_rules: Rules,
     leaving: Option<leaving::Leaving>,
+    addendum: addendum::Addendum,
 }
 
 impl Orderer {
@@ -115,6 +119,7 @@ impl Orderer {
             reached_at: Duration::ZERO,
             newest_rules: config.consensus.rules,
             leaving: None,
+            addendum: <_>::default(),
         }
     }
 
@@ -330,6 +335,8 @@ impl Logic for Orderer {
                 let begun = self.consensus.activate(now, rules).map(|()| Outcome::Rules(rules));
                 self.await_outcome(caller, begun, world);
             }
+            ToOrderer::OwnAddendum(amends) => self.addendum = addendum::Addendum::new(amends),
+            ToOrderer::PeersAddendum(amends) => self.log_addendum(amends, world),
             ToOrderer::Leave => {
                 self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));
             }
@@ -349,6 +356,7 @@ impl Logic for Orderer {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let now = self.timekeeper.tick(self.consensus.committed_position(), world);
         self.admit(now);
+        self.offer_addendum(world);
         self.consensus.set_spare_bytes(self.board.spare_bytes());
         self.consensus.tick(now);
         let effects: Vec<_> = std::iter::from_fn(|| self.consensus.poll()).collect();

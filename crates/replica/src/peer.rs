@@ -34,6 +34,7 @@ impl LinkMessage for PeerMessage {
             | Body::Part(..)
             | Body::Pace(..)
             | Body::Stranded
+            | Body::Addendum(_)
             | Body::Ask(_, Ask::Part { .. }) => {
                 // What an older version cannot be told goes as an answer to nothing, which it ignores.
                 let nothing = Body::Blocks(Ticket::default(), Vec::new());
@@ -82,6 +83,8 @@ pub(crate) enum Body {
     Pace(Boundary, u64),
     /// To the leader: a gateway that reaches the sender finds no leader.
     Stranded,
+    /// To the leader: what the sender's records tell of the blocks that the history abandoned.
+    Addendum(Box<Amends>),
 }
 
 /// What a replica regularly tells the others about itself.

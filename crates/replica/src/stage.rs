@@ -224,6 +224,7 @@ impl Input {
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Stranded => ToOrderer::Stranded(from).into(),
+            Body::Addendum(amends) => ToOrderer::PeersAddendum(amends).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
@@ -233,6 +234,11 @@ impl Input {
             Body::Entries(ticket, entries) => ToCheckpointer::Entries(ticket, entries).into(),
             Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),
         }
+    }
+
+    /// What the replica's records tell of the blocks that its history abandoned.
+    pub fn addendum(amends: Box<kestrel_types::Amends>) -> Self {
+        ToOrderer::OwnAddendum(amends).into()
     }
 
     /// A replica's link to this one has ended, after its last message.

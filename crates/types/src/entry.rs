@@ -43,6 +43,8 @@ pub enum Entry {
     Branch(crate::HistoryId),
     /// The last entry of a restore. No request from before it runs afterwards.
     Amend(Box<crate::Amends>),
+    /// More of the same, from records that the history's founders did not read. Since rules 4.
+    Addendum(Box<crate::Amends>),
 }
 
 /// Who runs the venue, and under which rules.

@@ -230,6 +230,8 @@ pub enum Event {
     Frozen { market: Option<MarketId>, until: Option<Millis> },
     /// Consequence, for the venue's account: the members or the rules have changed.
     Lineup(Box<crate::Lineup>),
+    /// Consequence, for the venue's account: something that a restore must not undo.
+    Memo(Box<crate::Memo>),
 }
 
 impl Event {
@@ -248,6 +250,7 @@ impl Event {
                 | Self::Administered(_)
                 | Self::Custody(_)
                 | Self::Lineup(_)
+                | Self::Memo(_)
                 | Self::Declined { .. }
                 | Self::Frozen { .. }
         )

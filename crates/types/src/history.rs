@@ -6,9 +6,9 @@
 
 mod amends;
 
-pub use amends::Amends;
+pub use amends::{Amends, Memo, Moment, Right};
 
-use crate::{NodeId, feed::BlockId, units::Millis};
+use crate::{NodeId, PublicKey, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,6 +67,21 @@ pub fn follows(previous: u64, next: u64) -> bool {
     let is_floor =
         before >= HistoryId::RESTORED_MIN.floor() && before.is_multiple_of(NUMBERS_PER_MS);
     before == previous || (before > previous && is_floor)
+}
+
+impl PublicKey {
+    const NOBODYS: [u8; 20] = *b"nobody has this key.";
+
+    /// A key whose secret nobody has. A restore under rules 1 to 3 fills an owner's place with one.
+    pub fn nobodys(history: HistoryId, number: u32) -> Self {
+        let bytes = [&Self::NOBODYS[..], &history.0.to_le_bytes(), &number.to_le_bytes()].concat();
+        Self::Ed25519(bytes.try_into().expect("they are 32"))
+    }
+
+    /// Whether it is such a one.
+    pub fn is_nobodys(self) -> bool {
+        matches!(self, Self::Ed25519(bytes) if bytes.starts_with(&Self::NOBODYS))
+    }
 }
 
 /// Where a restore left the history before it.

@@ -95,7 +95,7 @@ impl Event {
                 return version >= 3;
             }
             Self::Quoted { .. } => *self = Self::Done,
-            Self::Frozen { .. } | Self::Lineup(_) => return false,
+            Self::Frozen { .. } | Self::Lineup(_) | Self::Memo(_) => return false,
         }
         true
     }

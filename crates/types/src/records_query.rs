@@ -45,7 +45,7 @@ impl RecordKind {
             Event::Receipt(_) => Self::Receipt,
             Event::Moved(moved) if !moved.repeat => Self::Reference,
             Event::Balance(_) => Self::Balance,
-            Event::KeyAdded(_) | Event::KeyRevoked(_) => Self::Key,
+            Event::KeyAdded(_) | Event::KeyRevoked(_) | Event::Memo(_) => Self::Key,
             Event::Administered(_) | Event::Lineup(_) => Self::Action,
             Event::Custody(_) => Self::Custody,
             Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,

@@ -35,6 +35,11 @@ impl SessionId {
         let unit = 1 << Self::SALT_BITS;
         Self(time.0.saturating_mul(unit) | (salt % unit))
     }
+
+    /// The time in a native session's id.
+    pub fn time(self) -> Millis {
+        Millis(self.0 >> Self::SALT_BITS)
+    }
 }
 
 /// A batch of operations, which run in order, each with its own result.

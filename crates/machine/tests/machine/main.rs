@@ -2,6 +2,7 @@
 
 mod activation;
 mod admission;
+mod amends;
 mod calls;
 mod forks;
 mod history;

@@ -139,6 +139,11 @@ impl Comparison {
                 self.apply(&Entry::Amend(amends.clone()));
                 Ok(())
             }
+            Step::Addendum(ref amends) => {
+                self.model.amend_late(amends);
+                self.apply(&Entry::Addendum(amends.clone()));
+                Ok(())
+            }
             Step::Activate => {
                 self.activates = true;
                 Ok(())

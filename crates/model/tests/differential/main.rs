@@ -126,7 +126,21 @@ fn a_restore_that_makes_amends() {
         let (id, middle, account) =
             (HistoryId(1 << 37), steps.len() / 2, AccountId(1 + seed as u32 % 3));
         let (venue, floor) = (AccountId::VENUE, SessionId::at(id.time(), u64::MAX).0);
+        let at =
+            |block| (HistoryId::ORIGINAL, BlockId { number: BlockNumber(block), lane: Lane::Fast });
+        let rights = |shift: u64| {
+            let (market, accounts) =
+                (MarketId((seed + shift) as u16 % 3), || (1..12).map(AccountId));
+            let views = accounts()
+                .flat_map(|account| accounts().map(move |viewer| Right::View { account, viewer }));
+            let all = [Right::Open(market), Right::Unhalted(market)].into_iter().chain(views);
+            let all = all.chain(accounts().flat_map(|it| [Right::Run(it), Right::OwnLimits(it)]));
+            (seed + shift..).zip(all).map(|(n, it)| (it, at(5 + n % 7), n % 3 == 0)).collect()
+        };
         let amends = Amends {
+            known_to: at(8),
+            markets: seed as u32 % 7,
+            rights: rights(0),
             accounts: seed as u32,
             unnumbered: seed as u32 % 2,
             added: [(account, KeyId(6))].into(),
@@ -144,6 +158,13 @@ fn a_restore_that_makes_amends() {
                     request.ops.push(Op::Admin(Admin::GrantOwner { account, key }.into()));
                 }
             }
+        }
+        for (place, block) in [(middle * 7 / 4, 11), (middle * 3 / 2, 7 + seed % 6)] {
+            let mut late = Amends { known_to: at(block), rights: rights(block), ..amends.clone() };
+            late.revoked.extend([1, 6].map(|key| (account, KeyId(key))));
+            late.revoked.insert((AccountId(seed as u32), KeyId(0)));
+            late.markets += 1;
+            steps.insert(place, Step::Addendum(late.into()));
         }
         steps.insert(middle, Step::Amend(amends.into()));
         steps.insert(middle - middle / 8, Step::Branch(id));

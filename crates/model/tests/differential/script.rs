@@ -21,6 +21,7 @@ pub enum Step {
     /// Or it goes on after the first of these, until the second.
     Branch(HistoryId),
     Amend(Box<Amends>),
+    Addendum(Box<Amends>),
 }
 
 pub fn key(number: u8) -> PublicKey {

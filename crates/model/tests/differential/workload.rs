@@ -26,6 +26,7 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
             Step::Fork(history) => log.push(Entry::Fork(history)),
             Step::Branch(history) => log.push(Entry::Branch(history)),
             Step::Amend(amends) => log.push(Entry::Amend(amends)),
+            Step::Addendum(amends) => log.push(Entry::Addendum(amends)),
             Step::Activate => unreachable!("a history is written under one version"),
         }
     }

@@ -1,9 +1,11 @@
 //! Keeps histories apart: the links and the files around [`kestrel_replica::history`].
 
+mod addendum;
 mod appeal;
 mod lobby;
 mod settle;
 
+pub(crate) use addendum::addendum;
 pub(crate) use appeal::{appeal, is_agreed};
 pub(crate) use settle::Settler;
 

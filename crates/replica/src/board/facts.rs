@@ -34,6 +34,8 @@ pub(crate) struct Executing {
     pub state_bytes: u64,
     pub queued_calls: u32,
     pub vitals: Vitals,
+    /// As [`kestrel_machine::Machine::amended_to`], at its last seal.
+    pub amended_to: Option<Option<kestrel_types::Moment>>,
     pub slow_blocks: VecDeque<SlowBlockCost>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! the kept log   Branch   the entries that may not have been committed   [Seal]   Amend
-//! the whole log  Fork     [Seal]   [Amend]                                 before rules 4
+//! the whole log  Fork     [Seal]   [Requests]                              before rules 4
 //! ```
 
 use super::{Begun, Origin, Outline};
@@ -58,7 +58,7 @@ impl Beginner {
     /// committed.
     pub fn after_restore(self, begun: &Begun, sequel: &Sequel) -> io::Result<()> {
         let end = begun.origin.as_ref().map_or(0, |origin| origin.index);
-        self.begin(begun, Some((sequel, end)))
+        self.begin(begun, Some((sequel, end)), false)
     }
 
     /// Begins a history in a folder that is trusted. Only the one with a `sequel` logs that, in a term
@@ -69,11 +69,11 @@ impl Beginner {
         let kept = begun.origin.as_ref().map(|origin| origin.block).unwrap_or_default();
         let mut archive = Archive::open(self.disk.clone(), u64::MAX)?;
         archive.drop_after(kept).and_then(|()| archive.sync())?;
-        self.begin(begun, sequel.map(|(sequel, end)| (sequel, *end)))
+        self.begin(begun, sequel.map(|(sequel, end)| (sequel, *end)), true)
     }
 
     /// The replica has promised nothing in that history, so its disk is then in no doubt.
-    fn begin(self, begun: &Begun, sequel: Option<(&Sequel, u64)>) -> io::Result<()> {
+    fn begin(self, begun: &Begun, sequel: Option<(&Sequel, u64)>, is_sole: bool) -> io::Result<()> {
         let Options { node, seed, .. } = self.options;
         let (mut log, found) = Log::open(self.disk.clone(), self.witness, self.options)?;
         let outline = Outline::of(found, &*self.disk);
@@ -84,6 +84,11 @@ impl Beginner {
             None => outline.last_sure(outline.commit).map_or(0, |it| it.index),
             Some((sequel, end)) => {
                 write.entries = entries(begun, sequel, end, (&outline, &log.reader()))?;
+                if !outline.at(end).cursor.rules.amends_restores() {
+                    // A sole writer whose checkpoint is damaged can still log the amends as they are.
+                    spell_out(&mut write.entries, begun, &self.disk)
+                        .or_else(|error| if is_sole { Ok(()) } else { Err(error) })?;
+                }
                 write.entries.last().map_or(outline.at(u64::MAX).index, |it| it.index)
             }
         };
@@ -94,6 +99,17 @@ impl Beginner {
 fn first_state(begun: &Begun, node: NodeId, seed: u64) -> HardState {
     let incarnations = Incarnations::first_in(begun.id, node, seed);
     HardState { term: begun.first_entry().0, incarnations, ..HardState::default() }
+}
+
+/// Puts requests in the place of amends, which the releases of earlier rules cannot read.
+fn spell_out(entries: &mut [LogEntry], begun: &Begun, disk: &Arc<dyn Disk>) -> io::Result<()> {
+    if let Some(LogEntry { body: Body::Venue(entry), .. }) = entries.last_mut()
+        && let Entry::Amend(amends) = entry
+    {
+        let roster = crate::offline::roster(disk.clone()).map_err(io::Error::other)?;
+        *entry = Entry::Requests(roster.requests(amends, begun.id).iter().collect());
+    }
+    Ok(())
 }
 
 /// What follows the kept log, of which `end` was the last entry. None if they are there already.

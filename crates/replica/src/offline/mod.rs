@@ -11,6 +11,7 @@ mod verify;
 pub use copy::{Copied, Copying};
 pub(crate) use replay::rehearse;
 pub use tail::log_ends;
+pub(crate) use verify::roster;
 pub use verify::{Verified, verify};
 
 /// A running replica's files can look damaged while they change, but not this often in a row.

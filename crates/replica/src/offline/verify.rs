@@ -74,3 +74,12 @@ pub fn verify(
         money: machine.check_conservation(),
     })
 }
+
+/// The roster at the end of a folder's log.
+pub(crate) fn roster(disk: Arc<dyn Disk>) -> Result<kestrel_machine::Roster> {
+    let snapshot = Snapshot::open(disk.clone())?;
+    let (start, mut machine) = (position_at(snapshot.stamp())?, load(&snapshot, 1)?);
+    let tail = Tail::after(&start, disk)?;
+    replay(&mut machine, (start, &tail), 1, Saved::default(), |_, _| {})?;
+    Ok(machine.roster())
+}

@@ -1,20 +1,57 @@
 //! What a new history takes over from the ones that it abandons.
 
-use crate::{AccountId, DAY_MS, Event, KeyId, Millis, PublicKey, SessionId};
+use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+
+/// A block of some history.
+pub type Moment = (HistoryId, BlockId);
+
+/// Something other than a key that can be taken away. A restore does not give it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Right {
+    /// To see an account.
+    View { account: AccountId, viewer: AccountId },
+    /// To place orders in a market.
+    Open(MarketId),
+    /// To liquidate in it.
+    Unhalted(MarketId),
+    /// A program's, to run.
+    Run(AccountId),
+    /// An account's, to limits above the venue's.
+    OwnLimits(AccountId),
+}
+
+/// What the venue's account is told only so that a restore finds it in the records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Memo {
+    /// An account has gained or lost a viewer.
+    Viewer { account: AccountId, viewer: AccountId, sees: bool },
+    /// A key has a session that lies ahead of the venue's time. It may have more, up to `until`.
+    Ahead { account: AccountId, key: KeyId, until: SessionId },
+}
 
 /// What is known to have happened after the place where a history begins, and must not be undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amends {
+    /// The last abandoned block that it knows of.
+    pub known_to: Moment,
     /// Every account below this number was opened.
     pub accounts: u32,
     /// And up to this many more, whose numbers are not known.
     pub unnumbered: u32,
+    /// Every market below this number was listed.
+    pub markets: u32,
     /// Keys that were added. No other key gets their numbers.
     pub added: BTreeSet<(AccountId, KeyId)>,
     /// Keys that were revoked.
     pub revoked: BTreeSet<(AccountId, KeyId)>,
+    /// When each right last changed, and whether it held afterwards.
+    pub rights: BTreeSet<(Right, Moment, bool)>,
     /// Sessions that ran ahead of their time, so that the time of the restore does not shut them out.
     pub sessions: BTreeSet<(AccountId, KeyId, SessionId)>,
     /// The operators in the cluster file.
@@ -24,11 +61,14 @@ pub struct Amends {
 impl Amends {
     /// Adds what another source knows.
     pub fn merge(&mut self, other: Self) {
+        self.known_to = self.known_to.max(other.known_to);
         self.accounts = self.accounts.max(other.accounts);
         self.unnumbered = self.unnumbered.max(other.unnumbered);
+        self.markets = self.markets.max(other.markets);
         self.added.extend(other.added);
         self.revoked.extend(other.revoked);
         self.operators.extend(other.operators);
+        other.rights.into_iter().for_each(|(right, at, holds)| self.note_right(right, at, holds));
         other.sessions.into_iter().for_each(|(who, key, id)| self.keep_highest(who, key, id));
     }
 
@@ -37,18 +77,68 @@ impl Amends {
         self.accounts = self.accounts.max(account.0.saturating_add(1));
     }
 
-    /// Notes an event of an account, if it is about its keys.
-    pub fn note_event(&mut self, account: AccountId, event: &Event) {
+    /// Notes that a market does.
+    pub fn note_market(&mut self, market: MarketId) {
+        self.markets = self.markets.max(u32::from(market.0) + 1);
+    }
+
+    /// Notes an event of an account. Those of one block must come in their order.
+    pub fn note_event(&mut self, (account, at): (AccountId, Moment), event: &Event, now: Millis) {
         match *event {
             Event::KeyAdded(key) => _ = self.added.insert((account, key)),
             Event::KeyRevoked(key) => _ = self.revoked.insert((account, key)),
+            Event::Receipt(ref receipt) if receipt.outcome.is_ok() => {
+                receipt.program.into_iter().for_each(|it| self.note_account(it));
+            }
+            Event::Administered(ref admin) => self.note_action(admin, at),
+            Event::Memo(ref memo) => match **memo {
+                Memo::Viewer { account, viewer, sees } => {
+                    self.note_right(Right::View { account, viewer }, at, sees);
+                }
+                Memo::Ahead { account, key, until } => self.note_session(account, key, until, now),
+            },
             _ => {}
+        }
+    }
+
+    fn note_action(&mut self, admin: &Admin, at: Moment) {
+        match *admin {
+            // With a deposit it has a record of its own.
+            Admin::OpenAccount { deposit: Atoms::ZERO, .. } => self.unnumbered += 1,
+            Admin::SetStatus { market, status } => self.note_status(market, at, status),
+            Admin::SettleMarket { market, .. } => {
+                self.note_status(market, at, MarketStatus::Settled);
+            }
+            Admin::PauseProgram { program, paused } => {
+                self.note_right(Right::Run(program), at, !paused);
+            }
+            Admin::SetAccountLimits { account, limits } => {
+                self.note_right(Right::OwnLimits(account), at, limits != AccountLimits::default());
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes what a market accepted from then on.
+    pub fn note_status(&mut self, market: MarketId, at: Moment, status: MarketStatus) {
+        let is_open = status == MarketStatus::Open;
+        self.note_right(Right::Open(market), at, is_open);
+        self.note_right(Right::Unhalted(market), at, is_open || status == MarketStatus::CancelOnly);
+    }
+
+    /// Notes whether a right held from then on, unless something later is known.
+    pub fn note_right(&mut self, right: Right, at: Moment, holds: bool) {
+        let first = (right, Moment::default(), false);
+        let known = self.rights.range(first..).next().copied().filter(|it| it.0 == right);
+        if known.is_none_or(|(_, since, _)| since <= at) {
+            known.iter().for_each(|it| _ = self.rights.remove(it));
+            self.rights.insert((right, at, holds));
         }
     }
 
     /// Notes a session that ran, if it lies within the day after `now`, as a nonce or a native id.
     pub fn note_session(&mut self, account: AccountId, key: KeyId, id: SessionId, now: Millis) {
-        let [from, to] = [now, Millis(now.0 + DAY_MS)];
+        let [from, to] = [now, Millis(now.0 + DAY_MS) + NONCE_LEAD];
         if (from.0..=to.0).contains(&id.0)
             || (SessionId::at(from, 0)..=SessionId::at(to, 0)).contains(&id)
         {
@@ -62,11 +152,11 @@ impl Amends {
         self.sessions.insert((account, key, known.map_or(id, |known| known.max(id))));
     }
 
-    /// Whether it tells of no account and no key.
+    /// Whether it tells of nothing that happened.
     pub fn is_silent(&self) -> bool {
-        self.unnumbered == 0
-            && self.accounts == 0
+        [self.accounts, self.unnumbered, self.markets] == [0; 3]
             && self.added.is_empty()
             && self.revoked.is_empty()
+            && self.rights.is_empty()
     }
 }

@@ -6,18 +6,18 @@ use serde_json::{Value, json};
 
 impl Site {
     /// The first event of its answer, or nothing if the key cannot get one.
-    async fn attempt(&self, key: &KeyFile, op: Op) -> Option<Event> {
+    pub(super) async fn attempt(&self, key: &KeyFile, op: Op) -> Option<Event> {
         let options = kestrel_client::Options { timeout: PATIENCE, ..Default::default() };
         let client = Client::connect_with(self.venue.cluster.config(), Some(key), options).await;
         Some(client.ok()?.request(vec![op]).await.ok()?.update.events[0].clone())
     }
 
-    async fn is_let_in(&self, key: &KeyFile, op: Op) -> bool {
+    pub(super) async fn is_let_in(&self, key: &KeyFile, op: Op) -> bool {
         !matches!(self.attempt(key, op).await, None | Some(Event::Rejected { .. }))
     }
 
     /// The heir takes the place of an account's first key.
-    async fn replace_key(&self, old: &KeyFile, role: Role) -> KeyFile {
+    pub(super) async fn replace_key(&self, old: &KeyFile, role: Role) -> KeyFile {
         let heir = KeyFile::generate(old.account);
         let add = Op::AddKey(KeyGrant { key: heir.public(), role }.into());
         assert!(self.is_let_in(old, add).await);
@@ -25,7 +25,7 @@ impl Site {
         heir
     }
 
-    async fn await_records(&mut self, id: u64) {
+    pub(super) async fn await_records(&mut self, id: u64) {
         let block = self.next_boundary(id).await.block();
         let (folder, venue) =
             (self.venue.cluster.records_dir(NodeId(id)), self.venue.cluster.config().id);

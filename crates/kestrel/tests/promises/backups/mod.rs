@@ -5,6 +5,7 @@ mod cursors;
 mod feeder;
 mod records;
 mod replicas;
+mod rights;
 mod trust;
 mod whole;
 

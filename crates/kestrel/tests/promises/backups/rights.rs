@@ -1,0 +1,131 @@
+//! A restore gives no right back, and no market's number to another.
+
+use super::*;
+use kestrel_hyperliquid::Wallet;
+use serde_json::json;
+
+fn list(name: &str) -> Op {
+    let terms = MarketTerms::default();
+    let spec = MarketSpec { name: name.into(), tick_value: 1, lot_decimals: 0, terms };
+    admin(Admin::ListMarket { spec, mark: Ticks(100) })
+}
+
+impl Site {
+    pub(super) async fn under(rules: u32) -> Self {
+        let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+        options.replica_args.extend(["--rules".into(), rules.to_string()]);
+        Self::with(options).await
+    }
+
+    fn operator(&self) -> KeyFile {
+        KeyFile::load(&self.venue.cluster.config().operator_key()).unwrap()
+    }
+
+    async fn viewers(&self) -> Reply {
+        let owner = self.user(&self.keys[0]).await.client;
+        until("a reply", async || owner.query(Query::Viewers(AccountId(1))).await.ok()).await.1
+    }
+
+    /// Backs up with a viewer. Then removes that, halts the market, lists another and revokes a key.
+    async fn back_up_and_take_rights_away(&mut self) {
+        let view = |sees| Op::SetViewer { viewer: AccountId(2), sees };
+        assert!(self.is_let_in(&self.keys[0], view(true)).await);
+        self.back_up_running(1, "backup").await;
+        assert!(self.is_let_in(&self.keys[0], view(false)).await);
+        let halt = admin(Admin::SetStatus { market: MARKET, status: MarketStatus::Halted });
+        self.venue.operator.run(vec![halt, list("ETH")]).await;
+        self.replace_key(&self.keys[1], Role::Owner).await;
+    }
+
+    async fn assert_rights_are_gone(&self) {
+        assert_eq!(self.viewers().await, Reply::Accounts(Vec::new()));
+        assert!(!self.is_let_in(&self.keys[1], Op::Withdraw(Atoms(1).into())).await);
+        let listed = self.attempt(&self.operator(), list("SOL")).await;
+        assert_eq!(listed, Some(Event::MarketListed(MarketId(2))));
+        let markets = self.guest().await.markets().await.unwrap();
+        let statuses = Vec::from_iter(markets.iter().map(|it| it.status));
+        assert_eq!(statuses[..2], [MarketStatus::Halted, MarketStatus::Settled]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rights_that_the_records_know_as_taken_away_stay_so_and_a_markets_number_stays_taken() {
+    let mut site = Site::open().await;
+    site.back_up_and_take_rights_away().await;
+    site.await_records(2).await;
+    site.shelve(&ALL, "old");
+    let said = site.restore_to(2, &site.data(2), "backup", &[]).await.unwrap();
+    assert_says(&said, "viewer 2 of account 1 was removed later");
+    assert_says(&said, "market 0 was halted later");
+    site.start(&[2]);
+    site.restore(&[1, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.assert_rights_are_gone().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read() {
+    let mut site = Site::under(3).await;
+    site.back_up_and_take_rights_away().await;
+    site.next_boundary(2).await;
+    site.shelve(&ALL, "old");
+    let old = site.path("old-2");
+    site.restore(&[2], "backup", &["--abandoned", text(&old)]).await;
+    site.restore(&[1, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.assert_rights_are_gone().await;
+    site.kill(&[3]);
+    let log = run(&["log", text(&site.data(3))]).await.unwrap().to_lowercase();
+    assert!(log.contains("fork") && !log.contains("amend"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_records_of_a_replica_that_joins_later_count_too() {
+    let mut site = Site::open().await;
+    site.back_up_and_take_rights_away().await;
+    site.await_records(5).await;
+    site.shelve(&ALL, "old");
+    for id in [1, 2, 3, 4] {
+        std::fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(id))).unwrap();
+    }
+    site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
+    site.serving(&[1, 2, 3]).await;
+    assert_eq!(site.viewers().await, Reply::Accounts(vec![AccountId(2)]));
+    site.start(&[5]);
+    let is_gone = async || (site.viewers().await == Reply::Accounts(Vec::new())).then_some(());
+    until("the latecomer's records to count", is_gone).await;
+    site.assert_rights_are_gone().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_fails_if_it_cannot_read_the_records_that_came_later() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&[2], "old");
+    let (store, venue) =
+        (site.venue.cluster.records_dir(NodeId(2)), site.venue.cluster.config().id);
+    let note = store.join(hex::encode(venue)).join("_moved_to");
+    std::fs::write(note, text(&site.path("not-mounted"))).unwrap();
+    let refusal = site.restore_to(2, &site.data(2), "backup", &[]).await.unwrap_err();
+    assert_says(refusal, "may tell of revoked keys");
+    site.restore_to(2, &site.data(2), "backup", &["--partial"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_from_a_fast_clock_that_moved_no_money_is_in_the_records() {
+    let mut site = Site::open().await;
+    let wallet = Wallet::generate();
+    site.grant(&wallet, 1).await;
+    site.back_up_running(1, "backup").await;
+    let nonce = now().0 + 3_600_000;
+    let body = wallet.sign(json!({"type": "noop"}), nonce);
+    assert_eq!(site.post(0, "exchange", &body).await.unwrap().1["status"], "ok");
+    site.await_records(2).await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.kill(&[3]);
+    // Gateways refuse it only while it lies ahead. The key's floor must outlast that.
+    let log = run(&["log", text(&site.data(3))]).await.unwrap();
+    assert_says(log, &format!(r#""sessions":[[2,1,{}]]"#, nonce / 10_000 * 10_000 + 9_999));
+}

@@ -1,0 +1,189 @@
+//! Works out what [`Amends`] change in a state. See `docs/backups.md`.
+
+use crate::Machine;
+use crate::keys::{KeyRef, KeyRow};
+use kestrel_types::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// A state's numbers and rights.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Roster {
+    pub(crate) rules: Rules,
+    accounts: u32,
+    markets: Vec<MarketStatus>,
+    pub(crate) keys: BTreeMap<KeyRef, Listed>,
+    /// Those that hold.
+    rights: BTreeSet<Right>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Listed {
+    pub grant: KeyGrant,
+    is_live: bool,
+    pub highest_session: SessionId,
+}
+
+/// What [`Amends`] change in a [`Roster`].
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Amended {
+    /// The accounts that are opened, empty and without a key.
+    pub reserved: Range<u32>,
+    /// The numbers that no key will get.
+    pub retired: BTreeSet<(AccountId, KeyId)>,
+    /// The keys that lose their rights.
+    pub revoked: BTreeSet<(AccountId, KeyId)>,
+    /// The operators that are added.
+    pub operators: Vec<PublicKey>,
+    /// The accounts that lose their last owner, or their last operator.
+    pub orphans: BTreeSet<AccountId>,
+    /// What takes the other rights away, and uses up markets' numbers.
+    pub ops: Vec<(AccountId, Op)>,
+}
+
+impl Amended {
+    /// Whether anything changes.
+    pub fn is_empty(&self) -> bool {
+        self.reserved.is_empty()
+            && self.retired.is_empty()
+            && self.revoked.is_empty()
+            && self.operators.is_empty()
+            && self.ops.is_empty()
+    }
+}
+
+fn by_operator(admin: Admin) -> (AccountId, Op) {
+    (AccountId::VENUE, Op::Admin(admin.into()))
+}
+
+/// Lists a market that only holds its number.
+fn use_up(market: MarketId) -> [(AccountId, Op); 2] {
+    let (name, terms) = (format!("ABANDONED-{}", market.0), MarketTerms::default());
+    let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
+    [Admin::ListMarket { spec, mark: Ticks(1) }, Admin::SettleMarket { market, price: Ticks(1) }]
+        .map(by_operator)
+}
+
+impl Roster {
+    fn of(&self, account: AccountId) -> impl DoubleEndedIterator<Item = (KeyRef, &Listed)> {
+        let keys = self.keys.range((account, KeyId(0))..=(account, KeyId(u32::MAX)));
+        keys.map(|(key, listed)| (*key, listed))
+    }
+
+    pub(crate) fn managers(&self, account: AccountId) -> impl Iterator<Item = (KeyRef, PublicKey)> {
+        let manages = |it: &Listed| matches!(it.grant.role, Role::Owner | Role::Operator);
+        let live = self.of(account).filter(move |(_, it)| it.is_live && manages(it));
+        live.map(|(key, it)| (key, it.grant.key))
+    }
+
+    /// What a later state of the same venue has to tell this one.
+    pub fn learn_from(&self, (later, at): (&Self, Moment), now: Millis) -> Amends {
+        let (accounts, markets) = (later.accounts, later.markets.len() as u32);
+        let mut amends = Amends { known_to: at, accounts, markets, ..Amends::default() };
+        for (&key, theirs) in &later.keys {
+            match self.keys.get(&key) {
+                None => _ = amends.added.insert(key),
+                Some(own) if own.grant != theirs.grant => {}
+                Some(own) => {
+                    amends.revoked.extend((own.is_live && !theirs.is_live).then_some(key));
+                    amends.note_session(key.0, key.1, theirs.highest_session, now);
+                }
+            }
+        }
+        amends.added.retain(|key| key.0.0 < self.accounts);
+        amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
+        // Records end earlier, and may have a halt without its end.
+        for (market, status) in (0..).map(MarketId).zip(&later.markets) {
+            amends.note_status(market, at, *status);
+        }
+        amends
+    }
+
+    /// What these amends would change.
+    pub fn amended(&self, amends: &Amends) -> Amended {
+        let accounts = self.accounts.max(amends.accounts).saturating_add(amends.unnumbered);
+        let mut amended = Amended { reserved: self.accounts..accounts, ..Amended::default() };
+        for &(account, KeyId(added)) in &amends.added {
+            let last = self.of(account).next_back().map(|((_, id), _)| id.0);
+            let unused = last.into_iter().flat_map(|last| last + 1..=added);
+            amended.retired.extend(unused.map(|id| (account, KeyId(id))));
+        }
+        let is_live = |key: &&KeyRef| self.keys.get(key).is_some_and(|it| it.is_live);
+        amended.revoked.extend(amends.revoked.iter().filter(is_live));
+
+        // A file that only names more operators may name keys that are meant for controls alone.
+        let venue = AccountId::VENUE;
+        let is_new = |key: &PublicKey| self.of(venue).all(|(_, it)| it.grant.key != *key);
+        let new = Vec::from_iter(amends.operators.iter().copied().filter(is_new));
+        let dropped = self.managers(venue).filter(|(_, key)| !amends.operators.contains(key));
+        let dropped = Vec::from_iter(dropped.map(|(key, _)| key));
+        let has_none = |account, revoked: &BTreeSet<_>| {
+            self.managers(account).all(|(key, _)| revoked.contains(&key))
+        };
+        if !new.is_empty() && (!dropped.is_empty() || has_none(venue, &amended.revoked)) {
+            amended.revoked.extend(dropped);
+            amended.operators = new;
+        }
+        let losers = amended.revoked.iter().map(|key| key.0).chain([venue]);
+        let losers = losers.filter(|it| *it != venue || amended.operators.is_empty());
+        amended.orphans = losers.filter(|it| has_none(*it, &amended.revoked)).collect();
+
+        let lost = amends.rights.iter().filter(|(it, _, holds)| !holds && self.rights.contains(it));
+        let lost = BTreeSet::from_iter(lost.map(|it| it.0));
+        amended.ops.extend(lost.iter().filter_map(|right| withdrawal(*right, &lost)));
+        let unlisted = self.markets.len() as u32..amends.markets;
+        amended.ops.extend(unlisted.flat_map(|id| use_up(MarketId(id as u16))));
+        amended.ops.retain(|(_, op)| Rules::needed_for(std::slice::from_ref(op)) <= self.rules);
+        amended
+    }
+}
+
+/// What takes a right away, unless the loss of another does.
+fn withdrawal(right: Right, lost: &BTreeSet<Right>) -> Option<(AccountId, Op)> {
+    Some(by_operator(match right {
+        Right::View { account, viewer } => {
+            return Some((account, Op::SetViewer { viewer, sees: false }));
+        }
+        Right::Open(market) if lost.contains(&Right::Unhalted(market)) => return None,
+        Right::Open(market) => Admin::SetStatus { market, status: MarketStatus::CancelOnly },
+        Right::Unhalted(market) => Admin::SetStatus { market, status: MarketStatus::Halted },
+        Right::Run(program) => Admin::PauseProgram { program, paused: true },
+        Right::OwnLimits(account) => {
+            Admin::SetAccountLimits { account, limits: AccountLimits::default() }
+        }
+    }))
+}
+
+impl Machine {
+    /// Its numbers and rights. Takes time in proportion to the number of accounts and keys.
+    pub fn roster(&self) -> Roster {
+        let listed = |(key, row): (KeyRef, KeyRow)| {
+            let highest_session = self.sessions.highest(key).unwrap_or_default().max(row.floor);
+            (key, Listed { grant: row.grant, is_live: !row.revoked, highest_session })
+        };
+        let (accounts, mut of_markets) = (self.exchange.account_count(), Amends::default());
+        let markets = self.exchange.markets();
+        markets.iter().for_each(|it| of_markets.note_status(it.id, Moment::default(), it.status));
+        let of_markets = of_markets.rights.into_iter().filter(|it| it.2).map(|it| it.0);
+        let of_accounts = (0..accounts).flat_map(|id| self.rights_of(AccountId(id)));
+        let mut rights = BTreeSet::from_iter(of_markets.chain(of_accounts));
+        self.slow.paused().for_each(|program| _ = rights.remove(&Right::Run(program)));
+        Roster {
+            rules: self.rules(),
+            accounts,
+            markets: markets.iter().map(|it| it.status).collect(),
+            keys: self.keys.iter().map(listed).collect(),
+            rights,
+        }
+    }
+
+    fn rights_of(&self, account: AccountId) -> impl Iterator<Item = Right> {
+        let unchanged = Amendment::AccountLimits { account, limits: <_>::default() };
+        let none = Admin::SetAccountLimits { account, limits: AccountLimits::default() };
+        let has_limits = self.exchange.spell_out(unchanged) != Ok(none);
+        let viewers = self.slow.viewers(account).into_iter();
+        (viewers.map(move |viewer| Right::View { account, viewer }))
+            .chain(self.slow.program(account).map(|_| Right::Run(account)))
+            .chain(has_limits.then_some(Right::OwnLimits(account)))
+    }
+}

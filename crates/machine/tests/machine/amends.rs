@@ -1,0 +1,89 @@
+//! What a restore takes over from the history that it abandons.
+
+use crate::venue::*;
+use kestrel_types::*;
+
+const HISTORY: HistoryId = HistoryId(1 << 37);
+
+fn at(block: u64) -> Moment {
+    (HistoryId::ORIGINAL, BlockId { number: BlockNumber(block), lane: Lane::Fast })
+}
+
+/// Sends in a session that is later than the restore.
+fn send(venue: &mut Venue, (account, key): (AccountId, u32), op: Op) -> Option<Reject> {
+    let mut request = venue.request(account, KeyId(key), [op]);
+    request.id.session = SessionId::at(HISTORY.time() + Millis(1), 0);
+    venue.run(&request);
+    let mut updates = venue.feed.updates.iter().map(|(_, update)| update);
+    let answer = updates.rfind(|it| it.head.answer.is_some_and(|it| it.id == request.id));
+    rejection(&answer.unwrap().events)
+}
+
+fn withdraw() -> Op {
+    Op::Withdraw(Atoms(1).into())
+}
+
+#[test]
+fn an_addendum_acts_once_and_spares_what_has_got_an_abandoned_number_meanwhile() {
+    let (mut venue, operator) = (Venue::new(2), (AccountId::VENUE, 0));
+    venue.apply(Entry::Branch(HISTORY));
+    venue.apply(Entry::Amend(Amends { known_to: at(5), ..Amends::default() }.into()));
+    send(&mut venue, operator, admin(Admin::OpenAccount { owners: vec![key(3)], deposit: FUNDS }));
+    send(&mut venue, (BOB, 0), Op::AddKey(KeyGrant { key: key(9), role: Role::Owner }.into()));
+
+    let mut late = Amends { known_to: at(9), ..Amends::default() };
+    late.added.insert((BOB, KeyId(1)));
+    late.revoked.extend([(ALICE, KeyId(0)), (BOB, KeyId(1)), (CAROL, KeyId(0))]);
+    late.note_status(MARKET, at(7), MarketStatus::Halted);
+    venue.apply(Entry::Addendum(late.clone().into()));
+    assert_eq!(send(&mut venue, (ALICE, 0), withdraw()), Some(Reject::NotPermitted));
+    assert_eq!(send(&mut venue, (BOB, 1), withdraw()), None);
+    assert_eq!(send(&mut venue, (CAROL, 0), withdraw()), None);
+    let bid = || limit(1, Side::Buy, MARK, 1);
+    assert_eq!(send(&mut venue, (BOB, 0), bid()), Some(Reject::MarketNotOpen));
+
+    let open = Admin::SetStatus { market: MARKET, status: MarketStatus::Open };
+    send(&mut venue, operator, admin(open));
+    venue.apply(Entry::Addendum(Amends { known_to: at(12), ..late }.into()));
+    assert_eq!(send(&mut venue, (BOB, 0), bid()), None);
+}
+
+#[test]
+fn under_earlier_rules_requests_make_the_amends_and_an_orphan_gets_an_owner_after_the_activation() {
+    for rules in [1, 2, 3].map(Rules) {
+        let mut venue = Venue::under(rules, 2);
+        let mut amends = Amends { accounts: 5, markets: 2, ..Amends::default() };
+        amends.added.insert((ALICE, KeyId(2)));
+        amends.revoked.extend([(ALICE, KeyId(0)), (AccountId::VENUE, KeyId(0))]);
+        amends.operators.insert(key(77));
+        let requests = venue.machine.roster().requests(&amends, HISTORY);
+        venue.apply(Entry::Fork(HISTORY));
+        venue.apply(Entry::Requests(requests.iter().collect()));
+        assert!(venue.machine.roster().amended(&amends).is_empty(), "rules {rules}");
+        assert_eq!(send(&mut venue, (ALICE, 0), withdraw()), Some(Reject::NotPermitted));
+
+        venue.reach_boundary();
+        venue.seal(0);
+        venue.apply(Entry::Activate(Rules::NEWEST));
+        for (account, refusal) in [(1, None), (2, Some(Reject::NotPermitted)), (4, None)] {
+            let grant = Admin::GrantOwner { account: AccountId(account), key: key(50) };
+            assert_eq!(send(&mut venue, (AccountId::VENUE, 2), admin(grant)), refusal);
+        }
+    }
+}
+
+#[test]
+fn an_address_that_the_operator_grants_outranks_a_strangers_claim() {
+    let (mut venue, wallet) = (Venue::new(2), PublicKey::Address([7; 20]));
+    venue.apply(Entry::Branch(HISTORY));
+    venue.apply(Entry::Amend(Amends { accounts: 4, ..Amends::default() }.into()));
+    send(&mut venue, (BOB, 0), Op::AddKey(KeyGrant { key: wallet, role: Role::Owner }.into()));
+    send(
+        &mut venue,
+        (AccountId::VENUE, 0),
+        admin(Admin::GrantOwner { account: CAROL, key: wallet }),
+    );
+    venue.close();
+    let reply = venue.ask(Query::Key { account: None, key: wallet });
+    assert!(matches!(reply, Reply::Key(it) if it.account == CAROL), "{reply:?}");
+}

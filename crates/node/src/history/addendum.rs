@@ -1,0 +1,32 @@
+//! Reads what a replica's own records tell of the blocks that its history abandoned.
+//!
+//! The founders may not have known: the replica came later, or its store was away.
+
+use crate::{amending, wiring::now};
+use kestrel_net::ClusterConfig;
+use kestrel_records::{Abandoned, Store};
+use kestrel_types::{Amends, Lineage, Moment};
+use std::time::Duration;
+
+const REREAD_AFTER: Duration = Duration::from_secs(1);
+
+/// Waits for as long as the store is away. Gives nothing if that has no such block.
+pub(crate) fn addendum(
+    store: &Store,
+    mut lineage: Lineage,
+    file: &ClusterConfig,
+) -> Option<Amends> {
+    let fork = lineage.0.pop()?;
+    if let Some(amends) = Abandoned::summary(store, fork.history) {
+        return Some(amends);
+    }
+    let mut found = Abandoned::new(lineage, fork.after, now().wall);
+    found.before = Some(fork.history);
+    while !amending::read(&mut found, std::slice::from_ref(store), file).is_empty() {
+        std::thread::sleep(REREAD_AFTER);
+    }
+    (found.amends.known_to != Moment::default()).then(|| {
+        _ = found.keep_summary(store, fork.history);
+        found.amends
+    })
+}
