@@ -20,7 +20,7 @@ const CONNECTIONS_MAX: u64 = 16_384;
 
 /// Starts serving on the current runtime. After `stop` it takes no new request, and the task ends
 /// once the others have their answers.
-pub(crate) fn spawn(
+pub fn spawn(
     listener: std::net::TcpListener,
     tls: Option<Arc<ServerConfig>>,
     router: Router,

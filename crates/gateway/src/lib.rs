@@ -22,6 +22,7 @@ mod socket;
 mod uplink_task;
 
 pub use handle::{Handle, KeyWatch, Subscription};
+pub use http::spawn as spawn_http;
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
 

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use std::sync::{Arc, atomic::AtomicU64};
-use std::time::Duration;
-use tokio::{net::TcpListener, time::Instant};
+use std::{future::pending, net::TcpListener, time::Duration};
+use tokio::time::Instant;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The most markets that one line of the log names.
@@ -15,9 +15,10 @@ const NAMED_MAX: usize = 5;
 
 type Shared = Arc<Mutex<Ledger>>;
 
-pub(crate) async fn serve(listener: TcpListener, ledger: Shared) -> std::io::Result<()> {
+/// Callers get only a part of the open files, since the source and the venue need theirs.
+pub(crate) fn serve(listener: TcpListener, ledger: Shared) -> std::io::Result<()> {
     let routes = Router::new().route("/health", get(health)).route("/metrics", get(metrics));
-    axum::serve(listener, routes.with_state(ledger)).await
+    kestrel_gateway::spawn_http(listener, None, routes.with_state(ledger), pending()).map(drop)
 }
 
 async fn health(State(ledger): State<Shared>) -> (StatusCode, Json<Health>) {

@@ -79,12 +79,13 @@ pub async fn run(args: OracleArgs) -> Result<()> {
     let report = if dry_run { show_skip } else { log_skip };
     let mut ledger = Ledger::new(symbols, ages, Box::new(report));
     venue.tell(&mut ledger, markets);
+    venue.tell_votes(&mut ledger).await?;
     let ledger = Arc::new(Mutex::new(ledger));
     if let Some(address) = health {
-        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener = std::net::TcpListener::bind(address);
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving its health");
-        tokio::spawn(health::serve(listener, ledger.clone()));
+        health::serve(listener, ledger.clone())?;
     }
     tokio::spawn(health::log_changes(ledger.clone()));
 

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kestrel_client::{Client, ClientError, ConnectArgs};
 use kestrel_net::ClusterConfig;
-use kestrel_types::{BLOCK_MS, Event, MarketInfo, Millis, Op, REQUEST_OPS_MAX, Role};
+use kestrel_types::{BLOCK_MS, Event, MarketInfo, Millis, Op, Query, REQUEST_OPS_MAX, Reply, Role};
 use parking_lot::Mutex;
 use std::{cell::Cell, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -40,6 +40,16 @@ impl<'a> Venue<'a> {
     pub fn tell(&self, ledger: &mut Ledger, markets: Vec<MarketInfo>) {
         ledger.set_time(self.client.venue_time(), Instant::now());
         ledger.set_markets(markets);
+    }
+
+    /// Tells what an earlier feeder with this key has sent.
+    pub async fn tell_votes(&self, ledger: &mut Ledger) -> Result<()> {
+        if let Some(key) = self.client.key()
+            && let (_, Reply::Marks(marks)) = self.client.query(Query::Marks).await?
+        {
+            ledger.set_votes(key.id, &marks.markets);
+        }
+        Ok(())
     }
 
     /// Sends prices until the source has ended. Fails if the venue turns the feeder away.

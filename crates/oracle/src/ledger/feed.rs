@@ -2,7 +2,7 @@
 
 use super::Due;
 use crate::skip::{Reason, Skip};
-use kestrel_types::{Limits, MarketInfo, MarketSpec, Millis, Ticks};
+use kestrel_types::{Limits, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -31,6 +31,9 @@ pub(super) struct Feed {
     still_since: Option<Instant>,
     /// Whether the next quote may be a copy of that one.
     may_repeat: bool,
+    /// Until the first quote: a wild price that this key sent before the feeder started, and the
+    /// latest time that its quote can have had.
+    earlier: Option<(Ticks, Millis)>,
     /// The last price that the venue took, when, and since when it has been the same.
     taken: Option<(Ticks, Instant, Instant)>,
     /// The number of the last quote that did not get there, and why, until a later one has.
@@ -50,7 +53,8 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, may_repeat, taken, failure) = Default::default();
-        Self { info, symbol, newest, is_waiting, still_since, may_repeat, taken, failure }
+        let earlier = None;
+        Self { info, symbol, newest, is_waiting, still_since, may_repeat, earlier, taken, failure }
     }
 
     pub fn spec(&self) -> &MarketSpec {
@@ -66,6 +70,12 @@ impl Feed {
         (self.newest, self.is_waiting) = (None, false);
     }
 
+    pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Millis) {
+        if market == self.info.id {
+            self.earlier = Some((price, latest));
+        }
+    }
+
     pub fn expect_repeat(&mut self) {
         self.may_repeat = true;
     }
@@ -79,6 +89,13 @@ impl Feed {
         now: Instant,
     ) -> Result<Option<Skip>, Skip> {
         let may_repeat = std::mem::take(&mut self.may_repeat);
+        if let Some((price, latest)) = self.earlier.take()
+            && price == offer.price
+            && offer.time.map_or(quiet_max.is_some(), |time| time <= latest)
+        {
+            self.newest = Some(offer);
+            return Err(Reason::NotNewer.because("this key may have sent that wild quote before"));
+        }
         let same = self.newest.filter(|newest| newest.price == offer.price);
         let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {
             // A time may be as coarse as a second, and then the order of arrival decides.

@@ -10,7 +10,7 @@ use crate::skip::{Reason, Skip, excerpt};
 use crate::{source::Message, symbols::Symbols};
 use anyhow::{Result, bail};
 use feed::{Feed, MarketHealth, Offer};
-use kestrel_types::{MarketId, MarketInfo, MarketStatus, Millis, Ticks};
+use kestrel_types::{BLOCK_MS, KeyId, MarkInfo, MarketId, MarketInfo, MarketStatus, Millis, Ticks};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -107,6 +107,18 @@ impl Ledger {
             self.markets.entry(symbol.clone()).or_default().push(name.clone());
             let known = old.remove(&name).filter(|feed| feed.is_of(&info));
             self.feeds.insert(name, known.unwrap_or_else(|| Feed::new(info, symbol)));
+        }
+    }
+
+    /// Takes this key's votes where a jump waits, so that a restart does not confirm it with a copy.
+    pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
+        for mark in marks.iter().filter(|it| it.jump.is_some()) {
+            for vote in mark.votes.iter().filter(|it| it.key == key) {
+                let latest = vote.time + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
+                for feed in self.feeds.values_mut() {
+                    feed.note_earlier(mark.market, vote.price, latest);
+                }
+            }
         }
     }
 
@@ -234,6 +246,9 @@ impl Ledger {
             bail!(failure);
         }
         if !self.feeds.values().any(Feed::was_taken) {
+            if let Some(copy) = last(Reason::NotNewer) {
+                bail!(copy);
+            }
             let cause = last(Reason::OtherSymbol).or_else(|| last(Reason::NoQuote));
             bail!("it named none of the markets: {}", cause.unwrap_or("it was empty".into()));
         }

@@ -5,7 +5,7 @@ mod mock;
 
 use crate::{Up, kestrel, number, outcome};
 use mock::Mock;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Stdio};
@@ -268,6 +268,37 @@ fn lines_are_fed_until_they_end_and_what_is_no_quote_moves_no_mark() {
     );
     let mock = Mock::start(None);
     up.play(&format!("oracle http://{} !> say where a message has its quotes", mock.address));
+}
+
+#[test]
+fn a_restarted_feeder_does_not_confirm_its_own_wild_quote() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let (before, time) = (mark(&up), number(&up.json("markets")[0]["mark_time"]));
+    let (timed, untimed) = (format!("BTC 130000 {time}\n"), "{\"p\":130000}\n");
+    assert!(pipe(&up, "", &timed).0);
+    for (flags, text) in [("", &*timed), ("--fixed-symbol BTC --price @.p", untimed)] {
+        let (succeeded, said) = pipe(&up, flags, text);
+        assert!(!succeeded && said.contains("may have sent that wild quote"), "{said}");
+    }
+    assert_eq!(mark(&up), before);
+    assert!(pipe(&up, "", "BTC 130000\n").0, "a line without a time is the operator's word");
+    until("the jump", || mark(&up) == 130_000);
+}
+
+#[test]
+fn idle_callers_of_its_health_leave_a_feeder_its_open_files() {
+    let (dir, mock) = (tempfile::tempdir().unwrap(), Mock::start(None));
+    let up = Up::start(dir.path());
+    let feeder = Feeder::start(&up, &mock, "http://MOCK --lines --market BTC --every 100");
+    let few = Rlimit { current: Some(256), maximum: Some(256) };
+    prlimit(Some(Pid::from_child(&feeder.child)), Resource::Nofile, few).unwrap();
+    let (address, patience) = (feeder.health.parse().unwrap(), Duration::from_secs(30));
+    let dial = |_| std::net::TcpStream::connect_timeout(&address, patience).unwrap();
+    let _idle = Vec::from_iter((0..300).map(dial));
+    mock.say(&["BTC 65100 NOW\n"]);
+    until("a price", || mark(&up) == 65_100);
+    assert_eq!(feeder.first_price(), "65100");
 }
 
 #[test]
