@@ -11,9 +11,7 @@ use std::{cmp::Ordering, io, ops::Range, sync::Arc};
 
 /// Keeps a reply well within a client's frame, however large its items are.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
-/// A search for a first answer that needs more pages than this leaves the request in doubt.
-const SEARCH_PAGES_MAX: u32 = 20_000;
-/// It reads this many besides, at each end of the updates that it searches.
+/// A search for a first answer reads this many pages besides its [`SEARCH_PAGES_MAX`], at each end of the updates that it searches.
 const EDGE_PAGES: usize = 16;
 
 /// The reading side of an archive. Its methods block on the disk.

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most orders, levels or history items in one reply.
 pub const PAGE_MAX: u32 = 5_000;
+/// The most pages of the archive that one [`Query::FirstAnswer`] goes through. Each has an update.
+pub const SEARCH_PAGES_MAX: u32 = 20_000;
 
 /// A question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,7 +48,11 @@ pub(super) enum Purpose {
         stream: Stream,
         round: u64,
     },
-    FirstAnswer(NotRun),
+    /// `from` is where this step of the search begins. The earlier updates are left for later ones.
+    FirstAnswer {
+        lead: NotRun,
+        from: UpdateSeq,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -202,7 +206,9 @@ impl Shard {
             }
             Purpose::Start { stream, .. } => (open, Query::StreamEnd(stream)),
             Purpose::History { stream, round } => self.next_page(conn, stream, round)?,
-            Purpose::FirstAnswer(lead) => (closed, Query::FirstAnswer(lead)),
+            Purpose::FirstAnswer { lead, from } => {
+                (closed, Query::FirstAnswer(NotRun { first: from, ..lead }))
+            }
         })
     }
 
@@ -272,7 +278,7 @@ impl Shard {
             }
             Purpose::Start { stream, round } => self.stream_found(conn, stream, round, result),
             Purpose::History { stream, round } => self.page_found(conn, stream, round, result),
-            Purpose::FirstAnswer(lead) => self.first_answer(conn, lead, result),
+            Purpose::FirstAnswer { lead, from } => self.first_answer(conn, lead, from, result),
         }
     }
 }

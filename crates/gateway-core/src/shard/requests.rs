@@ -203,11 +203,39 @@ impl Shard {
         } else if is_behind {
             connection.deferred.push(lead);
         } else {
-            self.read(conn, Purpose::FirstAnswer(lead));
+            self.read(conn, Purpose::FirstAnswer { lead, from: lead.first });
         }
     }
 
-    pub(super) fn first_answer(&mut self, conn: ConnId, lead: NotRun, result: QueryResult) {
+    /// A replica also says `TooOld` of a search that is too long, so that is tried in shorter steps,
+    /// newest first.
+    pub(super) fn first_answer(
+        &mut self,
+        conn: ConnId,
+        lead: NotRun,
+        from: UpdateSeq,
+        result: QueryResult,
+    ) {
+        let width = lead.last.0.saturating_sub(from.0);
+        let next = match result {
+            Err(QueryError::TooOld) if width >= SEARCH_PAGES_MAX.into() => {
+                Some((lead.last.0, lead.last.0 - width / 2))
+            }
+            Ok((_, Reply::FirstAnswer(None))) if from > lead.first => {
+                // Steps grow again, since a restore leaves a vast gap in the numbers.
+                Some((
+                    from.0 - 1,
+                    (from.0 - 1).saturating_sub(width.saturating_mul(2)).max(lead.first.0),
+                ))
+            }
+            _ => None,
+        };
+        if let Some((last, from)) = next
+            && self.connections.all[conn].find(lead.account, lead.id).is_some()
+        {
+            let lead = NotRun { last: UpdateSeq(last), ..lead };
+            return self.read(conn, Purpose::FirstAnswer { lead, from: UpdateSeq(from) });
+        }
         if self.connections.all[conn].settle(lead.account, lead.id).is_none() {
             return;
         }

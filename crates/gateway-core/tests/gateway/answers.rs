@@ -105,6 +105,29 @@ fn a_restarted_client_learns_what_became_of_its_requests() {
 }
 
 #[test]
+fn a_resend_is_settled_beyond_the_reach_of_one_search() {
+    let mut rig = Rig::new(1, Settings::default());
+    let first = rig.log_on(1, 0, Updates::AnswersOnly);
+    for ops in [&[order()][..], &[], &[order()], &[order()]] {
+        rig.users[first].session.submit(ops, None, ());
+        rig.run_ms(200);
+        (0..SEARCH_PAGES_MAX).for_each(|_| rig.venue.emit(AccountId(1), None, vec![Event::Done]));
+    }
+    let mut expected = rig.users[first].fates();
+    expected.insert(2, Fate::Refused(Refusal::Superseded));
+    let resend_all = |rig: &mut Rig| {
+        let user = rig.log_on(1, 0, Updates::AnswersOnly);
+        (0..4).for_each(|_| _ = rig.submit(user, order()));
+        rig.run_ms(3_000);
+        rig.users[user].fates()
+    };
+    assert_eq!(resend_all(&mut rig), expected);
+    rig.venue.archive_floor = 1;
+    expected.extend([(1, Fate::Unknown), (2, Fate::Unknown)]);
+    assert_eq!(resend_all(&mut rig), expected);
+}
+
+#[test]
 fn overload_keeps_throughput_bounds_the_queue_and_lets_cancels_through() {
     let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
     let (quoter, canceller) =

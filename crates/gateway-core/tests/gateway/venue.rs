@@ -171,9 +171,15 @@ impl Venue {
             Query::FirstAnswer(lead) if lead.first.0 <= self.archive_floor => {
                 Err(QueryError::TooOld)?
             }
+            // As if each update had a page of its own.
+            Query::FirstAnswer(lead) if lead.last.0 - lead.first.0 >= SEARCH_PAGES_MAX.into() => {
+                Err(QueryError::TooOld)?
+            }
             Query::FirstAnswer(lead) => {
-                let answers =
-                    |it: &Update| it.head.answer.is_some_and(|answer| answer.id == lead.id);
+                let answers = |it: &Update| {
+                    (lead.first..=lead.last).contains(&it.head.seq)
+                        && it.head.answer.is_some_and(|answer| answer.id == lead.id)
+                };
                 Reply::FirstAnswer(self.history(lead.account).into_iter().find(|it| answers(&it.1)))
             }
             _ => Reply::Markets(Vec::new()),
