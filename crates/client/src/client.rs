@@ -186,12 +186,13 @@ impl Client {
     }
 
     /// Has the account's quotes pulled when this client is dropped, dies or is cut off; or no longer.
-    /// It renews the lease by itself, also after a reconnection.
+    /// It renews the lease by itself, also after a reconnection. A call that fails leaves the last lease
+    /// in force, and one in doubt takes over if it runs.
     pub async fn cancel_on_disconnect(&self, lease: Option<Lease>) -> Result<Ack> {
-        _ = self.commands.send(Command::Renew(None));
-        let ack = self.run(Op::CancelOnDisconnect(lease.clone().map(Box::new))).await?;
-        _ = self.commands.send(Command::Renew(lease));
-        Ok(ack)
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        let ops = vec![Op::CancelOnDisconnect(lease.clone().map(Box::new))];
+        self.hand_over(ops, None, Waiter { sets_lease: Some(lease), ..self.waiter(sender, None) });
+        accepted(Pending { outcomes, _client: self.clone() }.wait().await?)
     }
 
     /// Waits until the session has ended for good, as when its key is revoked.
@@ -391,15 +392,18 @@ impl Client {
         receipt: Option<Answer<Receipt>>,
     ) -> Pending {
         let (sender, outcomes) = mpsc::unbounded_channel();
+        self.hand_over(ops, expires, self.waiter(sender, receipt));
+        Pending { outcomes, _client: self.clone() }
+    }
+
+    fn hand_over(&self, ops: Vec<Op>, expires: Option<Millis>, waiter: Waiter) {
         if self.identity.is_none() {
-            _ = sender.send(Err(ClientError::Refused(Refusal::NoKey)));
+            _ = waiter.outcomes.send(Err(ClientError::Refused(Refusal::NoKey)));
         } else if codec::encode(&ops).len() + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
-            _ = sender.send(Err(ClientError::Refused(Refusal::TooLarge)));
+            _ = waiter.outcomes.send(Err(ClientError::Refused(Refusal::TooLarge)));
         } else {
-            let waiter = self.waiter(sender, receipt);
             _ = self.commands.send(Command::Submit { ops, expires, waiter });
         }
-        Pending { outcomes, _client: self.clone() }
     }
 
     fn waiter(
@@ -408,7 +412,8 @@ impl Client {
         receipt: Option<Answer<Receipt>>,
     ) -> Waiter {
         let made = Instant::now();
-        Waiter { outcomes, receipt, made, deadline: Some(made + self.timeout).into() }
+        let deadline = Some(made + self.timeout).into();
+        Waiter { outcomes, receipt, sets_lease: None, made, deadline }
     }
 
     async fn ask(&self, message: ToGateway) -> Result<Notice<()>> {

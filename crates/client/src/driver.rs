@@ -21,6 +21,8 @@ pub(crate) struct Waiter {
     pub outcomes: mpsc::UnboundedSender<Result<Ack, ClientError>>,
     /// Gets the receipt of the call that the request queues.
     pub receipt: Option<Answer<Receipt>>,
+    /// The lease to renew once the request has been accepted, or that there is then none.
+    pub sets_lease: Option<Option<Lease>>,
     pub made: Instant,
     /// Cleared once the waiter has been told that the request is in doubt.
     pub deadline: Cell<Option<Instant>>,
@@ -35,8 +37,6 @@ pub(crate) enum Command {
     /// Somebody has noted the first request's identity, so it must not run under another.
     PinFirst,
     TellEnd(oneshot::Sender<ClientError>),
-    /// Keeps renewing this lease from now on, or none.
-    Renew(Option<Lease>),
     /// A query, a control or a status request. The driver fills in its id.
     Ask {
         message: ToGateway,
@@ -151,7 +151,6 @@ impl Driver {
             }
             Command::PinFirst => self.link.session.carry_from(2),
             Command::TellEnd(answer) => self.mourners.push(answer),
-            Command::Renew(lease) => self.lease = lease.map(|it| (it, Instant::now(), 0)),
             Command::Ask { mut message, deadline, answer } => {
                 self.next_question += 1;
                 self.link.must_stay |= is_control(&message);
@@ -221,6 +220,9 @@ impl Driver {
 
     fn acknowledge(&mut self, waiter: Waiter, ack: Ack) {
         self.clock.see(ack.head.time, waiter.made);
+        if let (Some(lease), Some(Event::Done)) = (waiter.sets_lease, ack.update.events.first()) {
+            self.lease = lease.map(|it| (it, Instant::now(), 0));
+        }
         if let (Some(receipt), Some(Event::Queued { call, .. })) =
             (waiter.receipt, ack.update.events.first())
         {
@@ -297,10 +299,12 @@ impl Driver {
         if let Some((lease, due, last)) = &mut self.lease
             && *due <= now
             && session.is_ready()
-            && !session.unanswered().any(|(seq, _)| seq == *last)
+            // A renewal would undo a change that is under way.
+            && !session.unanswered().any(|(seq, it)| seq == *last || it.sets_lease.is_some())
         {
             let outcomes = mpsc::unbounded_channel().0;
-            let waiter = Waiter { outcomes, receipt: None, made: now, deadline: Cell::new(None) };
+            let (receipt, sets_lease, deadline) = Default::default();
+            let waiter = Waiter { outcomes, receipt, sets_lease, made: now, deadline };
             *due = now + Duration::from_millis(lease.within.0 / 4);
             *last =
                 session.submit(&[Op::CancelOnDisconnect(Some(lease.clone().into()))], None, waiter);

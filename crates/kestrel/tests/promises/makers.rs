@@ -20,6 +20,7 @@ async fn quotes_stay_while_their_client_lives_and_go_when_it_does() {
     let maker = Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
     let lease = |within| Some(Lease { within: Millis(within), markets: vec![MARKET] });
     maker.cancel_on_disconnect(lease(3_000)).await.unwrap();
+    assert!(maker.cancel_on_disconnect(lease(1)).await.is_err(), "and that changes nothing");
     maker.place(order(1, Side::Buy, MARK - 1, 1_000)).await.unwrap();
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(open_orders().await, 1, "the client renews its lease");
