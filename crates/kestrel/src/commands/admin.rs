@@ -303,7 +303,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             settings::change(&sender, Amendment::Guards(guards.given())).await
         }
         AdminCommand::GrantOwner { account, owner: key } => {
-            set(Admin::GrantOwner { account, key }).await
+            once(Admin::GrantOwner { account, key }).await
         }
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await

@@ -458,3 +458,12 @@ fn a_retry_that_fails_keeps_the_reference_of_money_that_has_moved() {
         up.play(&format!("{line} => a repeat"));
     });
 }
+
+/// A second grant is rejected, since the first gave the account an owner.
+#[test]
+fn a_grant_in_doubt_is_settled_as_what_must_happen_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let said = up.hold_up(&format!("admin grant-owner 2 0x{}", "12".repeat(20))).0;
+    assert!(said.contains("--settle") && !said.contains("no harm"), "{said}");
+}
