@@ -45,6 +45,8 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         taker.order("ETH", True, 10, 2500, IOC)
     maker.order("SOL", True, 1, 140, GTC, cloid=cloid)
     maker.cancel_by_cloid("SOL", cloid)
+    (forgotten,) = rest(maker, "SOL", True, 1, [140])
+    cancel(maker, "SOL", [forgotten])
     lasting, _ = rest(maker, "SOL", True, 3, [141, 139])
     taker.order("SOL", False, 1, 141, IOC)
     traded = status(maker.order("SOL", True, 1, 142, GTC, cloid=Cloid.from_int(2)))["resting"]
@@ -84,6 +86,8 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
     for name in (cloid, Cloid.from_int(404)):
         lost = venue.post("/info", {"type": "orderStatus", "user": user, "oid": name.to_raw()})
         assert (lost.status_code, lost.json()) == (206, {"status": "unknownOid"})
+    lost = venue.post("/info", {"type": "orderStatus", "user": user, "oid": forgotten})
+    assert lost.status_code == 400 and "may lie before" in lost.text
     assert venue.post("/info", history).status_code == 206
     assert info.query_order_by_cloid(user, Cloid.from_int(2))["order"]["status"] == "filled"
     # A later order with its id may have gone unseen.

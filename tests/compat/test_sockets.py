@@ -145,6 +145,33 @@ def test_a_socket_with_prices_outlives_the_loss_of_every_replica(venue: Venue) -
         assert [json.loads(socket.recv())["channel"] for _ in range(8)] == ["allMids"] * 8
 
 
+def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
+    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
+
+    async def listen() -> None:
+        async with connect_ccxt(venue, 2, ccxt.pro) as client:
+            trades = asyncio.ensure_future(client.watch_trades("BTC/USDC:USDC"))
+            await client.watch_order_book("BTC/USDC:USDC")
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            with pytest.raises(ccxt.ExchangeError, match="gets no blocks"):
+                await asyncio.wait_for(trades, 60)
+
+    with connect(venue) as socket:
+        say(socket, method="subscribe", subscription={"type": "trades", "coin": "BTC"})
+        try:
+            asyncio.run(listen())
+            assert "gets no blocks" in socket.recv()
+            assert say(socket, method="ping")["channel"] == "error", "the next warning, and no pong"
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        venue.command("cluster", "wait")
+        eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
+        eventually(lambda: say(socket, method="ping")["channel"] == "pong")
+    eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
+
+
 def test_reads_do_not_fail_with_the_replica_that_had_them(venue: Venue) -> None:
     stop = Event()
 

@@ -83,7 +83,10 @@ impl FromRequestParts<Arc<Api>> for Scope {
                 }
             }
             Some(token) if api.venue.rules().await?.shares_addresses() => {
-                let _permit = api.actions.try_acquire().map_err(|_| ApiError::Busy)?;
+                let is_new =
+                    api.venue.directory.known(Some(token.account), token.public()).is_none();
+                let permit = is_new.then(|| api.strangers.try_acquire());
+                let _permit = permit.transpose().map_err(|_| ApiError::Busy)?;
                 let key = api.venue.key(Some(token.account), token.public()).await?;
                 let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
                 Ok(Self::Account(key.account))

@@ -14,6 +14,7 @@ mod hex_text;
 mod info;
 mod past;
 mod shapes;
+mod shares;
 mod signing;
 mod tokens;
 mod venue;
@@ -35,16 +36,17 @@ use axum::{Json, Router, response::Response};
 use error::{ApiError, Result};
 use kestrel_gateway::Handle;
 use serde_json::Value;
+use shares::Shares;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 use venue::Venue;
 
 /// The largest request: room for a deployment's code in hex.
 const REQUEST_BYTES_MAX: usize = 2 * kestrel_types::REQUEST_BYTES_MAX + (4 << 10);
-/// Reads share the matching thread with native clients, so only so many may wait at once.
+/// Reads share the matching thread with native clients, so only so many may wait at once. This and
+/// the other limits on [`Shares`] are one caller's.
 const READS_MAX: usize = 512;
 const ACTIONS_MAX: usize = 8_192;
-/// Of callers with a token, and as many of others, so that those cannot keep these out.
 const SOCKETS_MAX: usize = 4_096;
 /// A message on a socket that anyone may open: room for the largest batch of orders.
 const PUBLIC_MESSAGE_BYTES_MAX: usize = 192 << 10;
@@ -55,11 +57,12 @@ struct Api {
     books: ws::Books,
     account_data: AccountData,
     tokens: tokens::Tokens,
-    reads: Semaphore,
-    actions: Semaphore,
-    /// For those who may read some account, and for the rest.
-    sockets: [Arc<Semaphore>; 2],
-    feeds: Semaphore,
+    /// Requests that wait to learn whose their token is.
+    strangers: Semaphore,
+    reads: Shares,
+    actions: Shares,
+    sockets: Shares,
+    feeds: Shares,
 }
 
 /// Serves `/info`, `/exchange` and `/ws`, also under `/t/TOKEN`.
@@ -69,10 +72,11 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         books: ws::Books::default(),
         account_data,
         tokens: tokens::Tokens::default(),
-        reads: Semaphore::new(READS_MAX),
-        actions: Semaphore::new(ACTIONS_MAX),
-        sockets: [(); 2].map(|()| Arc::new(Semaphore::new(SOCKETS_MAX))),
-        feeds: Semaphore::new(FEEDS_MAX),
+        strangers: Semaphore::new(ACTIONS_MAX),
+        reads: Shares::new(READS_MAX),
+        actions: Shares::new(ACTIONS_MAX),
+        sockets: Shares::new(SOCKETS_MAX),
+        feeds: Shares::new(FEEDS_MAX),
     };
     // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.
     let bases = ["", "/", "/t/{token}", "/t/{token}/"].into_iter();
@@ -101,8 +105,7 @@ async fn post_exchange(
 
 async fn open_socket(caller: Caller, upgrade: WebSocketUpgrade) -> Result<Response> {
     let is_public = matches!(caller.scope(), exchange::Scope::Named);
-    let places = caller.api.sockets[usize::from(is_public)].clone();
-    let permit = places.try_acquire_owned().map_err(|_| ApiError::Busy)?;
+    let permit = caller.api.sockets.take(caller.scope())?;
     let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
     let upgrade = upgrade.max_message_size(bytes).max_frame_size(bytes).read_buffer_size(4 << 10);
     Ok(upgrade.on_upgrade(async move |socket| {

@@ -30,7 +30,7 @@ impl Tokens {
         if let Some(pass) = self.0.lock().get(&name).filter(|it| it.is_live()) {
             return Ok(pass.clone());
         }
-        let _permit = api.reads.try_acquire().map_err(|_| ApiError::Busy)?;
+        let _permit = api.strangers.try_acquire().map_err(|_| ApiError::Busy)?;
         let found = api.venue.handle.watch_key(account, key).await?;
         // The secret of a key that can trade must never get into the habit of travelling in URLs.
         let pass = found.filter(|it| it.key.role == Role::Reader).ok_or(ApiError::BadToken)?;

@@ -80,7 +80,7 @@ impl Ids {
 /// The body of the response. What had no effect for a reason of its own is an `err` status, as on
 /// Hyperliquid; outages and doubts are HTTP errors, which clients do not take for a rejection.
 pub async fn answer(api: &Api, scope: Scope, signed: Result<Signed>, turn: Turn) -> Result<Value> {
-    let (venue, permit) = (&api.venue, api.actions.try_acquire());
+    let (venue, permit) = (&api.venue, api.actions.take(scope));
     let checked = match permit {
         Ok(_) => async { Checked::of(venue, scope, signed?).await }.await,
         Err(_) => Err(ApiError::Busy),

@@ -10,7 +10,7 @@ use crate::venue::Venue;
 use kestrel_types::*;
 
 /// The accounts that a caller may bring actions for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Scope {
     /// Only those that the actions name themselves.
     Named,

@@ -1,7 +1,7 @@
 //! Reads of an account's orders and past. An address without an account has none, as on Hyperliquid.
 
 use super::Answer;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, OrderShape};
 use crate::venue::{ask, holding};
@@ -54,10 +54,15 @@ pub async fn order_status(
     user: Hex<20>,
     name: OrderRef,
 ) -> Result<Partial<Answer>> {
+    let is_id = matches!(name, OrderRef::Id(_));
     let Partial { value: story, since } = match past(caller, user).await? {
         Some(past) => past.order(name).await?,
         None => None.into(),
     };
+    // A bot has an id only of an order that there was, and clients take a 206 for the whole truth.
+    if let Some(since) = since.filter(|_| is_id && story.is_none()) {
+        return Err(ApiError::NotKept(since));
+    }
     let value = match shapes::order_states(&caller.api.venue, story.as_slice()).await?.pop() {
         Some(order) => json!({"status": "order", "order": order}),
         None => json!({"status": "unknownOid"}),

@@ -7,7 +7,7 @@ mod market;
 
 pub use answer::Answer;
 
-use crate::error::{ApiError, Result, invalid};
+use crate::error::{Result, invalid};
 use crate::exchange::action::{CallWire, OrderName};
 use crate::past::Partial;
 use crate::venue::ask;
@@ -86,7 +86,7 @@ pub fn check_dex(request: &Value) -> Result<()> {
 }
 
 pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Answer>> {
-    let _permit = caller.api.reads.try_acquire().map_err(|_| ApiError::Busy)?;
+    let _permit = caller.api.reads.take(caller.scope())?;
     let venue = &caller.api.venue;
     let (info, kind) = (Info::deserialize(&request)?, request["type"].to_string());
     check_dex(&request)?;

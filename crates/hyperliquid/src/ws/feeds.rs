@@ -75,7 +75,7 @@ impl Feed {
         outbox: &Outbox,
         confirmed: &mut bool,
     ) -> Result<Infallible> {
-        let _permit = caller.api.feeds.try_acquire().map_err(|_| ApiError::Busy)?;
+        let _permit = caller.api.feeds.take(caller.scope())?;
         let venue = &caller.api.venue;
         crate::info::check_dex(&subscription)?;
         let mut echo = json!({"method": "subscribe", "subscription": subscription});

@@ -16,13 +16,14 @@ use crate::error::{ApiError, Result, invalid};
 use axum::extract::ws::{Message, WebSocket};
 use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};
+use kestrel_types::BlockHead;
 use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, interval_at, timeout};
+use tokio::time::{Instant, interval_at, sleep, timeout};
 
 const QUEUED_MESSAGES_MAX: usize = 64;
 const FEEDS_MAX: usize = 1_000;
@@ -32,6 +33,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that only listens still answers the pings that it is sent.
 const PING_EVERY: Duration = Duration::from_secs(40);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+const LOOK_FOR_BLOCKS_EVERY: Duration = Duration::from_secs(10);
+const NO_BLOCKS: &str =
+    "This gateway gets no blocks, so subscriptions are behind until it does. Another may be level.";
 
 #[derive(Deserialize)]
 #[serde(tag = "method", rename_all = "camelCase")]
@@ -79,6 +83,8 @@ struct Socket {
     feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
     places: Arc<parking_lot::Mutex<Places>>,
     posts: Posts,
+    /// The block at which the gateway was last found to stand still.
+    stuck_at: Arc<parking_lot::Mutex<Option<BlockHead>>>,
 }
 
 pub async fn serve(caller: Caller, socket: WebSocket) {
@@ -91,6 +97,20 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
         feeds: HashMap::new(),
         places: Arc::default(),
         posts: Posts::default(),
+        stuck_at: Arc::default(),
+    };
+    let (outbox, stuck_at) = (socket.outbox.clone(), socket.stuck_at.clone());
+    // An open, silent socket would pass for a quiet market. But the official SDK never reconnects,
+    // and the whole venue may be down, so it is told and not closed.
+    let watch = async {
+        loop {
+            let before = caller.api.venue.handle.head();
+            sleep(LOOK_FOR_BLOCKS_EVERY).await;
+            if caller.api.venue.handle.head() == before {
+                *stuck_at.lock() = before;
+                outbox.send("error", NO_BLOCKS.into()).await;
+            }
+        }
     };
     let write = async {
         let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
@@ -114,17 +134,23 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
             }
         }
     };
-    tokio::select!(biased; () = caller.lapsed() => {}, () = write => {}, () = read => {});
+    tokio::select!(biased; () = caller.lapsed() => {}, () = write => {}, () = read => {}, () = watch => {});
     drop(socket);
     _ = timeout(STALL_TIMEOUT, sink.close()).await;
 }
 
 impl Socket {
+    fn is_stuck(&self) -> bool {
+        self.stuck_at.lock().is_some_and(|at| self.caller.api.venue.handle.head() == Some(at))
+    }
+
     async fn handle(&mut self, text: &str) -> Result<()> {
         while self.tasks.try_join_next().is_some() {}
         self.feeds.retain(|_, (task, _)| !task.is_finished());
         let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
         match serde_json::from_str(text)? {
+            // ccxt connects again when its pings go unanswered.
+            Method::Ping if self.is_stuck() => {}
             Method::Ping => outbox.send("pong", Value::Null).await,
             Method::Subscribe { .. } | Method::Unsubscribe { .. }
                 if text.len() > SUBSCRIBE_BYTES_MAX =>
