@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_types::{LinkMessage, LinkVersion, frame};
-use std::{future, io, pin::Pin};
+use std::{future, io, pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const READ_BYTES_MIN: usize = 16 << 10;
@@ -17,6 +17,8 @@ pub struct FrameReader<R> {
     pub(crate) lapse: Lapse,
     /// The longest frame that it accepts.
     pub bytes_max: usize,
+    /// How long a read waits for any byte, before it fails with [`io::ErrorKind::TimedOut`].
+    pub silence_max: Option<Duration>,
     /// The version in which messages arrive.
     pub version: LinkVersion,
     /// Where the replica that dialled says that it listens.
@@ -27,7 +29,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads frames of at most `bytes_max` from `stream`.
     pub fn new(stream: R, bytes_max: usize, version: LinkVersion) -> Self {
         let lapse = Box::pin(future::pending());
-        Self { stream, buffer: BytesMut::new(), lapse, bytes_max, version, caller_address: None }
+        let (buffer, silence_max, caller_address) = Default::default();
+        Self { stream, buffer, lapse, bytes_max, silence_max, version, caller_address }
     }
 
     /// The next frame's body. The end of the stream is an error. So is the end of the other end's
@@ -47,6 +50,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                     return Err(crate::hello::refused(why));
                 }
                 count = self.stream.read_buf(&mut self.buffer) => count?,
+                () = pass(self.silence_max) => return Err(io::ErrorKind::TimedOut.into()),
             };
             if count == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
@@ -57,6 +61,14 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// The next message.
     pub async fn receive<T: LinkMessage>(&mut self) -> io::Result<T> {
         T::decode(self.version, &self.next_frame().await?).map_err(invalid)
+    }
+}
+
+/// Ends after this time, or never.
+async fn pass(time: Option<Duration>) {
+    match time {
+        Some(time) => tokio::time::sleep(time).await,
+        None => future::pending().await,
     }
 }
 

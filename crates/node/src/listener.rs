@@ -1,7 +1,10 @@
 //! Accepts links, and passes what arrives on them to the stages.
 
 use crate::rights::{Rights, Verdict};
-use crate::{peers::ping, wiring::Wiring};
+use crate::{
+    peers::{next_message, ping},
+    wiring::Wiring,
+};
 use kestrel_net::{Caller, Door, LinkReader, LinkWriter, Linker, NodeName};
 use kestrel_replica::Input;
 use kestrel_types::node_wire::{FromReplica, ToReplica};
@@ -52,7 +55,7 @@ async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
 
 async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Wiring) -> io::Result<()> {
     loop {
-        let input = Input::from_peer(peer, reader.receive().await?);
+        let input = Input::from_peer(peer, next_message(&mut reader).await?);
         if !wiring.peers.is_isolated() {
             post_when_room(input, wiring).await;
         }
@@ -98,7 +101,7 @@ async fn serve_link(
     };
     let ended = tokio::select! {
         ended = hear => ended,
-        ended = drain.write_to(writer) => ended,
+        ended = drain.write_to(writer, None) => ended,
         () = closed.notified() => {
             tracing::warn!(%name, "closed a link whose queue overflowed");
             Ok(())

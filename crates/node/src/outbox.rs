@@ -5,7 +5,8 @@ use kestrel_types::{LinkMessage, LinkVersion, frame};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use tokio::sync::mpsc;
+use std::time::Duration;
+use tokio::{sync::mpsc, time::timeout};
 
 /// Queued frames are gathered into writes of about this size.
 const WRITE_BYTES: usize = 256 << 10;
@@ -62,10 +63,19 @@ impl Drain {
     /// Writes until the socket fails or every [`Outbox`] is gone.
     ///
     /// A peer may come back as another release. What was encoded for its old link is then dropped.
-    pub async fn write_to(&mut self, mut writer: LinkWriter) -> io::Result<()> {
+    /// An empty frame goes out whenever nothing else has for `idle_max`.
+    pub async fn write_to(
+        &mut self,
+        mut writer: LinkWriter,
+        idle_max: Option<Duration>,
+    ) -> io::Result<()> {
         self.shared.version.store(writer.version.0, Relaxed);
-        while let Some(first) = self.frames.recv().await {
-            self.take(first, &mut writer);
+        loop {
+            match timeout(idle_max.unwrap_or(Duration::MAX), self.frames.recv()).await {
+                Ok(Some(first)) => self.take(first, &mut writer),
+                Ok(None) => return Ok(()),
+                Err(_) => writer.queue(&()),
+            }
             while writer.queued_bytes() < WRITE_BYTES
                 && let Ok(next) = self.frames.try_recv()
             {
@@ -73,7 +83,6 @@ impl Drain {
             }
             writer.flush().await?;
         }
-        Ok(())
     }
 
     fn take(&self, (version, frame): Frame, writer: &mut LinkWriter) {

@@ -8,7 +8,7 @@ use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_log::Membership;
 use kestrel_net::{Address, LinkReader, LinkWriter, Linker, NodeName, Roll, complain};
 use kestrel_replica::PeerMessage;
-use kestrel_types::{HistoryId, LinkVersions, NodeId};
+use kestrel_types::{HistoryId, LinkMessage, LinkVersion, LinkVersions, NodeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -18,10 +18,12 @@ use tokio::runtime::Handle;
 
 /// What may wait for one link. Beyond it, messages are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
-/// The far end of a link says that it is there this often.
+/// Each end of a link says that it is there this often, so that loss is noticed in either direction.
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// TCP alone would back off for minutes in a long partition, and stay silent well past its end.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// Before it, the end that dialled says nothing while it is idle.
+const BOTH_PING_SINCE: LinkVersion = LinkVersion(4);
 const REDIAL: Duration = Duration::from_millis(50);
 /// How long a link that is being replaced stays open and unused.
 const OVERLAP: Duration = Duration::from_secs(1);
@@ -156,9 +158,22 @@ pub(crate) async fn ping(mut writer: LinkWriter) -> io::Result<()> {
     }
 }
 
-async fn until_silent(reader: &mut LinkReader) -> io::Result<()> {
+/// The next message on a link that a peer dialled. It fails if the peer's bytes stop arriving.
+pub(crate) async fn next_message(reader: &mut LinkReader) -> io::Result<PeerMessage> {
+    reader.silence_max = (reader.version >= BOTH_PING_SINCE).then_some(SILENCE_MAX);
     loop {
-        tokio::time::timeout(SILENCE_MAX, reader.next_frame()).await??;
+        let frame = reader.next_frame().await?;
+        if !frame.is_empty() {
+            return PeerMessage::decode(reader.version, &frame)
+                .map_err(|error| io::Error::new(ErrorKind::InvalidData, error));
+        }
+    }
+}
+
+async fn until_silent(reader: &mut LinkReader) -> io::Result<()> {
+    reader.silence_max = Some(SILENCE_MAX);
+    loop {
+        reader.next_frame().await?;
     }
 }
 
@@ -176,8 +191,9 @@ async fn dial(
         };
         match link.await {
             Ok((mut reader, writer)) => {
+                let idle_max = (writer.version >= BOTH_PING_SINCE).then_some(PING_EVERY);
                 let ended = tokio::select! {
-                    ended = drain.write_to(writer) => ended,
+                    ended = drain.write_to(writer, idle_max) => ended,
                     ended = until_silent(&mut reader) => ended,
                 };
                 if ended.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {

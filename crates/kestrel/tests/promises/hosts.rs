@@ -4,6 +4,7 @@ use crate::{user::PATIENCE, venue::*};
 use kestrel_net::NodeName;
 use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::{fs::File, net::TcpStream, process::Command};
+use tokio::{io::AsyncReadExt, io::AsyncWriteExt, sync::watch};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
 
@@ -88,4 +89,49 @@ async fn a_leader_that_no_gateway_reaches_makes_way() {
         |all: &[ReplicaStatus]| all.iter().find(|it| it.pulse.leads && it.id != leader).map(drop);
     venue.cluster.wait_for("another leader", PATIENCE, another).await.unwrap();
     venue.operator.query(Query::Venue).await;
+}
+
+/// Relays connections, but drops what their callers send once `era` has changed. Answers still pass.
+async fn relay(listener: tokio::net::TcpListener, to: String, era: watch::Receiver<u32>) {
+    while let Ok((caller, _)) = listener.accept().await {
+        let Ok(callee) = tokio::net::TcpStream::connect(&to).await else { continue };
+        let (born, era) = (*era.borrow(), era.clone());
+        let ((mut said, mut back), (mut answers, mut on)) =
+            (caller.into_split(), callee.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut answers, &mut back).await });
+        tokio::spawn(async move {
+            let mut bytes = [0; 4096];
+            while let Ok(count @ 1..) = said.read(&mut bytes).await {
+                if *era.borrow() == born {
+                    _ = on.write_all(&bytes[..count]).await;
+                }
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_between_replicas_that_loses_only_data_is_dialled_again() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let (config, (era, eras)) = (venue.cluster.config().clone(), watch::channel(0));
+    let mut text = std::fs::read_to_string(config.path()).unwrap();
+    for id in [2, 3].map(NodeId) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let there = config.replica(id).unwrap().address.to_string();
+        text = text.replace(&there, &listener.local_addr().unwrap().to_string());
+        tokio::spawn(relay(listener, there, eras.clone()));
+    }
+    let (file, mut shell) = (config.dir.join("relayed.toml"), Command::new("sh"));
+    std::fs::write(&file, text).unwrap();
+    shell.args(["-c", "exec \"$0\" replica --id 1 --cluster \"$1\" --data \"$2\"", BINARY]);
+    shell.arg(&file).arg(venue.cluster.data_dir(NodeId(1)));
+    venue.cluster.run_as(NodeName::Replica(NodeId(1)), shell).unwrap();
+    [4, 5].into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(NodeId(id))));
+    for round in 1..=2 {
+        // Nothing commits unless the first replica is heard.
+        let status = venue.status_when(NodeId(2), "it to serve", |it| it.pulse.serves).await;
+        let goal = status.pulse.executed.number.0 + 10;
+        venue.status_when(NodeId(2), "blocks", |it| it.pulse.executed.number.0 > goal).await;
+        era.send_replace(round);
+    }
 }
