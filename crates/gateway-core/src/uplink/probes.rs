@@ -34,7 +34,9 @@ impl Uplink {
     fn majority_reach(&self, now: Duration, counts: impl Fn(&Link) -> bool) -> Option<BlockId> {
         let alive = self.links.values().filter(|link| link.is_alive(now));
         let reaches = alive.filter_map(|link| Some((link, link.probes.reach?)));
-        let majority = reaches.clone().map(|(_, reach)| reach.majority).max()?;
+        // One that is behind may be of an earlier, larger membership, and never hear of its removal.
+        let (_, majority) = reaches.clone().map(|(_, it)| (it.block, it.majority)).max()?;
+        let reaches = reaches.filter(|(_, reach)| reach.majority <= majority);
         let blocks = reaches.filter(|(link, _)| counts(link)).map(|(_, reach)| reach.block);
         let (count, last) =
             blocks.fold((0, None), |(count, last), it| (count + 1, last.max(Some(it))));

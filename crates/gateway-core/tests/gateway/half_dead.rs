@@ -119,3 +119,15 @@ fn a_gateway_that_reaches_the_leader_but_no_majority_says_that_it_does_not_serve
         assert_eq!(replica(&mut rig, NODES[0]).plight, (!serves).then_some(Plight::CutOff));
     }
 }
+
+#[test]
+fn a_replica_that_missed_its_removal_does_not_raise_the_majority() {
+    let (mut rig, guest) = rig_with_guest();
+    replica(&mut rig, NODES[2]).is_deaf = true;
+    rig.run_ms(300);
+    let reach = Some(node_wire::Reach { block: BlockId::default(), majority: 4 });
+    rig.gateway.uplink.receive(rig.now, NODES[2], node_wire::FromReplica::Logged { id: 0, reach });
+    rig.venue.close();
+    rig.run_ms(300);
+    assert_eq!(read(&mut rig, guest).err(), None);
+}
