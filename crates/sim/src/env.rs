@@ -71,7 +71,7 @@ pub(crate) struct Env {
     /// No new fault is drawn until then.
     pub lull_until: Duration,
     pub ledger: Ledger,
-    /// Set once the run has gone beyond the promises, so that nothing more can be judged.
+    /// Set once the run has gone beyond the promises. What clients had seen until then is still judged.
     pub is_cut_short: bool,
     /// The rare events that the last step brought.
     pub cues: Vec<Cow<'static, str>>,
@@ -229,11 +229,14 @@ impl Env {
             Err(wrong) => self.violation(wrong),
         }
         if self.is_cut_short {
+            let summary = checker.into_summary();
+            let found = summary.violations().iter();
+            self.outcome.violations.extend(found.map(ToString::to_string));
             return self.outcome;
         }
         let Outcome { mut violations, mut tally } = self.outcome;
         let mut verdict = checker.finish();
-        // A run that was cut short has an incomplete history.
+        // A run that ended at a violation has an incomplete history.
         if let (Err(gap), true) = (replay.finish(&mut verdict), violations.is_empty()) {
             violations.push(format!("a request ran, but its client was never told: {gap}"));
         }

@@ -190,7 +190,7 @@ impl Host {
         let archive_bytes = env.weather.has(Trouble::Ageing).then_some(env.weather.archive_bytes);
         let mut config =
             Config { allow_faults: true, records, archive_bytes, ..Config::new(consensus) };
-        weather::shrink(&mut config, env.weather.has_narrow_log, &mut env.random);
+        weather::shrink(&mut config, &env.weather, &mut env.random);
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
         self.disk.set_capacity(self.capacity);

@@ -37,6 +37,8 @@ pub(crate) struct Simulation {
     /// Until then none is aimed, since each volley brings on more rare events.
     reloads_until: Duration,
     closing: Option<Closing>,
+    /// What kept the last attempt at it from ending. Every other one only waits for new readings.
+    last_problem: String,
     over: bool,
 }
 
@@ -68,6 +70,7 @@ impl Simulation {
             aimed_at: BTreeMap::new(),
             reloads_until: ms(500),
             closing: None,
+            last_problem: String::new(),
             over: false,
         }
     }
@@ -210,11 +213,15 @@ impl Simulation {
                     self.auditor.watches.values().filter_map(|watch| watch.status.as_ref());
                 let waits = statuses.filter_map(|it| Some((it.id.0, it.waiting_for.as_ref()?)));
                 env.violation(format!(
-                    "no recovery: {problem}; waits: {:?}",
+                    "no recovery: {problem}; before that: {}; waits: {:?}",
+                    self.last_problem,
                     Vec::from_iter(waits)
                 ));
             }
-            Err(problem) => tracing::debug!(problem),
+            Err(problem) => {
+                tracing::debug!(problem);
+                self.last_problem = problem;
+            }
         }
     }
 }

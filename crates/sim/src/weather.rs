@@ -255,7 +255,7 @@ impl Weather {
 
 /// Shrinks a replica's sizes, so that a few seconds of light traffic cross all of them. None may
 /// change a result, so each start of each replica draws its own.
-pub(crate) fn shrink(config: &mut Config, is_narrow: bool, random: &mut impl Rng) {
+pub(crate) fn shrink(config: &mut Config, weather: &Weather, random: &mut impl Rng) {
     config.consensus.limits = Limits {
         piece_bytes: one_of(random, &[200, 2_000, 256 << 10]),
         appends_in_flight: one_of(random, &[8, 64]),
@@ -264,11 +264,12 @@ pub(crate) fn shrink(config: &mut Config, is_narrow: bool, random: &mut impl Rng
         retain_bytes: one_of(random, &[0, 5_000, 256 << 20]),
         retain_entries: one_of(random, &[0, 30, 20_000]),
     };
-    if is_narrow {
+    if weather.has_narrow_log {
         config.consensus.limits =
             Limits { piece_bytes: 200, appends_in_flight: 8, ..Limits::default() };
     }
-    config.consensus.timing.settle_window = ms(one_of(random, &[20, 72]));
+    // A trial begins about three steps after its close. Any shorter window is lost even in the calm.
+    config.consensus.timing.settle_window = ms(one_of(random, &[20, 72])).max(weather.step * 5);
     config.planners = random.random_range(0..3);
     config.checkpoint_boundaries = random.random_range(1..4);
     config.catch_up_boundaries = one_of(random, &[1, 2, 100]);
