@@ -14,7 +14,7 @@ An order that raises exposure gets `StalePrice` on the same ground, so a stop th
 
 A later test found two more uses of the halted mark. A wrong high price multiplied a short's margin, and so liquidated the pool's other
 positions. And a wrong low one used up a vault's loss limit for good. A liquidation now counts a short's margin at the lowest price seen, and a
-limit follows equity at the best. The cushions of a stop and of a liquidation still weigh positions at their marks.
+limit follows equity at the best. [Other uses](halted-price-pays-for-sales.md) were mended later.
 
 **Test.** `a_wrong_price_in_a_halted_market_only_holds_a_stop_up_too`, `..._fails_no_pool_by_its_margin` and `..._uses_up_no_limit`.
 

@@ -1,6 +1,6 @@
 """Orders whose cancel-all is done still show in the book, and keep another account's order from resting.
 
-Trigger: an account rests 300,000 bids at 99, and cancels all. Once that is acknowledged, another offers at 98.
+Trigger: an account rests 900,000 bids at 19, and cancels all. Once that is acknowledged, another offers at 18.
 Right: the offer rests, and the book shows no bid. With CONTROL=1 there are 3,000 bids.
 """
 
@@ -9,20 +9,21 @@ from venue import *
 
 
 def case(venue):
-    venue.market("BTC", 100)
+    venue.market("BTC", 20)
     venue.cli("admin", "limits", "--open-orders", 1_000_000)
     maker, other = venue.trader(10_000_000), venue.trader(10_000)
-    link, count = Native(venue, maker.key), 3 if CONTROL else 300
-    for n in range(count):
-        link.request([place(1 + 1_000 * n + at, False, 99, 1) for at in range(1_000)])
+    link, count = Native(venue, maker.key), 3 if CONTROL else 900
+    link.pump(
+        ([place(1 + 1_000 * n + at, False, 19, 1) for at in range(1_000)] for n in range(count)), 10
+    )
     need(maker.account()["open_orders"] == count * 1_000, "not all bids rest")
-    offer = other.sign(batch(wire(0, False, 1, 98)))
+    offer = other.sign(batch(wire(0, False, 1, 18)))
     need(link.request([CANCEL_ALL])[0] == ANSWERED, "the cancel-all got no answer")
     shown = [(level["px"], level["sz"]) for level in venue.info("l2Book", coin="BTC")["levels"][0]]
     got = statuses(venue.post("/exchange", offer)[1])[0]
     if shown or "resting" not in got:
         raise Wrong(
-            f"after the cancel-all was done the book showed the bids {shown}, and an offer at 98 got {got}"
+            f"after the cancel-all was done the book showed the bids {shown}, and an offer at 18 got {got}"
         )
     return "the book was empty, and the offer rests"
 

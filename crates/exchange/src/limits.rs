@@ -55,6 +55,9 @@ pub const PROTECTION_TIME_MAX: Millis = Millis(3_600_000);
 pub const BACKED_ORDERS: usize = 64;
 /// How many doomed orders one stake looks for before it is the turn of the next.
 pub const DOOMED_TURN: u32 = 250;
+/// The further looks of a close whose block has used its removals, unless the last close left some. With those
+/// shares, that is all the orders that an account may have by default.
+pub const DOOMED_BURST: u32 = 400_000;
 /// Resting orders that one failing account may meet.
 pub const TURN_STEPS: u32 = 10_000;
 /// Accounts with this many stakes wait for those with fewer.

@@ -32,6 +32,11 @@ impl Machine {
         self.slow.start_dry_run(sender, call).map_err(QueryError::Rejected)
     }
 
+    /// Has a dry run forget what it read before a seal. Says whether it must then be computed again.
+    pub fn renew_dry_run(&self, run: &mut DryRun) -> bool {
+        self.slow.renew_dry_run(run)
+    }
+
     /// Settles a computed dry run, and undoes it. Gives `Busy` unless [`Machine::at_rest`], or if
     /// a seal since it was computed has left too much to do again.
     pub fn finish_dry_run(&mut self, run: DryRun) -> QueryResult {

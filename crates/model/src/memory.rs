@@ -75,13 +75,22 @@ impl Lanes {
         code: usize,
     ) -> Result<(), Revert> {
         let had = before.footprints();
-        for (deployer, bytes) in self.footprints() {
+        let mut footprints = Vec::from_iter(self.footprints());
+        footprints.sort_by_key(|it| it.0 != sender);
+        for (deployer, bytes) in footprints {
             let code = if deployer == sender { 8 * code as i64 } else { 0 };
             let more = bytes + code - had.get(&deployer).unwrap_or(&0);
             let MemoryInfo { used, limit } = self.memory.info(deployer);
             let used = used.saturating_add_signed(more);
-            need(used <= limit, Reject::MemoryFull).map_err(Revert::Refused)?;
-            self.memory.used.insert(deployer, used);
+            if used <= limit {
+                self.memory.used.insert(deployer, used);
+                continue;
+            }
+            let own = self.memory.info(sender);
+            let used = own.used.saturating_add_signed(more);
+            need(more <= 8_192 && used <= own.limit / 2, Reject::MemoryFull)
+                .map_err(Revert::Refused)?;
+            self.memory.used.insert(sender, used);
         }
         Ok(())
     }

@@ -17,6 +17,8 @@ const VALUE_BYTES: usize = 96;
 const PROGRAM_BYTES: usize = 4_096;
 /// Code is kept as it came, and compiled.
 pub(crate) const BYTES_PER_CODE_BYTE: usize = 8;
+/// What a call may store beyond a deployer's limit, in its sender's own memory.
+const SPILL_MAX: i64 = 8_192;
 const DEPOSITORS_MAX: usize = 64;
 
 /// One deployer's. The default has no record.
@@ -141,14 +143,24 @@ impl Host<'_> {
             let deployer = known.or_insert_with(|| programs.read().deployer(program));
             gain(deployer.unwrap_or(sender), writes.iter().map(|it| i64::from(it.1)).sum());
         }
+        gains.sort_unstable_by_key(|it| (it.0 != sender, it.0));
+        // Or whoever filled a program's memory could keep its users from leaving it.
         gains.into_iter().filter(|it| it.1 != 0).all(|(deployer, bytes)| {
-            let known = self.block.memory.get(&deployer).and_then(|it| it.value);
-            let MemoryInfo { used, limit } =
-                known.unwrap_or_else(|| self.snapshot.memory.read().of(deployer));
-            let used = used.saturating_add_signed(bytes);
-            self.block.memory.set(deployer, MemoryInfo { used, limit });
-            used <= limit
+            self.add_memory(deployer, bytes, 1)
+                || bytes <= SPILL_MAX && self.add_memory(sender, bytes, 2)
         })
+    }
+
+    /// Counts bytes for an account, unless it would then use more than one part in `ratio` of its limit.
+    fn add_memory(&mut self, account: AccountId, bytes: i64, ratio: u64) -> bool {
+        let known = self.block.memory.get(&account).and_then(|it| it.value);
+        let MemoryInfo { used, limit } =
+            known.unwrap_or_else(|| self.snapshot.memory.read().of(account));
+        let used = used.saturating_add_signed(bytes);
+        if used <= limit / ratio {
+            self.block.memory.set(account, MemoryInfo { used, limit });
+        }
+        used <= limit / ratio
     }
 }
 

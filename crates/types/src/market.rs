@@ -79,7 +79,7 @@ pub struct Limits {
 impl Limits {
     /// What a venue that begins under rules 4 has. An earlier one began with the default.
     pub fn of_a_new_venue() -> Self {
-        Self { open_orders_max: 100_000, ops_per_block_max: 10_000, ..Self::default() }
+        Self { open_orders_max: 500_000, ops_per_block_max: 20_000, ..Self::default() }
     }
 }
 

@@ -55,8 +55,8 @@ impl Engine {
             this.check_below_maintenance(pool)?;
             this.check_closable(market)?;
 
-            let (matched, reward) =
-                this.close_into_book(stake, &mut this.judge(pool).at_marks, ORDER_STEPS, out);
+            let mut totals = this.for_closing(pool, this.judge(pool)).at_marks;
+            let (matched, reward) = this.close_into_book(stake, &mut totals, ORDER_STEPS, out);
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);

@@ -259,15 +259,17 @@ impl Engine {
     pub(super) fn remove_doomed(&mut self, out: &mut Output) {
         self.firm_dooms.clear();
         let mut from = std::mem::take(&mut self.venue.turns.doomed);
+        // A long backlog keeps to the usual pace, which gateways can follow.
+        let is_burst = from == StakeKey::default() && self.block.work.is_spent(Phase::Removals);
+        let mut left = Phase::Doomed.share() + if is_burst { DOOMED_BURST } else { 0 };
         while let Some((&key, _)) = self.dooms.range(from..).next().or(self.dooms.first_key_value())
         {
-            let left = self.block.work.left(Phase::Doomed);
             let looks = self.take_turn(key, left.min(DOOMED_TURN), out);
             if left == 0 && self.dooms.contains_key(&key) {
                 self.venue.turns.doomed = key;
                 return;
             }
-            self.block.work.spend(Phase::Doomed, looks);
+            left -= looks;
             from = (key.0, MarketId(key.1.0 + 1));
         }
         self.books.forget_passed();

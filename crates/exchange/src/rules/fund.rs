@@ -108,7 +108,7 @@ impl Engine {
     /// Works the fund's positions off in the book.
     pub(super) fn sell_for_fund(&mut self, out: &mut Output) {
         let Some(pool) = self.fund_pool() else { return };
-        let mut equity = self.insurance();
+        let [mut equity, _] = self.insurance_span();
         for stake in self.stakes_in(pool) {
             if self.block.work.is_spent(Phase::FundSales) || !self.is_closable(stake) {
                 continue;

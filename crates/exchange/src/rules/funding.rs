@@ -126,7 +126,10 @@ impl Engine {
             if interval_ended || self.market_row(id).feed.funding_due {
                 let trust = self.trust(self.market_row(id));
                 let waits = matches!(trust, Trust::Halted | Trust::Jumping);
-                self.market_mut(id).feed.funding_due = waits;
+                let (now, market) = (self.venue.time, self.market_mut(id));
+                if !std::mem::replace(&mut market.feed.funding_due, waits) {
+                    market.risk.funding_fell_due = now;
+                }
                 paying.extend((!waits).then_some(id));
             }
         }
@@ -149,7 +152,12 @@ impl Engine {
     /// The time has stepped back across a funding, which will now fall due again. Skipping it then
     /// would spare the positions that are opened meanwhile. Returns the markets that gave money back.
     pub(super) fn take_funding_back(&mut self) -> Vec<MarketId> {
-        let (ids, mut repaying) = (self.market_ids(), Vec::new());
+        let interval = |time: Millis| time.0 / self.venue.limits.funding_interval.0;
+        // One that a halt has held up may have been due all along.
+        let was_early = |id: &MarketId| {
+            interval(self.market_row(*id).risk.funding_fell_due) > interval(self.venue.time)
+        };
+        let (ids, mut repaying) = (Vec::from_iter(self.market_ids().filter(was_early)), Vec::new());
         self.revalue(|markets| {
             for id in ids {
                 let market = markets.market(id);

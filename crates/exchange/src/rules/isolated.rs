@@ -104,14 +104,24 @@ impl Engine {
     }
 
     /// Keeps up to `most` of what a stake has borrowed, for a fill: what its orders no longer need,
-    /// or what the grown position does. Others' loans may have passed for free margin.
+    /// or what the position does. Others' loans may have passed for free margin. A fill that has only
+    /// `closed` some lots, at some cost, may spend their part of the position's own money.
     #[cold]
-    pub(super) fn keep_for_fill(&mut self, stake: StakeId, most: Atoms, has_grown: bool) {
+    pub(super) fn keep_for_fill(
+        &mut self,
+        stake: StakeId,
+        most: Atoms,
+        closed: Option<(Lots, Atoms)>,
+    ) {
         let Some(&borrowed) = self.borrowed.get(&self.stakes.key(stake)) else { return };
-        let margin = self.margin_of(stake, self.position(stake).size());
-        let lack = margin + borrowed - self.standing(Pool::Isolated(stake)).equity;
-        let spare = borrowed - self.need_of_orders(stake);
-        self.write_off(stake, if has_grown { spare.max(lack) } else { spare }.min(most));
+        let (held, own) =
+            (self.position(stake).size(), self.standing(Pool::Isolated(stake)).equity - borrowed);
+        let mut lack = self.margin_of(stake, held) - own;
+        if let Some((lots, cost)) = closed {
+            let [part, whole] = [lots, held + lots].map(|it| Atoms(it.0.into()));
+            lack = lack.min(cost - math::pro_rata((own + cost).max(Atoms::ZERO), part, whole));
+        }
+        self.write_off(stake, (borrowed - self.need_of_orders(stake)).max(lack).min(most));
     }
 
     /// What its owner takes out is the borrowed money first. It has chosen anew what the position

@@ -45,10 +45,11 @@ impl Engine {
     pub(super) fn close_pool(
         &mut self,
         pool: Pool,
-        mut judged: Judged,
+        judged: Judged,
         steps_max: u32,
         out: &mut Output,
     ) -> u32 {
+        let mut judged = self.for_closing(pool, judged);
         let (stakes, mut steps) = (self.stakes_in(pool), 0);
         for &stake in &stakes {
             if self.is_closable(stake)

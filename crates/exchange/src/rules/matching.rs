@@ -136,6 +136,7 @@ impl Engine {
             lots = lots.min(self.tradable_in_doubt(StakeId(resting.group), resting.side));
         }
         let (maker, deal) = self.offer(slot, &resting, lots);
+        let maker = if taker.order.is_some() { maker } else { maker.without_rebate() };
         match self.check_fit(&resting, &maker, &deal) {
             Ok(()) => self.deal_with(taker, (slot, &resting), (&maker, &deal), matched, out),
             // A mark that may be wrong is no ground for taking an order from the book.

@@ -126,6 +126,7 @@ impl Engine {
             return None;
         }
         let (maker, deal) = self.offer_with(None, resting, resting.lots.min(left));
+        let maker = if run.party.kind == FillKind::Taker { maker } else { maker.without_rebate() };
         let (free, market) = (self.free_at_worst(account), self.market_row(deal.market));
         let worth = |lot: u64| lot.checked_mul(deal.lots.0).filter(|it| *it <= VALUE_MAX);
         let (value, at_mark) = (worth(market.lot_value(deal.price))?, worth(run.at_mark)?);

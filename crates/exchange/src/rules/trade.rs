@@ -53,6 +53,12 @@ impl Party {
         math::share(market.value(deal.lots.0 as i64, deal.price), self.fee)
     }
 
+    /// A maker's side of a fill for which nobody pays a taker's fee, and so its rebate.
+    #[inline(always)]
+    pub fn without_rebate(self) -> Self {
+        Self { fee: self.fee.max(Ppm(0)), ..self }
+    }
+
     fn is_resting(&self) -> bool {
         self.kind == FillKind::Maker && self.client_id.is_some()
     }
@@ -127,7 +133,7 @@ impl Engine {
         if party.is_resting() {
             let cost = loss + fee + doubt;
             if self.has_free(pool, margin + cost)
-                || self.stays_isolated_and_sound(party, bought, cost)
+                || !shrinks && self.stays_isolated_and_sound(party, bought, cost)
             {
                 return true;
             }
@@ -250,7 +256,7 @@ impl Engine {
             if grows && !party.is_resting() {
                 most -= self.back_fill(stake, margin + loss + fee);
             }
-            self.keep_for_fill(stake, most, grows);
+            self.keep_for_fill(stake, most, (!grows).then_some((lots, loss + fee)));
             if ends {
                 self.forget_absorbed(stake);
             }

@@ -30,6 +30,8 @@ pub struct Risk {
     /// If so, the last order id at the end of the last close. Later orders have yet to face takers.
     pub exposed: OrderId,
     pub last_funding: LastFunding,
+    /// When that fell due, or the funding that waits did.
+    pub funding_fell_due: Millis,
 }
 
 /// What it takes to undo a market's last funding, should the time step back across it.
@@ -54,6 +56,7 @@ impl Risk {
             holds_takers: true,
             exposed: OrderId(0),
             last_funding: LastFunding::default(),
+            funding_fell_due: Millis(0),
         }
     }
 }

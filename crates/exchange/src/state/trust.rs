@@ -343,6 +343,21 @@ impl Engine {
         Judged { at_marks, gain: self.doubt_seen(pool).gain, relief: self.margin_in_doubt(pool) }
     }
 
+    /// The same, with the totals from which its cushions come: they lack what positions have gained
+    /// since their last fresh marks.
+    pub(crate) fn for_closing(&self, pool: Pool, judged: Judged) -> Judged {
+        let gained = |(id, market): (StakeId, &Market)| {
+            let value = |price| market.value(self.position(id).lots, price);
+            (value(market.mark) - value(market.risk.last_fresh)).max(Atoms::ZERO)
+        };
+        let gained = match self.doubted.is_empty() {
+            true => Atoms::ZERO,
+            false => self.doubted_positions(pool).map(gained).sum(),
+        };
+        let at_marks = judged.at_marks - Standing::of_collateral(gained);
+        Judged { at_marks, gain: judged.gain + gained, ..judged }
+    }
+
     fn margin_in_doubt(&self, pool: Pool) -> [Atoms; 2] {
         let mut relief = [Atoms::ZERO; 2];
         if self.doubted.is_empty() || !self.rules.doubts_margins() {

@@ -50,7 +50,6 @@ impl Phase {
             Self::Takers => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
             Self::TakersDust | Self::WaterfallDust | Self::CloseDust | Self::Removals => 50_000,
-            // With the removals, that is all the orders that an account may have by default.
             Self::Doomed => 50_000,
             Self::Samples => 50_000,
             Self::InVain | Self::FundSales => 10_000,

@@ -35,10 +35,11 @@ fn a_market_that_got_no_turn_to_trigger_is_first_at_the_next_close() {
     assert_eq!(closes_until(&mut desk, "3 Taker 1@91"), 2);
 }
 
-/// Account 1 has cancelled 110,000 bids, of which more are left than a close removes.
-fn after_a_huge_cancel_all(rules: Rules) -> Desk {
+/// Account 1 has cancelled so many bids, of which more are left than its request removes.
+fn after_a_huge_cancel_all(rules: Rules, bids: u32) -> Desk {
     let mut desk = Desk::new(FREE, &[100], &[RICH; 3]).under(rules);
-    desk.bulk((0..110_000).map(|id| (1, format!("buy 1@{} #{id}", 91 + id % 9))));
+    desk.admin(Admin::SetLimits(Limits { ops_per_block_max: 1_000_000, ..Limits::default() }));
+    desk.bulk((0..bids).map(|id| (1, format!("buy 1@{} #{id}", 91 + id % 9))));
     desk.script("2 buy 1@91\n1 cancel-all");
     desk
 }
@@ -46,7 +47,7 @@ fn after_a_huge_cancel_all(rules: Rules) -> Desk {
 #[test]
 fn a_taker_reaches_the_live_bid_behind_a_huge_cancel_all() {
     for order in ["sell 1@91 ioc", "sell 1@91 fok", "sell 1@91"] {
-        let told = since_2(|rules| after_a_huge_cancel_all(rules).apply(3, op(order)));
+        let told = since_2(|rules| after_a_huge_cancel_all(rules, 110_000).apply(3, op(order)));
         assert!(!told[0].contains("Taker"), "{order}");
         assert_eq!(told[1], "3 placed 110002, 2 Maker 1@91, 3 Taker 1@91", "{order}");
     }
@@ -55,7 +56,8 @@ fn a_taker_reaches_the_live_bid_behind_a_huge_cancel_all() {
 #[test]
 fn a_small_cancel_all_does_not_wait_for_the_end_of_a_huge_one() {
     let closes = since_2(|rules| {
-        let mut desk = after_a_huge_cancel_all(rules);
+        let more_than_a_close_removes = if rules == Rules::NEWEST { 510_000 } else { 110_000 };
+        let mut desk = after_a_huge_cancel_all(rules, more_than_a_close_removes);
         desk.script("2 cancel-all => 2 Done");
         closes_until(&mut desk, "2 removed 1 CancelAll")
     });

@@ -227,7 +227,9 @@ fn new_dooms_do_not_keep_the_closes_from_reaching_the_old_ones() {
 fn all_the_orders_that_an_account_may_have_by_default_leave_the_book_in_one_block() {
     let mut desk = Desk::new(FREE, &[100], &[RICH]);
     let most = Limits::of_a_new_venue().open_orders_max;
+    desk.admin(Admin::SetLimits(Limits { ops_per_block_max: 1_000_000, ..Limits::default() }));
     desk.bulk((0..most).map(|id| (1, format!("buy 1@99 #{id}"))));
+    assert_eq!(desk.account(1).open_orders, 500_000);
     desk.script("close\n 1 cancel-all\n close");
     assert_eq!(desk.exchange.book(MarketId(0), 1).unwrap().bids, []);
 }

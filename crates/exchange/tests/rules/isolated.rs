@@ -146,3 +146,26 @@ fn what_an_old_position_has_lived_on_is_not_taken_from_a_new_ones_margin() {
         assert!(equity.0 >= 4_000 * 82 / 20, "{held:?}");
     }
 }
+
+#[test]
+fn an_exit_far_through_the_mark_gives_away_no_margin_that_the_rest_needs() {
+    let mut desk = desk(Rules::NEWEST);
+    desk.script("2 sell 1300@100\n 1 buy 1300@100\n 1 buy 1000@61 #1\n 1 sell 300@73 reduce #2");
+    desk.script("2 buy 300@73 ioc\n 1 cancel-all");
+    assert_eq!(desk.held(1), 1_300);
+}
+
+#[test]
+fn what_an_exit_loses_beyond_its_own_cushion_does_not_go_back_to_the_cross_pool() {
+    let terms = MarketTerms { leverage_max: 30, ..FREE };
+    let mut desk = Desk::new(terms, &[1_000], &[1_000_000, RICH]);
+    desk.apply(
+        1,
+        Op::SetLeverage { market: MarketId(0), leverage: 25, mode: MarginMode::Isolated },
+    );
+    desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n 1 buy 3000@610 #1");
+    desk.script("1 sell 900@950 reduce #2\n 2 buy 900@950 ioc\n 1 cancel-all");
+    assert_eq!(desk.held(1), 100);
+    // It had 40,000, and has lost 45,000. The lots that stay need 4,000.
+    assert_eq!(1_000_000 - desk.account(1).collateral.0, 49_000);
+}

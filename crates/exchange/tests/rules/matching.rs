@@ -152,14 +152,15 @@ fn a_sweep_stops_after_a_thousand_orders() {
 #[test]
 fn a_huge_cancel_all_carries_over_and_what_it_dooms_never_trades() {
     let mut desk = desk();
-    desk.bulk((0..105_000).map(|id| (1, format!("sell 1@{} #{id}", 130_000 - id))));
+    desk.admin(Admin::SetLimits(Limits { ops_per_block_max: 1_000_000, ..Limits::default() }));
+    desk.bulk((0..505_000).map(|id| (1, format!("sell 1@{} #{id}", 530_000 - id))));
     desk.apply(1, op("cancel-all"));
-    assert_eq!(desk.account(1).open_orders, 55_000);
+    assert_eq!(desk.account(1).open_orders, 455_000);
     desk.script(
         "1 sell 1@25001 #0
-         2 buy 1@25001 ioc => 2 placed 105002, 1 Maker 1@25001, 2 Taker 1@25001
-         2 buy 1@25001 ioc => 2 placed 105003, 2 removed 1 Unfilled
-         2 buy 1@25001 => 2 placed 105004, 1 removed 1 CancelAll
+         2 buy 1@25001 ioc => 2 placed 505002, 1 Maker 1@25001, 2 Taker 1@25001
+         2 buy 1@25001 ioc => 2 placed 505003, 2 removed 1 Unfilled
+         2 buy 1@25001 => 2 placed 505004, 1 removed 1 CancelAll
          2 cancel #0
          1 sell 1@200 #0
          close",

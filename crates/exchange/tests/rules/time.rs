@@ -101,3 +101,22 @@ fn under_the_first_rules_time_stands_still_instead() {
     close_at(&mut desk, now);
     assert_eq!(desk.exchange.time(), Millis(HOUR / 2 + 8 * HOUR));
 }
+
+#[test]
+fn a_funding_that_waits_for_the_end_of_a_halt_outlasts_a_step_back() {
+    for reopens_while_ahead in [false, true] {
+        let mut desk = Desk::new(FREE, &[10_000], &[RICH; 3]);
+        desk.script("mark 0 10000\n 2 sell 10@10000\n 1 buy 10@10000\n 3 buy 99@10100\n close");
+        desk.set_status(0, MarketStatus::Halted);
+        close_at(&mut desk, HOUR);
+        close_at(&mut desk, 9 * HOUR);
+        if reopens_while_ahead {
+            desk.set_status(0, MarketStatus::Open);
+            desk.close(100);
+        }
+        close_at(&mut desk, HOUR + 1_000);
+        desk.set_status(0, MarketStatus::Open);
+        desk.close(100);
+        assert_eq!(RICH - desk.account(1).equity.0, 125, "{reopens_while_ahead}");
+    }
+}

@@ -162,3 +162,46 @@ fn a_bankrupt_that_waits_its_turn_can_neither_trade_nor_be_sold_by_a_program() {
         assert_eq!(outcome.unwrap().0, Err(Reject::NotLiquidatable));
     });
 }
+
+#[test]
+fn a_liquidation_pays_no_taker_fee_and_so_no_rebate() {
+    // An isolated maker takes the slower way through matching.
+    for is_isolated in [false, true] {
+        let terms = MarketTerms { maker_fee: Ppm(-1_000), taker_fee: Ppm(1_000), ..FREE };
+        let mut desk = Desk::new(terms, &[1_000], &[51_000, RICH, RICH]);
+        if is_isolated {
+            desk.isolate(3, 0, 1_000_000);
+        }
+        desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n 3 buy 1000@965\n mark 0 965");
+        assert_eq!((desk.held(3), desk.exchange.venue().fees), (1_000, Atoms::ZERO));
+    }
+}
+
+/// Account 1 is long 1,000 lots in each of two markets, with this much.
+fn long_in_two(terms: MarketTerms, deposit: i128) -> Desk {
+    let mut desk = Desk::new(terms, &[1_000; 2], &[deposit, RICH, RICH]);
+    desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n 2 sell 1000@1000 m1\n 1 buy 1000@1000 m1");
+    desk
+}
+
+#[test]
+fn a_price_in_a_halted_market_lets_no_liquidation_give_away_more() {
+    let mut desk = long_in_two(FREE, 100_000);
+    desk.set_status(1, MarketStatus::Halted);
+    desk.script("3 buy 1000@890\n mark 0 900 1 1030");
+    assert_eq!((desk.held(1), desk.held(3)), (0, 0));
+    desk.script("mark 1 1000");
+    assert_eq!(desk.account(1).equity, Atoms::ZERO);
+}
+
+#[test]
+fn nor_the_fund_nor_the_operator() {
+    let mut desk = long_in_two(MarketTerms { taker_fee: Ppm(1_000), ..FREE }, 102_000);
+    desk.script("mark 0 950 1 950");
+    assert_eq!((desk.fund_holds(), desk.exchange.venue().insurance), (vec![1_000; 2], Atoms::ZERO));
+    desk.set_status(1, MarketStatus::Halted);
+    desk.script("3 buy 1000@945\n mark 1 1500");
+    assert_eq!(desk.held(3), 0);
+    desk.admin(Admin::SetGuards(Guards { doubt: Ppm(250_000), ..Guards::NONE }));
+    assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(2_000))), "0 CashShort");
+}

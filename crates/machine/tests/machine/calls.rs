@@ -238,6 +238,39 @@ fn a_dry_run_foretells_the_receipt_and_changes_nothing() {
 }
 
 #[test]
+fn a_dry_run_tells_of_the_block_at_which_it_ends_wherever_it_began() {
+    for is_across_a_seal in [false, true] {
+        let (mut venue, program) = with_probe();
+        let call = call(program, &[get(b"k")], Grant::default());
+        let mut run = venue.machine.start_dry_run(ALICE, call.clone()).unwrap();
+        run.compute();
+        venue.queue_script(BOB, program, &[set(b"k", b"new")]);
+        if is_across_a_seal {
+            venue.settle();
+        } else {
+            venue.close();
+        }
+        let fresh = venue.ask(Query::DryRun { sender: ALICE, call });
+        assert_eq!(venue.machine.finish_dry_run(run).unwrap().1, fresh);
+    }
+}
+
+#[test]
+fn a_heavy_one_is_computed_again_after_a_seal() {
+    let (mut venue, program) = with_probe();
+    let call = call(program, &[spin(5_000_000), get(b"k")], Grant::default());
+    let mut run = venue.machine.start_dry_run(ALICE, call.clone()).unwrap();
+    run.compute();
+    assert!(!venue.machine.renew_dry_run(&mut run));
+    venue.queue_script(BOB, program, &[set(b"k", b"new")]);
+    venue.settle();
+    assert!(venue.machine.renew_dry_run(&mut run));
+    run.compute();
+    let fresh = venue.ask(Query::DryRun { sender: ALICE, call });
+    assert_eq!(venue.machine.finish_dry_run(run).unwrap().1, fresh);
+}
+
+#[test]
 fn reads_of_a_busy_account_forget_what_reverted() {
     let (mut venue, program) = with_probe();
     venue.send(

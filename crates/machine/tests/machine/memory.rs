@@ -58,3 +58,18 @@ fn copies_of_a_program_count_too() {
     }
     assert!((3_900..4_096).contains(&copies), "{copies}");
 }
+
+#[test]
+fn a_deployer_whose_memory_is_full_keeps_no_other_sender_from_storing_a_little() {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(probe::deploy(&[]));
+    (0..11).for_each(|batch| _ = fill(&mut venue, program, batch, true));
+    let mut store = |sender, key: u8, bytes| {
+        venue.queue_script(sender, program, &[probe::set(&[key], &vec![7; bytes])]);
+        venue.settle().remove(0).outcome.is_ok()
+    };
+    let full = (0..20).find(|&key| !store(ALICE, key, 1_000)).unwrap();
+    assert!(store(BOB, full, 1_000) && !store(BOB, 99, 9_000));
+    let Reply::Memory(bobs) = venue.ask(Query::Memory(BOB)) else { panic!() };
+    assert_eq!(bobs.used, 1_097);
+}

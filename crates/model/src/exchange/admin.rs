@@ -34,7 +34,7 @@ impl Exchange {
     /// A venue on which nothing has happened gets today's limits.
     pub fn adopt_default_limits(&mut self) {
         if self.markets.is_empty() && self.accounts.len() == 1 && self.limits == Limits::default() {
-            (self.limits.open_orders_max, self.limits.ops_per_block_max) = (100_000, 10_000);
+            (self.limits.open_orders_max, self.limits.ops_per_block_max) = (500_000, 20_000);
         }
     }
 
@@ -157,7 +157,9 @@ impl Exchange {
         check_amount(amount)?;
         need(!self.fund.is_behind, Reject::LiquidationsPending)?;
         let stray = self.account(AccountId::VENUE).wallet.collateral;
-        need(amount <= stray + self.fees + gas_fees + self.insurance().min(0), Reject::CashShort)?;
+        let worst =
+            self.insurance() - self.fund.account.map_or(0, |it| self.doubt(it, Pool::Cross).loss);
+        need(amount <= stray + self.fees + gas_fees + worst.min(0), Reject::CashShort)?;
         self.tell(AccountId::VENUE, Event::Done);
         self.bring_in(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
         self.fees -= (amount - stray).max(0);
@@ -196,6 +198,7 @@ impl Exchange {
             funding_rate: 0,
             samples: Vec::new(),
             last_funding: Default::default(),
+            funding_fell_due: Millis(0),
             premium: None,
             last_trade: self.history.floor(),
             last_delta: self.history.floor(),

@@ -37,14 +37,19 @@ impl Exchange {
         let crowded = self.close_payers_past_limits();
         self.sample_funding(&crowded);
         if time.0 / interval > before.0 / interval {
-            self.markets.iter_mut().for_each(|it| it.funding_is_due |= !self.funding_is_prepaid);
+            for market in &mut self.markets {
+                if !market.funding_is_due && !self.funding_is_prepaid {
+                    (market.funding_is_due, market.funding_fell_due) = (true, time);
+                }
+            }
             self.funding_is_prepaid = false;
         }
         let mut funded = Vec::new();
         for id in self.market_ids() {
             let is_usable = matches!(self.trust(id), Trust::Fresh | Trust::Stale);
             if crosses_back {
-                funded.extend(self.market_mut(id).take_funding_back().then_some(id));
+                let was_early = self.market(id).funding_fell_due.0 / interval > time.0 / interval;
+                funded.extend((was_early && self.market_mut(id).take_funding_back()).then_some(id));
             } else if self.market(id).funding_is_due && is_usable {
                 self.market_mut(id).pay_funding();
                 funded.push(id);

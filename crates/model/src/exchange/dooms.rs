@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 const BLOCK_REMOVALS: u64 = 50_000;
 const CLOSE_LOOKS: usize = 50_000;
+const BURST_LOOKS: usize = 450_000;
 const TURN_LOOKS: usize = 250;
 pub const EXITS_PER_SIDE: usize = 256;
 
@@ -119,7 +120,9 @@ impl Exchange {
         let first = std::mem::take(&mut self.next_doomed);
         let mut turns: Vec<_> = self.to_look_at.keys().copied().collect();
         turns.sort_by_key(|stake| *stake < first);
-        let (mut turns, mut left) = (VecDeque::from(turns), CLOSE_LOOKS);
+        let is_burst = first == Default::default() && self.removals >= BLOCK_REMOVALS;
+        let (mut turns, mut left) =
+            (VecDeque::from(turns), if is_burst { BURST_LOOKS } else { CLOSE_LOOKS });
         while let Some(stake) = turns.pop_front() {
             let ids = self.to_look_at.remove(&stake).expect("it is listed");
             let mut orders = self.orders_in(stake.0, stake.1);

@@ -172,6 +172,7 @@ fn inherit_market(value: &mut Reader) -> Market {
         funding_rate: funding_rate.0.into(),
         samples,
         last_funding: Default::default(),
+        funding_fell_due: Millis(0),
         premium: None,
         last_trade,
         last_delta,

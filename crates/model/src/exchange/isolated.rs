@@ -67,8 +67,13 @@ impl Exchange {
         let stake = self.stake(who, id);
         let unneeded = stake.borrowed - self.orders_need(who, id);
         let own = self.health(who, pool).equity - stake.borrowed;
-        let short = if grown { self.own_margin(who, id, stake.lots) - own } else { 0 };
         let loss = self.market(id).overpaid(signed(party.side, deal.lots), deal.price);
+        let (mut short, cost) =
+            (self.own_margin(who, id, stake.lots) - own, loss + self.fee(party, deal));
+        if !grown {
+            let their_part = pro_rata((own + cost).max(0), deal.lots, stake.lots.abs() + deal.lots);
+            short = short.min(cost - their_part);
+        }
         let most = self.own_margin(who, id, deal.lots) + loss.max(0) + self.fee(party, deal).max(0);
         let kept = unneeded.max(short).min(most - taken).clamp(0, stake.borrowed);
         self.account_mut(who).wallet.stake_mut(id).borrowed -= kept;

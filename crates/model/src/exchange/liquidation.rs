@@ -26,7 +26,19 @@ impl Exchange {
         health
     }
 
-    /// The same, with each doubted position at its most favourable price seen, and a short's margin too.
+    /// The same, less what each doubted position has gained since its last fresh mark.
+    fn cushioning(&self, who: AccountId, pool: Pool) -> Health {
+        let mut health = self.backing_open_markets(who, pool);
+        for id in self.account(who).wallet.positions(pool) {
+            let (market, lots) = (self.market(id), self.stake(who, id).lots);
+            if !self.is_trusted(id) {
+                health.equity -= (-market.overpaid(lots, market.last_fresh)).max(0);
+            }
+        }
+        health
+    }
+
+    /// The first, with each doubted position at its most favourable price seen, and a short's margin too.
     pub(super) fn judged(&self, who: AccountId, pool: Pool) -> Health {
         let mut health = self.backing_open_markets(who, pool);
         for id in self.account(who).wallet.positions(pool) {
@@ -93,13 +105,13 @@ impl Exchange {
         close: impl FnOnce(&mut Self, Taker) -> i128,
     ) -> i128 {
         let (pool, market) = (self.account(who).wallet.pool_of(id), self.market(id).clone());
-        let (before, held) = (self.backing_open_markets(who, pool), self.stake(who, id).lots.abs());
+        let (before, held) = (self.cushioning(who, pool), self.stake(who, id).lots.abs());
         let value = market.value(held, market.mark);
         let others = before.maintenance - share(value, market.spec.terms.maintenance);
         let ticks = before.cushion(others, value) / market.value(held, Ticks(1));
         let traded = close(self, self.closing(who, id, ticks));
 
-        let after = self.backing_open_markets(who, pool);
+        let after = self.cushioning(who, pool);
         let closed = held - self.stake(who, id).lots.abs();
         let cushion = before.cushion(after.maintenance, market.value(closed, market.mark));
         let kept = (before.equity - cushion).max(0);

@@ -101,6 +101,7 @@ impl Exchange {
         let Taker { who, market, side, limit, client_id } = incoming;
         let (last_step, mut sweep) = (self.steps + steps, Sweep::default());
         let mut passed = BTreeSet::new();
+        self.is_liquidating = client_id.is_none();
         sweep.stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
                 Some(Some(live)) => Party::with_order(live, FillKind::Taker),
@@ -138,6 +139,7 @@ impl Exchange {
                 Meeting::Stop(reason) => break Some(reason),
             }
         };
+        self.is_liquidating = false;
         Sweep { passed: passed.len() as u64, ..sweep }
     }
 
@@ -230,6 +232,9 @@ impl Exchange {
         let market = self.market(deal.market);
         let value = market.value(deal.lots, deal.price);
         match party.kind {
+            FillKind::Maker if self.is_liquidating => {
+                share(value, market.spec.terms.maker_fee).max(0)
+            }
             FillKind::Maker => share(value, market.spec.terms.maker_fee),
             FillKind::Taker => share(value, market.spec.terms.taker_fee),
             _ => 0,
@@ -267,7 +272,10 @@ impl Exchange {
         let near_doubt = if is_near { doubt(pool).min(0) } else { doubt(pool) };
         let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial
-            || party.is_resting() && pool != Pool::Cross && sure >= after.maintenance;
+            || party.is_resting()
+                && !only_shrinks
+                && pool != Pool::Cross
+                && sure >= after.maintenance;
         if only_shrinks {
             let sure = Health { equity: before.equity - near_doubt, ..before };
             let cushion = sure.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));

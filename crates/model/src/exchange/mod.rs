@@ -77,6 +77,8 @@ pub struct Exchange {
     in_close: bool,
     /// Whether a fill-or-kill order is matching.
     is_on_trial: bool,
+    /// Whether a liquidation or the fund is.
+    is_liquidating: bool,
     leases: BTreeMap<(AccountId, KeyId, SessionId), making::Leased>,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
@@ -143,6 +145,8 @@ struct Market {
     samples: Vec<i128>,
     /// What the last funding added to the index, and its samples, unless it has been taken back.
     last_funding: (i128, Vec<i128>),
+    /// When that, or the one that waits, fell due.
+    funding_fell_due: Millis,
     /// The sample that its book gave when it was last measured.
     premium: Option<i128>,
     last_trade: u64,

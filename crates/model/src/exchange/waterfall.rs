@@ -238,7 +238,7 @@ impl Exchange {
             let (market, lots) = (self.market(id), self.stake(fund, id).lots);
             let (mark, backstop) = (i128::from(market.mark.0), market.spec.terms.backstop.0.into());
             let ticks = mark * backstop / (2 * MILLION + if lots < 0 { backstop } else { 0 });
-            let affordable = self.insurance().max(0) / market.value(lots.abs(), Ticks(1));
+            let affordable = self.insurance_seen()[0].max(0) / market.value(lots.abs(), Ticks(1));
             let ticks = ticks.min(mark * i128::from(CUSHION_MAX.0) / MILLION).min(affordable);
             self.steps = 0;
             self.sweep(self.closing(fund, id, ticks), SALE_STEPS);

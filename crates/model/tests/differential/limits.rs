@@ -316,7 +316,9 @@ fn a_deployers_programs_fill_their_memory_and_others_reserve_more() {
         let copies = (16 << 20) / (8 * probe::WASM.len());
         let code = Call { late_gas_limit: Gas(1_000_000), ..probe::deploy(&[]) };
         log.ops(1, vec![Op::Call(code.into()); copies]);
-        log.ops(2, (0..255).map(|key| call(probe::set(&[key], &[7; 4_000]))));
+        log.ops(2, (0..255).map(|key| call(probe::set(&[key], &[7; 8_200]))));
+        // These are small enough to count as their sender's.
+        log.ops(3, (0..9).map(|key| call(probe::set(&[key, 0], &[7; 8_000]))));
         (0..20).for_each(|_| _ = log.close(100, u32::MAX));
     };
     deploy(&mut log);

@@ -12,6 +12,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const BUDGET: Duration = Duration::from_millis(10);
 /// Queries answered between looks at the mail.
 const STEP_QUERIES_MAX: usize = 64;
+/// How often a dry run is computed again, because a slow block was sealed meanwhile.
+const RENEWALS_MAX: u32 = 1;
 
 enum Question {
     /// With the first block to settle a dry run at.
@@ -99,13 +101,29 @@ impl Queries {
             answered += 1;
             let result = match question {
                 Question::Query(query) => self.answer_one(caller, *query, machine, world),
-                Question::Computed(run) => self.finish(*run, machine, world.elapsed()).map(Some),
+                Question::Computed(mut run) => match machine.renew_dry_run(&mut run) {
+                    true if run.renewals() > RENEWALS_MAX => Err(QueryError::Busy),
+                    true => self.compute(ComputeDryRun(caller, run, machine.head().id), world),
+                    false => self.finish(*run, machine, world.elapsed()).map(Some),
+                },
             };
             if let Some(result) = result.transpose() {
                 caller.reply(world, result);
             }
         }
         answered > 0
+    }
+
+    fn compute<T>(
+        &mut self,
+        job: ComputeDryRun,
+        world: &mut dyn World,
+    ) -> Result<Option<T>, QueryError> {
+        if !self.dry_runs.begin(job.1.sender(), world.elapsed()) {
+            return Err(QueryError::Busy);
+        }
+        world.send(job);
+        Ok(None)
     }
 
     fn finish(&mut self, run: DryRun, machine: &mut Machine, now: Duration) -> QueryResult {
@@ -133,11 +151,7 @@ impl Queries {
         let wanted = match query {
             Query::DryRun { sender, call } => {
                 let run = Box::new(machine.start_dry_run(sender, call)?);
-                if !self.dry_runs.begin(sender, world.elapsed()) {
-                    return Err(QueryError::Busy);
-                }
-                world.send(ComputeDryRun(caller, run, finish_at));
-                return Ok(None);
+                return self.compute(ComputeDryRun(caller, run, finish_at), world);
             }
             Query::History { stream, after, limit } => {
                 let span = machine.span_after(stream, after)?;

@@ -13,6 +13,7 @@ pub struct DryRun {
     snapshot: Snapshot,
     queued: Queued,
     trace: Trace,
+    renewals: u32,
 }
 
 impl DryRun {
@@ -23,6 +24,11 @@ impl DryRun {
     /// Whose it is.
     pub fn sender(&self) -> AccountId {
         self.queued.sender
+    }
+
+    /// How often a seal has made it begin again.
+    pub fn renewals(&self) -> u32 {
+        self.renewals
     }
 
     /// Runs the call up to its first action, on any thread.
@@ -37,11 +43,23 @@ impl SlowLane {
     /// Checks a call as admission would, but for the queue's bounds and the escrow.
     pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
         let queued = self.check(sender, call)?;
-        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default() })
+        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default(), renewals: 0 })
+    }
+
+    /// Brings a dry run to the present boundary, since what it read at an earlier one does not fit the
+    /// money that its actions now meet. Says whether it must be computed again before it can finish.
+    pub fn renew_dry_run(&self, run: &mut DryRun) -> bool {
+        let Snapshot { boundary, ref views, .. } = self.snapshot;
+        if run.snapshot.boundary == boundary {
+            return false;
+        }
+        (run.snapshot, run.renewals) = (self.snapshot.clone(), run.renewals + 1);
+        let computed = std::mem::take(&mut run.trace).standing.map(|it| it.meter().used());
+        computed.is_some_and(|gas| gas > gas::LATE_MAX) || views.view(boundary, false).is_none()
     }
 
     /// Settles a dry run and undoes it, or gives `None` if that would hold up matching, or
-    /// if it was begun under other rules.
+    /// if it was begun under other rules. Its receipt depends on this block alone, so that replicas agree.
     pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
         if run.snapshot.rules != self.snapshot.rules {
             return None;
@@ -49,6 +67,7 @@ impl SlowLane {
         let mut block = Block::new(exchange, 1, &<_>::default());
         let before = block.mark(exchange);
         let wait = run.snapshot.boundary == self.snapshot.boundary;
+        self.renew_dry_run(&mut run);
         let host = Host::new(&run.snapshot, exchange, &mut block, wait);
         let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         let mut attempt = Attempt::new(host, &run.queued, allowance);
@@ -62,6 +81,7 @@ impl SlowLane {
         let Ok(Event::Receipt(receipt)) = receipt? else {
             unreachable!("a call ends with its receipt")
         };
-        Some(*receipt)
+        let now = self.check(run.queued.sender, run.queued.call).ok()?;
+        Some(Receipt { call: now.id, fee: now.fee(receipt.gas, receipt.late_gas), ..*receipt })
     }
 }
