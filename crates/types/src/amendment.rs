@@ -32,11 +32,6 @@ macro_rules! some_of {
             pub fn over(self, old: $whole) -> $whole {
                 $whole { $($field: self.$field.unwrap_or(old.$field)),* }
             }
-
-            /// These, and of the rest those in which `new` differs from `old`.
-            pub fn keeping(self, old: $whole, new: $whole) -> Self {
-                Self { $($field: self.$field.or(Some(new.$field).filter(|it| *it != old.$field))),* }
-            }
         }
     )*};
 }

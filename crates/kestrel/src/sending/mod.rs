@@ -30,6 +30,7 @@ use std::path::PathBuf;
 use unsettled::Unsettled;
 
 /// A client that sends one request.
+#[derive(Clone)]
 pub struct Sender {
     pub client: Client,
     pub key: KeyInfo,
@@ -114,6 +115,15 @@ impl Sender {
         })
     }
 
+    /// Sends what does no harm twice, and cannot run after a time. It takes a session of its own.
+    pub async fn until(&self, op: Op, expires: Millis) -> Result<Answered> {
+        let (unsettled, mut sent) = (self.unsettled(&op), self.sent(Draft::new(op, None)));
+        sent.expires = Some(expires);
+        let note = unsettled.take(|note| note.content.key == self.key.id).unwrap_or_default();
+        let sibling = Self { client: self.client.sibling().await?, ..self.clone() };
+        sibling.send(sent, None, &unsettled, note, Guard::Needless).await
+    }
+
     /// Sends what must happen once, and is the same in every run.
     pub async fn once(&self, op: Op) -> Result<Answered> {
         self.once_as(&op, async { Ok(Draft::new(op.clone(), None)) }).await
@@ -175,7 +185,7 @@ impl Sender {
         let mut client = self.client.clone();
         loop {
             sent.session = client.first_session();
-            sent.expires = within.map(|within| client.venue_time() + within);
+            sent.expires = within.map(|within| client.venue_time() + within).or(sent.expires);
             note = unsettled.write(&sent, note);
             ensure!(
                 note.is_some() || guard != Guard::NoteOnly,

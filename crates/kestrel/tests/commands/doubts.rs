@@ -442,6 +442,21 @@ fn a_change_of_settings_that_is_held_up_undoes_no_other() {
 }
 
 #[test]
+fn under_rules_3_a_change_of_settings_that_is_left_in_doubt_undoes_no_later_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let _founded = crate::found_under(dir.path(), 3);
+    let up = Up::start(dir.path());
+    let (_, mut request) = up.hold_up("admin guards --band 0.3");
+    up.play("admin guards --jump 0.2 => done");
+    request.pass();
+    up.play(
+        r#"admin guards --band 0.3 => done
+           marks --json => "jump":200000
+           marks --json => "band":300000"#,
+    );
+}
+
+#[test]
 fn a_retry_that_fails_keeps_the_reference_of_money_that_has_moved() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());

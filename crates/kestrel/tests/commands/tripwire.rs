@@ -2,7 +2,7 @@
 //! then strike at the only moment that leaves a doubt: after the logon, and before the answer.
 
 use kestrel_net::{Address, ClusterConfig};
-use kestrel_types::{client_wire::ToGateway, codec};
+use kestrel_types::{ClientOrderId, Op, client_wire::ToGateway, codec};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use std::time::Duration;
 pub struct Tripwire {
     /// A cluster file whose first gateway is the relay.
     pub cluster: PathBuf,
-    caught: mpsc::Receiver<Option<Caught>>,
+    caught: mpsc::Receiver<Caught>,
 }
 
 /// A request that has left its command. No answer to it gets back.
@@ -46,20 +46,37 @@ impl Tripwire {
         let cluster = cluster.with_file_name("relayed.toml");
         std::fs::write(&cluster, text.replace(&gateway.to_string(), &own.to_string())).unwrap();
         let (sender, caught) = mpsc::channel();
-        // A command whose logon is slow or turned away connects again.
-        let mut tries = std::iter::repeat_with(move || relay(&listener, &gateway));
-        std::thread::spawn(move || sender.send(tries.find_map(Result::ok)));
+        // A command may have several links, and connects again if a logon is slow or turned away.
+        std::thread::spawn(move || {
+            let armed = Arc::new(AtomicBool::new(true));
+            for command in
+                listener.incoming().flatten().take_while(|_| armed.load(Ordering::SeqCst))
+            {
+                let (sender, gateway, armed) = (sender.clone(), gateway.clone(), armed.clone());
+                std::thread::spawn(move || {
+                    relay(command, &gateway, &armed).map(|it| _ = sender.send(it))
+                });
+            }
+        });
         Self { cluster, caught }
     }
 
     pub fn wait(&self) -> Caught {
-        self.caught.recv_timeout(Duration::from_secs(30)).expect("no request was sent").unwrap()
+        self.caught.recv_timeout(Duration::from_secs(30)).expect("no request was sent")
     }
 }
 
-fn relay(listener: &TcpListener, gateway: &Address) -> io::Result<Caught> {
-    let (mut command, mut gateway) =
-        (listener.accept()?.0, TcpStream::connect(gateway.resolve()?)?);
+/// A claim of a turn is not the command's request.
+fn is_caught(message: ToGateway) -> bool {
+    let claim = Op::cancel(ClientOrderId(u64::from_be_bytes(*b"my turn.")));
+    match message {
+        ToGateway::Request { ops, .. } => ops[..] != [claim],
+        other => matches!(other, ToGateway::Control { .. }),
+    }
+}
+
+fn relay(mut command: TcpStream, gateway: &Address, armed: &AtomicBool) -> io::Result<Caught> {
+    let mut gateway = TcpStream::connect(gateway.resolve()?)?;
     let (mut from, mut to) = (gateway.try_clone()?, command.try_clone()?);
     let tripped = Arc::new(AtomicBool::new(false));
     let is_tripped = tripped.clone();
@@ -77,7 +94,7 @@ fn relay(listener: &TcpListener, gateway: &Address) -> io::Result<Caught> {
         let mut body = vec![0; u32::from_le_bytes(length) as usize];
         command.read_exact(&mut body)?;
         let frame = [&length[..], &body].concat();
-        if let Ok(ToGateway::Request { .. } | ToGateway::Control { .. }) = codec::decode(&body) {
+        if codec::decode(&body).is_ok_and(is_caught) && armed.swap(false, Ordering::SeqCst) {
             tripped.store(true, Ordering::SeqCst);
             return Ok(Caught { frame, gateway, _command: command });
         }
