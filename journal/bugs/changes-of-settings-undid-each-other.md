@@ -10,9 +10,12 @@ back at its old value. So did two of `admin terms`, or of `admin limits`.
 **Fix.** `Admin::Amend` names only what changes, and is filled in when it runs. It is told as the whole action, so records and older clients see nothing new.
 Comparing the values that were read lost: one command would fail, or need a loop.
 
-Earlier rules have no such action. Under rules 3 the command reads the venue's stream from before its read up to its answer, and puts back what it has undone.
-That mends two commands at once. Three at once, or one that is killed in between, can still lose a change until rules 4 are activated.
+Earlier rules have no such action, so commands take turns. Each claims one with a cancel that the venue rejects, waits until the earlier claims in the venue's stream
+have ended, and then reads and sets. Its request expires with its turn, after 10 s, so one that is left in doubt cannot run in another's.
+- The first fix put back what a command had undone. That lost a change if the command was killed in between, and an independent test saw the repair undo a later change.
+- A shared session would compare and swap, but only for one key. A reference would for all operators, but must move money.
+- The leader cannot fill the action in, since its state is behind its log.
 
-**Tests.** `a_change_of_settings_that_is_held_up_undoes_no_other`, and the model's random histories.
+**Tests.** `a_change_of_settings_that_is_held_up_undoes_no_other`, `under_rules_3_a_change_of_settings_that_is_left_in_doubt_undoes_no_later_one`, and the model's random histories.
 
-**Cost.** A new action in rules 4.
+**Cost.** A new action in rules 4. Before them, two more requests for each change, and a wait of up to 10 s behind a command that was killed. The commands of earlier releases take no turns.

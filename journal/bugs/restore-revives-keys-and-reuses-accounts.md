@@ -34,5 +34,5 @@ to which block it knew.
 
 ## Cost
 
-A restore reads every abandoned file of records. Rules 4 have a new entry and a new operation. A backup under earlier
-rules gets that entry only if there is something to amend, and 0.3.0 cannot read such a log.
+A restore reads every abandoned file of records. Rules 4 have a new entry and a new operation. Earlier rules get
+[requests instead](amends-ended-the-way-back.md).

@@ -28,7 +28,6 @@ RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
-    "settings_undo_each_other_under_rules_3",
     "step_back_repeats_fills_to_pollers",
     "three_damaged_logs_stop_the_venue",
 }
