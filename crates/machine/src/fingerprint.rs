@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x41dc81a35374cff563e351324fcfb304;
+    const OPEN: u128 = 0x8650f5542907ef6b9c78598fb303d966;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

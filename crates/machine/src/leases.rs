@@ -4,7 +4,7 @@
 //! also ends unless its session renews it. One that has run out is remembered, as requests that
 //! were sent under it may yet arrive.
 
-use crate::{Machine, sessions::SessionRef};
+use crate::{Machine, keys::KeyRef, sessions::SessionRef};
 use foldhash::HashSet;
 use kestrel_types::table::{Edits, Row};
 use kestrel_types::*;
@@ -75,6 +75,19 @@ impl Leases {
             self.put(lapsed.min_by_key(|session| session.1).ok_or(Reject::TableFull)?, None);
         }
         Ok(())
+    }
+
+    /// Whether a session has one that has not run out.
+    pub fn is_running(&self, session: SessionRef) -> bool {
+        self.rows.get(&session).is_some_and(|row| row.until.is_some())
+    }
+
+    /// Has the next close end those of a key.
+    pub fn run_out(&mut self, key: KeyRef) {
+        let own = self.rows.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
+        for session in Vec::from_iter(own.filter(|it| it.1.until.is_some()).map(|it| *it.0)) {
+            self.set_end(session, Some(Millis(0)));
+        }
     }
 
     /// Each keeps the time that it had left.

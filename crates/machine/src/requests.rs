@@ -83,7 +83,7 @@ impl Machine {
         let account = request.account;
         let due = self.streams.next(account);
         let age = Age { rules: self.rules(), now: self.head.time };
-        let session = match self.sessions.admit(request, due, &mut self.keys, age) {
+        let session = match self.sessions.admit(request, due, (&mut self.keys, &self.leases), age) {
             Admission::Run(session) => session,
             Admission::NotRun(mut not_run) => {
                 // A search for its answer is complete once it has reached the first update.
@@ -258,6 +258,7 @@ impl Machine {
             }
             Op::RevokeKey(id) => {
                 self.keys.revoke((account, *id))?;
+                self.leases.run_out((account, *id));
                 self.tell_revoked((account, *id));
             }
             Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {

@@ -6,6 +6,7 @@
 
 use crate::forgotten::Forgotten;
 use crate::keys::{KeyRef, KeyRow, Keys};
+use crate::leases::Leases;
 use kestrel_exchange::prefetch_line;
 use kestrel_types::{
     table::{Edits, Row},
@@ -120,14 +121,14 @@ impl Sessions {
         &mut self,
         request: &Request,
         answer: UpdateSeq,
-        keys: &mut Keys,
+        (keys, leases): (&mut Keys, &Leases),
         age: Age,
     ) -> Admission {
         let Request { account, id, .. } = *request;
         let name = ((account, id.key), id.session);
         let slot = match self.hinted(account) {
             Some((slot, session)) if session.name == Some(name) => slot,
-            _ => match self.find_or_open(account, id, answer, keys, age) {
+            _ => match self.find_or_open(account, id, answer, (keys, leases), age) {
                 Admission::Run(slot) => slot,
                 refusal => return refusal,
             },
@@ -150,7 +151,7 @@ impl Sessions {
         account: AccountId,
         id: RequestId,
         answer: UpdateSeq,
-        keys: &mut Keys,
+        (keys, leases): (&mut Keys, &Leases),
         age: Age,
     ) -> Admission {
         let name = ((account, id.key), id.session);
@@ -164,7 +165,7 @@ impl Sessions {
                     return Admission::NotRun(NotRun { account, id, first, last });
                 }
                 self.ahead = self.newly_ahead(name, is_address(&key), age);
-                self.make_room(name.0, key, keys, age);
+                self.make_room(name.0, key, (keys, leases), age);
                 Admission::Run(self.open(name, key, answer))
             }
             (None, Some(_)) => {
@@ -272,7 +273,14 @@ impl Sessions {
     /// The session that a key forgets in order to open another, if it must.
     ///
     /// Forgetting one shuts out every lower id, so none goes before its time while there is room.
-    fn to_forget(&self, key: KeyRef, public: PublicKey, age: Age) -> Option<(SessionRef, Slot)> {
+    /// One with a lease stays, since nobody else could renew that.
+    fn to_forget(
+        &self,
+        key: KeyRef,
+        public: PublicKey,
+        leases: &Leases,
+        age: Age,
+    ) -> Option<(SessionRef, Slot)> {
         let up_to = |last| {
             let known = self.by_name.range((key, SessionId(0))..=(key, last));
             known.map(|(name, slot)| (*name, *slot))
@@ -285,19 +293,26 @@ impl Sessions {
             PublicKey::Address(_) => up_to(SessionId(age.now.0)),
             PublicKey::Ed25519(_) => up_to(SessionId::at(age.now, u64::MAX)),
         };
+        let may_go = |(name, _): &(SessionRef, Slot)| !leases.is_running(*name);
         if past.clone().nth(PAST_MAX - 1).is_none() {
-            all.clone().nth(SESSIONS_MAX - 1).and(all.next())
+            all.clone().nth(SESSIONS_MAX - 1).and_then(|_| all.find(may_go))
         } else if is_nonce {
-            past.next()
+            past.find(may_go)
         } else {
             // A native session can last for weeks, while many short ones come and go.
-            past.min_by_key(|(_, slot)| self.slots[slot.0 as usize].row.last_answer)
+            past.filter(may_go).min_by_key(|(_, slot)| self.slots[slot.0 as usize].row.last_answer)
         }
     }
 
     #[cold]
-    fn make_room(&mut self, name: KeyRef, key: KeyRow, keys: &mut Keys, age: Age) {
-        let Some((old, slot)) = self.to_forget(name, key.grant.key, age) else { return };
+    fn make_room(
+        &mut self,
+        name: KeyRef,
+        key: KeyRow,
+        (keys, leases): (&mut Keys, &Leases),
+        age: Age,
+    ) {
+        let Some((old, slot)) = self.to_forget(name, key.grant.key, leases, age) else { return };
         let session = self.slots[slot.0 as usize];
         if !session.touched {
             self.dropped.push((old, session.row));

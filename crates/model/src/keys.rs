@@ -35,13 +35,14 @@ struct Session {
 
 impl Key {
     /// Notes a request that update `next` will answer. If it must not run, gives the first and
-    /// last update that could have answered it.
+    /// last update that could have answered it. The `leased` sessions are not forgotten.
     pub fn admit(
         &mut self,
         id: RequestId,
         oldest: UpdateSeq,
         next: UpdateSeq,
         ([nonces, natives], now): ([SessionId; 2], Millis),
+        leased: &[SessionId],
     ) -> Result<(), (UpdateSeq, UpdateSeq)> {
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
         let predates_restore = id.session <= if is_nonce { nonces } else { natives };
@@ -62,7 +63,7 @@ impl Key {
                 return Err((next, UpdateSeq(next.0 - 1)));
             }
             None => {
-                self.make_room(is_nonce, now);
+                self.make_room(is_nonce, now, leased);
                 next
             }
         };
@@ -89,15 +90,16 @@ impl Key {
         }
     }
 
-    fn make_room(&mut self, is_nonce: bool, now: Millis) {
+    fn make_room(&mut self, is_nonce: bool, now: Millis, leased: &[SessionId]) {
         let mut ids: Vec<SessionId> = self.sessions.iter().map(|session| session.id).collect();
         ids.retain(|id| !is_nonce || id.0 <= now.0 + EARLY_FROM_MS);
         let time = |id: &SessionId| if is_nonce { id.0 } else { id.0 >> 20 };
         let past: Vec<_> = ids.iter().filter(|id| time(id) <= now.0).collect();
+        let is_free = |id: &&SessionId| !leased.contains(id);
         let forgotten = match past.len() >= PAST_SESSIONS_MAX {
-            true if is_nonce => past.into_iter().min(),
-            true => past.first().copied(),
-            false => ids.iter().min().filter(|_| ids.len() >= SESSIONS_MAX),
+            true if is_nonce => past.into_iter().filter(is_free).min(),
+            true => past.into_iter().find(is_free),
+            false => ids.iter().filter(is_free).min().filter(|_| ids.len() >= SESSIONS_MAX),
         };
         if let Some(forgotten) = forgotten {
             let at = self.sessions.iter().position(|session| session.id == *forgotten);

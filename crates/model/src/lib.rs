@@ -114,10 +114,13 @@ impl Model {
         let next = UpdateSeq(self.next_update(account));
         let oldest = self.updates.get(&account).map_or(next, |(first, _)| UpdateSeq(*first));
         let cutoffs = self.cutoffs();
+        let leased = self.now.exchange.leased(account, id.key);
         let well_formed = request.ops.len() <= REQUEST_OPS_MAX && id.seq > 0;
         let Some(key) = self.keys.get(account, id.key).filter(|_| well_formed) else { return };
         let ahead = key.runs_ahead(id.session, self.now.exchange.now);
-        if let Err((first, last)) = key.admit(id, oldest, next, (cutoffs, self.now.exchange.now)) {
+        if let Err((first, last)) =
+            key.admit(id, oldest, next, (cutoffs, self.now.exchange.now), &leased)
+        {
             let not_run = NotRun { account, id, first, last };
             return match self.held_of(account, id.key, id.session).is_empty() {
                 true => self.open.not_run.push(not_run),
@@ -246,6 +249,7 @@ impl Model {
             Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
             Op::RevokeKey(key) => {
                 self.keys.revoke(who, *key)?;
+                exchange.cut_leases_short(who, *key);
                 if who == AccountId::VENUE {
                     exchange.oracle_keys = self.keys.oracles();
                     exchange.forget_oracle(*key);

@@ -141,6 +141,35 @@ fn a_lease_that_is_not_renewed_pulls_quotes_and_leaves_stops() {
 }
 
 #[test]
+fn a_session_with_a_lease_is_not_forgotten() {
+    for is_ahead in [false, true] {
+        let mut venue = with_offer(false);
+        let time = if is_ahead { START + Millis(3_600_000) } else { Millis(1) };
+        let mut run = |salt, seq, op| {
+            let mut request = venue.request(ALICE, KeyId(0), [op]);
+            (request.id.session, request.id.seq) = (SessionId::at(time, salt), seq);
+            venue.run(&request).is_some()
+        };
+        assert!(run(0, 1, lease(60_000)));
+        assert!((1..1_100).all(|salt| run(salt, 1, cancel(9))));
+        assert!(run(0, 2, lease(60_000)) && !run(1, 2, cancel(9)), "ahead: {is_ahead}");
+    }
+}
+
+#[test]
+fn a_revoked_keys_lease_ends_at_the_next_close() {
+    let mut venue = with_offer(false);
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: key(77), role: Role::Trader }.into())]);
+    let leasing = venue.request(ALICE, KeyId(1), [lease(60_000)]);
+    venue.run(&leasing);
+    venue.close();
+    assert_eq!(venue.account(ALICE).open_orders, 1);
+    venue.send(ALICE, [Op::RevokeKey(KeyId(1))]);
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 0);
+}
+
+#[test]
 fn quotes_that_run_after_their_lease_has_run_out_go_too() {
     for is_held in [true, false] {
         let mut venue = with_offer(true);

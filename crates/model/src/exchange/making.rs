@@ -241,6 +241,18 @@ impl Exchange {
         }
     }
 
+    /// A key's sessions whose leases have not run out.
+    pub fn leased(&self, who: AccountId, key: KeyId) -> Vec<SessionId> {
+        let running = self.leases.iter().filter(|(_, it)| it.ends.is_some()).map(|it| *it.0);
+        running.filter(|it| (it.0, it.1) == (who, key)).map(|it| it.2).collect()
+    }
+
+    pub fn cut_leases_short(&mut self, who: AccountId, key: KeyId) {
+        for session in self.leased(who, key) {
+            self.leases.get_mut(&(who, key, session)).expect("it has one").ends = Some(Millis(0));
+        }
+    }
+
     fn cut_off(&mut self, session: (AccountId, KeyId, SessionId)) {
         let lease = self.leases.get_mut(&session).expect("it has one");
         if let Some(markets) = lease.ends.take().map(|_| lease.markets.clone()) {
