@@ -25,7 +25,7 @@ pub use connection::{ConnId, Urgency};
 use crate::{Route, Settings, Stats, ToShard, ToUplink};
 use connection::{Caller, Connection, Connections, Phase};
 use kestrel_types::{client_wire::*, *};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How often timeouts and backlogs are checked, and failed reads are tried again.
@@ -59,7 +59,7 @@ pub struct Shard {
     closed: BlockId,
     closed_at: Millis,
     /// The connections that speak for those that have been cut off.
-    stand_ins: Vec<ConnId>,
+    stand_ins: BTreeMap<ConnId, farewells::Farewell>,
     farewell_salt: Option<u64>,
     blocks_published: u64,
     streams: streams::Streams,

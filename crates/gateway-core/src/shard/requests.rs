@@ -197,6 +197,10 @@ impl Shard {
     ///
     /// A connection that is still reading history may yet come to it, and so gets it in order.
     pub(super) fn seek_answer(&mut self, conn: ConnId, lead: NotRun) {
+        if let Some(farewell) = self.stand_ins.get_mut(&conn) {
+            farewell.is_too_low = true;
+            return;
+        }
         let is_behind = self.streams.is_catching_up(Stream::Account(lead.account), conn);
         let connection = &mut self.connections.all[conn];
         if connection.find(lead.account, lead.id).is_none() {

@@ -72,6 +72,8 @@ pub struct Venue {
     pub feed_floor: BlockId,
     /// Updates up to this number are in no archive any more.
     pub archive_floor: u64,
+    /// No new session below this runs.
+    pub session_floor: SessionId,
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
@@ -90,6 +92,7 @@ impl Venue {
             revoked: BTreeSet::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
+            session_floor: SessionId(0),
         }
     }
 
@@ -104,7 +107,7 @@ impl Venue {
     pub fn run(&mut self, request: Request) {
         let (account, id, open) = (request.account, request.id, self.open());
         let passed = self.passed.entry((account, id.key, id.session)).or_default();
-        if id.seq <= *passed {
+        if id.seq <= *passed || (*passed == 0 && id.session < self.session_floor) {
             let last = UpdateSeq(self.streams[&account].len() as u64);
             return self.blocks[open].not_run.push(NotRun {
                 account,
