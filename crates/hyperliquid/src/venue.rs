@@ -93,7 +93,11 @@ impl Venue {
     /// Asks again for a moment if its replica has just failed, or if its cursor comes from a
     /// gateway that is ahead of this one. Third-party clients do not try again by themselves.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
-        let (start, at_least) = (Instant::now(), *self.newest.lock());
+        self.query_from(BlockId::default(), query).await
+    }
+
+    async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {
+        let (start, at_least) = (Instant::now(), block.max(*self.newest.lock()));
         loop {
             match self.handle.query(at_least, query.clone()).await {
                 Ok((head, reply)) => {
@@ -115,6 +119,13 @@ impl Venue {
             Some(head) => Ok(head),
             None => Ok(self.query(Query::Venue).await?.0),
         }
+    }
+
+    /// The time of a block that has yet to close.
+    pub async fn next_time(&self) -> Result<Millis> {
+        let (last, _) = self.query(Query::Rules).await?;
+        let next = BlockId { number: BlockNumber(last.id.number.0 + 1), lane: Lane::Fast };
+        Ok(self.query_from(next, Query::Rules).await?.0.time)
     }
 
     /// A time to show: the venue's, or this machine's while a new gateway has not heard of a block.

@@ -123,20 +123,22 @@ impl Checked {
             return invalid(format!("Unsupported action {}.", signed.action["type"]));
         }
         let (mut now, nonce) = (venue.head().await?.time.0, signed.nonce);
-        if nonce >= now + DAY_MS {
-            // It may have run through a gateway that is less far behind.
-            now = venue.query(Query::Rules).await?.0.time.0;
+        let restored = venue.handle.history();
+        let may_predate = restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS;
+        let bar_at =
+            |now: u64| match (now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&nonce) {
+                true => (may_predate && nonce > now + LEAD_AFTER_RESTORE_MS)
+                    .then_some(NONCE_MAY_PREDATE),
+                false => Some(NONCE_OUT_OF_RANGE),
+            };
+        if bar_at(now).is_some() {
+            // The gateway's last block may be from before a pause or an outage.
+            now = venue.next_time().await?.0;
         }
         if nonce >= now + DAY_MS {
             return invalid(NONCE_OUT_OF_RANGE);
         }
-        let restored = venue.handle.history();
-        let may_predate = restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS;
-        let bar = if nonce < now.saturating_sub(2 * DAY_MS) {
-            Some(NONCE_OUT_OF_RANGE)
-        } else {
-            (may_predate && nonce > now + LEAD_AFTER_RESTORE_MS).then_some(NONCE_MAY_PREDATE)
-        };
+        let bar = bar_at(now);
         let hashes = signed.hashes();
         // Parsed JSON can be many times its text, and the signer is not known yet.
         signed.action = Value::Null;

@@ -83,18 +83,20 @@ impl Past<'_> {
         ask!(self.venue, query, Reply::Activity(it) => it)
     }
 
-    /// Oldest first, and none from after block `last`. Clients take a short page for the last, so
-    /// it reads on until it has so many rows, however few the events make.
+    /// Oldest first, and of the `blocks` after the one and up to the other. Clients take a short page
+    /// for the last, so it reads on until it has so many rows, however few the events make.
     pub async fn rows<T>(
         self,
         mut wanted: Activity,
-        (count, last): (usize, Option<BlockId>),
+        (count, blocks): (usize, Option<(BlockId, BlockId)>),
         rows_of: impl Fn(Vec<Happening>) -> Vec<T>,
     ) -> Result<Partial<Vec<T>>> {
         let (mut rows, mut read, mut edge) = (Vec::new(), 0, None);
         loop {
             let Happenings { mut items, since } = self.events(wanted).await?;
-            let is_full = items.len() >= wanted.limit as usize;
+            let is_early = |it: &Happening| blocks.is_some_and(|(after, _)| it.head.id <= after);
+            let is_full =
+                items.len() >= wanted.limit as usize && !items.first().is_some_and(is_early);
             let times = items.first().zip(items.last()).map(|it| (it.0.head.time, it.1.head.time));
             read += items.len();
             // A time that the venue has had twice may resume too early.
@@ -105,7 +107,7 @@ impl Past<'_> {
             edge = if wanted.newest { items.first() } else { items.last() }
                 .map(|it| it.update)
                 .or(edge);
-            items.retain(|it| last.is_none_or(|last| it.head.id <= last));
+            items.retain(|it| !is_early(it) && blocks.is_none_or(|(_, last)| it.head.id <= last));
             let at = if wanted.newest { 0 } else { rows.len() };
             rows.splice(at..at, rows_of(items));
             let Some((oldest, newest)) = times.filter(|_| is_full && rows.len() < count) else {

@@ -42,6 +42,17 @@ pub struct Asked {
     pub at: Instant,
 }
 
+impl Asked {
+    /// A time and a block before which nothing is news, if `start` closed within `waited` ms of it.
+    /// The time alone would take in all that the venue stamped ahead before a step back.
+    fn news_after(self, start: BlockHead, waited: u64) -> (Millis, BlockId) {
+        // Twice as many as are due, for slack.
+        let number = BlockNumber(start.id.number.0.saturating_sub(2 * waited.div_ceil(BLOCK_MS)));
+        let after = self.head.id.max(BlockId { number, lane: Lane::Fast });
+        (Millis(start.time.0.saturating_sub(waited)), after)
+    }
+}
+
 /// What one batch of updates did.
 #[derive(Default)]
 struct News {
@@ -87,13 +98,15 @@ impl<'a> UserFeed<'a> {
         let waited = asked.at.elapsed().as_millis() as u64 + BLOCK_MS;
         let (from, after, count) = match self.kind {
             Kind::Events => {
-                let from = asked.head.time.max(Millis(start.time.0.saturating_sub(waited)));
-                (from, asked.head.id, usize::MAX)
+                let (from, after) = asked.news_after(start, waited);
+                (from, after, usize::MAX)
             }
             _ => (Millis::ZERO, BlockId::default(), PAGE_ROWS),
         };
-        let (recent, extent) =
-            (|topic| Activity { from, ..page_of(topic, None, None) }, (count, Some(start.id)));
+        let (recent, extent) = (
+            |topic| Activity { from, ..page_of(topic, None, None) },
+            (count, Some((after, start.id))),
+        );
         if self.kind == Kind::Orders {
             let list = past.all_orders().await?;
             self.orders = Some(LiveOrders::new(&list.value));
@@ -107,13 +120,11 @@ impl<'a> UserFeed<'a> {
             let traded = |events: Vec<_>| shapes::traded(&events, self.combines());
             Partial { value: news.fills, since } =
                 past.rows(recent(Topic::Fills), extent, traded).await?;
-            news.fills.retain(|it| it.head.id > after);
             past.tag(&mut news.fills).await?;
         }
         if let Some(topic) = self.transfers() {
             Partial { value: news.transfers, since } =
                 past.rows(recent(topic), extent, |events| events).await?;
-            news.transfers.retain(|it| it.head.id > after);
         }
         Ok(Partial { value: news, since })
     }
@@ -235,4 +246,24 @@ async fn next_batch(items: &mut Subscription) -> Result<Vec<Happening>> {
         next = items.next().now_or_never();
     }
     Ok(events)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_without_a_recent_block_takes_no_old_one_for_news() {
+        let head = |number, time| BlockHead {
+            id: BlockId { number: BlockNumber(number), lane: Lane::Fast },
+            time: Millis(time),
+            count: 0,
+        };
+        let news = |head, start| Asked { head, at: Instant::now() }.news_after(start, 300);
+        let start = head(1_000, 50_000);
+        for known in [BlockHead::default(), head(900, 3_600_000)] {
+            assert_eq!(news(known, start), (Millis(49_700), head(994, 0).id));
+        }
+        assert_eq!(news(head(999, 49_900), start).1, head(999, 0).id);
+    }
 }

@@ -205,6 +205,17 @@ async fn a_gateway_that_stayed_up_serves_nothing_from_its_caches_and_runs_no_old
         assert_says(send(&site, body).await, "Invalid nonce");
     }
     assert_eq!(send(&site, &noop(&moved)).await["status"], "ok");
+
+    // After an outage the last block is old, which says nothing of a bot's clock.
+    let replicas = ALL.map(|id| kestrel_net::NodeName::Replica(NodeId(id)));
+    replicas.iter().for_each(|it| site.venue.cluster.pause(*it).unwrap());
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    let (status, answer) = site.post(0, "exchange", &noop(&moved)).await.unwrap();
+    assert!(status >= 500, "{answer}");
+    let body = noop(&moved);
+    replicas.iter().for_each(|it| site.venue.cluster.resume(*it).unwrap());
+    let settle = async || site.post(0, "exchange", &body).await.filter(|it| it.0 == 200);
+    assert_eq!(until("an answer", settle).await.1["status"], "ok");
 }
 
 #[tokio::test(flavor = "multi_thread")]
