@@ -58,8 +58,9 @@ pub struct GatewayArgs {
         value_parser = clap::value_parser!(u8).range(1..=5))]
     pub feeds: u8,
     /// Once the feed brings this much a second, take only the accounts that clients here follow
-    #[arg(long, env = "KESTREL_GATEWAY_SHARE_FROM_KIB", value_name = "KIB", default_value_t = 512)]
-    pub share_from_kib: u32,
+    /// [default: 512, or never if there are at most two gateways]
+    #[arg(long, env = "KESTREL_GATEWAY_SHARE_FROM_KIB", value_name = "KIB")]
+    pub share_from_kib: Option<u32>,
     /// How long a busy thread lets requests gather before it reads them
     #[arg(long, env = "KESTREL_GATEWAY_GATHER_US", value_name = "MICROSECONDS",
         default_value_t = 1_000, value_parser = clap::value_parser!(u64).range(..=20_000))]
@@ -79,7 +80,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let (native, web) = (listener::bind(&own.address)?, listener::bind(&own.http)?);
     let settings = Settings {
         feeds: args.feeds.into(),
-        share_from_bytes: args.share_from_kib as usize
+        share_from_bytes: share_from_kib(args.share_from_kib, config.gateways.len()) as usize
             * 1024
             * Settings::default().share_period.as_secs() as usize,
         backlog_bytes_max: args.backlog_kib as usize * 1024,
@@ -136,4 +137,20 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     });
     http_runtime.shutdown_background();
     result
+}
+
+/// One of two must be able to resume all the other's clients from memory, and would save only half.
+fn share_from_kib(told: Option<u32>, gateways: usize) -> u32 {
+    told.unwrap_or(if gateways > 2 { 512 } else { u32::MAX })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::share_from_kib;
+
+    #[test]
+    fn one_of_two_gateways_takes_the_whole_feed_unless_told_otherwise() {
+        assert_eq!([2, 3].map(|gateways| share_from_kib(None, gateways)), [u32::MAX, 512]);
+        assert_eq!(share_from_kib(Some(7), 2), 7);
+    }
 }
