@@ -136,7 +136,7 @@ impl Records {
         catalog.partials().for_each(|part| whole.remove(part.blocks()));
         let run = whole.iter().find(|run| run.end > last.min(unstored));
         let first = run.map_or(unstored, |run| run.start);
-        let time = match catalog.holder(first, &self.lineage) {
+        let mut time = match catalog.holder(first, &self.lineage) {
             _ if first == BlockId::FIRST => return Ok(None),
             Some(part) => self.times(&part.name())?[0],
             None => {
@@ -145,6 +145,14 @@ impl Records {
                 close.context(SHORT)?.time
             }
         };
+        // Time may have stepped back since, and the records before the gap must not pass for later ones.
+        let earlier =
+            whole.iter().take_while(|run| run.end < first).map(|run| before(run.end)).last();
+        let partial = catalog.partials().take_while(|part| part.first < first).last();
+        for block in earlier.into_iter().chain(partial.map(|part| part.first)) {
+            let part = catalog.holder(block, &self.lineage).context(SHORT)?;
+            time = time.max(self.times(&part.name())?[1] + Millis(1));
+        }
         // The block before may have the same time.
         Ok(Some(time + Millis(1)))
     }

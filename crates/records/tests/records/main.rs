@@ -232,6 +232,23 @@ fn blocks_that_no_voter_has_cost_no_others_and_every_page_says_so() {
 }
 
 #[test]
+fn no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks() {
+    let mut venue = Venue::new(5);
+    venue.delay = Millis(DAY_MS);
+    venue = venue.run_to(200, 1);
+    venue.delay = Millis::ZERO;
+    let (venue, folder) = (venue.run_to(300, 1), tempdir().unwrap());
+    let lost: Blocks = [fast(141)..fast(145)].into();
+    let held = venue.blocks.iter().filter(|it| !lost.contains(&it.block));
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(held);
+    replica.archive.set_lost(lost.clone());
+    run(&mut [&mut replica], 0..35);
+    let from =
+        venue.rows.iter().find(|it| lost.contains(&it.record.place.block)).unwrap().record.time;
+    assert!(replica.read(RecordsQuery { from, ..all_of(1) }, venue.head()).1 > Some(from));
+}
+
+#[test]
 fn a_folder_counts_for_one_replica_only_until_that_one_is_removed() {
     let (venue, folder) = (Venue::new(6).run_to(100, 1), tempdir().unwrap());
     let [mut owner, mut other] =

@@ -9,8 +9,8 @@ use crate::markets::Markets;
 use crate::output::describe;
 use anyhow::{Context, Result, ensure};
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
-use kestrel_client::{Client, ClientError, ReadError};
-use kestrel_types::*;
+use kestrel_client::{Client, ClientError, ReadError, SessionError};
+use kestrel_types::{client_wire::Goodbye, *};
 use std::time::Duration;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -124,14 +124,16 @@ async fn latest_marks(
 pub async fn run(command: RecordsCommand) -> Result<()> {
     match command {
         RecordsCommand::Show { account, kind, range } => {
-            let client = range.common.connect.connect().await?;
+            let mut client = range.common.connect.connect().await?;
             let kinds = if kind.is_empty() { RecordKinds::ALL } else { RecordKinds::of(&kind) };
-            print(&client, account_or_own(account, &client)?, kinds, range).await
+            let account = account_or_own(account, &client)?;
+            print(&mut client, account, kinds, range).await
         }
         RecordsCommand::Custody(range) => {
-            let client = range.common.connect.connect_operator().await?;
-            check_custody_is_whole(&client, &range).await?;
-            print(&client, AccountId::VENUE, RecordKinds::of(&[RecordKind::Custody]), range).await
+            let mut client = range.common.connect.connect_operator().await?;
+            check_custody_is_whole(&mut client, &range).await?;
+            print(&mut client, AccountId::VENUE, RecordKinds::of(&[RecordKind::Custody]), range)
+                .await
         }
         RecordsCommand::Explain(args) => explain::run(args).await,
     }
@@ -139,7 +141,7 @@ pub async fn run(command: RecordsCommand) -> Result<()> {
 
 /// Account 0 is told of movements only from rules 3 on. If those were activated, its ledger opens with a
 /// balance. If the venue began with them, it opens with the operator's first action.
-async fn check_custody_is_whole(client: &Client, range: &Range) -> Result<()> {
+async fn check_custody_is_whole(client: &mut Client, range: &Range) -> Result<()> {
     const INSTEAD: &str = "`kestrel records show ACCOUNT --kind deposit,withdrawal` lists";
     ensure!(
         ask!(client, Query::Rules, Reply::Rules(it) => it).keeps_ledger(),
@@ -150,7 +152,7 @@ async fn check_custody_is_whole(client: &Client, range: &Range) -> Result<()> {
         return Ok(());
     }
     let has_customers = ask!(client, Query::Venue, Reply::Venue(it) => it).accounts > 1;
-    let first_of = async |kinds| {
+    let mut first_of = async |kinds| {
         let all = RecordsQuery::new(Subject::Account(AccountId::VENUE), RecordKinds::of(kinds));
         let page = patient_page(client, &RecordsQuery { limit: 1, ..all }, range.follow).await?;
         anyhow::Ok(page.records.first().map(|it| (it.place.block, it.time)))
@@ -158,9 +160,10 @@ async fn check_custody_is_whole(client: &Client, range: &Range) -> Result<()> {
     let first = first_of(&[RecordKind::Action, RecordKind::Balance]).await?;
     let since = match first {
         None if has_customers => "now".into(),
-        Some((_, time))
-            if range.day < Some(time) && first == first_of(&[RecordKind::Balance]).await? =>
-        {
+        Some((_, time)) if range.day < Some(time) => {
+            if first != first_of(&[RecordKind::Balance]).await? {
+                return Ok(());
+            }
             time_text(time)
         }
         _ => return Ok(()),
@@ -171,11 +174,27 @@ async fn check_custody_is_whole(client: &Client, range: &Range) -> Result<()> {
     Ok(())
 }
 
-/// If it `waits`, a page outlasts any outage.
-async fn patient_page(client: &Client, query: &RecordsQuery, waits: bool) -> Result<RecordsPage> {
+/// If it `waits`, a page outlasts any outage, and a restore.
+async fn patient_page(
+    client: &mut Client,
+    query: &RecordsQuery,
+    waits: bool,
+) -> Result<RecordsPage> {
     let mut has_said = false;
     loop {
-        match page(client, query).await {
+        let mut result = page(client, query).await;
+        if waits
+            && matches!(result, Err(ClientError::Ended(SessionError::Bye(Goodbye::Abandoned(_)))))
+        {
+            match client.sibling().await {
+                Ok(fresh) => {
+                    *client = fresh;
+                    continue;
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        match result {
             Err(
                 error @ (ClientError::Unreachable(_)
                 | ClientError::Read(ReadError::Query(
@@ -192,8 +211,23 @@ async fn patient_page(client: &Client, query: &RecordsQuery, waits: bool) -> Res
     }
 }
 
+/// Block numbers are used again after a restore, so a cursor must name a record of this history.
+async fn check_cursor(client: &mut Client, query: &RecordsQuery, waits: bool) -> Result<()> {
+    let Some(place) = query.past else { return Ok(()) };
+    let past = Some(RecordPlace { item: place.item.saturating_add(1), ..place });
+    let all = RecordsQuery::new(query.subject, query.kinds);
+    let at_cursor = RecordsQuery { newest_first: true, past, limit: 1, ..all };
+    let found = patient_page(client, &at_cursor, waits).await?;
+    ensure!(
+        found.records.first().is_some_and(|it| it.place == place),
+        "no record has the cursor {}: it is mistyped, or a restore has taken it back",
+        Cursor(place)
+    );
+    Ok(())
+}
+
 async fn print(
-    client: &Client,
+    client: &mut Client,
     account: AccountId,
     kinds: RecordKinds,
     range: Range,
@@ -205,25 +239,16 @@ async fn print(
         event: &'a Event,
     }
     let mut query = RecordsQuery::new(Subject::Account(account), kinds);
-    if let Some(Cursor(place)) = range.after {
-        // Block numbers are used again after a restore, so a cursor must name a record of this history.
-        let beyond = RecordPlace { item: place.item.saturating_add(1), ..place };
-        let at_cursor =
-            RecordsQuery { newest_first: true, past: Some(beyond), limit: 1, ..query.clone() };
-        let found = page(client, &at_cursor).await?.records.first().map(|it| it.place);
-        ensure!(
-            found == Some(place),
-            "no record has that cursor: it is mistyped, or a restore has taken it back"
-        );
-        query.past = Some(place);
-    }
+    query.past = range.after.map(|Cursor(place)| place);
     if let Some(day) = range.day {
         (query.from, query.to) = (day, day + Millis(DAY_MS - 1));
     }
-    let (markets, mut is_first) = (Markets::load(client).await?, true);
+    let (markets, mut told_since) = (Markets::load(client).await?, None);
     loop {
         let page = patient_page(client, &query, range.follow).await?;
-        if let Some(since) = page.whole_since.filter(|_| std::mem::take(&mut is_first)) {
+        // Afterwards, since the restore may come just before the page.
+        check_cursor(client, &query, range.follow).await?;
+        if let Some(since) = page.whole_since.filter(|it| told_since.replace(*it) != Some(*it)) {
             eprintln!("Some blocks before {} were never recorded.", time_text(since));
         }
         for Recorded { place, time, event } in &page.records {

@@ -92,3 +92,31 @@ async fn a_folder_that_is_restored_where_its_replica_ran_verifies() {
     site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
     run(&["verify", text(&site.data(1))]).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_the_custody_feed_outlasts_a_restore_unless_that_takes_its_last_line_back() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.args(["records", "custody", "--follow", "--cluster"]);
+    command.arg(site.venue.cluster.config().path()).kill_on_drop(true);
+    command.stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    lines.next_line().await.unwrap().expect("the first deposit");
+    site.next_boundary(1).await;
+    site.next_boundary(1).await;
+
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.venue.command("admin deposit 1 5 --reference afterwards").await.unwrap();
+    while !lines.next_line().await.unwrap().expect("it goes on").contains("afterwards") {}
+
+    site.shelve(&ALL, "older");
+    site.restore(&ALL, "backup", &[]).await;
+    let ended = tokio::time::timeout(PATIENCE, child.wait_with_output()).await.unwrap().unwrap();
+    assert!(!ended.status.success());
+    assert_says(String::from_utf8_lossy(&ended.stderr), "a restore has taken it back");
+}

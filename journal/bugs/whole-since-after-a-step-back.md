@@ -1,0 +1,14 @@
+# A page passed for whole over lost blocks, after the time had stepped back
+
+**Found by.** Reading the reader of the records.
+
+**How it showed.** Blocks were lost on every replica while the clocks were a day fast. A page for that day lacked their records, and did not say so.
+
+**Cause.** A page was whole from the time of the first block after the gap, which after a step back is earlier than the gap's own.
+
+**Fix.** It is whole only after the latest time of the files on both sides of the gap. The times of the lost blocks themselves are lost with them, so a jump and
+its step back that both lie within the gap still cannot be seen.
+
+**Test.** `no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks`.
+
+**Cost.** Up to two more footers for a page of a store with a gap.
