@@ -15,7 +15,9 @@ A replica that was over 120 boundaries behind took a checkpoint without asking w
 
 ## Fix
 
-While its own log joins on, a replica takes a checkpoint only if a majority of the voters has those blocks without it. Otherwise it executes. The log is kept for as long as
+While its own log joins on, a replica takes a checkpoint only if a majority of the voters has those blocks without it. Otherwise it executes, unless it would itself make that majority.
+Then it first fetches the blocks, and the records of those that have aged out. It gives that up if nothing comes for 5 s, and gives up a transfer whose sources are gone.
+Meanwhile retention drops nothing beyond the first block that is still to come, which would move the archive's start past it. The log is kept for as long as
 blocks are owed. Keeping the old checkpoint beside the new one, to make the blocks later, would serve sooner, but needs a second machine in memory.
 
 ## Test
@@ -24,4 +26,4 @@ blocks are owed. Keeping the old checkpoint beside the new one, to make the bloc
 
 ## Cost
 
-With two voters down, one that lags by minutes catches up by executing. A replica whose missing blocks only an absent voter may have keeps its log until that one returns or is removed.
+With two voters down, one that lags by minutes must fetch their archive before it takes a checkpoint. Our first fix had it execute, which a busy venue may outrun. A replica whose missing blocks only an absent voter may have keeps its log until that one returns or is removed.

@@ -14,7 +14,7 @@ use crate::{
 };
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks};
-use kestrel_types::{BlockId, Boundary, Chunk, NodeId};
+use kestrel_types::{BlockId, BlockNumber, Boundary, Chunk, NodeId};
 use records::Recorded;
 use std::{collections::VecDeque, time::Duration};
 use trust::Trust;
@@ -158,7 +158,8 @@ impl Archivist {
         let offered =
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
         let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
-        self.facts.post(|facts| *facts = Archiving { offered, start, end, confirmed_end });
+        let kept = &offered | &self.records.as_ref().map(Recorded::stored).unwrap_or_default();
+        self.facts.post(|facts| *facts = Archiving { offered, kept, start, end, confirmed_end });
         let mut lacking =
             self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
         let debts = Debts {
@@ -237,6 +238,13 @@ impl Archivist {
         let ahead = self.board.archiving.get().confirmed_end..self.prefetch_before;
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
             return self.ask(Ask::Blocks(ahead), world);
+        }
+        // The first may have aged out everywhere, and then come as records.
+        if !ahead.is_empty() {
+            let later = self.board.archiving.get().kept.gaps(&ahead).collect();
+            if let Some(run) = self.choose_among(&later, now).first() {
+                return self.ask(Ask::Blocks(run.clone()), world);
+            }
         }
         if let Some(run) = self.choose_among(&self.trust.doubtful.clone(), now).first() {
             return self.ask(Ask::Blocks(run.clone()), world);
@@ -325,6 +333,16 @@ impl Logic for Archivist {
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         self.room.records = self.records.as_mut().map(|records| records.hold(world.elapsed()));
+        // Retention must not move the start past blocks that the log may yet have to give.
+        let to_come = self.skipped_before.max(self.executed_before)..BlockId {
+            number: BlockNumber(u64::MAX),
+            ..BlockId::FIRST
+        };
+        if let Some(hold) = &mut self.room.records
+            && let Some(gap) = hold.safe.gaps(&to_come).next()
+        {
+            hold.safe.remove(gap.start..to_come.end);
+        }
         self.room.fit(&mut self.archive, world.elapsed())?;
         if let Some(block) = self.executed.pop_front() {
             self.store_executed(&block, world)?;

@@ -44,6 +44,8 @@ pub(crate) struct Executing {
 pub(crate) struct Archiving {
     /// The confirmed blocks in its archive.
     pub offered: Blocks,
+    /// Those, and the blocks that its records have.
+    pub kept: Blocks,
     pub start: BlockId,
     /// Each block before this one is in the archive, or is left to peers to give.
     pub end: BlockId,

@@ -9,6 +9,7 @@ mod belonging;
 mod borrowing;
 mod damage;
 mod recovery;
+mod securing;
 
 pub(crate) use recovery::{Handback, load};
 
@@ -49,6 +50,7 @@ pub(crate) struct Checkpointer {
     damaged: Option<Boundary>,
     asker: Asker,
     recovering: Option<Recovering>,
+    securing: securing::Securing,
     /// The boundary up to which the archivist has been asked to sync.
     syncing: Option<Boundary>,
     /// The boundary up to which it has, until that is committed.
@@ -86,6 +88,7 @@ impl Checkpointer {
             log,
             asker: Asker::new(board, !config.consensus.seed),
             recovering: Some(Recovering::default()),
+            securing: <_>::default(),
             syncing: None,
             archived: None,
             merge_at: None,

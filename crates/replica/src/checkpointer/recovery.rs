@@ -8,29 +8,19 @@
 //!
 //! The blocks that this skips are the archivist's to fetch. While the log could still produce a
 //! boundary's blocks, they are fetched *before* its run is adopted. Otherwise a majority could skip
-//! blocks that only one disk has. For the same reason a checkpoint replaces that log only if a majority
-//! has its blocks without this replica.
+//! blocks that only one disk has. For the same reason a checkpoint replaces that log only once its blocks
+//! are [*secured*](super::securing).
 
-use super::{Checkpointer, position_at};
+use super::{Checkpointer, position_at, securing::Secured};
 use crate::{
-    Result,
-    archivist::ToArchivist,
-    board::{Notes, last_block},
-    executor::ToExecutor,
-    monitor::ToMonitor,
-    peer::*,
-    publisher::ToPublisher,
-    stage::*,
+    Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
+    peer::*, publisher::ToPublisher, stage::*,
 };
 use kestrel_checkpoint::*;
 use kestrel_log::LogEntry;
 use kestrel_machine::{Machine, record_hash};
-use kestrel_types::{BlockId, BlockNumber, Boundary, NodeId};
-use std::{
-    collections::BTreeSet,
-    ops::{Range, RangeInclusive},
-    time::Duration,
-};
+use kestrel_types::{BlockId, BlockNumber, Boundary};
+use std::{ops::RangeInclusive, time::Duration};
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 120;
@@ -57,8 +47,6 @@ struct Offers {
     runs_to: Option<Boundary>,
     /// By how many boundaries the newest checkpoint is ahead of the tip.
     ahead: u64,
-    /// Whether a majority of the voters has archived all that leads there, as far as retention goes.
-    is_safe: bool,
     /// Where the confirmed blocks of this replica's own archive end.
     archived_before: BlockId,
 }
@@ -102,21 +90,6 @@ pub(crate) fn load(snapshot: &Snapshot, threads: usize) -> Result<Box<Machine>> 
 /// Whether a peer's checkpoint leads on from the tip to a log that has committed these blocks.
 fn is_of_use(note: &Note, tip: Boundary, log: RangeInclusive<BlockNumber>) -> bool {
     note.leads_from(tip, *log.start()) && note.checkpoint.block() <= *log.end()
-}
-
-/// Whether a majority of the voters, or all but this one, have these blocks or have aged them out.
-fn is_with_majority(
-    blocks: Range<BlockId>,
-    id: NodeId,
-    (notes, voters): (&Notes, &BTreeSet<NodeId>),
-    now: Duration,
-) -> bool {
-    let holders = notes.sound(now).filter(|(peer, note)| {
-        let run = note.archive.get(&blocks.start.max(note.archive_start));
-        voters.contains(peer) && run.is_some_and(|run| run.end >= blocks.end)
-    });
-    let others = voters.iter().filter(|voter| **voter != id).count();
-    holders.count() >= others.min(voters.len() / 2 + 1)
 }
 
 impl Checkpointer {
@@ -192,17 +165,34 @@ impl Checkpointer {
             let committed = self.board.ordering.get().committed;
             let found =
                 self.asker.choose(now, |note| is_of_use(note, tip, first_block..=committed));
-            return if found { Move::Ask(Ask::State(transfer.request())) } else { Move::Wait };
+            if found {
+                return Move::Ask(Ask::State(transfer.request()));
+            }
+            let is_source = |(_, note): (_, &Note)| is_of_use(note, tip, first_block..=committed);
+            if cut_off || self.damaged.is_some() || self.board.notes.get().sound(now).any(is_source)
+            {
+                return Move::Wait;
+            }
+            // Its sources are gone, and the rest may need this one's log to be executed.
+            state.fetch = None;
         }
         // A run that is still under way has lost its source.
         state.setbacks += u32::from(state.fetch.take().is_some());
         let gave_up = state.setbacks >= SETBACKS_MAX;
-        let Offers { runs_to, ahead, is_safe, archived_before } = self.offers(cut_off, now);
+        let Offers { runs_to, ahead, archived_before } = self.offers(cut_off, now);
         let on_offer = runs_to.is_some();
         // From nothing, a checkpoint is less to fetch than all the runs that led to it.
         let joins = on_offer && tip.0 > 0 && !(gave_up && cut_off);
-        if !joins && if cut_off { ahead > 0 } else { ahead > EXECUTED_BOUNDARIES_MAX && is_safe } {
+        if !joins && cut_off && ahead > 0 {
             return Move::StartTransfer;
+        } else if ahead <= EXECUTED_BOUNDARIES_MAX {
+            self.securing = <_>::default();
+        } else if !joins {
+            match self.secure(Boundary(tip.0 + ahead), now) {
+                Secured::Yes => return Move::StartTransfer,
+                Secured::Soon(boundary) => return Move::Prefetch(boundary),
+                Secured::No => {}
+            }
         }
         let lends =
             cut_off && self.asker.choose(now, |note| note.executed > Boundary(tip.0 + 1).block());
@@ -238,15 +228,12 @@ impl Checkpointer {
         let newer = notes.clone().filter(|note| is_of_use(note, tip, log_after..=committed));
         let ahead = newer.map(|note| note.checkpoint.0 - tip.0).max().unwrap_or(0);
         let archived_before = self.board.archiving.get().confirmed_end;
-        let skipped = last_block(tip).next()..last_block(Boundary(tip.0 + ahead)).next();
-        let peers = (&*self.board.notes.get(), &self.board.ordering.get().membership.voters);
-        let is_safe = is_with_majority(skipped, self.config.id(), peers, now);
         let archive_follows = cut_off
             || archived_before > last_block(Boundary(tip.0 + 1))
             || notes.clone().any(|note| note.has_block(archived_before));
         let sources = notes.filter(|note| archive_follows && note.has_run_after(tip));
         let runs_to = sources.map(|note| note.saved).max();
-        Offers { runs_to, ahead, is_safe, archived_before }
+        Offers { runs_to, ahead, archived_before }
     }
 
     fn wait_for(&self, what: Option<String>) {
@@ -388,12 +375,16 @@ impl Checkpointer {
 mod tests {
     use super::*;
     use crate::{Config, board::Board};
-    use kestrel_types::{Genesis, Millis};
+    use kestrel_types::{Genesis, Millis, NodeId};
     use std::sync::Arc;
 
-    /// The first move of replica 1 of 5, whose log is whole, when this many peers are 200 boundaries
-    /// ahead and have aged the first ten out.
-    fn first_move(peers: u64) -> Move {
+    fn after(boundary: u64) -> BlockId {
+        last_block(Boundary(boundary)).next()
+    }
+
+    /// The moves of replica 1 of 5, whose log is whole, when this many peers are 200 boundaries ahead and
+    /// have aged the first ten out. At each second it keeps the blocks from some boundary on.
+    fn moves<const N: usize>(peers: u64, steps: [(u64, u64); N]) -> [Move; N] {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
@@ -401,19 +392,29 @@ mod tests {
             (it.membership.voters, it.committed) =
                 ((1..=5).map(NodeId).collect(), Boundary(200).block());
         });
-        let [archive_start, end] = [10, 200].map(|it| last_block(Boundary(it)).next());
-        let (archive, checkpoint) = ([archive_start..end].into(), Boundary(200));
-        let note = Note { archive, archive_start, checkpoint, ..Note::default() };
-        let notes = (2..2 + peers).map(|id| (NodeId(id), (Duration::ZERO, note.clone())));
-        board.notes.take_pen().post(|it| it.0.extend(notes));
+        let (archive, checkpoint) = ([after(10)..after(200)].into(), Boundary(200));
+        let note = Note { archive, archive_start: after(10), checkpoint, ..Note::default() };
         let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
         let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk, log).unwrap();
-        checkpointer.next_move(&mut Recovering::default(), 0, Duration::ZERO)
+        let (notes, archiving) = (board.notes.take_pen(), board.archiving.take_pen());
+        steps.map(|(second, from)| {
+            let now = Duration::from_secs(second);
+            notes
+                .post(|it| it.0.extend((2..2 + peers).map(|id| (NodeId(id), (now, note.clone())))));
+            archiving.post(|it| it.kept = [after(from)..after(300)].into());
+            checkpointer.next_move(&mut Recovering::default(), 0, now)
+        })
     }
 
     #[test]
     fn a_checkpoint_replaces_the_own_log_only_once_a_majority_has_the_blocks() {
-        assert!(matches!(first_move(2), Move::Load));
-        assert!(matches!(first_move(3), Move::StartTransfer));
+        use Move::*;
+        assert!(matches!(moves(1, [(0, 0)]), [Load]));
+        assert!(matches!(moves(3, [(0, 200)]), [StartTransfer]));
+        let fetching = moves(2, [(0, 200), (60, 10), (61, 0)]);
+        assert!(matches!(fetching, [Prefetch(_), Prefetch(_), StartTransfer]));
+        // It executes if nothing comes, and does not stop again for each block that this gives.
+        let stuck = moves(2, [(0, 200), (60, 200), (61, 100)]);
+        assert!(matches!(stuck, [Prefetch(_), Load, Load]));
     }
 }
