@@ -59,6 +59,8 @@ pub enum Start {
     Resume,
     /// As `Resume`, but an empty disk may also found a cluster, once every peer has answered.
     Create,
+    /// As `Resume`, but there may have been a cluster, so no peer founds one with its empty disk either.
+    Veto,
 }
 
 /// Timers.

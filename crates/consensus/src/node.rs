@@ -94,7 +94,12 @@ impl Consensus {
     }
 
     fn answer(&mut self, to: NodeId, asker: Incarnation, call: u64) {
-        self.engine.outbox.send(to, Message::Report(asker, self.report(call).into()));
+        let mut report = self.report(call);
+        // A founder of no members is a rival to every founder, and lost to any cluster that has begun.
+        if self.config.start == Start::Veto && self.engine.term() == 0 {
+            report.disk = Disk::Founding;
+        }
+        self.engine.outbox.send(to, Message::Report(asker, report.into()));
     }
 
     /// Whether a replica says what only a voter may, without being one in any members known here.

@@ -242,6 +242,23 @@ fn empty_disks_found_no_cluster_unless_told_to() {
 }
 
 #[test]
+fn one_empty_disk_that_knows_of_an_earlier_cluster_keeps_the_rest_from_founding() {
+    let mut cluster = Cluster::stopped(5);
+    (1..=4).for_each(|id| cluster.start(id, Start::Create));
+    cluster.start(5, Start::Veto);
+    cluster.run(3_000);
+    assert!((1..=5).all(|id| cluster.status(id).term == 0));
+    cluster.start(5, Start::Create);
+    cluster.run(3_000);
+    let follower = cluster.leader().unwrap() % 5 + 1;
+    cluster.kill(follower);
+    cluster.node(follower).disk = kestrel_disk::SimDisk::new(0);
+    cluster.start(follower, Start::Veto);
+    cluster.run(3_000);
+    cluster.assert_level([follower]);
+}
+
+#[test]
 fn replicas_that_lack_their_historys_first_entry_elect_none_of_themselves() {
     let mut cluster = Cluster::new(7);
     let [a, b, c, d, e] = cluster.roles();

@@ -84,7 +84,13 @@ impl LocalCluster {
         if !cluster.has_ever_run() {
             std::fs::write(&founding, "")?;
         }
-        let create: &[&str] = if founding.exists() { &["--create"] } else { &[] };
+        // Earlier releases lack the second flag, and only a bucket can be slow to come up.
+        let has_bucket = cluster.options.replica_args.iter().any(|it| it.contains("s3://"));
+        let create: &[&str] = match founding.exists() {
+            true if !cluster.resumed && has_bucket => &["--create", "--new-venue"],
+            true => &["--create"],
+            false => &[],
+        };
         for replica in cluster.config.replicas.clone() {
             cluster.start_with(NodeName::Replica(replica.id), create)?;
         }

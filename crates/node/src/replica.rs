@@ -42,6 +42,9 @@ pub struct ReplicaArgs {
     /// Found a new cluster, once every voter is up. Has no effect on a folder with a log
     #[arg(long)]
     create: bool,
+    /// The caller has only just written the cluster file, so the founding need not ask the records
+    #[arg(long, requires = "create", hide = true)]
+    new_venue: bool,
     /// Begin a new history from the best log of the voters that are given this flag, a majority.
     /// Acknowledged orders that it lacks are lost. Has no effect while the cluster has a leader
     #[arg(long, conflicts_with = "create")]
@@ -104,6 +107,7 @@ impl ReplicaArgs {
             ballast_bytes: BALLAST_BYTES,
             allow_faults: self.allow_faults,
             refuses_to_wait_in_vain: true,
+            is_new_venue: self.new_venue,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             stopwatch: Some(elapsed),
             ..Config::new(consensus)
@@ -193,6 +197,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         linker: &linker,
         records: &records.store,
         create: args.create,
+        is_new_venue: args.new_venue,
         trust_disk: args.trust_disk,
         rules: Rules(args.rules),
         without: &args.without,

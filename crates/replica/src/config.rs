@@ -43,6 +43,8 @@ pub struct Config {
     pub allow_faults: bool,
     /// Whether it stops if `--create` is ignored and every peer is empty too. It waits otherwise.
     pub refuses_to_wait_in_vain: bool,
+    /// Whether its cluster's id has only just been drawn, so that no store can have records of it.
+    pub is_new_venue: bool,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
     pub clock_error_ms: i64,
     /// Times the calls of slow blocks, for reports only. With one, reading the records starts
@@ -82,6 +84,7 @@ impl Config {
             build: String::new(),
             allow_faults: false,
             refuses_to_wait_in_vain: false,
+            is_new_venue: false,
             clock_error_ms: 0,
             stopwatch: None,
         }

@@ -3,10 +3,10 @@
 //! A roll call hears only the replicas of the cluster file. If that is the first one, and all of
 //! them have since been replaced and emptied, they find nobody who knows better.
 
-use crate::{Config, Error, Result, board::Board};
+use crate::{Config, Error, Result, board::Board, peer::Note};
 use kestrel_consensus::Start;
 use kestrel_log::Recovered;
-use kestrel_types::HistoryId;
+use kestrel_types::{HistoryId, NodeId};
 use std::time::Duration;
 
 const IGNORED: &str = "create_ignored";
@@ -22,17 +22,25 @@ pub(crate) fn consensus_config(
     let mut consensus = config.consensus.clone();
     let Some(settings) = &config.records else { return consensus };
     consensus.history = settings.lineage.history();
-    if consensus.start == Start::Create
-        && log.state.term == 0
-        && (consensus.history != HistoryId::ORIGINAL
-            || settings.store.has_records().unwrap_or(false))
-    {
-        tracing::warn!("ignoring --create, as the venue has run before");
-        consensus.start = Start::Resume;
-        let detail = "this venue has records or was restored, so it founds none and waits for a \
-                      member; a new venue needs a new cluster file, from `kestrel init`";
-        board.alarm(IGNORED, Some(detail.into()));
+    if consensus.start != Start::Create || log.state.term > 0 || config.is_new_venue {
+        return consensus;
     }
+    let is_restored = consensus.history != HistoryId::ORIGINAL;
+    let why = match if is_restored { Ok(true) } else { settings.store.has_records() } {
+        Ok(false) => return consensus,
+        Ok(true) => {
+            tracing::warn!("ignoring --create, as the venue has run before");
+            "this venue has run before. If no member is left, restore a backup. For a new \
+                     venue, move the records away too, or run `kestrel init` in a new folder"
+                .to_owned()
+        }
+        Err(error) => {
+            tracing::warn!("ignoring --create, as its records cannot be read");
+            format!("its records may show that this venue has run before: {error:#}")
+        }
+    };
+    consensus.start = Start::Veto;
+    board.alarm(IGNORED, Some(why));
     consensus
 }
 
@@ -43,17 +51,23 @@ pub(crate) struct Vigil(Option<Duration>);
 impl Vigil {
     /// Fails once a replica that may not found has nobody to wait for.
     pub fn keep(&mut self, config: &Config, board: &Board, now: Duration) -> Result<()> {
-        let is_ignored = || board.alarms().iter().any(|alarm| alarm.name == IGNORED);
-        if !config.refuses_to_wait_in_vain || board.ordering.get().pulse.term > 0 || !is_ignored() {
+        if board.ordering.get().pulse.term > 0 {
+            board.alarm(IGNORED, None);
             return Ok(());
         }
+        let ignored = board.alarms().into_iter().find(|alarm| alarm.name == IGNORED);
+        let Some(ignored) = ignored.filter(|_| config.refuses_to_wait_in_vain) else {
+            return Ok(());
+        };
         let (notes, consensus) = (board.notes.get(), &config.consensus);
-        let is_empty =
-            |id| notes.of(id, now).is_some_and(|it| it.executed.0 + it.checkpoint.0 == 0);
-        let mut listed = consensus.peers.iter().chain(&consensus.successors);
-        self.0 = self.0.or(listed.all(|id| *id == config.id() || is_empty(*id)).then_some(now));
+        let is_empty = |note: &Note| note.executed.0 + note.checkpoint.0 == 0;
+        let is_blank = |id: &NodeId| *id == config.id() || notes.of(*id, now).is_some_and(is_empty);
+        let are_all_blank = consensus.peers.iter().chain(&consensus.successors).all(is_blank);
+        // One that falls silent may have stopped for this same reason.
+        self.0 = self.0.or(are_all_blank.then_some(now));
+        self.0.take_if(|_| !notes.sound(now).all(|(_, note)| is_empty(note)));
         if self.0.is_some_and(|since| now >= since + LINGER) {
-            Err(Error::NothingToJoin)
+            Err(Error::NothingToJoin(ignored.detail))
         } else {
             Ok(())
         }

@@ -93,11 +93,8 @@ pub enum Error {
     )]
     Disputed(Dispute),
     /// It may found no venue, and there is none to join.
-    #[error(
-        "every replica is empty, but this venue has run before, so --create founds none. Restore a \
-         backup. For a new venue, move the records away too, or run `kestrel init` in a new folder"
-    )]
-    NothingToJoin,
+    #[error("every replica is empty, and --create founds none, as {0}")]
+    NothingToJoin(String),
 }
 
 /// The result of a stage's step.

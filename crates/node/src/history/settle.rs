@@ -27,6 +27,7 @@ pub(crate) struct Settler<'a> {
     pub linker: &'a Linker,
     pub records: &'a Store,
     pub create: bool,
+    pub is_new_venue: bool,
     pub trust_disk: bool,
     pub rules: Rules,
     /// The voters that a restore, or trusting disks, leaves out.
@@ -109,7 +110,17 @@ impl Settler<'_> {
         let lobby = self.lobby(Claim::Blank);
         let begun = lobby.wait(async |claims| {
             let voters = self.linker.credentials().config().likely_voters();
-            for_blank(&claims, (self.owner.replica, &voters), self.create)
+            let join = |create| for_blank(&claims, (self.owner.replica, &voters), create);
+            let begun = join(self.create)?;
+            if join(false).is_err() && !self.is_new_venue {
+                let store = self.records.clone();
+                let asked = tokio::task::spawn_blocking(move || store.has_records());
+                if let Err(why) = asked.await.expect("it does not panic") {
+                    tokio::time::sleep(REREAD_AFTER).await;
+                    return Err(format!("its records, to see that the venue is new: {why:#}"));
+                }
+            }
+            Ok(begun)
         });
         self.enter(begun.await?)
     }

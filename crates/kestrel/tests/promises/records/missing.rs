@@ -155,3 +155,33 @@ async fn empty_data_folders_found_no_venue_beside_its_records() {
         assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_venue_is_founded_while_its_records_are_away_or_only_one_replica_has_them() {
+    let mut venue = venue_with_a_small_archive().await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    fills_in_folder(&venue, all[0], BlockId::FIRST).await;
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    let stores = all.map(|id| venue.cluster.records_dir(id));
+    let aside = venue.cluster.config().dir.join("aside");
+    std::fs::rename(&stores[0], &aside).unwrap();
+    for (id, store) in all.into_iter().zip(&stores) {
+        venue.cluster.wipe(id).unwrap();
+        std::fs::write(store, "in the way").unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
+    }
+    let has_said = |venue: &Venue, id, words| {
+        let log = std::fs::read_to_string(venue.cluster.log_path(NodeName::Replica(id)));
+        log.unwrap().contains(words).then_some(())
+    };
+    for id in all {
+        until("it to wait", async || has_said(&venue, id, "to see that the venue is new")).await;
+    }
+
+    venue.cluster.kill(NodeName::Replica(all[0]));
+    stores.iter().for_each(|store| std::fs::remove_file(store).unwrap());
+    std::fs::rename(&aside, &stores[0]).unwrap();
+    venue.cluster.start_with(NodeName::Replica(all[0]), &["--create"]).unwrap();
+    until("a refusal", async || has_said(&venue, all[0], "--create founds none")).await;
+    assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
+}
