@@ -6,8 +6,8 @@
 
 **Cause.** Limits count towards the bounds, while only use is paid for, and one sender may fill a twenty-fifth.
 
-**Fix.** Under rules 4 a sender with nothing queued may pass the common bound by a fifth. Filling that takes 200 more accounts. Charging for limits lost: a redemption needs a high one, and seldom uses it.
+**Fix.** Under rules 4 a sender with nothing queued may pass the common bound by a fifth. Filling that took only 200 more accounts, so a first call with the default gas and a small input now has room beside 50,000 others. Charging for limits lost: a redemption needs a high one, and seldom uses it.
 
 **Test.** `a_full_queue_still_takes_each_senders_first_call_up_to_a_second_bound`.
 
-**Cost.** The queue may be a fifth longer. Some 225 accounts can still fill it.
+**Cost.** The queue may be a call longer for each sender. Some 225 accounts can still keep out second calls, deployments and calls of over 50,000,000 gas.

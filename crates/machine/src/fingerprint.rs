@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x8650f5542907ef6b9c78598fb303d966;
+    const OPEN: u128 = 0x6ac6226ed65af7fa371024d1ea042fa1;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

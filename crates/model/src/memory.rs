@@ -62,7 +62,7 @@ impl Lanes {
         let mut bytes = BTreeMap::new();
         for program in self.programs.values() {
             let values = program.storage.iter().map(|(key, value)| 96 + key.len() + value.len());
-            *bytes.entry(program.deployer).or_default() += 4_096 + values.sum::<usize>() as i64;
+            *bytes.entry(program.deployer).or_default() += 768 + values.sum::<usize>() as i64;
         }
         bytes
     }
@@ -78,7 +78,8 @@ impl Lanes {
         let mut footprints = Vec::from_iter(self.footprints());
         footprints.sort_by_key(|it| it.0 != sender);
         for (deployer, bytes) in footprints {
-            let code = if deployer == sender { 8 * code as i64 } else { 0 };
+            let code =
+                if deployer == sender && code > 0 { 4_096 - 768 + 8 * code as i64 } else { 0 };
             let more = bytes + code - had.get(&deployer).unwrap_or(&0);
             let MemoryInfo { used, limit } = self.memory.info(deployer);
             let used = used.saturating_add_signed(more);

@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
-/// What a stored value, and a program, take beside their own bytes.
+/// What a stored value, a program with code of its own, and a copy take beside their own bytes.
 const VALUE_BYTES: usize = 96;
 const PROGRAM_BYTES: usize = 4_096;
+const COPY_BYTES: i64 = 768;
 /// Code is kept as it came, and compiled.
 pub(crate) const BYTES_PER_CODE_BYTE: usize = 8;
 /// What a call may store beyond a deployer's limit, in its sender's own memory.
@@ -131,7 +132,7 @@ impl Host<'_> {
         };
         match target {
             Target::Program(_) => {}
-            Target::DeployCopy(_) => gain(sender, PROGRAM_BYTES as i64),
+            Target::DeployCopy(_) => gain(sender, COPY_BYTES),
             Target::Deploy(code) => {
                 gain(sender, (PROGRAM_BYTES + BYTES_PER_CODE_BYTE * code.len()) as i64)
             }

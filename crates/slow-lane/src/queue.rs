@@ -17,6 +17,10 @@ const LOADS_MAX: [Load; 2] = [
 ];
 /// The weight beyond that which only senders with nothing queued can use, so that a few cannot shut out all.
 const FIRST_CALLS: Load = Load { weight: 50_000_000_000, late: 0 };
+/// The same for a call of the usual size, which has room even if every other maker has queued one.
+const USUAL_FIRST_CALLS: Load = Load { weight: 2_750_000_000_000, late: 0 };
+const USUAL_GAS_MAX: Gas = Gas(50_000_000);
+const USUAL_BYTES_MAX: u64 = BYTES_PER_CALL + 1_000;
 /// The bounds up to rules 3.
 const LOADS_MAX_3: [Load; 2] = [
     Load { weight: 10_000_000_000, late: 2_000_000_000 },
@@ -176,7 +180,9 @@ impl Queue {
         let [own_max, all_max] = if rules.prices_floods() { LOADS_MAX } else { LOADS_MAX_3 };
         let own = self.own_load(call.sender);
         let is_first = own.weight == 0 && rules.prices_floods();
-        let all_max = if is_first { all_max.plus(FIRST_CALLS) } else { all_max };
+        let is_usual = call.call.gas_limit <= USUAL_GAS_MAX && call.bytes() <= USUAL_BYTES_MAX;
+        let spare = if is_usual { USUAL_FIRST_CALLS } else { FIRST_CALLS };
+        let all_max = if is_first { all_max.plus(spare) } else { all_max };
         own.plus(call.load()).within(own_max) && self.load.plus(call.load()).within(all_max)
     }
 

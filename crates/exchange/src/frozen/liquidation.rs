@@ -116,7 +116,7 @@ impl Frozen {
     ) -> (Matched, Atoms) {
         let ((account, id), position) = (self.stakes.key(stake), *self.position(stake));
         let (market, side, lots) = (self.market_row(id), position.closing_side(), position.size());
-        let cushion = pool.cushion(market, lots, lots).0;
+        let cushion = pool.cushion_3(market, lots, lots).0;
         let ticks = math::floor(math::floor(cushion, lots.0 as i64), market.spec.tick_value.into());
         let limit = i128::from(market.mark.0) + ticks * i128::from(math::sign(side));
         let limit = Ticks(limit.clamp(1, market.price_max().0.into()) as u32);
@@ -136,7 +136,7 @@ impl Frozen {
         let over_mark = matched.value - market.value(closed.0 as i64, market.mark);
         let cost = Atoms(over_mark.0 * i128::from(math::sign(side)));
         // A bankrupt that the book pays over the mark owes that to the fund already.
-        let unspent = pool.cushion(market, lots, closed).min(pool.equity) - cost;
+        let unspent = pool.cushion_3(market, lots, closed).min(pool.equity) - cost;
         let due = math::share(matched.value, market.terms().liquidation_fee);
         let fee = due.min(unspent.max(Atoms::ZERO));
         self.0.add_collateral(self.pool_of(stake), -fee);

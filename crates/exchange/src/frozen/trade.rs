@@ -62,7 +62,7 @@ impl Frozen {
         let doubt = if is_near { Atoms::ZERO } else { self.loss_in_doubt(pool) };
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
         let standing = self.standing(pool) - Standing::of_collateral(doubt);
-        loss + fee <= standing.cushion(market, held, deal.lots)
+        loss + fee <= standing.cushion_3(market, held, deal.lots)
     }
 
     /// Settles a deal, and returns its value.

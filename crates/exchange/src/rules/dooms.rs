@@ -208,6 +208,9 @@ impl Engine {
     fn make_way_among_dooms(&mut self, account: AccountId, op: &Op, out: &mut Output) {
         let all = (account, MarketId(0))..=(account, MarketId(u16::MAX));
         if let Op::Place { order, extras } = op {
+            if order.reduce_only && self.action.is_some() {
+                self.pay_for_exits(account, order);
+            }
             self.remove_if_doomed(self.books.find(account, order.client_id), out);
             let tag = extras.as_ref().and_then(|it| it.tag);
             self.remove_if_doomed(tag.and_then(|it| self.tags.get(&(account, it)).copied()), out);
@@ -234,6 +237,13 @@ impl Engine {
             self.remove_if_doomed(op.target().and_then(|name| self.find_order(account, name)), out);
         }
         self.return_vacated();
+    }
+
+    /// No rate limit binds a program, so its work counts the look at its other exits.
+    fn pay_for_exits(&mut self, account: AccountId, order: &Order) {
+        let stake = self.find_stake(account, order.market);
+        let exits = stake.map_or(0, |stake| self.reducing(stake, order.side).count());
+        (0..exits as u32 / STAKES_PER_OP).for_each(|_| _ = self.spend_work());
     }
 
     /// The search counts, or an account could have it made for every order that is then rejected.

@@ -33,7 +33,7 @@ pub(super) struct Matched {
     pub stop: Option<RemoveReason>,
     pub value: Atoms,
     pub steps: u32,
-    /// The orders that it met, dust included, and those of them that it left as they were.
+    /// The orders that it met, with dust and the work of pulls, and those of them that it left as they were.
     pub met: u32,
     pub passed: u32,
     last_passed: Option<Slot>,
@@ -248,7 +248,9 @@ impl Engine {
         matched.value += self.trade(deal, maker, &incoming, out);
         matched.left = incoming.lots_left;
         if self.is_protected(resting.account) {
-            self.count_quote_fill(resting, deal, out);
+            let work = self.count_quote_fill(resting, deal, out);
+            (0..work).for_each(|_| _ = self.spend_work());
+            matched.met += work;
         }
         if maker.lots_left > Lots::ZERO && self.maker_tradable(resting) == Lots::ZERO {
             self.evict(slot, RemoveReason::ReduceOnly, out);

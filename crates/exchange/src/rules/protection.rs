@@ -49,9 +49,16 @@ impl Engine {
         check(!(is_quote && (is_frozen(order.market) || is_frozen(ALL_MARKETS))), Reject::Frozen)
     }
 
-    /// Counts the fill of a protected account's resting order.
+    /// Counts the fill of a protected account's resting order. Gives the work of a pull in all markets,
+    /// which a taker that can undo it must pay for. That tells nothing of the maker's stakes.
     #[cold]
-    pub(super) fn count_quote_fill(&mut self, order: &Resting, deal: &Deal, out: &mut Output) {
+    pub(super) fn count_quote_fill(
+        &mut self,
+        order: &Resting,
+        deal: &Deal,
+        out: &mut Output,
+    ) -> u32 {
+        let mut work = 0;
         let (account, row) = (order.account, self.market_row(deal.market));
         let bought = row.value(math::sign(order.side) * deal.lots.0 as i64, row.mark);
         for market in [Some(deal.market), None] {
@@ -64,9 +71,11 @@ impl Engine {
                 let until = guard.protection.freeze.map(|_| guard.frozen_until);
                 out.events.push((account, Event::Frozen { market, until }));
                 self.doom_quotes_in(account, market, RemoveReason::Protection);
+                work += market.map_or(self.markets.len() as u32, |_| 0);
             }
             self.protections.set(key, Some(guard));
         }
+        work
     }
 
     /// Whether fills of so many lots, on an order's side, would have it pulled before its turn.

@@ -129,7 +129,9 @@ impl Engine {
         // Closing at a loss within the backstop margin that it frees leaves the fund no worse off.
         let near = if shrinks { market.terms().backstop.max(NEAR_THE_MARK) } else { NEAR_THE_MARK };
         let is_near = loss <= math::share(market.value(bought.abs(), market.mark), near);
-        let doubt = if is_near { doubt.min(Atoms::ZERO) } else { doubt };
+        // Or an account could reopen again and again what it gives away by closing.
+        let is_spared = shrinks || doubt <= Atoms::ZERO || self.predates_doubt(party, pool);
+        let doubt = if is_near && is_spared { doubt.min(Atoms::ZERO) } else { doubt };
         if party.is_resting() {
             let cost = loss + fee + doubt;
             if self.has_free(pool, margin + cost)
@@ -145,8 +147,19 @@ impl Engine {
         }
         let standing = self.solvency(pool) - Standing::of_collateral(doubt);
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
+        // A doubted position may yet save a pool in deficit, but not once it is closed.
+        let may_recover = || self.is_trusted(deal.market) && !self.judge(pool).is_bankrupt();
         loss + fee <= standing.cushion(market, held, deal.lots)
-            && (standing.equity >= Atoms::ZERO || !self.judge(pool).is_bankrupt())
+            && (standing.equity >= Atoms::ZERO || may_recover())
+    }
+
+    /// Whether a resting order was placed before one of its pool's positions fell into doubt.
+    fn predates_doubt(&self, party: &Party, pool: Pool) -> bool {
+        let is_before = |id| {
+            self.doubted_positions(pool)
+                .any(|it| it.1.risk.doubted_after.is_none_or(|last| id <= last))
+        };
+        party.is_resting() && party.order_id.is_some_and(is_before)
     }
 
     /// A resting order's fill takes nothing from the cross pool, so maintenance margin is enough.

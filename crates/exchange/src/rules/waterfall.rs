@@ -43,6 +43,7 @@ impl Engine {
         let dust = std::mem::replace(&mut self.block.work.dust, Phase::WaterfallDust);
         self.examine_suspects();
         self.each_fresh_market(|market| market.risk.last_fresh = market.mark);
+        self.date_doubts();
 
         let is_paid_for = loop {
             let took_all = self.go_round(Round::Bankrupts, out);

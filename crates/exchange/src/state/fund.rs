@@ -21,6 +21,8 @@ pub struct Fund {
 pub struct Risk {
     /// The last mark that was fresh when the waterfall ran.
     pub last_fresh: Ticks,
+    /// The last order id when the waterfall first found its mark in doubt, while it is.
+    pub doubted_after: Option<OrderId>,
     /// [`super::Market::long_worth`] when no bankruptcy last waited on a fresh mark.
     pub cleared: i128,
     /// The most that a position may be worth.
@@ -51,6 +53,7 @@ impl Risk {
         let (last_fresh, cleared) = (market.mark, market.long_worth());
         Self {
             last_fresh,
+            doubted_after: None,
             cleared,
             position_cap: POSITION_VALUE_DEFAULT,
             holds_takers: true,

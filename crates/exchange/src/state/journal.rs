@@ -177,6 +177,14 @@ impl Engine {
         }
     }
 
+    /// Takes up to an amount of what an account can withdraw, and tells nobody. It is for a dry run, and
+    /// must be undone.
+    pub fn hold_back(&mut self, account: AccountId, most: Atoms) {
+        if let Ok(info) = self.account(account) {
+            self.add_collateral(super::Pool::Cross(account), -most.min(info.withdrawable));
+        }
+    }
+
     /// Undoes everything since a savepoint: queue places, order ids and trade numbers too. The
     /// caller truncates its own [`crate::Output`].
     pub fn rollback(&mut self, to: Savepoint) {

@@ -202,6 +202,15 @@ impl Engine {
         self.markets.iter_mut().filter(|it| rule.trust(it) == Trust::Fresh).for_each(change);
     }
 
+    /// Notes which orders are older than each market's doubt.
+    pub(crate) fn date_doubts(&mut self) {
+        let (rule, last_order) = (self.trust_rule(), self.venue.last_order);
+        for market in &mut self.markets {
+            let after = market.risk.doubted_after.or(Some(last_order));
+            market.risk.doubted_after = after.filter(|_| rule.trust(market) != Trust::Fresh);
+        }
+    }
+
     /// Changes marks, funding indexes or terms, and records how far that can move any margin.
     pub(crate) fn revalue(
         &mut self,

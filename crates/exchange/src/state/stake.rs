@@ -239,12 +239,28 @@ impl Standing {
     }
 
     /// The most that closing some lots of one of its positions may cost a pool that is short of
-    /// margin: their share of its equity. What stays open is then backed as well as before.
+    /// margin: their share of its equity, by backstop margin. What stays open is then backed as well
+    /// as before, and the fund gets each position with as much room as its sale may take.
     pub fn cushion(&self, market: &Market, held: Lots, closed: Lots) -> Atoms {
+        self.cushion_by((self.backstop, market.terms().backstop), market, held, closed)
+    }
+
+    /// The same by maintenance margin, as the frozen rules have it.
+    pub fn cushion_3(&self, market: &Market, held: Lots, closed: Lots) -> Atoms {
+        self.cushion_by((self.maintenance, market.terms().maintenance), market, held, closed)
+    }
+
+    fn cushion_by(
+        &self,
+        (margin, rate): (Atoms, Ppm),
+        market: &Market,
+        held: Lots,
+        closed: Lots,
+    ) -> Atoms {
         let share = |lots: Lots, rate| math::share(market.value(lots.0 as i64, market.mark), rate);
-        let [before, after] = [held, held - closed].map(|it| share(it, market.terms().maintenance));
+        let [before, after] = [held, held - closed].map(|it| share(it, rate));
         let equity = self.equity.max(Atoms::ZERO);
-        let kept = math::pro_rata(equity, self.maintenance - before + after, self.maintenance);
+        let kept = math::pro_rata(equity, margin - before + after, margin);
         (equity - kept).min(share(closed, LIQUIDATION_BAND))
     }
 

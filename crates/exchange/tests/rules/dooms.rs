@@ -233,3 +233,12 @@ fn all_the_orders_that_an_account_may_have_by_default_leave_the_book_in_one_bloc
     desk.script("close\n 1 cancel-all\n close");
     assert_eq!(desk.exchange.book(MarketId(0), 1).unwrap().bids, []);
 }
+
+#[test]
+fn a_programs_exit_pays_for_the_look_at_its_others() {
+    let mut desk = Desk::new(FREE, &[100], &[RICH, RICH]);
+    desk.script("2 sell 1@100\n 1 buy 1@100");
+    desk.bulk((0..256).map(|id| (1, format!("sell 1@110 reduce #{id}"))));
+    let exit = op("sell 1@110 reduce #300");
+    desk.step(|it, out| assert_eq!(it.act(AccountId(1), &exit, u64::MAX, out), Ok(1 + 256 / 8)));
+}

@@ -216,3 +216,14 @@ fn repeated_cancel_alls_leave_nothing_more_to_record_and_miss_no_new_order() {
     desk.close(100);
     assert_eq!(desk.account(1).open_orders, 0);
 }
+
+#[test]
+fn a_pull_in_all_markets_is_paid_for_by_whoever_can_undo_it() {
+    let mut desk = Desk::new(FREE, &[100; 250], &[RICH; 2]);
+    desk.script("1 sell 1@100");
+    desk.apply(1, protect(None, Some(1), None, None));
+    let told = [(); 5].map(|()| desk.apply(2, op("buy 2@100 fok")));
+    assert_eq!(told[3..], ["2 CannotFill", "2 RateLimit"]);
+    let buy = op("buy 1@100 ioc");
+    desk.step(|it, out| assert_eq!(it.act(AccountId(2), &buy, u64::MAX, out), Ok(2 + 250)));
+}

@@ -238,3 +238,32 @@ fn a_wrong_price_in_a_halted_market_fails_no_pool_by_its_margin() {
     assert_eq!(desk.exchange.market(MarketId(1)).unwrap().mark, Ticks(20_000));
     assert_eq!((desk.held(1), desk.account(1).open_orders), (10_000, 1));
 }
+
+#[test]
+fn an_order_from_after_a_halt_opens_nothing_on_money_that_the_halt_holds_back() {
+    for is_from_before in [true, false] {
+        let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[2_500_000, RICH]);
+        desk.script(
+            "2 sell 10000@1000 m1\n 1 buy 10000@1000 m1\n 2 sell 200@1000\n 1 buy 200@1000",
+        );
+        let offer = "1 sell 200@1000 #1\n close";
+        desk.script(if is_from_before { offer } else { "close" });
+        desk.set_status(1, MarketStatus::Halted);
+        desk.close(100);
+        desk.script(if is_from_before { "close" } else { offer });
+        desk.script("1 sell 200@990 reduce #2\n 2 buy 400@1000 ioc");
+        assert_eq!(desk.held(1), if is_from_before { -200 } else { 0 });
+    }
+}
+
+#[test]
+fn a_pool_in_deficit_does_not_close_the_position_whose_doubt_saves_it() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000], &[51_000, RICH]);
+    desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n close");
+    desk.set_status(0, MarketStatus::Halted);
+    desk.script("mark 0 800");
+    desk.close(6_000);
+    desk.set_status(0, MarketStatus::Open);
+    desk.script("2 buy 1000@800 reduce\n 1 sell 1000@800 reduce ioc\n mark 0 800");
+    assert_eq!((desk.held(1), desk.exchange.venue().insurance), (0, Atoms::ZERO));
+}

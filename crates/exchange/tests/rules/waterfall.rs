@@ -205,3 +205,18 @@ fn nor_the_fund_nor_the_operator() {
     desk.admin(Admin::SetGuards(Guards { doubt: Ppm(250_000), ..Guards::NONE }));
     assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(2_000))), "0 CashShort");
 }
+
+#[test]
+fn a_small_step_costs_the_fund_nothing_where_markets_differ_in_maintenance() {
+    let mut desk = Desk::new(FREE, &[100_000; 2], &[250_000_000, RICH, RICH]);
+    let terms = MarketTerms { maintenance: Ppm(50_000), ..FREE };
+    desk.admin(Admin::SetTerms { market: MarketId(1), terms });
+    desk.admin(Admin::FundInsurance(Atoms(100_000_000)));
+    desk.script(
+        "2 sell 10000@100000\n 1 buy 10000@100000\n 2 sell 40000@100000 m1\n 1 buy 40000@100000 m1",
+    );
+    desk.script("mark 0 96950 1 96950\n 3 buy 10000@95070\n 3 buy 40000@94960 m1 #1");
+    desk.script("mark 0 96030 1 96030");
+    assert_eq!((desk.positions(1), desk.held(3)), (vec![], 10_000));
+    assert!(desk.exchange.venue().insurance >= Atoms(100_000_000));
+}

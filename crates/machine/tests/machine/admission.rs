@@ -96,6 +96,11 @@ fn a_full_queue_still_takes_each_senders_first_call_up_to_a_second_bound() {
     };
     let admitted: Vec<_> = (1..=250).map(&mut fill).collect();
     assert_eq!(admitted[26..], [[1; 199].as_slice(), &[0; 25]].concat());
+    let usual = with_gas(program, 50_000_000, 10_000_000);
+    for sender in (226..=250).map(AccountId) {
+        let [first, second] = [(); 2].map(|()| offer(&mut venue, sender, usual.clone()));
+        assert_eq!((first.is_ok(), second), (true, Err(Reject::QueueFull)), "{sender}");
+    }
 }
 
 #[test]

@@ -256,6 +256,19 @@ fn a_dry_run_tells_of_the_block_at_which_it_ends_wherever_it_began() {
 }
 
 #[test]
+fn a_dry_run_cannot_spend_what_the_calls_escrow_would_hold() {
+    let (mut venue, program) = with_probe();
+    let spend = venue.account(BOB).withdrawable;
+    let call = call(program, &[take(BOB, spend)], Grant { spend, ..Grant::default() });
+    let Reply::DryRun(dry) = venue.ask(Query::DryRun { sender: BOB, call: call.clone() }) else {
+        panic!()
+    };
+    assert_eq!(venue.account(BOB).withdrawable, spend);
+    venue.queue(BOB, call);
+    assert_eq!(dry.outcome, venue.settle().remove(0).outcome);
+}
+
+#[test]
 fn a_heavy_one_is_computed_again_after_a_seal() {
     let (mut venue, program) = with_probe();
     let call = call(program, &[spin(5_000_000), get(b"k")], Grant::default());

@@ -52,11 +52,11 @@ fn copies_of_a_program_count_too() {
     let original = venue.deploy(probe::deploy(&[]));
     let copy = Op::Call(Call { target: Target::DeployCopy(original), ..probe::deploy(&[]) }.into());
     let mut copies = 0;
-    for _ in 0..50 {
+    for _ in 0..220 {
         venue.send(ALICE, vec![copy.clone(); 100]);
         copies += venue.settle().iter().filter(|it| it.outcome.is_ok()).count();
     }
-    assert!((3_900..4_096).contains(&copies), "{copies}");
+    assert!((21_000..21_846).contains(&copies), "{copies}");
 }
 
 #[test]

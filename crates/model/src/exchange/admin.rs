@@ -199,6 +199,7 @@ impl Exchange {
             samples: Vec::new(),
             last_funding: Default::default(),
             funding_fell_due: Millis(0),
+            doubted_after: None,
             premium: None,
             last_trade: self.history.floor(),
             last_delta: self.history.floor(),

@@ -148,6 +148,11 @@ impl Exchange {
 
     /// Removes the doomed orders that would be in the way of an operation.
     pub fn make_way(&mut self, who: AccountId, op: &Op) {
+        if let Op::Place { order: Order { reduce_only: true, market, side, .. }, .. } = *op
+            && self.in_action
+        {
+            self.removals += self.exits_of(who, market, side).len() as u64 / 8;
+        }
         let names = match op {
             Op::Place { order, extras } => {
                 let tag = extras.as_ref().and_then(|it| it.tag).map(|it| OrderRef::Tag(it.into()));

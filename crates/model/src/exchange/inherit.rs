@@ -173,6 +173,7 @@ fn inherit_market(value: &mut Reader) -> Market {
         samples,
         last_funding: Default::default(),
         funding_fell_due: Millis(0),
+        doubted_after: None,
         premium: None,
         last_trade,
         last_delta,

@@ -107,13 +107,13 @@ impl Exchange {
         let (pool, market) = (self.account(who).wallet.pool_of(id), self.market(id).clone());
         let (before, held) = (self.cushioning(who, pool), self.stake(who, id).lots.abs());
         let value = market.value(held, market.mark);
-        let others = before.maintenance - share(value, market.spec.terms.maintenance);
+        let others = before.backstop - share(value, market.spec.terms.backstop);
         let ticks = before.cushion(others, value) / market.value(held, Ticks(1));
         let traded = close(self, self.closing(who, id, ticks));
 
         let after = self.cushioning(who, pool);
         let closed = held - self.stake(who, id).lots.abs();
-        let cushion = before.cushion(after.maintenance, market.value(closed, market.mark));
+        let cushion = before.cushion(after.backstop, market.value(closed, market.mark));
         let kept = (before.equity - cushion).max(0);
         let fee = share(traded, market.spec.terms.liquidation_fee).min(after.equity - kept).max(0);
         self.transfer(who, pool, -fee, TransferReason::LiquidationFee(id));

@@ -158,6 +158,9 @@ impl Exchange {
                 let until = guard.protection.freeze.map(|freeze| now + freeze);
                 self.tell(who, Event::Frozen { market, until });
                 self.pull_quotes(who, market.as_slice(), RemoveReason::Protection);
+                let work = if market.is_none() { self.markets.len() as u64 } else { 0 };
+                self.removals += if self.in_action { work } else { 0 };
+                self.pull_work += work;
             }
         }
     }

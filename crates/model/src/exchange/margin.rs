@@ -50,11 +50,10 @@ impl Health {
         self.equity - self.initial
     }
 
-    /// What it may lose on closing this much value, which leaves this maintenance margin.
-    pub fn cushion(&self, maintenance_left: i128, value: i128) -> i128 {
+    /// What it may lose on closing this much value, which leaves this backstop margin.
+    pub fn cushion(&self, backstop_left: i128, value: i128) -> i128 {
         let equity = self.equity.max(0);
-        (equity - pro_rata(equity, maintenance_left, self.maintenance))
-            .min(share(value, CUSHION_MAX))
+        (equity - pro_rata(equity, backstop_left, self.backstop)).min(share(value, CUSHION_MAX))
     }
 
     pub fn withdrawable(&self, doubt: i128) -> i128 {

@@ -131,7 +131,7 @@ impl Exchange {
             } else {
                 self.steps += 1;
             }
-            sweep.met += 1;
+            sweep.met += 1 + std::mem::take(&mut self.pull_work);
             match meeting {
                 Meeting::Removed => {}
                 Meeting::Passed => _ = passed.insert(resting.id),
@@ -269,7 +269,14 @@ impl Exchange {
         let freed = if only_shrinks { market.1.spec.terms.backstop } else { Ppm(0) };
         let is_near =
             loss <= share(market.1.value(deal.lots, market.1.mark), freed.max(Ppm(10_000)));
-        let near_doubt = if is_near { doubt(pool).min(0) } else { doubt(pool) };
+        let is_older = |id: &MarketId| {
+            let (market, order) = (self.market(*id), party.order);
+            !self.is_trusted(*id)
+                && order.is_some_and(|it| it.id <= market.doubted_after.unwrap_or(it.id))
+        };
+        let is_spared =
+            only_shrinks || self.account(party.who).wallet.positions(pool).iter().any(is_older);
+        let near_doubt = if is_near && is_spared { doubt(pool).min(0) } else { doubt(pool) };
         let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial
             || party.is_resting()
@@ -278,9 +285,12 @@ impl Exchange {
                 && sure >= after.maintenance;
         if only_shrinks {
             let sure = Health { equity: before.equity - near_doubt, ..before };
-            let cushion = sure.cushion(after.maintenance, market.1.value(deal.lots, market.1.mark));
-            has_margin
-                || before.equity - after.equity <= cushion && !self.is_bankrupt(party.who, pool)
+            let cushion = sure.cushion(after.backstop, market.1.value(deal.lots, market.1.mark));
+            let is_solvent = match self.is_trusted(deal.market) {
+                true => !self.is_bankrupt(party.who, pool),
+                false => sure.equity >= 0,
+            };
+            has_margin || before.equity - after.equity <= cushion && is_solvent
         } else {
             let has_room = market.1.allows_position(wallet.stake(deal.market).lots.abs())
                 && (party.kind == FillKind::Maker

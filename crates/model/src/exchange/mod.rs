@@ -79,6 +79,8 @@ pub struct Exchange {
     is_on_trial: bool,
     /// Whether a liquidation or the fund is.
     is_liquidating: bool,
+    /// What the last resting order's protection counts for, as orders met.
+    pull_work: u64,
     leases: BTreeMap<(AccountId, KeyId, SessionId), making::Leased>,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,
@@ -145,7 +147,9 @@ struct Market {
     samples: Vec<i128>,
     /// What the last funding added to the index, and its samples, unless it has been taken back.
     last_funding: (i128, Vec<i128>),
-    /// When that, or the one that waits, fell due.
+    /// The last order id when the waterfall first found its mark doubted, while it is.
+    doubted_after: Option<OrderId>,
+    /// When the last funding, or the one that waits, fell due.
     funding_fell_due: Millis,
     /// The sample that its book gave when it was last measured.
     premium: Option<i128>,

@@ -45,6 +45,12 @@ impl Exchange {
         let block = (self.steps, std::mem::replace(&mut self.dust, self.fund.spent.dust));
         for id in self.trusted_markets() {
             self.market_mut(id).last_fresh = self.market(id).mark;
+            self.market_mut(id).doubted_after = None;
+        }
+        for id in self.market_ids() {
+            if !self.is_trusted(id) && self.market(id).doubted_after.is_none() {
+                self.market_mut(id).doubted_after = Some(OrderId(self.last_order));
+            }
         }
         (self.fund.is_due, self.fund.is_behind) = (false, false);
         self.take_bankrupt_pools();

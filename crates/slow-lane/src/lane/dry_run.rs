@@ -64,8 +64,10 @@ impl SlowLane {
         if run.snapshot.rules != self.snapshot.rules {
             return None;
         }
+        let now = self.check(run.queued.sender, run.queued.call.clone()).ok()?;
         let mut block = Block::new(exchange, 1, &<_>::default());
         let before = block.mark(exchange);
+        exchange.hold_back(now.sender, now.escrow());
         let wait = run.snapshot.boundary == self.snapshot.boundary;
         self.renew_dry_run(&mut run);
         let host = Host::new(&run.snapshot, exchange, &mut block, wait);
@@ -81,7 +83,6 @@ impl SlowLane {
         let Ok(Event::Receipt(receipt)) = receipt? else {
             unreachable!("a call ends with its receipt")
         };
-        let now = self.check(run.queued.sender, run.queued.call).ok()?;
         Some(Receipt { call: now.id, fee: now.fee(receipt.gas, receipt.late_gas), ..*receipt })
     }
 }
