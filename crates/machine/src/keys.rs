@@ -116,6 +116,13 @@ impl Keys {
         }
     }
 
+    /// Whether a key may open this session.
+    pub fn is_above_floor(&self, row: &KeyRow, id: SessionId) -> bool {
+        let is_native = matches!(row.grant.key, PublicKey::Ed25519(_));
+        id > self.floor(row)
+            || (is_native && id > row.floor && id.is_later_than(self.cutoff.native))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (KeyRef, KeyRow)> {
         self.rows.iter().map(|(key, row)| (*key, *row))
     }

@@ -157,7 +157,7 @@ impl Sessions {
         let name = ((account, id.key), id.session);
         match (self.by_name.get(&name).copied(), keys.get(name.0)) {
             (Some(slot), _) => Admission::Run(self.hint(account, slot)),
-            (None, Some(key)) if id.session > keys.floor(&key) => {
+            (None, Some(key)) if keys.is_above_floor(&key, id.session) => {
                 let is_shut = key.revoked && age.rules.serves_wallets();
                 if is_address(&key) && (is_shut || self.is_one_too_early(name, age)) {
                     // It has never run, so there are no updates to search.

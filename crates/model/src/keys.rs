@@ -45,7 +45,10 @@ impl Key {
         leased: &[SessionId],
     ) -> Result<(), (UpdateSeq, UpdateSeq)> {
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
-        let predates_restore = id.session <= if is_nonce { nonces } else { natives };
+        let plain_times = [natives.0 >> 20, (natives.0 >> 20) * 1_000];
+        let is_plain = plain_times.iter().any(|it| (it + 1..2 * it).contains(&id.session.0));
+        let predates_restore =
+            if is_nonce { id.session <= nonces } else { id.session <= natives && !is_plain };
         let is_early = |id: SessionId| id.0 > now.0 + EARLY_FROM_MS;
         let early = self.sessions.iter().filter(|session| is_early(session.id)).count();
         let first = match self.sessions.iter().position(|session| session.id == id.session) {

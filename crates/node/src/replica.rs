@@ -186,6 +186,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || format!("cannot use the data folder {}", args.data.display());
     let owner = folder::Owner::new(&cluster, args.id);
+    history::observer::clear_if_abandoned(&args.data, &owner).with_context(in_folder)?;
     let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
     let mut records = args.records.config(&args.data, &owner)?;
     args.make_room(&cluster, &records).with_context(in_folder)?;
@@ -215,7 +216,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| unbounded()).unzip();
     let (ended, end) = unbounded();
     let history = Arc::new(History::new(
-        (args.data.clone(), owner),
+        (args.data.clone(), owner.clone()),
         (running, linker.clone()),
         ended.clone(),
     ));
@@ -251,6 +252,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     }
     tracing::info!(id = %args.id, %address, build = build_name(), "started");
     let result = end.recv()?.context("the replica has stopped");
+    if result.is_err() {
+        history::observer::restart_if_abandoned(&args.data, &owner);
+    }
     runtime.shutdown_background();
     result
 }

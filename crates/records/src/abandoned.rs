@@ -37,13 +37,14 @@ impl Abandoned {
         Self { lineage, after, now, read, amends, before, settings, blocks }
     }
 
-    /// Reads every such file of a store, in sight or put away. One that is damaged leaves a gap.
+    /// Reads every such file of a store and its cheaper one, in sight or put away. One that is damaged leaves a gap.
     pub fn read(&mut self, store: &Store) -> Result<()> {
         // A replica may be putting them away meanwhile. One that a pass misses shows in the next.
         let mut fruitless = 0;
         while fruitless < 2 {
             let known = self.read.len();
             self.read_listed(store)?;
+            store.cold.iter().try_for_each(|cold| self.read_listed(&cold.store))?;
             fruitless = if self.read.len() == known { fruitless + 1 } else { 0 };
         }
         Ok(())

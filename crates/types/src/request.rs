@@ -36,6 +36,16 @@ impl SessionId {
         Self(time.0.saturating_mul(unit) | (salt % unit))
     }
 
+    /// Whether a native session is later than the one with this id. Some clients count in plain
+    /// milliseconds or microseconds, and such an id is too low to be mistaken.
+    pub fn is_later_than(self, other: Self) -> bool {
+        let is_in = |unit: u64| {
+            let then = other.time().0 * unit;
+            then < self.0 && self.0 < 2 * then
+        };
+        self > other || is_in(1) || is_in(1_000)
+    }
+
     /// The time in a native session's id.
     pub fn time(self) -> Millis {
         Millis(self.0 >> Self::SALT_BITS)

@@ -25,6 +25,14 @@ impl Shard {
         self.lineage.as_ref().map_or(0, |lineage| lineage.history().floor())
     }
 
+    /// Whether a native session is older than the history, which may have forgotten what it ran.
+    pub(super) fn predates_history(&self, conn: ConnId, session: SessionId) -> bool {
+        let history = self.lineage.as_ref().map_or(HistoryId::ORIGINAL, Lineage::history);
+        let is_native = !self.connections.all[conn].trusted;
+        let last = SessionId::at(history.time(), u64::MAX);
+        is_native && history != HistoryId::ORIGINAL && !session.is_later_than(last)
+    }
+
     /// Judges a logon's last block once the lineage is known, which is before anything is served.
     pub(super) fn check_history(&mut self, conn: ConnId) -> Result<(), Goodbye> {
         let connection = &self.connections.all[conn];

@@ -66,7 +66,12 @@ impl Shard {
         self.scratch.clear();
         let id = RequestId { key: caller.key, session: caller.session, seq };
         codec::encode_into(&(caller.account, id), &mut self.scratch);
-        self.scratch.extend_from_slice(body);
+        if resend && self.predates_history(conn, caller.session) {
+            // A restore under rules 1 to 3 ends no session. Expired, it still finds a first answer.
+            codec::encode_into(&(Some(Millis::ZERO), ops), &mut self.scratch);
+        } else {
+            self.scratch.extend_from_slice(body);
+        }
         let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
         self.connections.all[conn].bytes_in_flight += bytes.len();
         let flight = Flight { conn, seq, admitted: self.now, ops, urgent, exposed: resend, bytes };

@@ -87,3 +87,15 @@ fn an_address_that_the_operator_grants_outranks_a_strangers_claim() {
     let reply = venue.ask(Query::Key { account: None, key: wallet });
     assert!(matches!(reply, Reply::Key(it) if it.account == CAROL), "{reply:?}");
 }
+
+#[test]
+fn sessions_that_count_in_other_units_are_shut_out_only_up_to_the_restore() {
+    let mut venue = Venue::new(2);
+    venue.apply(Entry::Branch(HISTORY));
+    venue.apply(Entry::Amend(Box::default()));
+    for (unit, runs) in [(1, false), (1, true), (1_000, false), (1_000, true)] {
+        let mut request = venue.request(ALICE, KeyId(0), [withdraw()]);
+        request.id.session = SessionId((HISTORY.time().0 + u64::from(runs)) * unit);
+        assert_eq!(venue.run(&request).is_some(), runs, "in units of {unit}");
+    }
+}

@@ -3,6 +3,7 @@
 mod addendum;
 mod appeal;
 mod lobby;
+pub(crate) mod observer;
 mod settle;
 
 pub(crate) use addendum::addendum;

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use std::{path::Path, sync::Arc};
 
 /// How long trusted replicas wait for more, after the last has come.
-const LATECOMER_WAIT: Duration = Duration::from_secs(2);
-/// And after one has gone, which may have decided and be opening its folder.
-const LEAVER_WAIT: Duration = Duration::from_secs(30);
+const LATECOMER_WAIT: Duration = Duration::from_secs(6);
+/// Marks a folder that was empty when it was trusted, until it starts without the flag.
+const WAS_EMPTY: &str = "trusted-empty";
 const REREAD_AFTER: Duration = Duration::from_secs(1);
 
 /// A replica that is starting, and what the operator has said that bears on its history.
@@ -51,6 +51,11 @@ impl Settler<'_> {
             ),
             None => Some(Begun::default()),
         };
+        match self.trust_disk {
+            true if joined.is_none() => self.disk()?.replace(WAS_EMPTY, &[])?,
+            true => {}
+            false => self.disk()?.remove(WAS_EMPTY)?,
+        }
         if self.trust_disk
             && let Some(running) = self.trust(&joined.clone().unwrap_or_default()).await?
         {
@@ -102,7 +107,7 @@ impl Settler<'_> {
             return Ok(Running::default());
         }
         let (tickets, amends) = Tickets::spend(&*self.disk()?, &Witness::for_folder(self.data)?)?;
-        Ok(Running { begun, tickets, amends, leads: false })
+        Ok(Running { begun, tickets, amends, leads: false, is_trusted: self.trust_disk })
     }
 
     /// For an empty folder.
@@ -141,7 +146,8 @@ impl Settler<'_> {
     /// For `--trust-disk`. Gives nothing if the cluster turns out to have a leader.
     async fn trust(&self, joined: &Begun) -> Result<Option<Running>> {
         let (id, own, outline) = (self.owner.replica, self.ticket()?, Outline::read(self.disk()?)?);
-        let mut trusted = Trusted::new(own, joined, &outline);
+        let was_empty = self.disk()?.read(WAS_EMPTY)?.is_some();
+        let mut trusted = Trusted::new(own, joined, &outline, was_empty);
         trusted.time = self.time();
         let lobby = self.lobby(Claim::Trusted(trusted.clone().into()));
         let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
@@ -152,10 +158,12 @@ impl Settler<'_> {
             let present = claims.iter().filter(|(_, claim)| matches!(claim, Claim::Trusted(_)));
             let before = std::mem::replace(&mut company, present.map(|(id, _)| *id).collect());
             if before != company {
-                let wait = if before.is_subset(&company) { LATECOMER_WAIT } else { LEAVER_WAIT };
-                calm_at = calm_at.max(Instant::now() + wait);
+                calm_at = Instant::now() + LATECOMER_WAIT;
             }
-            match trusted.hear((id, &outline), &claims, (Instant::now() >= calm_at, self.without)) {
+            let (heard, is_calm) =
+                (Vec::from_iter(lobby.heard().into_keys()), Instant::now() >= calm_at);
+            let absent = Absent { without: self.without, heard: &heard, is_calm };
+            match trusted.hear((id, &outline), &claims, absent) {
                 Step::Wait(what) => Err(what),
                 Step::ReadRecords(place) => {
                     let (store, at) = (self.records.clone(), place.clone());
@@ -176,7 +184,7 @@ impl Settler<'_> {
             }
         });
         let Some((begun, tickets, sequel)) = step.await? else {
-            tracing::warn!("ignoring --trust-disk, as the cluster has a leader");
+            tracing::warn!("ignoring --trust-disk, as the cluster runs");
             return Ok(None);
         };
         Tickets::save(&*self.disk()?, own, (tickets, None))?;

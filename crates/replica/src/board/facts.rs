@@ -35,7 +35,7 @@ pub(crate) struct Executing {
     pub queued_calls: u32,
     pub vitals: Vitals,
     /// As [`kestrel_machine::Machine::amended_to`], at its last seal.
-    pub amended_to: Option<Option<kestrel_types::Moment>>,
+    pub amended_to: Option<kestrel_types::Moment>,
     pub slow_blocks: VecDeque<SlowBlockCost>,
 }
 

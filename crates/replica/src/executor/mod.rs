@@ -211,7 +211,7 @@ impl Executor {
         self.queries.reached(machine.head().id, now);
         let vitals = self.vitals.at_seal(boundary, machine);
         self.facts.post(|facts| {
-            (facts.vitals, facts.amended_to) = (vitals, Some(machine.amended_to()));
+            (facts.vitals, facts.amended_to) = (vitals, machine.amended_to());
             (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
             if facts.slow_blocks.len() == BOUNDARIES_KEPT {
                 facts.slow_blocks.pop_front();

@@ -86,7 +86,7 @@ impl Beginner {
                 write.entries = entries(begun, sequel, end, (&outline, &log.reader()))?;
                 if !outline.at(end).cursor.rules.amends_restores() {
                     // A sole writer whose checkpoint is damaged can still log the amends as they are.
-                    spell_out(&mut write.entries, begun, &self.disk)
+                    spell_out(&mut write.entries, begun, (&self.disk, end))
                         .or_else(|error| if is_sole { Ok(()) } else { Err(error) })?;
                 }
                 write.entries.last().map_or(outline.at(u64::MAX).index, |it| it.index)
@@ -102,11 +102,15 @@ fn first_state(begun: &Begun, node: NodeId, seed: u64) -> HardState {
 }
 
 /// Puts requests in the place of amends, which the releases of earlier rules cannot read.
-fn spell_out(entries: &mut [LogEntry], begun: &Begun, disk: &Arc<dyn Disk>) -> io::Result<()> {
+fn spell_out(
+    entries: &mut [LogEntry],
+    begun: &Begun,
+    (disk, end): (&Arc<dyn Disk>, u64),
+) -> io::Result<()> {
     if let Some(LogEntry { body: Body::Venue(entry), .. }) = entries.last_mut()
         && let Entry::Amend(amends) = entry
     {
-        let roster = crate::offline::roster(disk.clone()).map_err(io::Error::other)?;
+        let roster = crate::offline::roster(disk.clone(), end).map_err(io::Error::other)?;
         *entry = Entry::Requests(roster.requests(amends, begun.id).iter().collect());
     }
     Ok(())

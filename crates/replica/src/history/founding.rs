@@ -77,7 +77,7 @@ impl Founder {
             all.merge(*more);
             all
         });
-        Ok(Running { begun, tickets, amends, leads: false })
+        Ok(Running { begun, tickets, amends, ..Running::default() })
     }
 
     /// Takes the claims of all who answer, its own among them. Gives the history to join and the

@@ -14,7 +14,7 @@ pub use beginning::{Beginner, Sequel};
 pub use founding::{Founder, Ticket};
 pub use outline::Outline;
 pub use tickets::Tickets;
-pub use trust::{Step, Trusted};
+pub use trust::{Absent, Step, Trusted};
 
 use crate::Verified;
 use kestrel_types::*;
@@ -105,6 +105,8 @@ pub struct Running {
     pub amends: Option<Box<Amends>>,
     /// Whether it leads a majority.
     pub leads: bool,
+    /// Whether it was started with `--trust-disk`.
+    pub is_trusted: bool,
 }
 
 /// What a replica tells another of its history.

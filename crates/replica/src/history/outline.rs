@@ -12,6 +12,8 @@ pub struct Outline {
     pub(super) base: Position,
     /// Whether the checkpoint has taken the place of a log that lacks its last entry.
     pub(super) is_reset: bool,
+    /// Whether its log begins at its checkpoint or before, so that it needs no peer's state.
+    pub(super) has_state: bool,
     pub(super) entries: Vec<LogEntry>,
     pub(super) commit: u64,
     /// The highest term that it has seen.
@@ -29,13 +31,19 @@ impl Outline {
         let manifest = Manifest::read(disk).ok().flatten();
         let checkpoint = manifest.and_then(|it| position_at(&it.stamp).ok()).unwrap_or_default();
         let (commit, term) = (state.commit.max(checkpoint.index), state.term.max(checkpoint.term));
-        let mut this = Self { base, is_reset: false, entries, commit, term };
+        let has_state = checkpoint.index >= base.index;
+        let mut this = Self { base, is_reset: false, has_state, entries, commit, term };
         let joins = |it: &LogEntry| (it.index, it.term) == (checkpoint.index, checkpoint.term);
         if checkpoint.index > this.base.index && !this.entries.iter().any(joins) {
             this.commit = checkpoint.index;
             (this.base, this.is_reset, this.entries) = (checkpoint, true, Vec::new());
         }
         this
+    }
+
+    /// The members at its end.
+    pub fn members(&self) -> kestrel_log::Membership {
+        self.end().membership
     }
 
     /// The position at an index, or at the nearest that it has.

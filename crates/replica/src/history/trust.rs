@@ -26,10 +26,23 @@ pub struct Trusted {
     /// The entry before its log's first, and then the last of each term.
     log: Vec<EntryId>,
     commit: EntryId,
+    /// Whether it has more than a part of what it was copying from others.
+    is_survivor: bool,
     /// What its clock says now. The ticket may be from an earlier try.
     pub time: Millis,
     /// What its records tell of all that came after a block.
     pub amends: Option<((Lineage, BlockId), Amends)>,
+}
+
+/// What a trusted replica knows of the voters that do not answer.
+#[derive(Clone, Copy, Default)]
+pub struct Absent<'a> {
+    /// The operator has given these up.
+    pub without: &'a [NodeId],
+    /// These have answered before, and so are likely to be restarting.
+    pub heard: &'a [NodeId],
+    /// Whether nobody has come for a while, so that no other is likely to be starting.
+    pub is_calm: bool,
 }
 
 /// What a trusted replica does next.
@@ -37,7 +50,8 @@ pub struct Trusted {
 pub enum Step {
     /// It waits for this.
     Wait(String),
-    /// The cluster has a leader, so it starts as if it had not been told to trust its disk.
+    /// The cluster has a leader, or the flag has had its effect on a peer of the same history. So it
+    /// starts as if it had not been told to trust its disk.
     Resume,
     /// It fills in [`Trusted::amends`] for this place.
     ReadRecords((Lineage, BlockId)),
@@ -46,8 +60,9 @@ pub enum Step {
 }
 
 impl Trusted {
-    /// `joined` is what its folder says of its history.
-    pub fn new(ticket: Ticket, joined: &Begun, outline: &Outline) -> Self {
+    /// `joined` is what its folder says of its history. `was_empty` says that the folder was empty at
+    /// an earlier try, so that it may lack the archive yet.
+    pub fn new(ticket: Ticket, joined: &Begun, outline: &Outline, was_empty: bool) -> Self {
         let mut log = vec![(outline.base.term, outline.base.index)];
         let terms = outline.entries.chunk_by(|one, next| one.term == next.term);
         log.extend(terms.filter_map(<[_]>::last).map(|it| (it.term, it.index)));
@@ -58,6 +73,7 @@ impl Trusted {
         {
             lineage.0.pop();
         }
+        let has_log = log.last().is_some_and(|it| it.1 > 0) && lineage.history() == joined.id;
         let (keeps, commit) =
             ((lineage, outline.fork(outline.commit).1), (commit.term, commit.index));
         Self {
@@ -67,6 +83,7 @@ impl Trusted {
             term: outline.term,
             log,
             commit,
+            is_survivor: has_log && outline.has_state && !was_empty,
             time: ticket.time,
             amends: None,
         }
@@ -81,19 +98,17 @@ impl Trusted {
         at.is_some_and(|at| self.log[at].0 == term || (at == 0 && index < self.log[0].1))
     }
 
-    /// Takes the claims of all who answer, its own among them. `is_calm` says that those have not
-    /// changed for a while, so that no other is likely to be starting. The operator has given up
-    /// the voters in `without`.
+    /// Takes the claims of all who answer, its own among them.
     pub fn hear(
         &self,
         (own, outline): (NodeId, &Outline),
         claims: &BTreeMap<NodeId, Claim>,
-        (is_calm, without): (bool, &[NodeId]),
+        Absent { without, heard, is_calm }: Absent,
     ) -> Step {
         let running = || claims.values().filter_map(Claim::running);
         if let Some(it) = running().find(|it| it.tickets.contains(&self.ticket)) {
             return Step::Join(it.begun.clone().into(), it.tickets.clone(), None);
-        } else if running().any(|it| it.leads) {
+        } else if running().any(|it| it.leads || (it.is_trusted && it.begun.id == self.joined)) {
             return Step::Resume;
         }
         let founders = founders(claims);
@@ -123,18 +138,18 @@ impl Trusted {
             it.voters.iter().filter(|id| founders.contains_key(id)).count() >= it.majority()
         };
         // Empty replicas start fastest, and a survivor with a long log slowest.
-        // One that was still copying the log, after an earlier try, is no survivor.
-        let has_log = |it: &Self| it.last().1 > 0 && it.keeps.0.history() == it.joined;
-        let logs = founders.values().filter(|it| has_log(it)).count();
+        let is_too_few = founders.values().filter(|it| it.is_survivor).count() < voters.len() / 2;
         let has_come = |id| matches!(claims.get(id), Some(Claim::Trusted(_)));
-        let awaited = list(voters.iter().filter(|id| !has_come(*id) && !without.contains(id)));
+        let awaited = voters.iter().filter(|id| !has_come(*id) && !without.contains(id));
+        let has_gone = |id: &NodeId| heard.contains(id) && !claims.contains_key(id);
+        let awaited = list(awaited.filter(|id| is_too_few || has_gone(id)));
         if !untrusted.is_empty() {
             Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
         } else if !members.iter().all(has_majority) {
             Step::Wait(format!(
                 "a majority of the voters to start with --trust-disk; {absent} have not"
             ))
-        } else if logs < voters.len() / 2 && !awaited.is_empty() {
+        } else if !awaited.is_empty() {
             Step::Wait(format!(
                 "replicas {awaited}, which may have a better log, to start with --trust-disk; if they \
                  are lost, start this one with --without and their ids"
@@ -193,3 +208,6 @@ fn founders(claims: &BTreeMap<NodeId, Claim>) -> BTreeMap<NodeId, &Trusted> {
     });
     all
 }
+
+#[cfg(test)]
+mod tests;

@@ -75,11 +75,14 @@ pub fn verify(
     })
 }
 
-/// The roster at the end of a folder's log.
-pub(crate) fn roster(disk: Arc<dyn Disk>) -> Result<kestrel_machine::Roster> {
+/// The roster at `end`, the last entry of a folder's log.
+pub(crate) fn roster(disk: Arc<dyn Disk>, end: u64) -> Result<kestrel_machine::Roster> {
     let snapshot = Snapshot::open(disk.clone())?;
     let (start, mut machine) = (position_at(snapshot.stamp())?, load(&snapshot, 1)?);
     let tail = Tail::after(&start, disk)?;
+    if tail.end().index != end {
+        return Err(std::io::Error::other("its log does not join its checkpoint").into());
+    }
     replay(&mut machine, (start, &tail), 1, Saved::default(), |_, _| {})?;
     Ok(machine.roster())
 }

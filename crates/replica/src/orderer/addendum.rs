@@ -7,7 +7,7 @@ use kestrel_types::{Amends, Moment};
 use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_millis(50);
-const PAUSE_MAX: Duration = Duration::from_secs(5);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Addendum {
@@ -25,10 +25,9 @@ impl Addendum {
 }
 
 impl Orderer {
-    /// Whether they are news to its state, once it has one.
+    /// Whether they are news to its state. One that takes none may still be from before the fork.
     fn is_news(&self, amends: &Amends) -> Option<bool> {
-        let amended_to = self.board.executing.get().amended_to?;
-        Some(amended_to.is_some_and(|it| it < amends.known_to))
+        self.board.executing.get().amended_to.map(|it| it < amends.known_to)
     }
 
     pub(super) fn offer_addendum(&mut self, world: &mut dyn World) {

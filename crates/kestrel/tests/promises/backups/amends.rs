@@ -136,7 +136,7 @@ async fn a_backup_knows_the_cheaper_store_that_outlives_its_replicas_disk() {
     assert_says(said, "key 0 of account 1 was revoked later");
 }
 
-fn has_tables(folder: &std::path::Path) -> bool {
+pub(super) fn has_tables(folder: &std::path::Path) -> bool {
     let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     paths.any(|path| path.extension().is_some_and(|it| it == "parquet") || has_tables(&path))
 }

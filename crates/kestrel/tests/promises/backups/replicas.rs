@@ -111,7 +111,7 @@ async fn voters_that_are_restored_to_different_places_are_caught() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_observer_that_stayed_up_stops_and_rejoins_with_an_empty_folder() {
+async fn an_observer_that_stayed_up_moves_its_data_aside_and_joins_the_new_history() {
     let mut site = Site::with_observers(1).await;
     let file = site.venue.cluster.config().path();
     run(&["cluster", "add-observer", "6", "--cluster", text(&file)]).await.unwrap();
@@ -124,10 +124,8 @@ async fn an_observer_that_stayed_up_stops_and_rejoins_with_an_empty_folder() {
         site.restore_to(id, &site.data(id), "backup", &[]).await.unwrap();
     }
     site.start(&ALL);
-    site.assert_abandoned(&[6]).await;
-
-    site.shelve(&[6], "old");
-    site.start(&[6]);
+    let aside = site.data(6).join("abandoned-0/identity.json");
+    until("the observer to give its history up", async || aside.exists().then_some(())).await;
     site.serving(&[1, 2, 3, 4, 5, 6]).await;
     site.trade(&[2]).await;
     site.next_boundary(6).await;

@@ -129,3 +129,19 @@ async fn a_body_from_a_fast_clock_that_moved_no_money_is_in_the_records() {
     let log = run(&["log", text(&site.data(3))]).await.unwrap();
     assert_says(log, &format!(r#""sessions":[[2,1,{}]]"#, nonce / 10_000 * 10_000 + 9_999));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_rules_3_a_request_from_before_the_restore_does_not_run_again() {
+    let mut site = Site::under(3).await;
+    site.back_up_running(1, "backup").await;
+    let (owner, ops) = (site.user(&site.keys[0]).await, vec![Op::Withdraw(Atoms(1).into())]);
+    assert_eq!(owner.client.request(ops.clone()).await.unwrap().update.events[0], Event::Done);
+    let session = owner.client.first_session();
+    drop(owner);
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    let again = site.user(&site.keys[0]).await.client.resend(session, &ops, None).wait().await;
+    let expired = Event::Rejected { client_id: None, reason: Reject::Expired };
+    assert_eq!(again.unwrap().update.events[0], expired);
+}

@@ -25,7 +25,11 @@ async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for
     site.start(&[2]);
     site.assert_waits(2, "the replicas with --trust-disk to begin a history").await;
     site.start_with(&[1], TRUST);
-    site.assert_abandoned(&[6]).await;
+    let aside = site.data(6).join("abandoned-0");
+    until("the observer to give its history up", async || {
+        aside.join("identity.json").exists().then_some(())
+    })
+    .await;
     site.start_with(&[3], TRUST);
     site.serving(&ALL).await;
     site.trade(&[3]).await;
@@ -34,6 +38,10 @@ async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for
     assert_eq!(site.sizes_after(lost - 1).await, [3]);
     site.next_boundary(5).await;
     assert_eq!(site.venue.trades_at(NodeId(5)).await, site.venue.trades_at(NodeId(4)).await);
+    site.serving(&[6]).await;
+    site.next_boundary(6).await;
+    assert_eq!(site.venue.trades_at(NodeId(6)).await, site.venue.trades_at(NodeId(4)).await);
+    site.back_up(&aside, "lost-blocks", &[]).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -135,6 +143,47 @@ async fn a_gateway_that_stayed_up_forgets_the_blocks_of_folders_that_were_all_pu
         until("the gateway to start afresh", async || says().then_some(())).await;
     }
     site.serving(&ALL).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_replica_reads_the_cheaper_store_that_it_is_started_with() {
+    let mut site = Site::open().await;
+    site.next_boundary(4).await;
+    site.next_boundary(5).await;
+    site.kill(&[4, 5]);
+    site.replace_key(&site.keys[0], Role::Owner).await;
+    site.await_records(1).await;
+    let (own, cheaper) = (site.venue.cluster.records_dir(NodeId(1)), site.path("cheaper"));
+    let flags = ["--cold-records", text(&cheaper), "--cold-after", "0", "--trust-disk"];
+    site.start_with(&[1], &flags[..4]);
+    until("the records to move", async || (!amends::has_tables(&own)).then_some(())).await;
+    site.shelve(&[1, 2, 3], "lost");
+    std::fs::remove_dir_all(own).unwrap();
+
+    site.start_with(&[1], &flags);
+    site.start_with(&[4, 5], TRUST);
+    site.serving(&[1, 4, 5]).await;
+    assert!(!site.is_let_in(&site.keys[0], Op::Withdraw(Atoms(1).into())).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_that_is_restarted_with_the_same_line_goes_on_in_its_history() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.next_boundary(4).await;
+    site.kill(&ALL);
+    site.shelve(&[1, 2, 3], "lost");
+    site.start_with(&[1, 4, 5], TRUST);
+    site.serving(&[1, 4, 5]).await;
+    site.kill(&[5]);
+    let has_no_leader = |all: &[node_wire::ReplicaStatus]| {
+        (all.len() == 2 && all.iter().all(|it| !it.pulse.leads)).then_some(())
+    };
+    site.venue.cluster.wait_for("the leader to step down", PATIENCE, has_no_leader).await.unwrap();
+    site.start_with(&[5], TRUST);
+    site.serving(&[1, 4, 5]).await;
     site.trade(&[3]).await;
     assert_eq!(site.sizes_after(0).await, [1, 3]);
 }
