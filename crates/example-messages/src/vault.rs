@@ -54,6 +54,7 @@ messages! {
         /// Closes these shares' part of the positions, and swaps them for at least `min_amount` of
         /// margin. Up to 8 queued redemptions are served first. It reverts unless all are paid in full.
         /// A `min_amount` of over half their value lets it close beyond the exit band.
+        /// While marks are in doubt it may instead pay ahead, and then tells of no shares: see `Collect`.
         Redeem { shares: i128, min_amount: i128 },
         /// Tells an account, or its viewer, its shares and what they are worth at the marks now.
         Balance { account: u32 },
@@ -111,6 +112,8 @@ messages! {
         /// its margin, sell more than `amount`, and leave positions open at their whole value.
         /// `cost_ppm`, which must be below a million, bounds all that the pledge loses.
         Recover { holder: u32, amount: i128, cost_ppm: u32 },
+        /// Gives the sender back the shares that a `Redeem` did not need, which was paid ahead.
+        Collect,
     }
 
     /// What `Recover` did.

@@ -153,6 +153,7 @@ pub mod vault {
             | Command::Unqueue { .. }
             | Command::Pass
             | Command::Cut
+            | Command::Collect
             | Command::Report { .. } => (gas::LATE_MAX.0, 0),
             _ => (RETRIED_GAS, 0),
         };

@@ -117,6 +117,7 @@ fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
     match *command {
         Command::Unqueue { skip } => LEDGER.update(|ledger| ledger.unqueue(context, fund, skip)),
         Command::Pass => LEDGER.update(|ledger| ledger.pass(context)),
+        Command::Collect => Outcome::of_shares(LEDGER.update(|it| fund.collect(&mut it.fund))),
         Command::Cut => {
             Outcome { lots: LEDGER.update(|it| fund.cut(&mut it.fund)), ..Outcome::ZERO }
         }

@@ -88,3 +88,43 @@ fn the_manager_cannot_make_a_halted_speck_count_by_setting_the_margin_aside() {
     set_status(&mut world, MarketStatus::Halted);
     world.redeem(world.alice, shares / 2);
 }
+
+#[test]
+fn a_halt_keeps_no_holder_from_the_idle_money_and_moves_none_between_holders() {
+    for (halted_at, reopens_at) in [(1_000, 1_000), (1_000, 1), (1_200, 300), (800, 3_000)] {
+        let (mut world, alices, bobs) = two_holders(5);
+        set_status(&mut world, MarketStatus::Halted);
+        world.venue.set_mark(world.market, Ticks(halted_at));
+        let parts = [(world.alice, alices / 3), (world.alice, alices / 3), (world.bob, bobs)];
+        let paid = parts.map(|(holder, shares)| world.redeem(holder, shares).amount);
+        assert!(paid[2] > 8_000, "{paid:?}");
+        let early = world.try_run(world.bob, Command::Collect).outcome;
+        assert_eq!(early, Err(Revert::Refused(Reject::StalePrice)));
+
+        world.venue.set_mark(world.market, Ticks(reopens_at));
+        set_status(&mut world, MarketStatus::Open);
+        let (stayed, all) = (world.worth(world.alice), 95_000 + 5 * i128::from(reopens_at));
+        // Leavers pay the exit band on their part of the position, which is at most 60 in all.
+        assert!((0..=20).contains(&(stayed - all * 3 / 10)), "{stayed} of {all}");
+        world.run(world.bob, Command::Collect);
+        assert!((world.worth(world.alice) - stayed).abs() <= 1);
+        let bobs = paid[2] + world.worth(world.bob);
+        assert!((0..=7).contains(&(all / 10 - bobs)), "{bobs} of {all}");
+        world.refused(world.bob, Command::Collect, "the sender was paid nothing ahead");
+        world.run(world.alice, Command::Collect);
+        let [alices, bobs] = [world.alice, world.bob].map(|it| world.report(it));
+        assert_eq!(alices.shares + bobs.shares, bobs.total_shares);
+    }
+}
+
+#[test]
+fn shares_that_were_paid_ahead_share_in_no_risk_that_is_taken_later() {
+    let (mut world, alices, _) = two_holders(5);
+    set_status(&mut world, MarketStatus::Halted);
+    world.redeem(world.alice, alices);
+    set_status(&mut world, MarketStatus::Open);
+    world.take(1, 20);
+    let (equity, bobs) = (world.equity(), world.worth(world.bob));
+    world.venue.set_mark(MarketId(1), Ticks(1_200));
+    assert!((world.worth(world.bob) - bobs * (equity + 4_000) / equity).abs() <= 2);
+}

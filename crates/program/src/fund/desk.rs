@@ -65,7 +65,9 @@ impl Fund<'_> {
         let traded = risk::trade(orders, fills_kept);
         require(traded.doubted().equals(0), IN_DOUBT);
 
-        let (now, budget) = (risk::measure_anyway(), &mut state.budget);
+        let now = risk::measure_anyway();
+        super::advances::settle(state, now);
+        let budget = &mut state.budget;
         budget.counted += traded.lost();
         self.count_losses(budget, now, now.assets());
         let (value, opens) = (now.worst() + now.cash(), traded.opened().above(0));

@@ -3,6 +3,7 @@
 //! - [`Fund::issue`] and [`Fund::redeem`] swap money and shares. A leaver's part of every position
 //!   is closed at the leaver's cost, so those who stay keep their value and their leverage.
 //! - [`Fund::force_sale`] redeems for a creditor, past whatever the manager has put in the way.
+//! - [`Fund::pay_ahead`] lets a leaver have its part of the idle money while marks are in doubt.
 //! - [`Fund::trade`] holds a manager to the [`Limits`].
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
@@ -11,6 +12,7 @@
 //! The program decides who may trade, and stores the [`State`]. Storage tags from 240 up are this
 //! module's. `docs/vault.md` states what a depositor may rely on.
 
+mod advances;
 mod budget;
 mod closing;
 mod desk;

@@ -20,6 +20,8 @@ crate::values! {
         pub(super) shares: Num,
         /// Shares that were redeemed without closing anything, less those issued since.
         pub(super) unclosed: Num,
+        /// What leavers owe for money that they were paid ahead. Their shares still count.
+        pub(super) advanced: Num,
     }
 
     /// What a redemption did.
@@ -72,13 +74,14 @@ impl State {
 impl Fund<'_> {
     /// What a share is worth at the marks of this moment. It is refused while they are in doubt.
     pub fn price(&self, state: &State) -> Price {
-        Price::new(risk::measure().assets(), state.shares)
+        Price::new(risk::measure().assets() + state.advanced, state.shares)
     }
 
     /// The account and its assets, once the losses since the last call are counted. It is refused
     /// while in doubt.
     pub(super) fn look(&self, state: &mut State) -> (Figures, Num) {
         let now = risk::measure();
+        super::advances::settle(state, now);
         let assets = now.assets();
         self.count_losses(&mut state.budget, now, assets);
         (now, assets)
