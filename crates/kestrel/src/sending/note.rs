@@ -28,16 +28,21 @@ pub struct Note<T> {
 impl<T: Serialize + DeserializeOwned> Note<T> {
     /// Writes a note that only its owner can read. It appears whole, durable and already locked.
     pub fn write(path: &Path, content: T) -> Result<Self> {
-        Self::put(path, content, false)
+        Self::put(path, content, false, sync_folder_of)
     }
 
     /// Gives it other contents in one step.
     pub fn rewrite(&mut self, content: T) -> Result<()> {
-        *self = Self::put(&self.path, content, true)?;
+        *self = Self::put(&self.path, content, true, sync_folder_of)?;
         Ok(())
     }
 
-    fn put(path: &Path, content: T, replaces: bool) -> Result<Self> {
+    fn put(
+        path: &Path,
+        content: T,
+        replaces: bool,
+        sync: fn(&Path) -> io::Result<()>,
+    ) -> Result<Self> {
         let write = || -> Result<File> {
             let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
             draft.as_file().lock()?;
@@ -46,8 +51,11 @@ impl<T: Serialize + DeserializeOwned> Note<T> {
             draft.as_file().sync_all()?;
             let file = if replaces { draft.persist(path) } else { draft.persist_noclobber(path) };
             let file = file.map_err(io::Error::from)?;
-            File::open(folder_of(path))?.sync_all()?;
-            Ok(file)
+            match sync(path) {
+                // A note that nobody holds would swallow the next equal command.
+                Err(error) if replaces || std::fs::remove_file(path).is_ok() => Err(error.into()),
+                _ => Ok(file),
+            }
         };
         let _lock = write().with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self { content, path: path.into(), _lock })
@@ -84,11 +92,28 @@ impl<T: Serialize + DeserializeOwned> Note<T> {
     /// Removes it for good: one that came back after a power loss would swallow an equal command.
     pub fn remove(self) -> Result<()> {
         std::fs::remove_file(&self.path)
-            .and_then(|()| File::open(folder_of(&self.path))?.sync_all())
+            .and_then(|()| sync_folder_of(&self.path))
             .with_context(|| format!("cannot remove {}", self.path.display()))
     }
 }
 
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    File::open(folder_of(path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_could_not_be_made_durable_is_not_left_for_a_later_run() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("note.json");
+        assert!(Note::put(&path, 7, false, |_| Err(io::Error::other("bad sector"))).is_err());
+        assert!(Note::<u8>::take(&path).unwrap().is_none());
+    }
 }
