@@ -11,5 +11,5 @@ typed clients refused the whole list. Only the last option was built.
 | Order ids that count milliseconds | Free, but a wrong clock would spoil them for as long as it was ahead, and every id grows by three bytes |
 | One row for each block that gives out an id, thinned with age; the size from the order's first fill | Chosen. It costs ten rows a second, and about 200,000 in all after a year of busy blocks |
 
-What it gives up: past 32,768 busy blocks the time is late by up to two parts in that many of its age. Fills that came before a modify, and
-have aged out, are not counted in `origSz`.
+What it gives up: past 32,768 busy blocks the time is late by up to two parts in that many of its age. The size is now
+[the sum of its fills](bugs/old-orders-size-was-guessed.md).

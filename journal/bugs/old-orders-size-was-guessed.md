@@ -17,15 +17,17 @@ All orders shared four pages from the oldest on, and one that was not reached co
 Each order's search keeps its progress from one read to the next. Until all are done the answer is a 206. A null size would make clients
 refuse the list.
 
-The search goes by time, so it also missed a fill just after a step back. The state does not know an order's block, so the answer stays a 206
-while an old order from before a step back is live.
+That search went by time, so it missed a fill just after a step back. It also left out fills from before a modify, once the archive had dropped them. So the
+state now names a block before each order, and the gateway adds up the order's fills in the records, backwards by block. A fill is an order's by its place in the
+queue, or by its id alone if the venue gave that out. Such an id also tells at which update to stop. Searching from the account's first fill after every step back lost: it
+has no bound. A native id can recur, and nothing kept tells a replace from a new order of that id, so there the count begins at the last replace that has aged out.
 
 ## Test
 
-`test_a_bot_hears_of_its_fills_while_the_records_are_away` has the outage, and
-`a_venue_that_every_clock_took_ahead_steps_back_and_trades_again` what the gateway is told of a step back. The used-up search has no test here:
+`an_old_orders_first_size_has_its_fills_from_after_a_step_back`, `test_an_old_orders_size_has_its_fills_from_before_a_modify`, and for the outage
+`test_a_bot_hears_of_its_fills_while_the_records_are_away`. The used-up search has no test here:
 the finder's script passes, but a test of the same steps did not fail without the fix, for a reason that was not found.
 
 ## Cost
 
-Up to eight pages a read, until the searches are done.
+Up to nine pages a read, until the counts are done, and then a short one whenever an old order has changed. A block number in each row that dates orders.

@@ -21,6 +21,11 @@ It needs nothing stored, so it holds for every release's history.
 | Every start means the first block that reached that time | After a jump ahead, every start means that jump |
 | Every start means the last block that crossed that time | After a jump back, a day of starts means the return from it |
 
+**Still open** for a client whose cursor is the greatest time that it has seen. Let a fill have the time T, and the next a lower one. The client asks from T + 1 before and after it has
+had the second, in the same words, so it gets that fill never or twice. Only a false time on the fill could move its cursor. ccxt also drops rows below `since` by itself, so it misses such fills.
+Giving a false time only in a page that resumes lost too: one fill would have two times, and pagers that are right today would get wrong dates for as long as the clocks had been ahead.
+`tests/known/step_back_repeats_fills_to_pollers.py` shows the repeat.
+
 **Tests.** `a_poller_gets_every_fill_once_whatever_the_clocks_did` and
 `paging_by_time_gives_every_fill_once_in_block_order_whatever_the_clocks_did` in the archive, and
 `fills_and_receipts_from_wrong_times_are_paged_by_block_and_outlive_the_archive` on real processes.

@@ -14,7 +14,7 @@ from hyperliquid.utils.types import Cloid
 from sockets import follow
 from test_guards import signed
 from test_records import s3_server, use_s3
-from trading import GTC, IOC, cancel, now, paged, rest, status
+from trading import GTC, IOC, cancel, connect, now, paged, rest, status
 
 
 @pytest.fixture(scope="module")
@@ -103,6 +103,38 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
     assert last[0] > last_seen
     assert status(maker.cancel("SOL", lasting)) == "success"
     assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
+
+
+def test_an_old_orders_size_has_its_fills_from_before_a_modify(venue: Venue) -> None:
+    maker, taker, churner = (venue.exchange(it) for it in (3, 4, 2))
+    client, user = connect(venue, 3), maker.wallet.address
+    (oid,) = rest(maker, "SOL", True, 10, [149])
+    taker.order("SOL", False, 4, 149, IOC)
+
+    def age_out() -> None:
+        history, last_seen = {"type": "historicalOrders", "user": user}, now()
+
+        def has_aged() -> bool:
+            cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
+            since = venue.post("/info", history).headers.get("kestrel-since", 0)
+            return int(since) > last_seen + 1_000
+
+        eventually(has_aged, 120)
+
+    def sizes() -> Any:
+        order = client.fetch_order(str(oid), "SOL/USDC:USDC")
+        return order["amount"], order["filled"]
+
+    age_out()
+    maker.modify_order(oid, "SOL", True, 7, 148, GTC)
+    assert sizes() == (11, 4)
+    taker.order("SOL", False, 1, 148, IOC)
+    age_out()
+    assert sizes() == (11, 5)
+    assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == 200
+    maker.modify_order(oid, "SOL", True, 2, 148, GTC)
+    taker.order("SOL", False, 2, 148, IOC)
+    assert sizes() == (7, 7)
 
 
 def test_a_bot_hears_of_its_fills_while_the_records_are_away(

@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x6ac6226ed65af7fa371024d1ea042fa1;
+    const OPEN: u128 = 0x3b65c316ae4a2fa9164335ceea09c43e;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

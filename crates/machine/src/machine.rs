@@ -225,7 +225,7 @@ impl Machine {
 
     fn date_orders(&mut self) {
         if self.rules().dates_orders() {
-            self.order_times.end_block(self.exchange.last_order(), self.head.time);
+            self.order_times.end_block(self.exchange.last_order(), self.head);
         }
     }
 

@@ -24,9 +24,9 @@ impl Key for Count {
     }
 }
 
-/// A block's last order id, and its time.
+/// A block's last order id, its time, and the block.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct OrderTimeRow(OrderId, Millis);
+pub(crate) struct OrderTimeRow(OrderId, Millis, BlockId);
 
 impl Row for OrderTimeRow {
     const TABLE: u8 = 0x05;
@@ -36,24 +36,26 @@ impl Row for OrderTimeRow {
 #[derive(Default)]
 pub(crate) struct OrderTimes {
     rows: BTreeMap<Count, OrderTimeRow>,
-    by_id: BTreeMap<OrderId, Millis>,
+    by_id: BTreeMap<OrderId, OrderTimeRow>,
     edits: Edits<OrderTimeRow>,
 }
 
 impl OrderTimes {
     /// The first row also stands for all the ids of earlier rules.
-    pub fn time_of(&self, id: OrderId) -> Option<Millis> {
-        self.by_id.range(id..).next().map(|(_, time)| *time)
+    pub fn time_of(&self, order_id: OrderId) -> Option<OrderTime> {
+        let time = self.by_id.range(order_id..).next()?.1.1;
+        let after = self.by_id.range(..order_id).next_back().map(|(_, row)| row.2);
+        Some(OrderTime { order_id, time, after: after.unwrap_or_default() })
     }
 
-    pub fn end_block(&mut self, last: OrderId, time: Millis) {
+    pub fn end_block(&mut self, last: OrderId, head: BlockHead) {
         let (count, known) =
             self.rows.last_key_value().map_or((0, OrderId(0)), |(at, it)| (at.0, it.0));
         if last <= known {
             return;
         }
         let count = count + 1;
-        self.put(Count(count), Some(OrderTimeRow(last, time)));
+        self.put(Count(count), Some(OrderTimeRow(last, head.time, head.id)));
         // A row whose count ends in n zero bits lasts for `EXACT << n` more.
         if let Some(old) = count.checked_sub(EXACT << count.trailing_zeros()) {
             self.put(Count(old), None);
@@ -69,7 +71,7 @@ impl OrderTimes {
     pub fn load(&mut self, at: Count, row: Option<OrderTimeRow>) -> Option<OrderTimeRow> {
         let old = self.rows.remove(&at).inspect(|old| _ = self.by_id.remove(&old.0));
         self.rows.extend(row.map(|row| (at, row)));
-        self.by_id.extend(row.map(|row| (row.0, row.1)));
+        self.by_id.extend(row.map(|row| (row.0, row)));
         old
     }
 
@@ -94,12 +96,15 @@ mod tests {
     fn ids_are_dated_exactly_at_first_and_then_within_a_small_part_of_their_age() {
         let (mut times, blocks) = (OrderTimes::default(), 32 * EXACT);
         for block in 1..=blocks {
-            times.end_block(OrderId(3 * block), Millis(block));
-            times.end_block(OrderId(3 * block), Millis(0));
+            let id = BlockId { number: BlockNumber(block), lane: Lane::Fast };
+            times.end_block(OrderId(3 * block), BlockHead { id, time: Millis(block), count: 0 });
+            times.end_block(OrderId(3 * block), BlockHead::default());
             times.take_edits();
         }
         for block in 1..=blocks {
-            let late = times.time_of(OrderId(3 * block - 1)).unwrap().0 - block;
+            let OrderTime { time, after, .. } = times.time_of(OrderId(3 * block - 1)).unwrap();
+            let late = time.0 - block;
+            assert!(after.number.0 < block);
             assert!(late <= 2 * ((blocks - block) / EXACT), "block {block} is {late} late");
         }
         assert!(times.rows.len() as u64 <= 4 * EXACT && times.rows.len() == times.by_id.len());

@@ -106,8 +106,7 @@ impl Machine {
                     let order = self.exchange.order(account, &OrderRef::Id(*id))?;
                     self.order_times.time_of(order.order_id)
                 };
-                let times = orders.iter().take(PAGE_MAX as usize).map(time).collect();
-                Reply::OrderTimes(times, self.stepped_back_from())
+                Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
             }
             Query::Markets => Reply::Markets(self.exchange.markets()),
             Query::Book { market, depth } => {

@@ -55,6 +55,7 @@ pub(crate) enum Wanted {
         account: AccountId,
         first: Option<UpdateSeq>,
         furthest: Millis,
+        rules: Rules,
         orders: Orders,
         live: Vec<OrderInfo>,
     },
@@ -112,8 +113,11 @@ impl Librarian {
             Wanted::Activity { account, first, furthest, wanted } => {
                 past(account, first, furthest).activity(wanted).map(Reply::Activity)
             }
-            Wanted::Stories { account, first, furthest, orders, live } => {
-                past(account, first, furthest).stories(&orders, &live).map(Reply::Stories)
+            Wanted::Stories { account, first, furthest, rules, orders, live } => {
+                past(account, first, furthest)
+                    .under(rules)
+                    .stories(&orders, &live)
+                    .map(Reply::Stories)
             }
             Wanted::Records(_) => Err(QueryError::Unavailable),
         }

@@ -174,8 +174,7 @@ pub enum Reply {
     Funded(Vec<(MarketId, Funded)>),
     Records(crate::RecordsPage),
     /// None for one that is not live, and before rules 4.
-    /// Then the latest time from which the venue has stepped back.
-    OrderTimes(Vec<Option<Millis>>, Millis),
+    OrderTimes(Vec<Option<OrderTime>>),
     Fund(FundInfo),
     Maker(crate::MakerInfo),
     Memory(MemoryInfo),
@@ -306,6 +305,17 @@ pub struct OrderInfo {
     pub order_id: OrderId,
     /// Its tag, and its trigger if that has not fired.
     pub extras: OrderExtras,
+}
+
+/// When a live order took its place in its queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderTime {
+    /// That place.
+    pub order_id: OrderId,
+    /// It may be late by a ten-thousandth of its age.
+    pub time: Millis,
+    /// It had not by the end of this block.
+    pub after: BlockId,
 }
 
 /// A market today.

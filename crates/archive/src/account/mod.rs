@@ -20,6 +20,7 @@ pub struct Past<'a> {
     before: Option<QueryError>,
     /// The latest time from which the venue has stepped back.
     furthest: Millis,
+    rules: Rules,
 }
 
 /// A page that may have events of a topic.
@@ -53,7 +54,8 @@ impl ArchiveReader {
             }
         }
         segments.reverse();
-        Past { reader: self, account, head, first_update, segments, before, furthest: Millis::ZERO }
+        let (furthest, rules) = (Millis::ZERO, Rules::FIRST);
+        Past { reader: self, account, head, first_update, segments, before, furthest, rules }
     }
 }
 
@@ -61,6 +63,11 @@ impl Past<'_> {
     /// Takes the latest time from which the venue has stepped back, which a dropped block may have.
     pub fn stepped_back_from(self, furthest: Millis) -> Self {
         Self { furthest, ..self }
+    }
+
+    /// Takes the rules in force.
+    pub fn under(self, rules: Rules) -> Self {
+        Self { rules, ..self }
     }
 
     /// Answers [`Query::Activity`].

@@ -65,10 +65,12 @@ impl Search {
         }
     }
 
-    fn story(&self) -> Option<OrderStory> {
+    fn story(&self, has_numbered_ids: bool) -> Option<OrderStory> {
+        let is_cut = has_numbered_ids && self.id.is_numbered() && !self.is_done();
         let step = |story, (part, head, event): &(_, _, _)| {
             let story = OrderStory::after(story, *head, event)?;
-            let replaced = (*part == Part::Replaced).then(|| (head.time, story.lots + self.filled));
+            let size = if is_cut { Lots::ZERO } else { story.lots + self.filled };
+            let replaced = (*part == Part::Replaced).then_some((head.time, size));
             Some(OrderStory { stated: replaced.or(story.stated), ..story })
         };
         self.found.iter().rev().fold(self.live, step).or(self.refused)
@@ -137,7 +139,10 @@ impl Past<'_> {
     fn tell(&self, mut searches: Vec<Search>, is_short: bool) -> Found<Stories> {
         self.search(&mut searches)?;
         let is_short = is_short || !searches.iter().all(Search::is_done);
-        self.conclude(searches.iter().map(Search::story).collect(), is_short)
+        self.conclude(
+            searches.iter().map(|it| it.story(self.rules.serves_wallets())).collect(),
+            is_short,
+        )
     }
 
     fn conclude(&self, orders: Vec<Option<OrderStory>>, is_short: bool) -> Found<Stories> {

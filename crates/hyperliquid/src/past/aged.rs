@@ -1,7 +1,7 @@
-//! Live orders that were placed before the archive begins. The state dates them, and their first
-//! fill since then, if they have had one, gives their size.
+//! Orders that were placed before the archive begins. The state dates them, and the records have
+//! the fills that make up their first sizes.
 
-use super::{Past, page_of};
+use super::Past;
 use crate::error::Result;
 use crate::venue::ask;
 use kestrel_types::*;
@@ -9,107 +9,172 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use std::{collections::HashMap, num::NonZero};
 
-const SIZES_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
+const TALLIES_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
 /// The pages of fills that one read goes through. The next goes on where it stopped.
-const PAGES_MAX: usize = 8;
+const PAGES_MAX: usize = 9;
+/// The first is short, since mostly only the newest fills are wanted.
+const FIRST_PAGE_ROWS: u32 = 100;
 
-/// How far the search for an order's first size has come.
-#[derive(Clone, Copy)]
-enum Search {
-    /// It has no fill before this time.
-    From(Millis),
-    Found(Lots),
-}
+/// An order. An id that the venue did not give out can recur, so that goes with its place in the queue.
+type Name = (AccountId, ClientOrderId, Option<OrderId>);
 
-/// The searches so far, since bots ask for their orders again and again.
-pub struct FirstSizes(Mutex<LruCache<(AccountId, ClientOrderId, Millis), Search>>);
+/// The counts so far, since bots ask for their orders again and again.
+pub struct FirstSizes(Mutex<LruCache<Name, Tally>>);
 
 impl Default for FirstSizes {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(SIZES_MAX)))
+        Self(Mutex::new(LruCache::new(TALLIES_MAX)))
     }
 }
 
-/// Whether an order of this time, which is late by up to a ten-thousandth of its age, may be from before
-/// a step back. Its fills may then have earlier times, where the search does not look.
-fn may_predate(time: Millis, stepped_back_from: Millis, now: Millis) -> bool {
-    time.0.saturating_sub(now.0.saturating_sub(time.0) / 10_000) <= stepped_back_from.0
+/// An order's fills, counted in passes that each go back to where the last began.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// Its place, unless its id is enough.
+    order_id: Option<OrderId>,
+    /// The pass takes the blocks after `floor`, up to `top`.
+    floor: BlockId,
+    top: BlockId,
+    /// Its time and open size at `top`. While those stand, it has had no fill.
+    state: Option<(Millis, Lots)>,
+    /// Where the pass goes on, unless it is done.
+    past: Option<RecordPlace>,
+    filled: Lots,
+    /// Its size when a pass was last done.
+    size: Lots,
+    /// Whether the records begin after it.
+    is_cut: bool,
+}
+
+impl Tally {
+    /// Begins a pass if the last is done, and the order has changed since.
+    fn catch_up(&mut self, head: BlockId, story: &OrderStory) {
+        let state = story.stated.map(|(time, _)| (time, story.lots));
+        if self.past.is_none() && self.state != state {
+            (self.floor, self.top, self.state) = (self.floor.max(self.top), head, state);
+            self.past = Some(RecordPlace::before(head.next()));
+        }
+    }
+
+    fn open_lots(&self) -> Lots {
+        self.state.unwrap_or_default().1
+    }
+
+    /// Takes a fill with its id.
+    fn count(&mut self, place: RecordPlace, fill: &Fill) {
+        let is_own = match (self.order_id, fill.order_id) {
+            (None, _) => true,
+            (own, named @ Some(_)) => own == named,
+            // Before rules 4 only its size ties a fill to its order.
+            (_, None) => fill.lots_left == self.open_lots() + self.filled,
+        };
+        if is_own && Some(place) < self.past && place.block > self.floor {
+            self.filled += fill.lots;
+        }
+    }
+
+    fn turn_page(&mut self, id: ClientOrderId, page: &RecordsPage) {
+        let Some(past) = self.past else { return };
+        let is_before = |RecordPlace { block, update, .. }| {
+            block <= self.floor || (self.order_id.is_none() && id.was_numbered_after(update))
+        };
+        let is_through = page.records.last().is_some_and(|it| is_before(it.place));
+        self.past = page.next.filter(|_| !is_through).map(|next| next.min(past));
+        if self.past.is_none() {
+            self.size = self.open_lots() + self.filled;
+            self.is_cut |= !is_through && self.state.map(|it| it.0) < page.whole_since;
+        }
+    }
 }
 
 impl Past<'_> {
-    /// Tells when each such order among these was placed, and with what size. False if some size
-    /// is only the least that it can have been.
-    pub(super) async fn restate(self, stories: &mut [Option<OrderStory>]) -> Result<bool> {
-        let aged =
-            stories.iter_mut().flatten().filter(|it| it.fate.is_live() && it.stated.is_none());
-        let mut aged = Vec::from_iter(aged);
-        if aged.is_empty() || !self.venue.rules().await?.dates_orders() {
-            return Ok(true);
-        }
-        let mut is_in_order = true;
-        for page in aged.chunks_mut(PAGE_MAX as usize) {
-            let orders = page.iter().map(|it| it.id).collect();
-            let query = Query::OrderTimes { account: self.account, orders };
-            let (head, (times, furthest)) =
-                ask!(self.venue, query, Reply::OrderTimes(it, back) => (it, back))?;
-            is_in_order &=
-                !times.iter().flatten().any(|time| may_predate(*time, furthest, head.time));
-            for (story, time) in page.iter_mut().zip(times) {
-                story.stated = time.map(|time| (time, story.lots));
-            }
-        }
-        let sizes = &self.venue.first_sizes.0;
-        let begin = |it: &&mut OrderStory| {
-            let time = it.stated?.0;
-            let known = sizes.lock().get(&(self.account, it.id, time)).copied();
-            Some((it.id, known.unwrap_or(Search::From(time))))
+    /// Tells when each such order among these, which are as of `head`, was placed and with what
+    /// size. False if some of that is not known.
+    pub(super) async fn restate(
+        self,
+        head: BlockHead,
+        stories: &mut [Option<OrderStory>],
+    ) -> Result<bool> {
+        let is_aged = |it: &&mut OrderStory| match it.stated {
+            Some((_, size)) => size == Lots::ZERO && !it.fate.is_refusal(),
+            None => it.fate.is_live(),
         };
-        let mut searches = aged.iter().filter_map(begin).collect();
-        // A bot needs its orders even while the records are away.
-        let is_whole = self.find_first_fills(&mut searches).await.unwrap_or(false);
-        for story in aged {
-            let Some((time, size)) = &mut story.stated else { continue };
-            let mut search = searches[&story.id];
-            match search {
-                Search::Found(first) => *size = first.max(*size),
-                Search::From(_) if is_whole => search = Search::Found(*size),
-                Search::From(_) => {}
-            }
-            sizes.lock().put((self.account, story.id, *time), search);
+        let mut aged = Vec::from_iter(stories.iter_mut().flatten().filter(is_aged));
+        if aged.is_empty() || !self.venue.rules().await?.dates_orders() {
+            return Ok(aged.is_empty());
         }
-        Ok(is_whole && is_in_order)
+        let places = self.date(head, &mut aged).await?;
+        let kept = &self.venue.first_sizes.0;
+        let resume = |it: &&mut OrderStory| {
+            it.stated?;
+            let place = places.get(&it.id).filter(|_| !it.id.is_numbered());
+            let (order_id, floor) = place.map(|it| (it.order_id, it.after)).unzip();
+            let new = Tally { order_id, floor: floor.unwrap_or_default(), ..Tally::default() };
+            let known = kept.lock().get(&(self.account, it.id, order_id)).copied();
+            Some((it.id, (**it, known.filter(|it| it.top <= head.id).unwrap_or(new))))
+        };
+        let mut tallies = aged.iter().filter_map(resume).collect();
+        // A bot needs its orders even while the records are away.
+        let mut is_whole = self.count_fills(head.id, &mut tallies).await.is_ok();
+        for story in aged {
+            let Some(((_, size), (_, tally))) = story.stated.as_mut().zip(tallies.get(&story.id))
+            else {
+                is_whole = false;
+                continue;
+            };
+            *size = tally.size.max(story.lots + tally.filled);
+            is_whole &= tally.past.is_none() && !tally.is_cut;
+            kept.lock().put((self.account, story.id, tally.order_id), *tally);
+        }
+        Ok(is_whole)
     }
 
-    /// Notes each order's size before its first fill. True if those that are left have had none.
-    async fn find_first_fills(self, searches: &mut HashMap<ClientOrderId, Search>) -> Result<bool> {
-        for pages in 0.. {
-            let starts = searches.values().filter_map(|it| match it {
-                Search::From(time) => Some(*time),
-                Search::Found(_) => None,
-            });
-            let Some(from) = starts.min() else { break };
-            if pages == PAGES_MAX {
-                return Ok(false);
-            }
-            let wanted = Activity { limit: PAGE_MAX, ..page_of(Topic::Fills, Some(from), None) };
-            let fills = self.events(wanted).await?.items;
-            for Happening { head, event, .. } in &fills {
-                if let Event::Filled(fill) = event
-                    && let Some(search) = fill.client_id.and_then(|id| searches.get_mut(&id))
-                    && matches!(*search, Search::From(time) if time <= head.time)
-                {
-                    *search = Search::Found(fill.lots + fill.lots_left);
-                }
-            }
-            let Some(last) = fills.last().filter(|_| fills.len() >= PAGE_MAX as usize) else {
-                break;
-            };
-            for search in searches.values_mut() {
-                if let Search::From(time) = search {
-                    *time = (last.head.time + Millis(1)).max(*time);
-                }
+    /// Gives a time to those that have none, unless they have ended or moved since `head`.
+    async fn date(
+        self,
+        head: BlockHead,
+        aged: &mut [&mut OrderStory],
+    ) -> Result<HashMap<ClientOrderId, OrderTime>> {
+        let mut undated = Vec::from_iter(aged.iter_mut().filter(|it| it.stated.is_none()));
+        let mut places = HashMap::new();
+        for page in undated.chunks_mut(PAGE_MAX as usize) {
+            let orders = page.iter().map(|it| it.id).collect();
+            let query = Query::OrderTimes { account: self.account, orders };
+            let (_, times) = ask!(self.venue, query, Reply::OrderTimes(it) => it)?;
+            for (story, place) in page.iter_mut().zip(times) {
+                let place = place.filter(|it| it.after < head.id);
+                story.stated = place.map(|it| (it.time, story.lots));
+                places.extend(place.map(|it| (story.id, it)));
             }
         }
-        Ok(true)
+        Ok(places)
+    }
+
+    async fn count_fills(
+        self,
+        head: BlockId,
+        tallies: &mut HashMap<ClientOrderId, (OrderStory, Tally)>,
+    ) -> Result<()> {
+        let all =
+            RecordsQuery::new(Subject::Account(self.account), RecordKinds::of(&[RecordKind::Fill]));
+        for pages in 0.. {
+            tallies.values_mut().for_each(|(story, tally)| tally.catch_up(head, story));
+            let past = tallies.values().filter_map(|it| it.1.past).max();
+            if past.is_none() || pages == PAGES_MAX {
+                break;
+            }
+            let limit = if pages == 0 { FIRST_PAGE_ROWS } else { PAGE_MAX };
+            let query = RecordsQuery { newest_first: true, past, limit, ..all.clone() };
+            let page = self.records(&query).await?;
+            for Recorded { place, event, .. } in &page.records {
+                if let Event::Filled(fill) = event
+                    && let Some((_, tally)) = fill.client_id.and_then(|id| tallies.get_mut(&id))
+                {
+                    tally.count(*place, fill);
+                }
+            }
+            tallies.iter_mut().for_each(|(id, (_, tally))| tally.turn_page(*id, &page));
+        }
+        Ok(())
     }
 }

@@ -143,7 +143,7 @@ impl Past<'_> {
         let query = Query::Stories { account: self.account, orders };
         let (head, mut stories) = ask!(self.venue, query, Reply::Stories(it) => it)?;
         let are_live = stories.orders.iter().all(|it| it.is_some_and(|it| it.fate.is_live()));
-        if is_present && self.restate(&mut stories.orders).await? && are_live {
+        if is_present && self.restate(head, &mut stories.orders).await? && are_live {
             stories.since = None;
         }
         Ok((head, stories))

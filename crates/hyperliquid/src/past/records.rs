@@ -7,7 +7,7 @@ use kestrel_types::*;
 use std::ops::RangeInclusive;
 
 /// The records do not index orders, so one is looked for among only so many pages of fills.
-const SEARCH_PAGES_MAX: usize = 4;
+const FILL_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
@@ -30,7 +30,7 @@ fn happening(Recorded { place, time, event }: Recorded) -> Happening {
 }
 
 impl Past<'_> {
-    async fn records(self, query: &RecordsQuery) -> Result<RecordsPage> {
+    pub(super) async fn records(self, query: &RecordsQuery) -> Result<RecordsPage> {
         Ok(ask!(self.venue, Query::Records(query.clone().into()), Reply::Records(it) => it)?.1)
     }
 
@@ -122,7 +122,7 @@ impl Past<'_> {
         from: Millis,
         mut to: Millis,
     ) -> Result<Option<OrderStory>> {
-        for _ in 0..SEARCH_PAGES_MAX {
+        for _ in 0..FILL_PAGES_MAX {
             let wanted =
                 Activity { from, limit: PAGE_MAX, ..page_of(Topic::Fills, None, Some(to)) };
             let fills = self.events(wanted).await?.items;

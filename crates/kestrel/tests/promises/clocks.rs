@@ -111,9 +111,6 @@ async fn a_venue_that_every_clock_took_ahead_steps_back_and_trades_again() {
     })
     .await;
     venue.await_alarm("time_ahead", vec![]).await;
-    let dates = Query::OrderTimes { account: trader.account, orders: vec![ClientOrderId(1)] };
-    let Reply::OrderTimes(_, furthest) = trader.query(dates).await.1 else { panic!() };
-    assert!(furthest >= stuck.time, "an old order's fills may now have earlier times than it");
     let due = trader.client.account(trader.account).await.unwrap().dead_man.unwrap();
     assert!((now()..now() + Millis(600_000)).contains(&due), "the switch is due at {due}");
     venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;

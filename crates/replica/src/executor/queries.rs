@@ -172,6 +172,7 @@ impl Queries {
                     account,
                     first,
                     furthest: machine.stepped_back_from(),
+                    rules: machine.rules(),
                     live: machine.live_orders(account, &orders),
                     orders,
                 }

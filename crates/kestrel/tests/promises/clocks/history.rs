@@ -22,6 +22,30 @@ async fn info(venue: &Venue, body: Value) -> Value {
     reply.json().await.unwrap()
 }
 
+async fn set_clocks(venue: &Venue, ahead: i64) {
+    for id in 1..=5 {
+        venue.set_clock(NodeId(id), ahead).await;
+    }
+    until("the time to follow", async || {
+        let time = venue.operator.query(Query::Venue).await.0.time;
+        (time.0.abs_diff(now().0.saturating_add_signed(ahead)) < 3_600_000).then_some(())
+    })
+    .await;
+}
+
+async fn age_out_fills(maker: &User, noisy: &User) {
+    let wanted =
+        Activity { topic: Topic::Fills, from: Millis::ZERO, to: now(), newest: true, limit: 1 };
+    until("the archive to drop the fills", async || {
+        make_noise(noisy).await;
+        match maker.client.query(Query::Activity { account: maker.account, wanted }).await {
+            Ok((_, Reply::Activity(page))) => page.items.is_empty().then_some(()),
+            _ => None,
+        }
+    })
+    .await;
+}
+
 /// `all` has two fills from each of five times, which are right, ahead, right, behind and right.
 async fn check_pages(venue: &Venue, user: &str, all: &[Value]) {
     let page = async |start: Option<u64>, end: Option<u64>| {
@@ -54,14 +78,7 @@ async fn fills_and_receipts_from_wrong_times_are_paged_by_block_and_outlive_the_
     maker.run(vec![Op::AddKey(grant.into())]).await;
     let (user, mut calls, mut ids) = (wallet.address().to_string(), Vec::new(), 1..);
     for ahead in [0, DAY, 0, -DAY, 0] {
-        for id in 1..=5 {
-            venue.set_clock(NodeId(id), ahead).await;
-        }
-        until("the time to follow", async || {
-            let time = venue.operator.query(Query::Venue).await.0.time;
-            (time.0.abs_diff(now().0.saturating_add_signed(ahead)) < 3_600_000).then_some(())
-        })
-        .await;
+        set_clocks(&venue, ahead).await;
         for id in ids.by_ref().take(2) {
             venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
             maker.run(vec![place(id, Side::Buy, MARK, 1)]).await;
@@ -74,16 +91,7 @@ async fn fills_and_receipts_from_wrong_times_are_paged_by_block_and_outlive_the_
     assert!(all.iter().map(|it| it["oid"].as_u64().unwrap()).eq(1..=10), "{all:?}");
     check_pages(&venue, &user, all).await;
 
-    let wanted =
-        Activity { topic: Topic::Fills, from: Millis::ZERO, to: now(), newest: true, limit: 1 };
-    until("the archive to drop the fills", async || {
-        make_noise(&noisy).await;
-        match maker.client.query(Query::Activity { account: maker.account, wanted }).await {
-            Ok((_, Reply::Activity(page))) => page.items.is_empty().then_some(()),
-            _ => None,
-        }
-    })
-    .await;
+    age_out_fills(&maker, &noisy).await;
     check_pages(&venue, &user, all).await;
     for call in calls {
         let told = info(&venue, json!({"type": "kestrelReceipt", "user": user, "call": call}));
@@ -91,4 +99,31 @@ async fn fills_and_receipts_from_wrong_times_are_paged_by_block_and_outlive_the_
     }
     let never = json!({"type": "kestrelReceipt", "user": user, "call": 1_000});
     assert_eq!(info(&venue, never).await["status"], "unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_orders_first_size_has_its_fills_from_after_a_step_back() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.push("--archive-mib=1".into());
+    let venue = Venue::open_with(&[RICH; 3], options).await;
+    let [maker, taker, noisy] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    let sell = async |lots| {
+        venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+        taker.run(vec![place(1, Side::Sell, MARK, lots)]).await;
+    };
+    // An earlier order has its id, and the size that it starts with is left of that.
+    maker.run(vec![Op::AddKey(grant.into()), place(7, Side::Buy, MARK, 12)]).await;
+    sell(2).await;
+    set_clocks(&venue, DAY).await;
+    maker.run(vec![Op::cancel(ClientOrderId(7)), place(7, Side::Buy, MARK, 10)]).await;
+    set_clocks(&venue, 0).await;
+    sell(4).await;
+    age_out_fills(&maker, &noisy).await;
+    for left in ["0.006", "0.005"] {
+        let open = info(&venue, json!({"type": "openOrders", "user": wallet.address()})).await;
+        assert_eq!([&open[0]["origSz"], &open[0]["sz"]], ["0.01", left]);
+        sell(1).await;
+    }
 }
