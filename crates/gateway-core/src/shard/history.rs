@@ -26,11 +26,13 @@ impl Shard {
     }
 
     /// Whether a native session is older than the history, which may have forgotten what it ran.
+    /// An id that only counts says nothing of that.
     pub(super) fn predates_history(&self, conn: ConnId, session: SessionId) -> bool {
         let history = self.lineage.as_ref().map_or(HistoryId::ORIGINAL, Lineage::history);
         let is_native = !self.connections.all[conn].trusted;
         let last = SessionId::at(history.time(), u64::MAX);
-        is_native && history != HistoryId::ORIGINAL && !session.is_later_than(last)
+        let is_dated = session.0 >= HistoryId::ORIGINAL.time().0;
+        is_native && is_dated && history != HistoryId::ORIGINAL && !session.is_later_than(last)
     }
 
     /// Judges a logon's last block once the lineage is known, which is before anything is served.
