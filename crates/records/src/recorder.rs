@@ -1,6 +1,7 @@
 //! Fills one replica's store: from its archive where it can, and else from its peers.
 
 mod claim;
+mod partial;
 mod proof;
 mod usage;
 
@@ -33,8 +34,6 @@ const TURN: Duration = Duration::from_secs(1);
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// How many of its latest files a replica vouches for.
 const MADE_KEPT: usize = 16;
-/// For this long nobody must have a part, or its missing blocks, before it is written without them.
-const LOSS_PATIENCE: Duration = Duration::from_secs(30);
 /// How often it looks in its own store for a file that no replica has.
 const LOOK_AGAIN_EVERY: Duration = Duration::from_secs(1);
 const READ_BYTES: u64 = 1 << 20;
@@ -264,6 +263,7 @@ impl Recorder {
             return Ok(true);
         }
         self.recheck_next(source)?;
+        self.write_stub(source)?;
         self.write_hopeless(source, now)?;
         self.undo_hopeless(source)?;
         self.upkeep.scrub(&self.records, self.seed, now)?;
@@ -315,13 +315,12 @@ impl Recorder {
     /// How the store stood after the last step.
     pub fn stock(&self, source: &Source, now: Duration) -> Stock {
         let (stored, excused) = (self.records.covered(), self.records.excused.read().clone());
-        // A part that began before the archive does, and that nobody has, will never be made.
-        let start = source.archive.start();
-        let stub = self.part_around(start, &stored).filter(|part| part.first < start);
+        // A part that began before the archive does is made only if the operator wants the rest of it.
+        let stub = self.stub(source, &stored).filter(|part| !partial::is_split(*part, source));
         let mut safe = stored.clone();
         safe.extend(stub.filter(|it| excused.contains(&it.first)).map(|it| BlockId::FIRST..it.end));
         let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
-        let partial = partial.map(Part::blocks).filter(|it| it.end > source.given_up_before);
+        let partial = partial.map(Part::blocks).filter(|it| it.start >= source.given_up_before);
         let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage());
         let cold_failure = self.records.cold_failure.lock().clone();
         let foreign = self.records.catalog.read().as_ref().and_then(|it| it.foreign.clone());
@@ -466,44 +465,6 @@ impl Recorder {
         }
         self.wish = Some(Wish { block, holders: self.peers.holders(block, now), digest: None });
         Ok(false)
-    }
-
-    /// Keeps what is left of a part whose other blocks no voter has, in its archive or its store.
-    fn write_hopeless(&mut self, source: &Source, now: Duration) -> Result<()> {
-        let (covered, offered) = (self.listed(), self.peers.offered(&source.peers, now));
-        let (lost, start) = (source.archive.lost(), source.archive.start());
-        let known = &lost | &source.confirmed;
-        let is_hopeless = |part: &Part| {
-            part.first >= start
-                && lost.overlaps(&part.blocks())
-                && known.gaps(&part.blocks()).next().is_none()
-                && !offered.overlaps(&part.blocks())
-        };
-        let edges = source.confirmed.iter().flat_map(|run| [run.start, before(run.end)]);
-        let part = edges.filter_map(|block| self.part_around(block, &covered)).find(is_hopeless);
-        let heard = self.peers.heard(now);
-        let all_heard = source.voters.iter().all(|voter| heard.contains(voter));
-        let since = |part| self.hopeless.filter(|it| it.0 == part).unwrap_or((part, now));
-        self.hopeless = part.filter(|_| all_heard).map(since);
-        if let Some((part, _)) = self.hopeless.take_if(|(_, since)| now >= *since + LOSS_PATIENCE) {
-            let part = Part { is_partial: true, ..part };
-            tracing::error!(
-                name = part.name(),
-                "recording a part without blocks that no voter has"
-            );
-            self.write(part, source)?;
-        }
-        Ok(())
-    }
-
-    /// Makes way for the whole part, once an operator has put its lost blocks back.
-    fn undo_hopeless(&self, source: &Source) -> Result<()> {
-        let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
-        if let Some(part) = partial.filter(|it| source.confirmed.gaps(&it.blocks()).count() == 0) {
-            self.records.change(|catalog, lineage| catalog.remove(part, lineage));
-            self.records.store.set_aside(&part.name())?;
-        }
-        Ok(())
     }
 }
 

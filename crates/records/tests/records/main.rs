@@ -249,6 +249,26 @@ fn no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks() {
 }
 
 #[test]
+fn giving_up_the_records_before_a_block_keeps_all_from_that_block_on() {
+    let (venue, folders) = (Venue::new(5).run_to(300, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let [mut one, mut other] = [(1, 141), (2, 153)].map(|(id, start)| {
+        let held = venue.blocks.iter().filter(|it| it.block >= fast(start));
+        let mut replica = Replica::new(id, folders[id as usize - 1].path(), &original());
+        replica.archive.set_start(fast(start)).unwrap();
+        replica.given_up_before = fast(153);
+        replica.archiving(held)
+    });
+    run(&mut [&mut one, &mut other], 0..30);
+    let mut kept = venue.rows.clone();
+    kept.retain(|row| row.record.place.block >= fast(153));
+    for replica in [one, other] {
+        assert_eq!(replica.stored_rows(), kept);
+        let stock = replica.recorder.stock(&replica.source(&[]), Duration::ZERO);
+        assert_eq!((stock.partial, stock.safe), (None, [fast(101)..fast(301)].into()));
+    }
+}
+
+#[test]
 fn a_folder_counts_for_one_replica_only_until_that_one_is_removed() {
     let (venue, folder) = (Venue::new(6).run_to(100, 1), tempdir().unwrap());
     let [mut owner, mut other] =
