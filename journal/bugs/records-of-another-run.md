@@ -24,8 +24,8 @@ Blocks in doubt now count as unable to check it.
 
 Founding beside old records was already ignored, but the replicas then waited for ever. They now stop with the cause, once all are known to be empty.
 
-That left files older than the archive. A replica now notes a digest of the times of each file that it has made or checked, and every read compares the footer with that. So does a
-copy from a peer. The notes lie in the archive's folder: whatever puts back, wipes or sets aside the blocks does the same to them, and a stale note could set a real file aside.
+That left files older than the archive. A replica now notes a digest of the times of each file that it has made or checked, and every read compares the footer with that. So do a
+copy from a peer, and a backup. The notes lie in the archive's folder: whatever puts back, wipes or sets aside the blocks does the same to them, and a stale note could set a real file aside.
 A start on a full disk, which dropped blocks on the word of a name, now goes no further than the notes.
 
 - Remembering only *that* a file was checked would trust a store that had been swapped.

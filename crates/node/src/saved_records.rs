@@ -4,11 +4,11 @@ use crate::records::{Places, beside};
 use anyhow::{Context, Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
-use kestrel_records::{Extent, Location, Store};
+use kestrel_records::{Extent, Location, Register, Store};
 use kestrel_replica::{Copied, Verified};
 use kestrel_types::{BlockId, Lineage};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 /// Here it has a checksum like the backup's other files, and version 3 passes over it.
 const LIST_FILE: &str = "archive/records.json";
@@ -83,7 +83,8 @@ impl SavedRecords {
         let (blocks, left) = Default::default();
         let mut this = Self { version: 1, place, lineage, blocks, buckets, left, cheaper };
         let to = Store::new(&this.location(backup), venue)?.shared_by(rand::random());
-        this.blocks = extent.back_up(&from, &to)?;
+        let register = Register(Arc::new(RealDisk::read_only(backup)));
+        this.blocks = extent.back_up(&from, &to, Some(&register))?;
 
         let mut due = copied.records_due.clone();
         // Version 3 did not note which gaps were never recorded.

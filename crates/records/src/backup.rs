@@ -1,11 +1,11 @@
 //! Copies one history's records between stores, for backups and restores, and checks a copy.
 
-use crate::part::{Span, before};
+use crate::part::{Part, Span, before};
 use crate::recorder::is_live;
 use crate::store::{Store, unless_lost};
 use crate::survey::Survey;
 use crate::table::TableFile;
-use crate::{Records, batch, tidy};
+use crate::{Records, Register, batch, tidy};
 use anyhow::{Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, Lineage};
@@ -35,11 +35,17 @@ impl Extent {
     /// Gives a replica's store the intact files that it lacks, and says which blocks it then has. The
     /// replica brings them into sight.
     pub fn restore(&self, from: &Store, to: &Store) -> Result<Blocks> {
-        self.copy(std::slice::from_ref(from), to, self.found_in(to, true)?)
+        self.copy(std::slice::from_ref(from), to, self.found_in(to, true)?, None)
     }
 
-    /// The same for a store that only backups write. It then shows this history.
-    pub fn back_up(&self, from: &[Store], to: &Store) -> Result<Blocks> {
+    /// The same for a store that only backups write. It then shows this history. No file counts that the
+    /// replica's `register` knows to be of another run.
+    pub fn back_up(
+        &self,
+        from: &[Store],
+        to: &Store,
+        register: Option<&Register>,
+    ) -> Result<Blocks> {
         ensure!(
             !is_live(to)?,
             "replicas keep their records in {}, and a backup needs a place of its own. If that is \
@@ -51,13 +57,23 @@ impl Extent {
             offered.extend(self.found_in(store, false)?);
         }
         tidy::tidy(to, &self.lineage, |part| offered.contains(&part.first))?;
-        let has = self.copy(from, to, self.sound_in(to, from)?)?;
+        let has = self.copy(from, to, self.sound_in(to, from, register)?, register)?;
         // A whole file may have joined one that an earlier restore cut short.
         tidy::tidy(to, &self.lineage, |_| false).map(|()| has)
     }
 
+    fn is_foreign(
+        &self,
+        (store, part): (&Store, Part),
+        register: Option<&Register>,
+    ) -> Result<bool> {
+        let Some(register) = register else { return Ok(false) };
+        let times = unless_lost(TableFile::open(store, part.name()).and_then(|it| it.times()))?;
+        Ok(times.is_some_and(|times| register.denies(part, times, &self.lineage)))
+    }
+
     /// The blocks that earlier backups have left in sight, unless a file has rotted or is of another run.
-    fn sound_in(&self, to: &Store, from: &[Store]) -> Result<Blocks> {
+    fn sound_in(&self, to: &Store, from: &[Store], register: Option<&Register>) -> Result<Blocks> {
         let listed = Records::new(to.clone(), self.lineage.clone()).listing()?;
         let spans = |run: &Range<BlockId>| Span::of(run.start).0..=Span::of(before(run.end)).0;
         let parts = listed
@@ -67,7 +83,14 @@ impl Extent {
             .flat_map(|it| listed.parts(Span(it), &self.lineage));
         let mut sound = Blocks::new();
         for part in parts.filter(|part| part.first < self.end) {
-            from.iter().try_for_each(|store| store.outrank(to, &part.name()))?;
+            if self.is_foreign((to, part), register)? {
+                to.disown(&part.name())?;
+            }
+            for store in from {
+                if !self.is_foreign((store, part), register)? {
+                    store.outrank(to, &part.name())?;
+                }
+            }
             if unless_lost(TableFile::open(to, part.name()).and_then(|it| it.verify()))?.is_some() {
                 sound.extend(part.kept(&self.lineage));
             }
@@ -75,12 +98,21 @@ impl Extent {
         Ok(sound)
     }
 
-    fn copy(&self, from: &[Store], to: &Store, mut has: Blocks) -> Result<Blocks> {
+    fn copy(
+        &self,
+        from: &[Store],
+        to: &Store,
+        mut has: Blocks,
+        register: Option<&Register>,
+    ) -> Result<Blocks> {
         let lineage = &self.lineage;
         for store in from {
             for file in Survey::of(store, lineage)?.chosen(lineage) {
                 let kept = file.part.kept(lineage).expect("only such files are chosen");
-                if kept.start >= self.end || has.gaps(&kept).next().is_none() {
+                if kept.start >= self.end
+                    || has.gaps(&kept).next().is_none()
+                    || self.is_foreign((store, file.part), register)?
+                {
                     continue;
                 }
                 let read = || batch::kept_of(file.part, store.read_own(&file.name())?, lineage);

@@ -37,7 +37,7 @@ pub(crate) fn copy(from: &SimDisk, to: &SimDisk) {
 
 /// Does with the records what `kestrel backup` does.
 pub(crate) fn back_up(from: &SimDisk, to: &SimDisk, verified: &Verified) {
-    let copied = verified.extent().back_up(&[store(&from.copy())], &store(to));
+    let copied = verified.extent().back_up(&[store(&from.copy())], &store(to), None);
     copied.expect("a new disk works");
 }
 

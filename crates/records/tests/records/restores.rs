@@ -90,7 +90,7 @@ fn backups_of_two_histories_share_a_store_and_each_comes_back_whole() {
     };
     for history in [&old, &new] {
         check(folder.path(), (&history.0, &history.1), 1);
-        extent(history).back_up(&own, &shared).unwrap();
+        extent(history).back_up(&own, &shared, None).unwrap();
         assert_eq!(rows_in_sight(shelf.path()), history.0.rows);
     }
     for history in [&old, &new] {
@@ -109,12 +109,12 @@ fn a_backup_mends_what_has_rotted_in_its_place_and_refuses_one_that_replicas_use
         (Venue::new(4).run_to(300, 1), Extent { lineage: original(), end: fast(301) });
     check(folder.path(), (&venue, &original()), 1);
     let rot = |folder: &Path| std::fs::write(folder.join(crate::SECOND_PART), "rot").unwrap();
-    extent.back_up(&own, &shared).unwrap();
+    extent.back_up(&own, &shared, None).unwrap();
     rot(shelf.path());
-    extent.back_up(&own, &shared).unwrap();
+    extent.back_up(&own, &shared, None).unwrap();
     rot(folder.path());
     extent.restore(&shared, &own[0]).unwrap();
     assert_eq!(rows_in_sight(folder.path()), venue.rows);
-    let refusal = extent.back_up(&[shared], &own[0]).unwrap_err();
+    let refusal = extent.back_up(&[shared], &own[0], None).unwrap_err();
     assert!(refusal.to_string().contains("a place of its own"), "{refusal}");
 }

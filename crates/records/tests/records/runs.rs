@@ -62,7 +62,7 @@ fn a_cheaper_store_and_a_backups_place_take_the_real_files_for_them() {
     let real = real_run(old);
     let back_up = |from: &Path| {
         let extent = Extent { lineage: original(), end: fast(401) };
-        extent.back_up(&[store_in(from)], &store_in(shelf)).unwrap();
+        extent.back_up(&[store_in(from)], &store_in(shelf), None).unwrap();
     };
     back_up(old);
     run(&mut [&mut Replica::new(1, own, &original()).archiving(&real.blocks)], 0..1);
@@ -127,4 +127,22 @@ fn they_never_count_once_the_archive_has_aged_past_them_either() {
     run(&mut [&mut replica, &mut peer], 30..35);
     assert_eq!(replica.read(all_of(1), real.head()), (real.answer(&all_of(1)), None));
     assert_eq!(rows_in_sight(own), real.rows);
+}
+
+#[test]
+fn a_backup_neither_takes_one_nor_lets_it_displace_the_real_file() {
+    let folders = [(); 4].map(|()| tempdir().unwrap());
+    let [old, own, shelf, blank] = folders.each_ref().map(|it| it.path());
+    let real = real_run(old);
+    let mut replica = Replica::new(1, own, &original()).archiving(&real.blocks);
+    run(&mut [&mut replica], 0..1);
+    let extent = Extent { lineage: original(), end: fast(401) };
+    let back_up =
+        |to| extent.back_up(&[store_in(own)], &store_in(to), Some(&replica.register)).unwrap();
+    back_up(shelf);
+    let name = "venue/history-0/000000/000000000201-000000000300.parquet";
+    std::fs::copy(old.join(name), own.join(name)).unwrap();
+    assert!(!back_up(blank).contains(&fast(201)));
+    assert!(back_up(shelf).contains(&fast(201)));
+    assert_eq!(rows_in_sight(shelf), real.rows);
 }
