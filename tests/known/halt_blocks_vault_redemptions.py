@@ -1,7 +1,7 @@
-"""A halted market in which the example vault holds more than a speck keeps its holders from their cash.
+"""A halted market in which the example vault holds more than a speck keeps its holders in, if it has other large positions.
 
-Trigger: a vault of 100,000 holds 5,000 of one market, which is halted. Its holder redeems a tenth of its shares.
-Right: it is paid, since nearly all of the vault is cash. With CONTROL=1 there is no halt.
+Trigger: a vault of 100,000 holds 100,000 of one market and 5,000 of another, which is halted. Its holder redeems a tenth.
+Right: it is paid, since nearly all of the vault has a price. With CONTROL=1 there is no halt.
 """
 
 from suspects_tools import *
@@ -9,13 +9,15 @@ from venue import *
 
 
 def case(venue):
-    venue.market("X", 100, tick=0.01)
+    for name in "XY":
+        venue.market(name, 100, tick=0.01)
     manager, holder, house = (venue.trader(money) for money in (1_000, 100_100, 10**6))
     vault = Vault(manager, lock_up_ms=0)
     shares = vault.deposit(holder, 100_000)["shares"]
-    house.cli("order", "sell", 50, "X", 100)
-    vault.trade("X", (50, 100))
-    house.cli("order", "buy", 500, "X", 99.9)
+    for name, lots in (("X", 50), ("Y", 1000)):
+        house.cli("order", "sell", lots, name, 100)
+        vault.trade(name, (lots, 100))
+        house.cli("order", "buy", 500, name, 99.9)
     if not CONTROL:
         venue.cli("admin", "halt", "X")
     text = json.dumps({"redeem": {"shares": shares // 10, "min_amount": 0}})

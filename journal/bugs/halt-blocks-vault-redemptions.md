@@ -1,0 +1,22 @@
+# A halt kept a vault's holders from their cash
+
+**Found by.** An independent test of the engine and programs.
+
+**How it showed.** A vault of 100,000 held 5,000 in a halted market. Redeeming a tenth was refused with `StalePrice`.
+
+**Cause.** Any price for a share moves money if the halted mark is wrong: from those who stay if it is too high, and from the leaver if not.
+
+**Fix.** Narrowed. No price is needed for an advance. The leaver gets most of its part of the money that no fall could take, and its shares stay until there
+is a price. A vault whose positions are over about 40% of its value has too little such money, and still refuses.
+
+Options that lost:
+- Paying at the worst plausible price takes from the leaver, and still lets one who knows better take from the others.
+- Handing the halted position over in kind trades in a halted market, and rounds lots at its mark.
+- Closing the leaver's part of the other positions needs a second class of shares for what is left.
+- Settling when the leaver asks gives it a free option on the manager's later trades. So the first call with a price settles all.
+- A list of leavers has a bound, which crumbs can fill. One rate for each doubt needs none.
+
+**Test.** `a_halt_keeps_no_holder_from_the_idle_money_and_moves_none_between_holders`, `shares_that_were_paid_ahead_share_in_no_risk_that_is_taken_later`.
+`tests/known/halt_blocks_vault_redemptions.py` shows the rest.
+
+**Cost.** One more number in the vault's state, and a look at the account for each `redeem`. Such a leaver collects and redeems again.
