@@ -72,6 +72,22 @@ impl Machine {
         }
     }
 
+    /// A restore's date is wrong if its clocks were. So what nonces must be above steps back with the
+    /// venue's time, and then follows that up to the date. Call it before a close sets the head.
+    pub(crate) fn move_cutoff(&mut self, time: Millis) {
+        let cutoff = self.keys.cutoff;
+        if cutoff.known.is_some() {
+            let lagging = time.0.saturating_sub(NONCE_LEAD.0).min(self.forks.history().time().0);
+            let address = match time < self.head.time {
+                true => cutoff.address.min(SessionId(time.0)),
+                false => cutoff.address.max(SessionId(lagging)),
+            };
+            if address != cutoff.address {
+                self.cut_off(CutoffRow { address, ..cutoff });
+            }
+        }
+    }
+
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
         let Amended { reserved, retired, revoked, operators, ops, .. } =

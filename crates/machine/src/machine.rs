@@ -214,6 +214,7 @@ impl Machine {
         if self.exchange.time() < self.head.time {
             self.leases.step_back(self.head.time - self.exchange.time());
         }
+        self.move_cutoff(self.exchange.time());
         if let Some(lineup) = self.lineup.take() {
             self.emit(AccountId::VENUE, Event::Lineup(lineup.into()));
         }

@@ -196,6 +196,7 @@ impl Model {
         self.now.exchange.end_leases(time);
         self.run_held();
         self.now.exchange.close(time);
+        self.follow_time(time);
         if let Some(lineup) = self.lineup.take() {
             self.now.exchange.tell(AccountId::VENUE, Event::Lineup(lineup.into()));
         }

@@ -50,6 +50,19 @@ impl Model {
         self.make_amends(&amends);
     }
 
+    /// Moves the floor of nonces at a close.
+    pub(crate) fn follow_time(&mut self, time: Millis) {
+        let Some([SessionId(floor), _]) = self.cutoffs.as_mut().filter(|_| self.amended.is_some())
+        else {
+            return;
+        };
+        if time < self.last.time {
+            *floor = time.0.min(*floor);
+        } else if time.0 > *floor + 10_000 {
+            *floor = (time.0 - 10_000).min(self.now.exchange.history.time().0).max(*floor);
+        }
+    }
+
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
         let (venue, exchange) = (AccountId::VENUE, &mut self.now.exchange);

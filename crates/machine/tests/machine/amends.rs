@@ -89,6 +89,31 @@ fn an_address_that_the_operator_grants_outranks_a_strangers_claim() {
 }
 
 #[test]
+fn a_restore_under_fast_clocks_shuts_wallets_out_only_until_the_venue_steps_back() {
+    let (mut venue, wallet) = (Venue::new(2), PublicKey::Address([7; 20]));
+    venue.send(BOB, [Op::AddKey(KeyGrant { key: wallet, role: Role::Trader }.into())]);
+    venue.apply(Entry::Branch(HISTORY));
+    venue.apply(Entry::Amend(Box::default()));
+    let close = |venue: &mut Venue, time| {
+        let block = venue.machine.head().id.next().number;
+        venue.apply(Entry::Close { block, time });
+    };
+    let runs = |venue: &mut Venue, nonce: Millis| {
+        let mut request = venue.request(BOB, KeyId(1), [Op::cancel(ClientOrderId(0))]);
+        request.id.session = SessionId(nonce.0);
+        venue.run(&request).is_some()
+    };
+    let (date, right) = (HISTORY.time(), HISTORY.time() - Millis(8 * 3_600_000));
+    close(&mut venue, date);
+    assert!(!runs(&mut venue, right + Millis(1)));
+    close(&mut venue, right);
+    assert!(runs(&mut venue, right + Millis(1)) && !runs(&mut venue, right - Millis(1)));
+    // The date may have been right after all, and the step wrong.
+    close(&mut venue, date + Millis(60_000));
+    assert!(!runs(&mut venue, date) && runs(&mut venue, date + Millis(1)));
+}
+
+#[test]
 fn sessions_that_count_in_other_units_are_shut_out_only_up_to_the_restore() {
     let mut venue = Venue::new(2);
     venue.apply(Entry::Branch(HISTORY));

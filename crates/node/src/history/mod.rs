@@ -98,7 +98,8 @@ impl History {
         let claim = exchange(&own, reader, writer).await?;
         let other =
             claim.begun().ok_or_else(|| io::Error::other("it has joined no history yet"))?;
-        if let Err(error) = self.note(peer, other) {
+        let is_replaced = claim.running().is_some_and(|it| it.has_replaced(self.lineage.history()));
+        if let Err(error) = self.note(peer, other, is_replaced) {
             _ = self.stop.send(Err(error));
         }
         let (own, theirs) = (self.lineage.history(), other.id);
@@ -110,15 +111,18 @@ impl History {
     }
 
     /// An error stops the replica.
-    fn note(&self, peer: NodeId, other: &Begun) -> anyhow::Result<()> {
+    fn note(&self, peer: NodeId, other: &Begun, is_replaced: bool) -> anyhow::Result<()> {
         let (mut guard, history) = (self.seen.lock(), self.lineage.history());
         let Some(seen) = guard.as_mut() else { return Ok(()) };
-        seen.note(peer, other.lineage());
+        if !self.running.lock().has_replaced(other.id) {
+            seen.note(peer, other.lineage());
+        }
         let voters = self.linker.credentials().config().likely_voters();
-        let Some(by) = seen.successor(&self.lineage, &voters) else { return Ok(()) };
+        let by = is_replaced.then_some(other.id).or(seen.successor(&self.lineage, &voters));
+        let Some(by) = by else { return Ok(()) };
         *guard = None;
         // An id that is lower may be that of older folders which somebody has put back.
-        if by < history {
+        if by < history && !is_replaced {
             anyhow::bail!(
                 "its data is of {history}, but a majority of voters are in {by}, which another \
                  restore began. If that is the one to keep, start this replica with an empty folder"

@@ -109,6 +109,14 @@ pub struct Running {
     pub is_trusted: bool,
 }
 
+impl Running {
+    /// Whether its restore knew of that history, and so came later, though it is no descendant.
+    pub fn has_replaced(&self, other: HistoryId) -> bool {
+        let known = self.amends.as_ref().map(|it| it.known_to.0);
+        known == Some(other) && other != self.begun.id
+    }
+}
+
 /// What a replica tells another of its history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
@@ -139,7 +147,8 @@ impl Claim {
         }
     }
 
-    fn running(&self) -> Option<&Running> {
+    /// The same, with all that link version 4 tells of it.
+    pub fn running(&self) -> Option<&Running> {
         if let Self::Running(running) = self { Some(running) } else { None }
     }
 }

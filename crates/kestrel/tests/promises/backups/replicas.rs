@@ -222,3 +222,25 @@ async fn a_restored_venue_calls_nobody_that_only_its_log_names() {
     site.next_boundary(1).await;
     assert_eq!(live.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_of_an_earlier_restores_folders_gives_way_to_a_restore_that_knew_of_them() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    site.shelve(&ALL, "first");
+    let first = site.path("first-1");
+    site.restore(&ALL, "backup", &["--abandoned", text(&first)]).await;
+    site.serving(&ALL).await;
+    site.trade(&[2]).await;
+
+    site.shelve(&[1, 2, 3], "second");
+    site.bring_back(&[1, 2, 3], "first");
+    site.assert_abandoned(&[1, 2, 3]).await;
+    site.shelve(&[1, 2, 3], "first");
+    site.bring_back(&[1, 2, 3], "second");
+    site.serving(&ALL).await;
+    assert_eq!(site.sizes_after(0).await, [2]);
+}
