@@ -19,7 +19,8 @@ Every replica of a restored history reads its store's abandoned files as it star
 `Addendum`. The state knows up to which block it has made amends, so each change counts once, and a market that has been opened since stays open. It also knows which numbers
 both histories share, so that a new customer's key is not revoked for its namesake's.
 - Waiting for every voter would break the promise that two survivors and one empty replica are enough, and would not cover observers.
-- The first version missed files that the recorder was putting out of sight just then, in one run of two. It now lists until two passes find nothing new.
+- The first version failed in one run of two. The guess was files that the recorder was putting out of sight just then, so it now lists until two passes find
+  nothing new. The cause was another: the latecomer executed blocks from before the fork, whose state takes no addendum, and gave up.
 
 ## Test
 

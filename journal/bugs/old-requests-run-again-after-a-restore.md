@@ -19,15 +19,19 @@ Under rules 4 a restore ends every native session that the state remembers, and 
 also passes any session from the future that the records or an abandoned folder show. A gateway sends a nonce that is
 over 5 s ahead, and within a day of the restore, as expired: that uses it up, and still finds a first answer.
 The Rust client moves a superseded request to a new session by itself, but not one that it sent before a restore.
-A floor a day ahead would refuse every right clock for a day. So a body that left no record, and is first sent again
-when its time has come, cannot be told from a new one.
+A floor a day ahead would refuse every right clock for a day. So such a body [leaves a record](fast-clock-body-left-no-record.md).
+
+Earlier rules cannot end a session. There a gateway forwards a resend from a session that is older than the history as
+expired, so that it finds a first answer and cannot run. The first version took an id that only counts for an old one,
+which the simulator caught.
 
 ## Test
 
 `sessions_outlast_a_branch_and_end_with_the_amends_even_on_a_replica_that_loads_the_state`, in
 `crates/machine/tests/machine/forks.rs`; `a_body_from_a_fast_clock_does_not_run_again`, in
-`crates/kestrel/tests/promises/backups/amends.rs`.
+`crates/kestrel/tests/promises/backups/amends.rs`; `under_rules_3_a_request_from_before_the_restore_does_not_run_again`, beside it.
 
 ## Cost
 
 For up to a day after a restore, a wallet with a fast clock is refused. Every native client opens a new session.
+Under earlier rules, a session that outlives a restore gets `Expired` for each resend that had not run.

@@ -41,6 +41,6 @@ slow link for it.
 
 ## Cost
 
-A majority must be given the flag, where one replica was sometimes enough. They wait 2 s for latecomers. Numbers jump
-and native sessions end even if nothing was lost. Observers and late voters must start empty. Link version 4 has new
+A majority must be given the flag, where one replica was sometimes enough. They wait 6 s for latecomers. Numbers jump
+and native sessions end even if nothing was lost. Late voters must start empty. Link version 4 has new
 claims.

@@ -23,11 +23,13 @@ empty replicas first, so that their records are read. The id now comes from the 
 
 The first version also waited for a voter that had answered from an earlier history, which a further test met by restarting the
 deciding replica. It also took logs that were half copied in an earlier try for survivors, and so lost the deposit again after a
-restart of all five. Both are mended, and were checked on processes, but have no test here.
+restart of all five. Both are mended.
 
 ## Test
 
-`empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_history_then`.
+`empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_history_then`. In `crates/replica/src/history/trust/tests.rs`,
+`a_decider_that_was_restarted_does_not_wait_for_a_survivor_that_has_yet_to_join_its_history` and
+`replicas_that_were_still_copying_after_an_earlier_try_wait_for_the_survivors`.
 
 ## Cost
 
