@@ -11,9 +11,20 @@ use kestrel_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The first answer of any forgotten session up to this row's id, and above that of the row before.
+/// The forgotten sessions up to this row's id, and above that of the row before.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct BandRow(UpdateSeq);
+pub(crate) struct BandRow {
+    /// The earliest of their answers.
+    first: UpdateSeq,
+    /// None has a lower id.
+    low: SessionId,
+}
+
+impl BandRow {
+    fn with(self, other: Self) -> Self {
+        Self { first: self.first.min(other.first), low: self.low.min(other.low) }
+    }
+}
 
 impl Row for BandRow {
     const TABLE: u8 = 0x09;
@@ -30,17 +41,24 @@ pub(crate) struct Forgotten {
 impl Forgotten {
     /// No earlier update answers a request of this session, which its key does not remember.
     pub fn first_possible(&self, name: SessionRef) -> UpdateSeq {
-        self.from(name).next().map_or(UpdateSeq(1), |(_, first)| first)
+        self.from(name).next().map_or(UpdateSeq(1), |(_, band)| band.first)
+    }
+
+    /// Whether a session lies between two bands, so that its key has never forgotten it.
+    pub fn is_in_gap(&self, name: SessionRef) -> bool {
+        self.from(name).next().is_some_and(|(_, band)| name.1 < band.low)
     }
 
     /// Notes a session that is being forgotten by a key whose floor was `floor`.
     pub fn add(&mut self, (key, id): SessionRef, first: UpdateSeq, floor: SessionId) {
         // Nothing is known of what earlier rules forgot.
         if floor > SessionId(0) && self.from((key, floor)).next().is_none() {
-            self.set((key, floor), Some(UpdateSeq(1)));
+            self.set((key, floor), Some(BandRow { first: UpdateSeq(1), low: SessionId(0) }));
         }
-        let (top, known) = self.from((key, id)).next().unwrap_or((id, first));
-        self.set((key, top), Some(known.min(first)));
+        let own = BandRow { first, low: id };
+        let around = self.from((key, id)).next().filter(|(_, band)| band.low <= id);
+        let (top, known) = around.unwrap_or((id, own));
+        self.set((key, top), Some(known.with(own)));
         self.join_bands(key, floor.max(id));
     }
 
@@ -48,26 +66,23 @@ impl Forgotten {
     fn join_bands(&mut self, key: KeyRef, floor: SessionId) {
         loop {
             let bands = Vec::from_iter(self.from((key, SessionId(0))));
-            let is_narrow = |three: &&[(SessionId, UpdateSeq)]| {
+            let is_narrow = |three: &&[(SessionId, BandRow)]| {
                 three[2].0.0 - three[0].0.0 <= floor.0 - three[2].0.0
             };
             let Some(&[_, lower, upper]) = bands.windows(3).find(is_narrow) else { return };
             self.set((key, lower.0), None);
-            self.set((key, upper.0), Some(lower.1.min(upper.1)));
+            self.set((key, upper.0), Some(lower.1.with(upper.1)));
         }
     }
 
-    fn from(
-        &self,
-        (key, id): SessionRef,
-    ) -> impl Iterator<Item = (SessionId, UpdateSeq)> + use<'_> {
+    fn from(&self, (key, id): SessionRef) -> impl Iterator<Item = (SessionId, BandRow)> + use<'_> {
         let bands = self.bands.range((key, id)..=(key, SessionId(u64::MAX)));
-        bands.map(|((_, top), row)| (*top, row.0))
+        bands.map(|((_, top), row)| (*top, *row))
     }
 
-    fn set(&mut self, name: SessionRef, first: Option<UpdateSeq>) {
-        let old = self.load(name, first.map(BandRow));
-        self.edits.note(name, old, first.map(BandRow));
+    fn set(&mut self, name: SessionRef, row: Option<BandRow>) {
+        let old = self.load(name, row);
+        self.edits.note(name, old, row);
     }
 
     /// Sets or deletes a row without noting the change, and returns the old one.

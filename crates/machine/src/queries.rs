@@ -1,7 +1,7 @@
 //! Answers questions about the state, exactly as of the last closed or sealed block.
 
 use crate::keys::{KeyRef, KeyRow};
-use crate::{DryRun, Machine};
+use crate::{DryRun, Machine, sessions::Age};
 use kestrel_types::*;
 
 impl Machine {
@@ -137,6 +137,11 @@ impl Machine {
             Query::Fund => Reply::Fund(self.exchange.fund()),
             Query::Maker(account) => Reply::Maker(self.exchange.maker(*account)?),
             Query::Memory(account) => Reply::Memory(self.slow.memory_of(self.known(*account)?)),
+            Query::IsSpent { account, id } => {
+                let age = Age { rules: self.rules(), now: self.head.time };
+                let is_spent = self.sessions.is_spent(*account, *id, &self.keys, age);
+                Reply::IsSpent(is_spent.ok_or(Reject::UnknownKey)?)
+            }
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::Funded(account) => Reply::Funded(self.exchange.funding_of(*account)?),

@@ -64,6 +64,10 @@ pub(crate) struct Age {
 }
 
 impl Age {
+    fn is_near(self, nonce: SessionId) -> bool {
+        nonce.0.abs_diff(self.now.0) <= NONCE_LEAD.0
+    }
+
     /// The highest nonce that a clock which is about right gives.
     fn horizon(self) -> SessionId {
         SessionId(self.now.0.saturating_add(NONCE_LEAD.0))
@@ -157,7 +161,10 @@ impl Sessions {
         let name = ((account, id.key), id.session);
         match (self.by_name.get(&name).copied(), keys.get(name.0)) {
             (Some(slot), _) => Admission::Run(self.hint(account, slot)),
-            (None, Some(key)) if keys.is_above_floor(&key, id.session) => {
+            (None, Some(key))
+                if keys.is_above_floor(&key, id.session)
+                    || (age.is_near(id.session) && self.is_passed_over(name, &key, keys, age)) =>
+            {
                 let is_shut = key.revoked && age.rules.serves_wallets();
                 if is_address(&key) && (is_shut || self.is_one_too_early(name, age)) {
                     // It has never run, so there are no updates to search.
@@ -211,6 +218,33 @@ impl Sessions {
     /// Whether any request of a key has ever run.
     pub fn has_any(&self, key: KeyRef) -> bool {
         self.by_name.range(Self::range(key)).next().is_some()
+    }
+
+    /// Whether a step back has left an address's floor in the future, above this nonce that it never had.
+    fn is_passed_over(&self, name: SessionRef, key: &KeyRow, keys: &Keys, age: Age) -> bool {
+        is_address(key)
+            && key.floor > age.horizon()
+            && name.1 > keys.cutoff.address
+            && self.forgotten.is_in_gap(name)
+    }
+
+    /// Whether a request can no longer run. None if its key never existed.
+    pub fn is_spent(
+        &self,
+        account: AccountId,
+        id: RequestId,
+        keys: &Keys,
+        age: Age,
+    ) -> Option<bool> {
+        let name = ((account, id.key), id.session);
+        let key = keys.get(name.0)?;
+        Some(match self.by_name.get(&name) {
+            Some(slot) => id.seq <= self.slots[slot.0 as usize].row.seq,
+            None => {
+                !keys.is_above_floor(&key, id.session)
+                    && !self.is_passed_over(name, &key, keys, age)
+            }
+        })
     }
 
     /// The highest of a key's sessions.

@@ -22,8 +22,8 @@ pub struct Key {
     /// Least recently used first.
     sessions: Vec<Session>,
     floor: SessionId,
-    /// The top of each band of forgotten ids, and the earliest answer in it. Lowest first.
-    bands: Vec<(u64, UpdateSeq)>,
+    /// The top of each band of forgotten ids, and the earliest answer and lowest id in it. Lowest first.
+    bands: Vec<(u64, UpdateSeq, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,13 +51,17 @@ impl Key {
             if is_nonce { id.session <= nonces } else { id.session <= natives && !is_plain };
         let is_early = |id: SessionId| id.0 > now.0 + EARLY_FROM_MS;
         let early = self.sessions.iter().filter(|session| is_early(session.id)).count();
+        let band = self.bands.iter().find(|(top, ..)| id.session.0 <= *top).copied();
+        let is_in_gap = is_nonce
+            && is_early(self.floor)
+            && id.session.0.abs_diff(now.0) <= EARLY_FROM_MS
+            && band.is_some_and(|(.., lowest)| id.session.0 < lowest);
         let first = match self.sessions.iter().position(|session| session.id == id.session) {
             Some(at) if id.seq <= self.sessions[at].highest => {
                 return Err(self.sessions[at].answers);
             }
             Some(at) => self.sessions.remove(at).answers.0,
-            None if id.session <= self.floor || predates_restore => {
-                let band = self.bands.iter().find(|(top, _)| id.session.0 <= *top);
+            None if (id.session <= self.floor && !is_in_gap) || predates_restore => {
                 return Err((band.map_or(oldest, |it| it.1.max(oldest)), UpdateSeq(next.0 - 1)));
             }
             None if is_nonce
@@ -112,19 +116,21 @@ impl Key {
     }
 
     fn forget(&mut self, Session { id, answers: (first, _), .. }: Session) {
-        if self.floor.0 > self.bands.last().map_or(0, |(top, _)| *top) {
-            self.bands.push((self.floor.0, UpdateSeq(1)));
+        if self.floor.0 > self.bands.last().map_or(0, |(top, ..)| *top) {
+            self.bands.push((self.floor.0, UpdateSeq(1), 0));
         }
-        match self.bands.iter_mut().find(|(top, _)| id.0 <= *top) {
-            Some((_, earliest)) => *earliest = first.min(*earliest),
-            None => self.bands.push((id.0, first)),
+        let at = self.bands.iter().take_while(|(top, ..)| *top < id.0).count();
+        match self.bands.get_mut(at) {
+            Some((_, earliest, lowest)) if *lowest <= id.0 => *earliest = first.min(*earliest),
+            _ => self.bands.insert(at, (id.0, first, id.0)),
         }
         self.floor = self.floor.max(id);
         while let Some(upper) = (2..self.bands.len()).find(|&upper| {
             self.bands[upper].0 - self.bands[upper - 2].0 <= self.floor.0 - self.bands[upper].0
         }) {
-            let (_, lower) = self.bands.remove(upper - 1);
-            self.bands[upper - 1].1 = lower.min(self.bands[upper - 1].1);
+            let (_, lower, lowest) = self.bands.remove(upper - 1);
+            let merged = &mut self.bands[upper - 1];
+            (merged.1, merged.2) = (lower.min(merged.1), lowest.min(merged.2));
         }
     }
 

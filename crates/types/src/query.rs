@@ -88,6 +88,9 @@ pub enum Query {
     Maker(AccountId),
     /// The memory of the programs that an account has deployed. Gives [`Reply::Memory`].
     Memory(AccountId),
+    /// Whether a request can no longer run, because it has or its session is too old. Gives
+    /// [`Reply::IsSpent`].
+    IsSpent { account: AccountId, id: RequestId },
 }
 
 /// The accounts in which to look for a key.
@@ -126,7 +129,10 @@ impl Query {
     /// The first version of the links on which a replica understands it.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
-        if matches!(self, Holder { .. } | OrderTimes { .. } | Fund | Maker(_) | Memory(_)) {
+        if matches!(
+            self,
+            Holder { .. } | OrderTimes { .. } | Fund | Maker(_) | Memory(_) | IsSpent { .. }
+        ) {
             return crate::LinkVersion(4);
         }
         let is_new = matches!(
@@ -178,6 +184,7 @@ pub enum Reply {
     Fund(FundInfo),
     Maker(crate::MakerInfo),
     Memory(MemoryInfo),
+    IsSpent(bool),
 }
 
 impl Reply {

@@ -71,6 +71,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Funded(account)
         | Query::Maker(account)
         | Query::Memory(account)
+        | Query::IsSpent { account, .. }
         | Query::Activity { account, .. }
         | Query::Stories { account, .. }
         | Query::Movement { sender: account, .. }

@@ -22,7 +22,7 @@ use kestrel_client::{Ack, ClientError, Refusal};
 use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use signer::Signer;
+use signer::{Signer, UNNAMED};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 const LEAD_AFTER_RESTORE_MS: u64 = 5_000;
@@ -105,6 +105,8 @@ struct Checked {
     nonce: u64,
     /// Whether its nonce lies so far ahead that it needs room.
     is_early: bool,
+    /// Whether it lacks its account's name, and is sent only to find an answer that it has had.
+    is_recalled: bool,
     /// Why it must not run now, although it may have before.
     bar: Option<&'static str>,
     expires: Option<Millis>,
@@ -113,7 +115,22 @@ struct Checked {
 }
 
 impl Checked {
-    async fn of(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Self> {
+    /// One that names no account may have run before rules 4 asked for that. It is sent only if it
+    /// cannot run now, and all its refusals are alike, so that none shows who is a customer.
+    async fn of(venue: &Venue, scope: Scope, signed: Signed) -> Result<Self> {
+        if !scope.lacks_name(venue, &signed).await? {
+            return Self::within(venue, scope, signed).await;
+        }
+        match Self::within(venue, Scope::Any, signed).await {
+            Ok(it) if it.signer.has_spent(venue, it.nonce).await? => {
+                Ok(Self { is_recalled: true, ..it })
+            }
+            Ok(_) | Err(ApiError::Invalid(_)) => invalid(UNNAMED),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn within(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Self> {
         let mut action = Action::deserialize(&signed.action)?;
         if let Action::ScheduleCancel { time } = &mut action {
             // That is how ccxt says that the timer is to be cancelled.
@@ -150,7 +167,7 @@ impl Checked {
         let expires =
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
         let is_early = nonce > now + NONCE_LEAD.0 && venue.rules().await?.spares_the_present();
-        Ok(Self { signer, nonce, is_early, bar, expires, ids, batch })
+        Ok(Self { signer, nonce, is_early, is_recalled: false, bar, expires, ids, batch })
     }
 
     fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
@@ -164,6 +181,10 @@ impl Checked {
     async fn response(mut self, venue: &Venue, mut submitted: Submitted) -> Result<Value> {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
+        let is_another = submitted.as_ref().is_ok_and(|it| !self.ids.appear_in(&it.update));
+        if self.is_recalled && (never_ran(&submitted) || is_another) {
+            return invalid(UNNAMED);
+        }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {
             if !self.signer.find_new_home(venue).await? {
                 return invalid(statuses::rejection(Reject::NotPermitted));

@@ -6,7 +6,7 @@
 use crate::Hex;
 use crate::error::{Result, invalid};
 use crate::signing::{SOURCES, Signed};
-use crate::venue::Venue;
+use crate::venue::{Venue, ask};
 use kestrel_types::*;
 
 /// The accounts that a caller may bring actions for.
@@ -20,9 +20,18 @@ pub enum Scope {
     Any,
 }
 
+pub const UNNAMED: &str = "This action could have been signed for another venue. Put your token into \
+    the base URL, or give your account's address as vaultAddress; see `kestrel token new`.";
+
 impl Scope {
     pub fn of_token(account: AccountId) -> Self {
         if account == AccountId::VENUE { Self::Any } else { Self::Account(account) }
+    }
+
+    /// Whether an action has to name its account, and does not.
+    pub async fn lacks_name(self, venue: &Venue, signed: &Signed) -> Result<bool> {
+        let is_unnamed = self == Self::Named && signed.vault_address.is_none();
+        Ok(is_unnamed && venue.rules().await?.shares_addresses())
     }
 }
 
@@ -77,6 +86,13 @@ impl Signer {
         }
     }
 
+    /// Whether a nonce of its can no longer run.
+    pub async fn has_spent(&self, venue: &Venue, nonce: u64) -> Result<bool> {
+        let id = RequestId { key: self.key.id, session: SessionId(nonce), seq: 1 };
+        let query = Query::IsSpent { account: self.key.account, id };
+        Ok(ask!(venue, query, Reply::IsSpent(it) => it)?.1)
+    }
+
     pub async fn is_revoked(&self, venue: &Venue) -> bool {
         let live = Query::Key { account: Some(self.key.account), key: self.address.into() };
         venue.query(live).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey))
@@ -104,9 +120,6 @@ async fn named_account(
         (None, Scope::Any) => Ok(None),
         _ if !venue.rules().await?.shares_addresses() => Ok(None),
         (None, Scope::Account(account)) => Ok(Some(account)),
-        (None, Scope::Named) => invalid(
-            "This action could have been signed for another venue. Put your token into the base \
-             URL, or give your account's address as vaultAddress; see `kestrel token new`.",
-        ),
+        (None, Scope::Named) => invalid(UNNAMED),
     }
 }

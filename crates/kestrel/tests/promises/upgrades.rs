@@ -2,13 +2,15 @@
 //! one; `scripts/upgrade.sh` does the same with builds that really differ.
 
 use crate::traffic::*;
-use crate::user::until;
+use crate::user::{now, until};
 use crate::venue::*;
 use kestrel_check::Record;
 use kestrel_examples::probe;
+use kestrel_hyperliquid::Wallet;
 use kestrel_local::Options;
 use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
+use serde_json::json;
 
 const OLD: &str = "--rules=1";
 
@@ -108,6 +110,43 @@ async fn an_upgrade_rolls_forward_and_back_and_is_activated_with_nothing_refused
     venue.assert_stops_for_want_of_rules().await;
     venue.cluster.start_with(NodeName::Replica(leader), &[&new()]).unwrap();
     venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_action_without_a_token_keeps_its_answer_across_the_activation() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.push("--rules=3".into());
+    options.local_accounts = false;
+    let mut venue = Venue::open_with(&[RICH], options).await;
+    let (trader, wallet, nonce) = (venue.traders[0].clone(), Wallet::generate(), now().0);
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    trader.run(vec![Op::AddKey(grant.into())]).await;
+    let gateways = venue.cluster.config().gateways.clone();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let bid = async |gateway: usize, price: u32, nonce| {
+        let (price, kind) = (price.to_string(), json!({"limit": {"tif": "Gtc"}}));
+        let item = json!({"a": MARKET, "b": true, "p": price, "s": "0.002", "r": false, "t": kind});
+        let body = wallet.sign(json!({"type": "order", "orders": [item], "grouping": "na"}), nonce);
+        let url = format!("http://{}/exchange", gateways[gateway].http);
+        let post = async || {
+            Some(http.post(&url).json(&body).send().await.unwrap()).filter(|it| it.status() == 200)
+        };
+        until("an answer", post).await.text().await.unwrap()
+    };
+    let first = bid(0, MARK, nonce).await;
+    assert!(first.contains("resting"), "{first}");
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    venue.activate().await;
+    for gateway in 0..2 {
+        let is_refused =
+            async |nonce| bid(gateway, MARK - 1, nonce).await.contains("another venue");
+        until("the new rules", async || is_refused(nonce).await.then_some(())).await;
+        assert_eq!(bid(gateway, MARK, nonce).await, first);
+        assert!(is_refused(nonce + 1).await && is_refused(0).await);
+    }
+    assert_eq!(trader.orders(trader.account).await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -59,6 +59,22 @@ fn a_signer_whose_clock_was_an_hour_fast_is_served_once_it_is_right() {
 }
 
 #[test]
+fn a_signer_that_was_an_hour_fast_with_the_venue_is_served_after_the_step_back() {
+    let mut venue = with_signer(Rules::NEWEST);
+    let mut used = Vec::new();
+    for time in [START.0, START.0 + HOUR, START.0 + 5_000] {
+        let block = venue.machine.head().id.next().number;
+        venue.apply(Entry::Close { block, time: Millis(time) });
+        let nonces = time - 1_000..time;
+        assert!(nonces.clone().all(|nonce| runs(&mut venue, SIGNER, nonce, 1)), "at {time}");
+        used.extend(nonces);
+    }
+    assert!(!used.into_iter().any(|nonce| runs(&mut venue, SIGNER, nonce, 1)));
+    assert!(!runs(&mut venue, SIGNER, START.0 + HOUR / 2, 1), "only the present is open");
+    venue.seal_all();
+}
+
+#[test]
 fn the_search_for_a_forgotten_nonce_covers_its_answer_and_goes_back_about_twice_as_far() {
     let mut venue = with_signer(Rules(3));
     let (noop, mut answers) = ([Op::cancel(ClientOrderId(1))], Vec::new());
