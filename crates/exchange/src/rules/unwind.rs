@@ -17,6 +17,8 @@ const ONE: i128 = WHOLE as i128;
 const UNEVEN_RATIO: i128 = 50;
 /// How often a part is moved, before it goes to all or nothing.
 const EVENING_ROUNDS: usize = 16;
+/// Looking at this many positions again is a unit of work.
+const LEGS_PER_WORK: usize = 16;
 
 /// One position. What is due of it is counted in parts of a lot.
 struct Leg {
@@ -77,8 +79,10 @@ struct Unwinding<'a> {
 
 impl Unwinding<'_> {
     /// The nearest part, up or down, at which rounding takes little of any position.
-    fn evened(&self, mut part: i128, is_up: bool) -> i128 {
-        for _ in 0..=EVENING_ROUNDS {
+    /// Also gives the work of its rounds after the first.
+    fn evened(&self, mut part: i128, is_up: bool) -> (i128, usize) {
+        let work = |rounds| rounds * self.legs.len() / LEGS_PER_WORK;
+        for round in 0..=EVENING_ROUNDS {
             let stays = self.equity - math::pro_rata(self.equity, Atoms(part), Atoms(ONE));
             let moved = |leg: &Leg| {
                 let lots = leg.lots(part);
@@ -90,10 +94,10 @@ impl Unwinding<'_> {
             let moves = large.filter_map(moved);
             match if is_up { moves.max() } else { moves.min() } {
                 Some(next) => part = next,
-                None => return part,
+                None => return (part, work(round)),
             }
         }
-        if is_up { ONE } else { 0 }
+        (if is_up { ONE } else { 0 }, work(EVENING_ROUNDS))
     }
 
     fn value_of_lots(&self, part: i128) -> i128 {
@@ -128,9 +132,7 @@ impl Unwinding<'_> {
     fn is_worth_closing(&self, part: i128) -> bool {
         let own = part - i128::from(self.ask.arrears);
         let exact = || self.legs.iter().map(|leg| leg.value(leg.held * own).0).sum::<i128>();
-        matches!(self.ask.way(), manner::MOST | manner::HALF)
-            && own > 0
-            && self.value_of_lots(part) <= 2 * exact()
+        own > 0 && self.value_of_lots(part) <= 2 * exact()
     }
 
     fn carries(&self, part: i128) -> Vec<Carry> {
@@ -167,7 +169,7 @@ impl Engine {
             let (equity, doubt) =
                 (this.standing(pool).equity.max(Atoms::ZERO), this.loss_in_doubt(pool));
             let mut job = Unwinding { ask, account, heir, legs, steps: 0, equity };
-            let all = job.evened(ask.part.into(), true);
+            let all = this.even(&job, ask.part.into(), true);
             if ask.has(manner::MAY_DEFER) && all > 2 * i128::from(ask.part) {
                 let band_ppm = ask.band_ppm.into();
                 return (
@@ -177,7 +179,10 @@ impl Engine {
             }
             let band_ppm = this.set_limits(&mut job, all);
             let done = this.attempt(&mut job, all, out).or_else(|reached| {
-                let part = job.evened(reached, false);
+                if !matches!(ask.way(), manner::MOST | manner::HALF) {
+                    return Err(());
+                }
+                let part = this.even(&job, reached, false);
                 let again = job.is_worth_closing(part).then(|| this.attempt(&mut job, part, out));
                 again.and_then(Result::ok).ok_or(())
             });
@@ -195,6 +200,12 @@ impl Engine {
             }
             (unwound, job.carries(done.part.into()))
         })
+    }
+
+    fn even(&mut self, job: &Unwinding, part: i128, is_up: bool) -> i128 {
+        let (part, work) = job.evened(part, is_up);
+        (0..work).for_each(|_| _ = self.spend_work());
+        part
     }
 
     /// Takes the closed part of `equity` from collateral, for the caller to add to the program's cash. It

@@ -164,3 +164,20 @@ fn a_resting_order_that_the_mark_has_left_beyond_the_band_does_not_trade() {
         "2 placed 3, 1 removed 1000 PriceBand, 1 Maker 1000@10000, 2 Taker 1000@10000"
     );
 }
+
+#[test]
+fn an_unwinding_pays_for_each_time_that_it_evens_out_its_part() {
+    let mut desk = Desk::new(FREE, &[1_000; 32], &[2_000, RICH]);
+    for market in 0..32 {
+        desk.script(&format!("2 sell 1@1000 m{market}\n 1 buy 1@1000 m{market}"));
+    }
+    let ask = kestrel_abi::Unwind {
+        part: 1,
+        manner: kestrel_abi::manner::MAY_DEFER,
+        ..Default::default()
+    };
+    desk.step(|it, out| {
+        let (_, work) = it.unwind([AccountId(1); 2], (&ask, &[]), u64::MAX, out).unwrap();
+        assert_eq!(work, 1 + 32 / 16);
+    });
+}

@@ -65,8 +65,10 @@ impl Job<'_> {
     }
 
     /// Moves a part until no position is rounded up by much: upwards, or else downwards.
-    fn even(&self, mut part: i128, raises: bool) -> i128 {
-        for _ in 0..=EVENINGS_MAX {
+    fn even(&self, mut part: i128, raises: bool, work: &mut u64) -> i128 {
+        let before = *work;
+        for round in 0..=EVENINGS_MAX {
+            *work = before + round as u64 * self.legs.len() as u64 / 16;
             let stays = part_of(self.equity.max(0), ONE - part);
             let uneven = self.legs.iter().filter(|leg| {
                 let ahead = leg.value(leg.lots(part) * ONE - leg.due(part));
@@ -111,7 +113,7 @@ impl Exchange {
         let legs = self.legs(who, ask, &carries);
         let (equity, doubt) = (self.health(who, Pool::Cross).equity, self.doubt(who, Pool::Cross));
         let mut job = Job { who, heir, ask, legs, tried: vec![], equity, steps: 0, orders: 0 };
-        let raised = job.even(ask.part.into(), true);
+        let raised = job.even(ask.part.into(), true, &mut self.removals);
         if ask.has(manner::MAY_DEFER) && raised > 2 * i128::from(ask.part) {
             let band_ppm = ask.band_ppm.into();
             return ((Unwound { part: DEFERRED, band_ppm, ..Unwound::default() }, carries), 0);
@@ -124,7 +126,7 @@ impl Exchange {
         }
         let (mut part, mut done) = (raised, self.attempt(&mut job, raised));
         if done.is_none() && [manner::MOST, manner::HALF].contains(&ask.way()) {
-            part = job.even(job.judge(raised).0, false);
+            part = job.even(job.judge(raised).0, false, &mut self.removals);
             let own = part - i128::from(ask.arrears);
             let exact =
                 job.legs.iter().map(|leg| pro_rata(leg.held * leg.lot_value, own.max(0), ONE));
