@@ -16,11 +16,13 @@ mod reader;
 mod retention;
 mod segment;
 mod shelf;
+mod slice;
 mod topics;
 
 pub use account::Past;
 pub use reader::ArchiveReader;
 pub use retention::drop_oldest_unopened;
+pub use slice::{Bookmark, Slice};
 
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, Chunk};

@@ -132,9 +132,20 @@ impl ArchiveReader {
     /// Whole, consecutive blocks from `from` on, as pieces that [`crate::Archive::append`] and
     /// feeds accept: at least one, and about `bytes_max` stored bytes. Empty if `from` is not here.
     pub fn blocks(&self, from: BlockId, bytes_max: u64) -> io::Result<Vec<Vec<Chunk>>> {
+        self.blocks_within(from, bytes_max, usize::MAX)
+    }
+
+    /// The same, but it stops before a block whose items take more than `block_bytes_max`.
+    pub fn blocks_within(
+        &self,
+        from: BlockId,
+        bytes_max: u64,
+        block_bytes_max: usize,
+    ) -> io::Result<Vec<Vec<Chunk>>> {
         /// They are held and sent decoded, and a program's output can shrink hundreds of times.
         const EXPANSION_MAX: u64 = 8;
         let (mut blocks, mut block, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut block_bytes = 0;
         let Some(segment) = self.holder(from) else { return Ok(blocks) };
         let Some(mut offset) = segment.landmark(from) else { return Ok(blocks) };
         let pages = match segment.pages(&*self.disk) {
@@ -148,9 +159,14 @@ impl ArchiveReader {
             };
             if page.head.id >= from {
                 bytes += (end - offset).max(page.chunk.item_bytes() as u64 / EXPANSION_MAX);
+                block_bytes += page.chunk.item_bytes();
+                if block_bytes > block_bytes_max {
+                    break;
+                }
                 let closes = page.chunk.close.is_some();
                 block.push(page.chunk);
                 if closes {
+                    block_bytes = 0;
                     blocks.push(std::mem::take(&mut block));
                 }
             }

@@ -13,7 +13,7 @@ use crate::{
     Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
 };
 use holes::Holes;
-use kestrel_archive::{Archive, Blocks};
+use kestrel_archive::{Archive, Blocks, Slice};
 use kestrel_types::{BlockId, BlockNumber, Boundary, Chunk, NodeId};
 use records::Recorded;
 use std::{collections::VecDeque, time::Duration};
@@ -42,6 +42,7 @@ pub(crate) enum ToArchivist {
     Confirmed(Blocks, Boundary),
     Recorded(Box<Report>),
     Answer(Ticket, Vec<Vec<Chunk>>),
+    Slice(Ticket, Box<Slice>),
 }
 
 pub(crate) struct Archivist {
@@ -62,6 +63,8 @@ pub(crate) struct Archivist {
     prefetch_before: BlockId,
     /// Where the blocks end that it last asked for.
     asked_before: BlockId,
+    /// What has come of a block in slices.
+    sliced: Vec<Chunk>,
     /// The blocks that had aged out and were fetched again. Retention may undo that, and so it is done once.
     fetched: Blocks,
     /// Since when, while level, it has had blocks that only the log can confirm.
@@ -93,6 +96,7 @@ impl Archivist {
             skipped_before: last_block(checkpoint).next(),
             prefetch_before: BlockId::FIRST,
             asked_before: BlockId::FIRST,
+            sliced: Vec::new(),
             fetched: Blocks::new(),
             unwitnessed_since: None,
             hopeless_since: None,
@@ -235,6 +239,7 @@ impl Archivist {
         if self.asker.is_waiting(now) {
             return;
         }
+        self.sliced = Vec::new();
         let ahead = self.board.archiving.get().confirmed_end..self.prefetch_before;
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
             return self.ask(Ask::Blocks(ahead), world);
@@ -289,6 +294,20 @@ impl Archivist {
         Ok(self.archive.sync()?)
     }
 
+    fn receive_slice(
+        &mut self,
+        Slice { chunks, rest }: Slice,
+        world: &mut dyn World,
+    ) -> Result<()> {
+        self.sliced.extend(chunks);
+        let Some(rest) = rest else {
+            let block = std::mem::take(&mut self.sliced);
+            return self.receive(&[block], world);
+        };
+        self.asker.ask(Ask::Slice(self.sliced[0].block, rest), world);
+        Ok(())
+    }
+
     /// Chooses a source that has any of these blocks, and gives those that it has.
     fn choose_among(&mut self, wanted: &Blocks, now: Duration) -> Blocks {
         self.asker.choose(now, |note| note.archive.intersection(wanted).next().is_some());
@@ -325,8 +344,10 @@ impl Logic for Archivist {
                 self.records.as_mut().expect("it has a recorder").hear(*report, world.elapsed());
             }
             ToArchivist::Sync(boundary) => self.sync = Some(boundary),
-            ToArchivist::Answer(ticket, _) if !self.asker.accepts(ticket) => {}
+            ToArchivist::Answer(ticket, _) | ToArchivist::Slice(ticket, _)
+                if !self.asker.accepts(ticket) => {}
             ToArchivist::Answer(_, blocks) => self.receive(&blocks, world)?,
+            ToArchivist::Slice(_, slice) => self.receive_slice(*slice, world)?,
         }
         Ok(())
     }
@@ -369,9 +390,9 @@ impl Logic for Archivist {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{Recorded, *};
     use kestrel_disk::SimDisk;
-    use kestrel_types::{BlockHead, Genesis, Millis};
+    use kestrel_types::{node_wire::FromReplica, *};
     use std::sync::Arc;
 
     fn block(count: u32) -> [Chunk; 1] {
@@ -379,10 +400,13 @@ mod tests {
         [Chunk { block: head.id, close: Some(head), ..Chunk::default() }]
     }
 
-    fn with_one_block(board: &Board) -> Archivist {
-        let disk = Arc::new(SimDisk::new(0));
+    fn config() -> Config {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
-        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis))
+    }
+
+    fn with_one_block(board: &Board) -> Archivist {
+        let (disk, config) = (Arc::new(SimDisk::new(0)), config());
         let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
         archive.append(&block(1)).unwrap();
         Archivist::new(&config, board, archive, Room::new(&config, board, disk)).unwrap()
@@ -427,6 +451,70 @@ mod tests {
         archivist.handle(ToArchivist::Recorded(report.into()), &mut Idle).unwrap();
         archivist.work(&mut Idle).unwrap();
         assert_eq!(archivist.archive.reader().held(), Blocks::new());
+    }
+
+    /// Keeps what was sent to a peer.
+    struct Link(Vec<PeerMessage>);
+
+    impl World for Link {
+        fn now(&self) -> crate::Now {
+            Idle.now()
+        }
+        fn post(&mut self, _: Input) {}
+        fn to_peer(&mut self, _: NodeId, message: PeerMessage) {
+            self.0.push(message);
+        }
+        fn to_link(&mut self, _: LinkId, _: FromReplica) {}
+        fn to_all_links(&mut self, _: FromReplica) {}
+    }
+
+    #[test]
+    fn a_block_of_any_size_comes_in_messages_that_a_link_takes() {
+        let (id, disk) = (BlockId::FIRST.next(), Arc::new(SimDisk::new(0)));
+        let update = |seq| {
+            let head = UpdateHead { account: AccountId(1), seq: UpdateSeq(seq), answer: None };
+            let (name, terms) = ("a".repeat(1 << 20), MarketTerms::default());
+            let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
+            Update {
+                head,
+                events: vec![Event::Administered(
+                    Admin::ListMarket { spec, mark: Ticks(1) }.into(),
+                )]
+                .into(),
+            }
+        };
+        let updates = Vec::from_iter((1..=100).map(update)).iter().collect();
+        let close = Some(BlockHead { id, ..BlockHead::default() });
+        let mut theirs = Archive::open(disk.clone(), u64::MAX).unwrap();
+        theirs.append(&[Chunk { block: id, updates, close, ..Chunk::default() }]).unwrap();
+        let (board, their_board, offered) =
+            (Board::default(), Board::default(), theirs.reader().held());
+        their_board.archiving.take_pen().post(|it| it.offered = offered.clone());
+        their_board.ordering.take_pen().post(|it| it.membership.voters = [NodeId(1)].into());
+        let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
+        let mut source = Source::new(&config(), &their_board, disk, theirs.reader(), log);
+
+        let note = (Duration::ZERO, Note { archive: offered, ..Note::default() });
+        board.notes.take_pen().post(|it| it.0.insert(NodeId(2), note));
+        let (mut archivist, mut link) = (with_one_block(&board), Link(Vec::new()));
+        archivist.handle(ToArchivist::Skipped(Boundary(1)), &mut link).unwrap();
+        archivist.work(&mut link).unwrap();
+        while let Some(message) = link.0.pop() {
+            assert!(codec::encode(&message).len() < 16 << 20);
+            match message.0 {
+                Body::Ask(ticket, ask) => {
+                    source.handle(Asked { from: NodeId(1), ticket, ask }, &mut link)
+                }
+                Body::Slice(ticket, slice) => {
+                    archivist.handle(ToArchivist::Slice(ticket, slice), &mut link)
+                }
+                other => panic!("{other:?}"),
+            }
+            .unwrap();
+        }
+        let [own, theirs] =
+            [&archivist.archive, &theirs].map(|it| it.reader().blocks(id, 0).unwrap());
+        assert!(own == theirs && !own.is_empty());
     }
 
     #[test]

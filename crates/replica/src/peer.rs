@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 /// The stored bytes of archive or log in one answer.
 const ANSWER_BYTES: u64 = 1 << 20;
+/// A block with more than this goes in slices. Only rules 1 to 3 can make one.
+const BLOCK_BYTES_MAX: usize = 96 << 20;
+const SLICE_BYTES: usize = 8 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a source that failed is left alone.
 const REST: Duration = Duration::from_millis(200);
@@ -35,7 +38,8 @@ impl LinkMessage for PeerMessage {
             | Body::Pace(..)
             | Body::Stranded
             | Body::Addendum(_)
-            | Body::Ask(_, Ask::Part { .. }) => {
+            | Body::Slice(..)
+            | Body::Ask(_, Ask::Part { .. } | Ask::Slice(..)) => {
                 // What an older version cannot be told goes as an answer to nothing, which it ignores.
                 let nothing = Body::Blocks(Ticket::default(), Vec::new());
                 Some(to_link_3(&self.0).filter(|_| version.0 == 3).unwrap_or(nothing))
@@ -62,7 +66,14 @@ impl PeerMessage {
 
     /// Whether it is large and in no hurry, so that it should not share a link with the log.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::State(..) | Body::Blocks(..) | Body::Entries(..) | Body::Part(..))
+        matches!(
+            self.0,
+            Body::State(..)
+                | Body::Blocks(..)
+                | Body::Entries(..)
+                | Body::Part(..)
+                | Body::Slice(..)
+        )
     }
 }
 
@@ -85,6 +96,8 @@ pub(crate) enum Body {
     Stranded,
     /// To the leader: what the sender's records tell of the blocks that the history abandoned.
     Addendum(Box<Amends>),
+    /// In place of `Blocks`, if the first is too large for that.
+    Slice(Ticket, Box<kestrel_archive::Slice>),
 }
 
 /// What a replica regularly tells the others about itself.
@@ -142,6 +155,8 @@ pub(crate) enum Ask {
         block: BlockId,
         offset: u64,
     },
+    /// More of a block that comes in slices.
+    Slice(BlockId, kestrel_archive::Bookmark),
 }
 
 pub(crate) struct Asked {
@@ -170,17 +185,36 @@ impl Source {
         Self { board: board.clone(), disk, archive, log, has_records: config.records.is_some() }
     }
 
-    fn blocks(&self, wanted: Range<BlockId>) -> Vec<Vec<Chunk>> {
-        let mut blocks = self.archive.blocks(wanted.start, ANSWER_BYTES).unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot read the archive for a peer");
-            Vec::new()
-        });
+    fn slice(
+        &self,
+        ticket: Ticket,
+        block: BlockId,
+        from: Option<kestrel_archive::Bookmark>,
+    ) -> Body {
+        let is_offered = self.board.archiving.get().offered.contains(&block);
+        let slice = is_offered.then(|| or_nothing(self.archive.slice(block, from, SLICE_BYTES)));
+        slice
+            .flatten()
+            .map_or(Body::Blocks(ticket, Vec::new()), |it| Body::Slice(ticket, it.into()))
+    }
+
+    fn blocks(&self, ticket: Ticket, wanted: Range<BlockId>) -> Body {
+        let mut blocks =
+            or_nothing(self.archive.blocks_within(wanted.start, ANSWER_BYTES, BLOCK_BYTES_MAX));
+        if blocks.is_empty() && !wanted.is_empty() {
+            return self.slice(ticket, wanted.start, None);
+        }
         let offered = self.board.archiving.get().offered.clone();
         let first = blocks.first().map_or(wanted.start, |block| block[0].block);
         let end = offered.get(&first).map_or(first, |run| run.end.min(wanted.end));
         blocks.retain(|block| block[0].block < end);
-        blocks
+        Body::Blocks(ticket, blocks)
     }
+}
+
+fn or_nothing<T: Default>(read: std::io::Result<T>) -> T {
+    read.inspect_err(|error| tracing::error!(%error, "cannot read the archive for a peer"))
+        .unwrap_or_default()
 }
 
 impl Logic for Source {
@@ -194,7 +228,8 @@ impl Logic for Source {
         if may_answer {
             let answer = match ask {
                 Ask::State(it) => Body::State(ticket, kestrel_checkpoint::answer(&*self.disk, it)),
-                Ask::Blocks(wanted) => Body::Blocks(ticket, self.blocks(wanted)),
+                Ask::Blocks(wanted) => self.blocks(ticket, wanted),
+                Ask::Slice(block, from) => self.slice(ticket, block, Some(from)),
                 Ask::Log(first) => {
                     Body::Entries(ticket, self.log.read(first, committed, ANSWER_BYTES)?)
                 }
@@ -206,7 +241,7 @@ impl Logic for Source {
                 }
                 Ask::NewestBlocks(wanted) => {
                     let from = self.archive.newest_part(wanted.clone());
-                    Body::Blocks(ticket, self.blocks(from..wanted.end))
+                    self.blocks(ticket, from..wanted.end)
                 }
             };
             world.to_peer(from, PeerMessage(answer));

@@ -233,6 +233,7 @@ impl Input {
             Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),
             Body::Entries(ticket, entries) => ToCheckpointer::Entries(ticket, entries).into(),
             Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),
+            Body::Slice(ticket, slice) => ToArchivist::Slice(ticket, slice).into(),
         }
     }
 
