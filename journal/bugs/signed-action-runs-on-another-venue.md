@@ -1,0 +1,18 @@
+# A signed action ran on any venue that knew its wallet
+
+**Found by** a trial of the documents' limits.
+
+**How it showed.** A wallet had accounts on two venues. A body that it signed for one bought on the other too.
+
+**Cause.** Clients sign for Hyperliquid's networks, so nothing in a signature names a venue.
+
+**Fix.** Under rules 4 an action [must name its account](../naming-accounts.md), by a token or by `vaultAddress`.
+
+**Still open** for callers who may read every account: with the operator's token, `--local-accounts` or `--public-accounts`. Those exist so that a bot needs nothing but a URL.
+Two such venues that know one wallet get the same bytes in the same state, and neither hears of the other. So whatever makes the first accept a body makes the second
+accept it too, and no rule can refuse only the replay. Refusing both is what a gateway without those flags does. A list of used bodies that a machine's venues share lost: it would
+hold for no venue on another machine, and would still run the body wherever it came first.
+
+**Tests.** `test_an_action_counts_only_where_its_account_is_named`, and `tests/known/signed_action_runs_on_another_venue.py` for what is open.
+
+**Cost.** A remote bot must have its token in the URL, or sign its account's address.
