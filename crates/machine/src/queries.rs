@@ -22,6 +22,11 @@ impl Machine {
                 run.compute();
                 self.finish_dry_run(run)
             }
+            Query::TradersDryRun { sender, call } => {
+                let mut run = self.start_traders_dry_run(*sender, call.clone())?;
+                run.compute();
+                self.finish_dry_run(run)
+            }
             _ => Ok((self.head, self.look_up(query).map_err(QueryError::Rejected)?)),
         }
     }
@@ -30,6 +35,18 @@ impl Machine {
     pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, QueryError> {
         let sender = self.known(sender).map_err(QueryError::Rejected)?;
         self.slow.start_dry_run(sender, call).map_err(QueryError::Rejected)
+    }
+
+    /// The same for a call that comes with a trader's key.
+    pub fn start_traders_dry_run(
+        &self,
+        sender: AccountId,
+        call: Call,
+    ) -> Result<DryRun, QueryError> {
+        if !crate::keys::permits(Some(Role::Trader), &Op::Call(call.clone().into())) {
+            return Err(QueryError::Rejected(Reject::NotPermitted));
+        }
+        self.start_dry_run(sender, call).map(DryRun::of_a_trader)
     }
 
     /// Has a dry run forget what it read before a seal. Says whether it must then be computed again.
@@ -150,6 +167,7 @@ impl Machine {
             Query::StreamEnd(stream) => self.cursor_before(*stream, 0)?,
             Query::CursorBefore { stream, count } => self.cursor_before(*stream, *count)?,
             Query::DryRun { .. }
+            | Query::TradersDryRun { .. }
             | Query::History { .. }
             | Query::FirstAnswer(_)
             | Query::Activity { .. }

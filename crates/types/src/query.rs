@@ -91,6 +91,8 @@ pub enum Query {
     /// Whether a request can no longer run, because it has or its session is too old. Gives
     /// [`Reply::IsSpent`].
     IsSpent { account: AccountId, id: RequestId },
+    /// As `DryRun`, for a call that a trader's key would send. A gateway asks this for such a key.
+    TradersDryRun { sender: AccountId, call: Call },
 }
 
 /// The accounts in which to look for a key.

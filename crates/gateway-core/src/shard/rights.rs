@@ -29,6 +29,14 @@ impl Connection {
             _ if query.needs_privacy() && !rules.hides_accounts() => {
                 Err(QueryError::RulesNotActive.into())
             }
+            Query::TradersDryRun { .. } if !rules.serves_funds() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::DryRun { sender, call }
+                if rules.serves_funds() && self.only_trades_for(sender) =>
+            {
+                Ok(Query::TradersDryRun { sender, call })
+            }
             _ if self.may_ask(&query) => Ok(query),
             // Only the state knows whom the account is shown to.
             Query::Account(account) if rules.hides_accounts() => {
@@ -39,6 +47,10 @@ impl Connection {
             Query::Account(_) if self.is_known() => Ok(query),
             _ => Err(ReadError::NotPermitted),
         }
+    }
+
+    fn only_trades_for(&self, account: AccountId) -> bool {
+        self.caller().is_some_and(|it| (it.account, it.role) == (account, Role::Trader))
     }
 
     fn may_ask(&self, query: &Query) -> bool {
@@ -76,6 +88,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Stories { account, .. }
         | Query::Movement { sender: account, .. }
         | Query::DryRun { sender: account, .. }
+        | Query::TradersDryRun { sender: account, .. }
         | Query::FirstAnswer(NotRun { account, .. }) => Some(account),
         Query::Records(ref query) => match query.subject {
             Subject::Account(account) => Some(account),

@@ -148,3 +148,21 @@ fn a_replica_that_loads_a_traders_queued_call_still_knows_whose_key_sent_it() {
     let last = venue.log[from..].iter().filter_map(|entry| loaded.apply(entry)).last();
     assert_eq!(last.unwrap().run().hash, venue.sealed.last().unwrap().hash);
 }
+
+#[test]
+fn a_traders_dry_run_foretells_what_its_key_may_not_do() {
+    let mut venue = Venue::new(1);
+    let program = venue.deploy(deploy(&[]));
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: key(99), role: Role::Trader }.into())]);
+    venue.seal_all();
+    let call = call(program, &[owner()], Grant::default());
+    let Reply::DryRun(dry) = venue.ask(Query::TradersDryRun { sender: ALICE, call: call.clone() })
+    else {
+        panic!()
+    };
+    let spending = Call { grant: Grant { spend: Atoms(1), trade: false }, ..call.clone() };
+    let refusal = venue.machine.query(&Query::TradersDryRun { sender: ALICE, call: spending });
+    assert_eq!(refusal, Err(QueryError::Rejected(Reject::NotPermitted)));
+    venue.send_with(ALICE, KeyId(1), [Op::Call(call.into())]);
+    assert_eq!(dry.outcome, venue.settle().remove(0).outcome);
+}

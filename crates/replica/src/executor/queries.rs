@@ -153,6 +153,10 @@ impl Queries {
                 let run = Box::new(machine.start_dry_run(sender, call)?);
                 return self.compute(ComputeDryRun(caller, run, finish_at), world);
             }
+            Query::TradersDryRun { sender, call } => {
+                let run = Box::new(machine.start_traders_dry_run(sender, call)?);
+                return self.compute(ComputeDryRun(caller, run, finish_at), world);
+            }
             Query::History { stream, after, limit } => {
                 let span = machine.span_after(stream, after)?;
                 Wanted::History { stream, after: span.after, limit, end: span.last }

@@ -26,6 +26,11 @@ impl DryRun {
         self.queued.sender
     }
 
+    /// The same, for a call that comes with a trader's key.
+    pub fn of_a_trader(self) -> Self {
+        Self { queued: Queued { is_traders: true, ..self.queued }, ..self }
+    }
+
     /// How often a seal has made it begin again.
     pub fn renewals(&self) -> u32 {
         self.renewals
