@@ -27,9 +27,9 @@ SCRIPTS = sorted(
 RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
+    "damaged_logs_restarted_before_mending",
     "expired_order_runs_after_outage",
     "step_back_repeats_fills_to_pollers",
-    "three_damaged_logs_stop_the_venue",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.

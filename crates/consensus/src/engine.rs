@@ -10,7 +10,7 @@ mod translate;
 use crate::{
     Limits,
     marks::Mark,
-    message::{Health, Message, Says},
+    message::{EntryId, Health, Message, Says},
     outbox::Outbox,
     store::{Store, stub},
 };
@@ -155,6 +155,16 @@ impl Engine {
         // The others may have elected a leader since they answered.
         self.outbox.set_doubt(Doubt::Unproven);
         self.absorb(Bodies::Entries(vec![entry]));
+    }
+
+    /// Puts back entries that this log had before it was damaged, and of which it knew those up to
+    /// `commit` to be committed. Says whether they join on.
+    pub fn restore(&mut self, after: EntryId, entries: Vec<LogEntry>, commit: u64) -> bool {
+        assert_eq!(self.doubt(), Doubt::Lost, "only a log that counts for nothing is mended");
+        let stubs = Vec::from_iter(entries.iter().map(stub));
+        let joins = self.raft.raft_log.maybe_append(after.index, after.term, commit, &stubs);
+        self.absorb(Bodies::Entries(entries));
+        joins.is_some()
     }
 
     /// Enters at least `term` as one who has voted in it, since it may have and forgotten.

@@ -16,6 +16,8 @@ const LAG_TOLERANCE: u32 = 3;
 const TENURE: Duration = Duration::from_secs(1);
 /// How long nothing may commit, though a majority answers, before no more requests are invited.
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
+/// And how long before it leaves the lead to one that may reach voters which it does not.
+const STUCK_MAX: Duration = Duration::from_secs(3);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
 
@@ -121,6 +123,18 @@ impl Leading {
     /// Whether a majority stores what is logged. A follower whose disk hangs still answers.
     pub fn commits(&self, now: Duration) -> bool {
         now < self.committed.1 + COMMIT_WAIT_MAX
+    }
+
+    /// Whether to step down. Followers whose disks hang would keep it in office for good, although
+    /// one that stores might have a majority with the voters that are not heard here.
+    pub fn must_go(&self, engine: &Engine, now: Duration) -> bool {
+        let others = || engine.members().voters.iter().filter(|id| **id != engine.id());
+        let (commit, since) = self.committed;
+        let is_stuck = now >= since + STUCK_MAX
+            && commit == engine.committed().index
+            && others().any(|id| engine.matched(*id) > commit)
+            && others().any(|id| !self.is_reachable(*id, now));
+        is_stuck || self.silence(engine, now) >= self.timing.election * 2
     }
 
     /// The lag of the most level follower that could take over.

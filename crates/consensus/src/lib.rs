@@ -14,6 +14,7 @@ mod engine;
 mod leading;
 mod marks;
 mod members;
+mod mending;
 mod message;
 mod node;
 mod non_voters;

@@ -18,12 +18,15 @@ pub struct PeerMessage {
 impl PeerMessage {
     /// Its form before link version 4, if that is another. There, only the whole are fit to lead.
     pub fn before_link_4(&self) -> Option<Self> {
-        let Message::Marked { term, says, .. } = &self.message else { return None };
-        let says = match *says {
-            Says::Short(health) => Says::Alive(Health { lag: None, ..health }),
-            _ => says.clone(),
+        let message = match self.message {
+            Message::Marked { term, says: Says::Short(health), .. } => {
+                Message::Raft { term, says: Says::Alive(Health { lag: None, ..health }) }
+            }
+            Message::Marked { term, ref says, .. } => Message::Raft { term, says: says.clone() },
+            // It lends nothing, and the first call of the roll may always be repeated.
+            Message::Borrow { .. } | Message::Lent { .. } => Message::Ask(0),
+            _ => return None,
         };
-        let message = Message::Raft { term: *term, says };
         Some(Self { incarnations: self.incarnations.clone(), message })
     }
 }
@@ -43,6 +46,17 @@ pub(crate) enum Message {
         term: u64,
         says: Says,
         marks: Marks,
+    },
+    /// From a damaged log, for the entries after an index that lead to one that it has intact.
+    Borrow {
+        after: u64,
+        through: EntryId,
+    },
+    /// The answer: the first few of them. Both are since link version 4.
+    Lent {
+        after: EntryId,
+        through: EntryId,
+        entries: Vec<LogEntry>,
     },
 }
 
@@ -92,6 +106,12 @@ pub(crate) struct Cover {
 pub(crate) struct EntryId {
     pub term: u64,
     pub index: u64,
+}
+
+impl EntryId {
+    pub fn of(entry: &LogEntry) -> Self {
+        Self { term: entry.term, index: entry.index }
+    }
 }
 
 /// What a follower tells the leader about its executor.

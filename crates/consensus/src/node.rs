@@ -6,6 +6,7 @@ use crate::{
     engine::Engine,
     leading::Leading,
     marks::Marks,
+    mending::{Loans, Mending},
     message::{Cover, Disk, Message, Report, Says},
     non_voters::NonVoters,
     rejoin::Rejoin,
@@ -28,6 +29,9 @@ pub struct Consensus {
     non_voters: NonVoters,
     /// Present while the disk is in doubt.
     rejoin: Option<Rejoin>,
+    /// Present while damage is all that is wrong with it, and it follows no leader.
+    mending: Option<Mending>,
+    loans: Loans,
     ask_at: Duration,
     /// The term and the leader as of the last [`Consensus::react`].
     seen: (u64, Option<NodeId>),
@@ -35,8 +39,9 @@ pub struct Consensus {
 
 impl Consensus {
     /// Starts from an opened log, and the position of the newest checkpoint on the same disk.
-    pub fn new(config: Config, log: Recovered, checkpoint: &Position, now: Now) -> Self {
+    pub fn new(config: Config, mut log: Recovered, checkpoint: &Position, now: Now) -> Self {
         tracing::info!(finding = ?log.finding, doubt = ?log.state.doubt, "opened the log");
+        let remains = log.remains.take();
         let mut engine = Engine::new(config.id, config.limits, log, checkpoint);
         engine.health.rules = config.rules;
         // The first release told no folder from its copies, so any of its folders may be an old one.
@@ -52,6 +57,8 @@ impl Consensus {
             leading: None,
             non_voters: NonVoters::default(),
             rejoin: None,
+            mending: remains.and_then(|remains| Mending::new(remains, &engine)),
+            loans: Loans::default(),
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
             engine,
@@ -86,6 +93,14 @@ impl Consensus {
             _ if sender < known.of(from) => self.answer(from, sender, 0),
             Message::Raft { term, says } | Message::Marked { term, says, .. } => {
                 self.receive_raft(from, term, says)
+            }
+            Message::Borrow { after, through } => {
+                self.loans.ask(&mut self.engine, from, after, through);
+            }
+            Message::Lent { after, through, entries } => {
+                if let Some(mending) = &mut self.mending {
+                    mending.take(&mut self.engine, self.clock.now, from, (after, through), entries);
+                }
             }
             Message::Report(asker, _) if asker != known.of(self.config.id) => {}
             Message::Report(_, report) => self.update_rejoin(|rejoin| rejoin.hear(from, &report)),
@@ -159,6 +174,7 @@ impl Consensus {
     }
 
     fn fall_into(&mut self, doubt: Doubt) {
+        self.mending.take_if(|_| doubt == Doubt::Lost);
         self.engine.outbox.set_doubt(doubt.max(self.engine.doubt()));
         self.engine.step_down();
         self.begin_rejoin();
@@ -237,6 +253,7 @@ impl Consensus {
                 self.engine.found(voters.clone());
             }
             self.engine.abstain_through(cover.term);
+            self.mending = None;
         }
     }
 
@@ -289,6 +306,7 @@ impl Consensus {
     /// Answers an [`Effect::Read`].
     pub fn fetched(&mut self, now: Now, peer: NodeId, entries: Vec<LogEntry>) {
         self.clock.advance(now.elapsed);
+        self.loans.fetched(&mut self.engine, peer, &entries);
         if let Some(leading) = &mut self.leading {
             leading.fetched(peer);
             self.engine.lend(peer, entries);
@@ -397,12 +415,12 @@ impl Consensus {
         if self.rejoin.is_some() && awake >= self.ask_at {
             self.ask();
         }
+        self.mend();
         if self.turn().is_some_and(|turn| awake >= turn) {
             self.election.stood(awake);
             self.engine.stand();
         }
-        let patience = self.config.timing.election * 2;
-        if self.leading.as_ref().is_some_and(|l| l.silence(&self.engine, awake) >= patience) {
+        if self.leading.as_ref().is_some_and(|leading| leading.must_go(&self.engine, awake)) {
             self.engine.step_down();
         }
         self.react();
@@ -422,6 +440,16 @@ impl Consensus {
             if let Some((call, peers)) = question {
                 peers.into_iter().for_each(|to| self.engine.outbox.send(to, Message::Ask(call)));
             }
+        }
+    }
+
+    fn mend(&mut self) {
+        let (Some(mending), Some(rejoin)) = (&mut self.mending, &self.rejoin) else { return };
+        if rejoin.is_hopeless() && mending.tick(&mut self.engine, self.clock.now, rejoin.peers()) {
+            tracing::warn!("mended its damaged log from its peers");
+            self.mending = None;
+            self.engine.outbox.set_doubt(Doubt::Unproven);
+            self.begin_rejoin();
         }
     }
 

@@ -124,6 +124,7 @@ impl Outbox {
             Message::Raft { says: Says::Appended(_), .. } => self.latest,
             Message::Raft { .. } | Message::Marked { .. } => self.latest_promise,
             Message::Ask(_) | Message::Report(..) => self.latest,
+            Message::Borrow { .. } | Message::Lent { .. } => self.latest,
         };
         let message = match message {
             Message::Raft { term, says } => {
@@ -147,7 +148,7 @@ impl Outbox {
             let state = self.state().clone();
             let following = Write { number: number + 1, state, ..Write::default() };
             let write = std::mem::replace(&mut self.next, following);
-            let last = write.entries.last().map(|e| EntryId { term: e.term, index: e.index });
+            let last = write.entries.last().map(EntryId::of);
             let reset = write.reset.as_ref().map(|base| base.index);
             let mark = Mark::new(write.state.term, last);
             self.flights.push_back(Flight { number, reset, last, mark });

@@ -64,12 +64,22 @@ impl Rejoin {
         self.cover.is_some_and(|cover| last >= cover.last)
     }
 
+    /// Whether too many disks are lost for it ever to get a cover.
+    pub fn is_hopeless(&self) -> bool {
+        self.cover.is_none() && self.roll.is_hopeless()
+    }
+
+    /// All that it knows of.
+    pub fn peers(&self) -> BTreeSet<NodeId> {
+        let known = self.peers.iter().copied().chain(self.roll.called());
+        known.filter(|id| *id != self.id).collect()
+    }
+
     /// The number of the call, and whom to put it to.
     pub fn ask(&mut self) -> (u64, BTreeSet<NodeId>) {
         // A lone voter gets no answers to move it on.
         self.count_answers();
-        let known = self.peers.iter().copied().chain(self.roll.called());
-        (self.roll.call, known.filter(|id| *id != self.id).collect())
+        (self.roll.call, self.peers())
     }
 
     /// Takes an answer that was given to this incarnation.

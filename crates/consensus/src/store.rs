@@ -62,8 +62,16 @@ impl Store {
 
     pub fn last(&self) -> EntryId {
         let base = EntryId { term: self.base.term, index: self.base.index };
-        let id = |slot: &Slot| EntryId { term: slot.entry.term, index: slot.entry.index };
-        self.slots.back().map_or(base, id)
+        self.slots.back().map_or(base, |slot| EntryId::of(&slot.entry))
+    }
+
+    /// The entry at an index, if that is kept or is the base.
+    pub fn id(&self, index: u64) -> Option<EntryId> {
+        Some(EntryId { term: self.term(index).ok()?, index })
+    }
+
+    pub fn holds(&self, id: EntryId) -> bool {
+        self.id(id.index) == Some(id)
     }
 
     fn slot(&self, index: u64) -> Option<&Slot> {

@@ -117,15 +117,43 @@ fn an_unfit_leader_offers_the_lead_to_another_if_the_first_cannot_take_it() {
 #[test]
 fn a_leader_whose_majority_answers_but_cannot_store_takes_no_orders() {
     let mut cluster = Cluster::new(5);
-    let [leader, stuck, _, first, second] = cluster.roles();
-    let term = cluster.status(leader).term;
+    let [leader, stuck, sound, first, second] = cluster.roles();
     [first, second].into_iter().for_each(|id| cluster.kill(id));
     cluster.node(stuck).sync_ms = 6_000;
     cluster.run(2_500);
     assert_eq!(cluster.leader(), None);
     cluster.node(stuck).sync_ms = 2;
     cluster.run(4_000);
-    assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(leader), term));
+    cluster.assert_level([leader, stuck, sound]);
+}
+
+#[test]
+fn a_leader_that_cannot_commit_makes_way_for_one_that_can() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed);
+        let [leader, others @ ..] = cluster.roles();
+        let [cut_off, bridge, hung @ ..] = [0, 1, 2, 3].map(|at| others[(at + seed as usize) % 4]);
+        hung.into_iter().for_each(|id| cluster.node(id).sync_ms = 60_000);
+        cluster.cut_link(leader, cut_off);
+        cluster.run(5_000);
+        assert_eq!(cluster.leader(), Some(bridge));
+        cluster.assert_level([leader, cut_off, bridge]);
+    }
+}
+
+#[test]
+fn a_pause_of_the_disks_causes_no_election_if_no_other_leader_could_do_better() {
+    for (paused, killed) in [(0..5, 0), (1..4, 0), (0..4, 1)] {
+        let mut cluster = Cluster::new(5);
+        let ids = cluster.roles();
+        let term = cluster.status(ids[0]).term;
+        ids[5 - killed..].iter().for_each(|id| cluster.kill(*id));
+        for sync_ms in [6_000, 2] {
+            ids[paused.clone()].iter().for_each(|id| cluster.node(*id).sync_ms = sync_ms);
+            cluster.run(3_500);
+        }
+        assert_eq!((cluster.leader(), cluster.status(ids[0]).term), (Some(ids[0]), term));
+    }
 }
 
 #[test]

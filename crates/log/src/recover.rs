@@ -9,6 +9,7 @@ use crate::{
     Doubt, HardState, Incarnation, LogEntry, Position, bridge,
     format::{self, Batch, Record, SEGMENT_HEAD_BYTES, SegmentHead, VERSION},
     reader::{Place, Run},
+    remains::{Remains, Rest},
     segments::{self, Segment},
     witness::Mark,
 };
@@ -52,6 +53,8 @@ pub struct Recovered {
     pub entries: Vec<LogEntry>,
     /// The verdict on the disk.
     pub finding: Finding,
+    /// What a damaged log could be mended with. Only [`crate::Log::open`] gives it, and only once.
+    pub remains: Option<Remains>,
 }
 
 /// Everything that a writer needs in order to go on.
@@ -67,6 +70,7 @@ pub(crate) struct Scan {
     /// Where the last segment's valid batches end.
     pub end: usize,
     pub tail: Option<Tail>,
+    pub rest: Option<Rest>,
 }
 
 /// The last valid batch, which is the only one that may not be durable.
@@ -95,7 +99,7 @@ pub(crate) fn scan(
     node: Option<NodeId>,
     witnessed: Option<(Mark, Incarnation)>,
 ) -> io::Result<Scan> {
-    let whole = scan_from(disk, node, witnessed, None)?;
+    let mut whole = scan_from(disk, node, witnessed, None)?;
     if whole.recovered.finding == Finding::Damaged
         && let Some(start) = bridge::last_unbroken(disk)?
     {
@@ -103,6 +107,10 @@ pub(crate) fn scan(
         if rest.recovered.finding != Finding::Damaged {
             tracing::warn!("went on past damage in the log, which the checkpoint covers");
             return Ok(rest);
+        }
+        // A start that was cut short may have set the log's real end aside.
+        if segments::list_aside(disk)?.is_empty() {
+            whole.rest = rest.rest;
         }
     }
     Ok(whole)
@@ -148,8 +156,9 @@ fn scan_from(
         replay.start_at(checkpoint);
     }
     let end = replay.end;
+    let rest = (start.is_some() && !damaged).then(|| replay.rest(mark)).flatten();
     let (recovered, places) = replay.judge(damaged, mark);
-    Ok(Scan { recovered, places, segments, discarded, passed, last_batch, end, tail })
+    Ok(Scan { recovered, places, segments, discarded, passed, last_batch, end, tail, rest })
 }
 
 impl Replay {
@@ -222,18 +231,27 @@ impl Replay {
         }
     }
 
+    fn has_reached(&self, mark: Mark) -> bool {
+        self.marks.iter().any(|found| found.salt == mark.salt && found.batch >= mark.batch)
+    }
+
+    /// What has been replayed, if it ends where the log did.
+    fn rest(&self, mark: Option<Mark>) -> Option<Rest> {
+        let items = self.entries.items.iter().map(|(_, place)| place.clone()).collect();
+        let places = Run { before: self.entries.before, items };
+        (places.last() == self.last && mark.is_none_or(|mark| self.has_reached(mark)))
+            .then(|| Rest { state: self.state.clone(), places })
+    }
+
     fn judge(mut self, damaged: bool, mark: Option<Mark>) -> (Recovered, Run<Place>) {
         let whole = self.entries.before == self.base.index && self.entries.last() == self.last;
         if !whole {
             self.entries = Run::after(self.base.index);
         }
-        let reached = |mark: Mark| {
-            self.marks.iter().any(|found| found.salt == mark.salt && found.batch >= mark.batch)
-        };
         let finding = match mark {
             _ if damaged || !whole => Finding::Damaged,
             _ if self.last_batch.is_none() => Finding::Blank,
-            Some(mark) if reached(mark) => Finding::Witnessed,
+            Some(mark) if self.has_reached(mark) => Finding::Witnessed,
             Some(_) => Finding::Behind,
             None => Finding::Unwitnessed,
         };
@@ -244,7 +262,7 @@ impl Replay {
         };
         let (entries, items) = self.entries.items.into_iter().unzip();
         let places = Run { before: self.base.index, items };
-        (Recovered { state, base: self.base, entries, finding }, places)
+        (Recovered { state, base: self.base, entries, finding, remains: None }, places)
     }
 }
 

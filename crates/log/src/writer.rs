@@ -5,7 +5,7 @@
 //! state, so that older segments can go once their entries are trimmed.
 
 use crate::{
-    Doubt, HardState, LogReader, Position, Recovered, Witness, Write,
+    Doubt, Finding, HardState, LogReader, Position, Recovered, Witness, Write,
     format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
     reader::{Place, Run},
     recover::{self, Tail},
@@ -79,7 +79,9 @@ impl Log {
         witness: Witness,
         options: Options,
     ) -> io::Result<(Self, Recovered)> {
-        let scan = recover::scan(&*disk, Some(options.node), witness.recall()?)?;
+        let mut scan = recover::scan(&*disk, Some(options.node), witness.recall()?)?;
+        let rest = scan.rest.take().filter(|_| scan.recovered.finding == Finding::Damaged);
+        scan.recovered.remains = rest.and_then(|rest| rest.salvage(&mut scan.recovered.state));
         disk.sync_names(segments::FOLDER)?;
         // The last batch may be whole only in the cache. If its sync failed, its pages count as
         // clean, so syncing again stores nothing unless they are written again.

@@ -153,6 +153,10 @@ impl Cluster {
         self.cut.retain(|(from, to)| !ids.contains(from) || !ids.contains(to));
     }
 
+    pub fn cut_link(&mut self, one: u64, other: u64) {
+        self.cut.extend([(one, other), (other, one)]);
+    }
+
     pub fn heal(&mut self) {
         self.cut.clear();
     }
