@@ -199,7 +199,7 @@ fn an_operator_runs_a_market_from_listing_to_settlement() {
          admin limits --open-orders 1 => done
          order buy 1 SOL 100 => accepted
          order buy 1 SOL 101 !> too many open orders
-         venue => open orders limit 1 operations per block 10000"
+         venue => open orders limit 1 operations per block 20000"
     ));
 }
 

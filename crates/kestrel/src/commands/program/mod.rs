@@ -147,8 +147,15 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             let call = args.call()?;
             let client = args.terms.common.connect.connect().await?;
             let sender = super::account_or_own(None, &client)?;
-            let receipt =
-                ask!(client, Query::DryRun { sender, call }, Reply::DryRun(receipt) => receipt);
+            let receipt = match client.query(Query::DryRun { sender, call }).await {
+                Ok((_, Reply::DryRun(receipt))) => receipt,
+                Ok(_) => return Err(ClientError::Unexpected.into()),
+                // The account is the key's own, so it is the call that is refused.
+                Err(ClientError::Read(client_wire::ReadError::NotPermitted)) => {
+                    return Err(Reject::NotPermitted.into());
+                }
+                Err(error) => return Err(error.into()),
+            };
             let markets = receipt::markets_for(&client, &receipt).await;
             receipt::report(&receipt, markets, &args.terms, receipt::Of::DryRun)
         }
