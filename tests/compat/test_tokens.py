@@ -7,6 +7,7 @@ import re
 import shutil
 import socket
 import subprocess
+import time
 import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
@@ -263,3 +264,30 @@ def test_both_clients_reconcile_a_run_with_funding_through_a_token(deployed: Dep
         equity = Decimal(info.user_state(user)["marginSummary"]["accountValue"])
         assert by_the_sdk(info, user) == by_ccxt(client) == equity
         assert len(info.user_funding_history(user, 0)) >= 2
+
+
+def test_rotating_certificates_pulls_no_quotes(deployed: Deployment) -> None:
+    bot = Bot(deployed, "leased")
+    words = ["cancel-on-disconnect", "--within-ms", "60000", "--key", bot.key]
+    words += ["--cluster", "prod/cluster.toml"]
+    with subprocess.Popen([BINARY, *words], cwd=deployed.dir, stdout=subprocess.PIPE) as guard:
+        try:
+            assert guard.stdout and b"armed" in guard.stdout.readline()
+            bot.run("quote", "BTC", "--bid", "0.1@60000")
+            before = sockets_of(guard.pid)
+            for step in ("renew", "retire"):
+                deployed.run("certs", step, "prod")
+                time.sleep(5)
+            eventually(lambda: not before & sockets_of(guard.pid))
+            time.sleep(1)
+            assert len(json.loads(bot.run("orders", "--json"))) == 1
+        finally:
+            guard.kill()
+
+
+def sockets_of(pid: int) -> set[str]:
+    """A process's TCP connections."""
+    tables = "".join(Path(f"/proc/{pid}/net/{it}").read_text() for it in ("tcp", "tcp6"))
+    inodes = {f"socket:[{line.split()[9]}]" for line in tables.splitlines()}
+    files = Path(f"/proc/{pid}/fd").iterdir()
+    return inodes & {Path(os.path.realpath(it)).name for it in files}

@@ -282,6 +282,11 @@ impl Driver {
             }));
         }
         self.send_questions();
+        let session = &self.link.session;
+        let is_renewed = |last| last > 0 && !session.unanswered().any(|(seq, _)| seq == last);
+        if over || self.lease.as_ref().is_none_or(|it| session.is_ready() && is_renewed(it.2)) {
+            self.link.close_retired();
+        }
         self.renew_lease(now);
         // A move to another gateway would look like the end of the session.
         self.link.must_stay =

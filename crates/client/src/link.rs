@@ -60,6 +60,9 @@ pub(crate) struct Link<T> {
     state: State,
     /// Set while a move would lose the answer to a control.
     pub must_stay: bool,
+    /// A connection that the cluster file no longer vouches for. It is not used, but closing it
+    /// before the session's lease is renewed elsewhere would end that.
+    retired: Option<State>,
     /// Whether a gateway has said, since the last logon, that it has no leader.
     leaderless: bool,
 }
@@ -76,6 +79,7 @@ impl<T> Link<T> {
             gateways,
             itinerary: Itinerary::new(current),
             must_stay: false,
+            retired: None,
             leaderless: false,
         }
     }
@@ -87,7 +91,7 @@ impl<T> Link<T> {
 
     /// Makes one step of progress. It may be cancelled. An error is final.
     pub async fn step(&mut self) -> Result<(), SessionError> {
-        let was_ready = self.session.is_ready();
+        let (was_ready, mut is_retired) = (self.session.is_ready(), false);
         let result = match &mut self.state {
             State::Dialling(dial) => match dial.await {
                 Ok((socket, reached)) => {
@@ -97,7 +101,9 @@ impl<T> Link<T> {
                 Err(error) => Err(error.into()),
             },
             State::Connected(connection) if self.gateways.take_change() => {
-                self.gateways.check(&connection.reached).map_err(Failure::from)
+                let checked = self.gateways.check(&connection.reached);
+                is_retired = checked.is_err() && was_ready && self.must_stay;
+                checked.map_err(Failure::from)
             }
             State::Connected(connection) => {
                 if self.itinerary.scout_at().is_some_and(|at| at <= now()) {
@@ -135,6 +141,10 @@ impl<T> Link<T> {
             self.dial(Duration::ZERO);
             return Ok(());
         }
+        if is_retired {
+            let nowhere = State::Dialling(Box::pin(std::future::pending()));
+            self.retired = Some(std::mem::replace(&mut self.state, nowhere));
+        }
         self.reconnect(matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))));
         match failure {
             Failure::Io(_) => Ok(()),
@@ -144,6 +154,11 @@ impl<T> Link<T> {
             }
             Failure::Session(error) => Err(error),
         }
+    }
+
+    /// Closes a connection that was kept only for the session's lease.
+    pub fn close_retired(&mut self) {
+        self.retired = None;
     }
 
     /// Reconnects under a new session id, above `floor` even if this machine's clock is behind.
