@@ -18,9 +18,11 @@ rounds, which a query keeps until two replicas have answered for one block. The 
 A list of over a page is given its size at once, from the account's count of orders. In debug builds, ten runs of twelve then took 50 to 59 MB, and two 88 MB.
 Two replies that are equal are also no longer copied to find what they share. With that, six runs took 50 to 57 MB.
 
+A query also kept every reply of every round, and a crowded machine needs more rounds. Of those with over 5,000 rows it now keeps only the last when a round ends.
+
 ## Test
 
-The one that found it, unchanged.
+The one that found it, unchanged, and `large_replies_do_not_pile_up_with_the_rounds`.
 
 ## Cost
 

@@ -26,6 +26,9 @@ Asking the archive for each order as of the cursor fails for orders whose placin
 
 `test_a_socket_that_joins_a_busy_account_is_told_what_an_older_one_was`, and `an_event_is_news_only_if_the_listed_order_does_not_have_it`.
 
+The check that found it took a large `origSz` less `sz` for a mix. That difference now counts the fills before a replace too, as clients expect, so the check has to
+compare each update with the state of its step. Starting the count afresh at a native replace would have satisfied it, and lost: `origSz` less `sz` would again not be the `oid`'s fills.
+
 ## Cost
 
 A second page for an account that is trading fast.

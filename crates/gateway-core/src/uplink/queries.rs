@@ -18,6 +18,8 @@ const LAG_BLOCKS_MAX: u64 = 2;
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_millis(800);
 /// How much longer than twice the first's time the next answer may take.
 const NEXT_ANSWER_PATIENCE: Duration = Duration::from_millis(200);
+/// Of larger replies, only the last outlasts its round.
+const KEPT_ROWS_MAX: usize = PAGE_MAX as usize;
 
 impl Link {
     fn is_level(&self, newest: BlockId) -> bool {
@@ -82,6 +84,10 @@ impl Inquiry {
         let took = now.saturating_sub(self.round.started).as_millis() as u64;
         let finish_at = ahead(at_least, took.div_ceil(BLOCK_MS));
         self.round = Round { number, started: now, at_least, finish_at, ..Round::default() };
+        // A late reply could still match an earlier one, but large ones would pile up with the rounds.
+        let newest = self.answers.pop();
+        self.answers.retain(|it| !it.1.as_ref().is_ok_and(|it| it.1.rows() > KEPT_ROWS_MAX));
+        self.answers.extend(newest);
     }
 
     /// What to say when no replica is left to ask, of `replicas` in all.
@@ -343,5 +349,27 @@ impl Uplink {
     fn conclude(&mut self, &Inquiry { shard, token, .. }: &Inquiry, result: QueryResult) {
         let message = ToShard::Reply { token, result: Box::new(result) };
         self.effects.push_back(UplinkEffect::Shard(shard, message));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_replies_do_not_pile_up_with_the_rounds() {
+        let reply = |rows| {
+            let stories = Stories { orders: vec![None; rows], since: None, next: None };
+            (NodeId(1), Ok((BlockHead::default(), Reply::Stories(stories))))
+        };
+        let (deadline, answers, too_old, round) = Default::default();
+        let query = Query::Rules;
+        let mut inquiry = Inquiry { shard: 0, token: 0, query, deadline, answers, too_old, round };
+        for _ in 0..5 {
+            inquiry.answers.extend([1, 20_000, 20_000].map(reply));
+            inquiry.next_round(Duration::ZERO, BlockId::default());
+        }
+        let rows = inquiry.answers.iter().map(|it| it.1.as_ref().unwrap().1.rows());
+        assert_eq!(rows.sum::<usize>(), 20_005);
     }
 }
