@@ -29,7 +29,7 @@ struct Leaver {
 
 impl Leaver {
     /// What it gets if every loan counts in full.
-    fn to_come(&self) -> Atoms {
+    fn still_due(&self) -> Atoms {
         mul_div(self.paid, self.shares - self.least, self.least.max(1), Round::Down)
     }
 
@@ -109,7 +109,7 @@ impl Leavers {
     pub fn bear(&mut self, write_off: WriteOff, pool_shares: i128) -> Vec<(AccountId, i128)> {
         let ((loss, shares), mut parts) = (self.fall(write_off, pool_shares), Vec::new());
         for it in &mut self.0 {
-            let (most, least) = (it.to_come(), it.least);
+            let (most, least) = (it.still_due(), it.least);
             if it.time < write_off.drawn {
                 // The prices between which it gets shares back fall with the pool's.
                 let fall = mul_div(loss, it.shares, shares, Round::Down);
@@ -136,7 +136,7 @@ impl Leavers {
     ) -> (Atoms, i128) {
         let mut bearers = Vec::with_capacity(self.0.len());
         for it in self.0.iter().filter(|it| it.time >= drawn) {
-            let most = it.to_come();
+            let most = it.still_due();
             insert(&mut bearers, rank(most, it.shares), (most, it.shares));
             shares += it.shares;
         }
