@@ -60,7 +60,7 @@ loading whole requests ahead (`e0ecfdc`, not timed by itself), and scouts that r
 With those, at `24ea6de`, the counts are 1,164 and 2,205. Side by side with the last release on a busy host of family 26, the matching thread's whole
 worst second took 0.53, 0.64 and 0.60 of the time, and its orders 0.40, 0.57 and 0.50.
 
-Prices, liquidations and closes are in [price levels](price-levels.md), and the figures of this build in [Performance](../docs/performance.md#the-engine-alone).
+Prices, liquidations and closes are in [price levels](price-levels.md), and the figures of this build [beside the others](figures-before-the-fixes.md#the-engine-alone).
 
 ## What stands in the way
 
