@@ -62,6 +62,7 @@ SELECT *, CASE name
     WHEN 'lineup' THEN 'action'
     WHEN 'key_added' THEN 'key'
     WHEN 'key_revoked' THEN 'key'
+    WHEN 'memo' THEN 'key'
     ELSE if(name IN ('receipt', 'balance', 'custody'), name, NULL) END AS kind
 FROM (SELECT *, unnest(coalesce(e.marked, [NULL])) AS mark, e.transfer.reason AS why FROM events)
 WHERE kind IS NOT NULL;
