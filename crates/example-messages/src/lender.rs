@@ -17,8 +17,10 @@ pub const LISTED_ACCOUNTS: u32 = 512;
 pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
 /// The most credit lines of one pool.
 pub const CREDIT_LINES_MAX: usize = 64;
-/// The most suppliers who can wait for shares back, having left while loans were short or in doubt.
-pub const LEAVERS_MAX: usize = 128;
+/// The most suppliers who can each wait for shares back, having left while loans were short or in doubt.
+pub const LEAVERS_MAX: usize = 112;
+/// The most groups in which any number of further ones wait together.
+pub const GROUPS_MAX: usize = 16;
 
 messages! {
     /// The constructor's input. It never changes, so suppliers know whom they lend to.
@@ -80,8 +82,8 @@ messages! {
         Enforce { borrower: u32 },
         /// Tells an account, or its viewer, its pool shares, what withdrawing them would pay, and its debt.
         Balance { account: u32 },
-        /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it also
-        /// works when [`LEAVERS_MAX`] others wait for shares back, and then gets none back itself.
+        /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it joins no
+        /// group when [`LEAVERS_MAX`] others wait for shares back, and then gets none back itself.
         WithdrawAtLeast { shares: i128, min_amount: i128 },
         /// Pays the sender its part of what has been repaid on credit lines that were written off
         /// while it held shares.

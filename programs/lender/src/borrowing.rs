@@ -16,7 +16,8 @@ impl Lender<'_> {
         let (mut debt, mut drawn) = (*debt, 0);
         // Leavers get their shares back first, or the money that they took out would bear this loan.
         if Leavers::are_waiting() {
-            self.value();
+            // A group has one time of leaving, so some of it would bear this loan.
+            require(!self.value().leavers.has_groups(), "too many suppliers wait for shares");
             (debt, drawn) = (self.pool.debt(debt.account), self.context.time);
         }
         let debt = &debt;

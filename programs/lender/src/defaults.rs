@@ -66,6 +66,22 @@ impl Claims {
         }
     }
 
+    /// Its shares at each default that it has met.
+    pub fn at_each(&self) -> impl Iterator<Item = i128> {
+        let mut start = 0;
+        self.runs.iter().flat_map(move |&(end, held)| {
+            (core::mem::replace(&mut start, end)..end).map(move |_| held)
+        })
+    }
+
+    /// Adds to its shares at each of those.
+    pub fn add(&mut self, more: impl Iterator<Item = i128>) {
+        let old = Self { runs: core::mem::take(&mut self.runs), paid: 0 };
+        for (place, (held, more)) in old.at_each().zip(more).enumerate() {
+            self.catch_up(place + 1, held + more);
+        }
+    }
+
     /// Gives what is due, and counts it as paid. Call it before the supplier's shares change: it
     /// has held `shares` at every default since it last did.
     pub fn settle(&mut self, shares: i128) -> Atoms {

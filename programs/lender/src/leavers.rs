@@ -3,17 +3,32 @@
 //! They were paid at the low price, so nobody who stays pays for them. If the price recovers, their
 //! money needed fewer shares, and they get the others back. That ends at the price which counts every
 //! loan in full, so money that has left earns no interest. Nor does it bear a loan that is drawn later.
+//!
+//! Every valuation visits them all, so there are only so many places. Those who find none share one, as a
+//! *group*, which counts as one supplier. It is paid somewhat under the price, so that others can join
+//! on the same terms while that moves, and gets its shares back only at the end.
 
 use crate::defaults::WriteOff;
+use crate::holdings;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_example_messages::lender::LEAVERS_MAX;
-use kestrel_program::math::{Round, checked_mul_div, mul_div};
+use kestrel_example_messages::lender::{GROUPS_MAX, LEAVERS_MAX};
+use kestrel_program::math::{Round, checked_mul_div, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::Cell;
 use kestrel_program::{AccountId, Atoms, Context};
 
 const LEAVERS: Cell<Vec<Leaver>> = Cell::new(b'e');
+/// How many groups there have been.
+const GROUPS: Cell<u32> = Cell::new(b'g');
+
+/// Groups are numbered from here, above every account.
+const FIRST_GROUP: AccountId = 1 << 31;
+/// How much of its shares' value a new group is paid, and the least for which a leaver joins an older one.
+const NEW_GROUP_PPM: u32 = 900_000;
+const OLDER_GROUP_PPM: u32 = 800_000;
+/// Rounding a smaller payment would move a group's terms.
+const PAYMENT_MIN: Atoms = 1_000;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Leaver {
@@ -25,9 +40,20 @@ struct Leaver {
     least: i128,
     /// When it last left.
     time: u64,
+    /// Whether it has borne a default, in whose recovery no newcomer to a group may share.
+    has_borne: bool,
 }
 
 impl Leaver {
+    fn is_group(&self) -> bool {
+        self.account >= FIRST_GROUP
+    }
+
+    /// The shares that its money needs at this price.
+    fn needs(&self, price: SharePrice) -> i128 {
+        price.shares_worth(self.paid, Round::Up).max(self.least)
+    }
+
     /// What it gets if every loan counts in full.
     fn still_due(&self) -> Atoms {
         mul_div(self.paid, self.shares - self.least, self.least.max(1), Round::Down)
@@ -70,7 +96,13 @@ impl Leavers {
     pub fn settle(&mut self, price: SharePrice, is_final: bool) -> Vec<(AccountId, i128)> {
         let (mut returned, count) = (Vec::new(), self.0.len());
         self.0.retain_mut(|leaver| {
-            let needed = price.shares_worth(leaver.paid, Round::Up).max(leaver.least);
+            let needed = leaver.needs(price);
+            if leaver.is_group() {
+                if !is_final && needed.min(leaver.shares) > leaver.least {
+                    return true;
+                }
+                holdings::end_group(leaver.account, leaver.shares);
+            }
             if needed < leaver.shares {
                 returned.push((leaver.account, leaver.shares - needed));
                 leaver.shares = needed;
@@ -83,20 +115,76 @@ impl Leavers {
         returned
     }
 
-    /// Notes that the sender was paid for shares of which it needed only `least` at the full price.
-    /// Says whether there was room.
-    pub fn admit(&mut self, context: &Context, paid: Atoms, shares: i128, least: i128) -> bool {
-        let account = context.sender;
-        let place = self.0.iter().position(|it| it.account == account).unwrap_or(self.0.len());
-        if place == LEAVERS_MAX {
-            return false;
+    /// The shares that groups would get back at this price, and have yet to.
+    pub fn due_to_groups(&self, price: SharePrice) -> i128 {
+        self.groups().map(|it| (it.shares - it.needs(price)).max(0)).sum()
+    }
+
+    pub fn has_groups(&self) -> bool {
+        self.groups().next().is_some()
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &Leaver> {
+        self.0.iter().filter(|it| it.is_group())
+    }
+
+    /// Notes that the sender is paid for shares, of which it needs fewer at the full price. Says whether
+    /// there was room.
+    pub fn admit(
+        &mut self,
+        context: &Context,
+        paid: Atoms,
+        shares: i128,
+        full: SharePrice,
+    ) -> bool {
+        let has_room = self.0.len() - self.groups().count() < LEAVERS_MAX
+            || self.0.iter().any(|it| it.account == context.sender);
+        if has_room {
+            self.note(context.sender, context.time, (paid, shares), full);
         }
+        has_room
+    }
+
+    /// The same in a group, for shares of this value. Gives what they are paid, if there was room.
+    pub fn admit_to_group(
+        &mut self,
+        context: &Context,
+        value: Atoms,
+        shares: i128,
+        full: SharePrice,
+    ) -> Option<Atoms> {
+        let offer = |it: &Leaver| (mul_div(it.paid, shares, it.shares, Round::Down), it.account);
+        let offers = self.groups().filter(|it| !it.has_borne).map(offer);
+        let has_room = self.groups().count() < GROUPS_MAX;
+        let least = if has_room { ppm(value, OLDER_GROUP_PPM, Round::Down) } else { 0 };
+        let (paid, group) = match offers.filter(|it| (least..=value).contains(&it.0)).max() {
+            Some(best) => best,
+            None if has_room => {
+                let number = GROUPS.update(|count| *count += 1);
+                (ppm(value, NEW_GROUP_PPM, Round::Down), FIRST_GROUP + number)
+            }
+            None => return None,
+        };
+        (paid >= PAYMENT_MIN).then(|| {
+            self.note(group, context.time, (paid, shares), full);
+            holdings::join_group(context.sender, group, shares);
+            paid
+        })
+    }
+
+    fn note(
+        &mut self,
+        account: AccountId,
+        time: u64,
+        (paid, shares): (Atoms, i128),
+        full: SharePrice,
+    ) {
+        let place = self.0.iter().position(|it| it.account == account).unwrap_or(self.0.len());
         self.0.resize(self.0.len().max(place + 1), Leaver { account, ..Leaver::default() });
-        let it = &mut self.0[place];
+        let (it, least) = (&mut self.0[place], full.shares_worth(paid, Round::Up).min(shares));
         (it.paid, it.shares, it.least) = (it.paid + paid, it.shares + shares, it.least + least);
-        it.time = context.time;
+        it.time = time;
         LEAVERS.set(&self.0);
-        true
     }
 
     /// How many left before this time.
@@ -117,7 +205,7 @@ impl Leavers {
                 it.expect(most);
             } else if write_off.is_default {
                 it.expect((most - mul_div(loss, it.shares, shares, Round::Up)).max(0));
-                it.least = it.least.max(least);
+                (it.least, it.has_borne) = (it.least.max(least), true);
                 let part = mul_div(most, shares, loss.max(1), Round::Down).min(it.shares);
                 parts.push((it.account, part));
             }

@@ -2,8 +2,7 @@
 
 use crate::{Lender, UNPRICED, holdings};
 use kestrel_example_messages::lender::{Credit, Outcome};
-use kestrel_program::math::Round;
-use kestrel_program::{AccountId, Atoms, act, require, require_owner};
+use kestrel_program::{AccountId, Atoms, abort, act, require, require_owner};
 
 impl Lender<'_> {
     pub fn supply(&self, amount: Atoms) -> Outcome {
@@ -31,16 +30,17 @@ impl Lender<'_> {
         require(shares > 0, "the number of shares must be positive");
         let mut pool = self.enforce_and_value();
         let (_, claimed) = holdings::change(supplier, -shares);
-        let value = pool.exit_price().value(shares);
-        let amount = value + claimed;
-        require(amount >= min_amount, "the shares are worth too little");
+        let mut value = pool.exit_price().value(shares);
+        require(value + claimed >= min_amount, "the shares are worth too little");
         if !pool.is_dust(pool.doubt()) {
-            let full_price = pool.leavers.price(pool.assets, pool.shares);
-            let least = full_price.shares_worth(value, Round::Up).min(shares);
+            let full_price = pool.full_price();
             // A leaver who names its least amount may give up the rest.
-            let is_noted = pool.leavers.admit(self.context, value, shares, least);
-            require(is_noted || min_amount > 0, "too many have left while loans are in doubt");
+            if !pool.leavers.admit(self.context, value, shares, full_price) && min_amount <= 0 {
+                value = (pool.leavers.admit_to_group(self.context, value, shares, full_price))
+                    .unwrap_or_else(|| abort("too many have left while loans are in doubt"));
+            }
         }
+        let amount = value + claimed;
         self.pool.swap(-value, -shares);
         act::pay(supplier, amount);
         Outcome { shares, amount, debt: 0 }

@@ -20,6 +20,8 @@ pub struct Valuation {
     /// With every loan counted in full.
     pub assets: Atoms,
     pub shares: i128,
+    /// Those that groups of leavers would get back now.
+    due_to_groups: i128,
     /// What secured loans owe beyond their collateral.
     pub shortfall: Atoms,
     /// Their debts, if the vault gives no price.
@@ -41,11 +43,16 @@ impl Valuation {
 
     /// Dust goes against whoever moves: unpriced loans count in full here, and as nothing below.
     pub fn entry_price(&self) -> SharePrice {
-        SharePrice::of_ledger(self.assets - self.shortfall, self.shares)
+        SharePrice::of_ledger(self.assets - self.shortfall, self.shares + self.due_to_groups)
     }
 
     pub fn exit_price(&self) -> SharePrice {
-        SharePrice::of_ledger(self.assets - self.doubt(), self.shares)
+        SharePrice::of_ledger(self.assets - self.doubt(), self.shares + self.due_to_groups)
+    }
+
+    /// With every loan counted in full.
+    pub fn full_price(&self) -> SharePrice {
+        self.leavers.price(self.assets, self.shares)
     }
 }
 
@@ -62,7 +69,8 @@ impl Lender<'_> {
             Some(None) => (0, self.pool.atoms(secured.units, Round::Up)),
         };
         let (assets, leavers) = (idle + self.pool.atoms(debt_units, Round::Down), Leavers::load());
-        let mut pool = Valuation { assets, shares, shortfall, unpriced, uncovered, leavers };
+        let mut pool =
+            Valuation { assets, shares, due_to_groups: 0, shortfall, unpriced, uncovered, leavers };
         let price = pool.leavers.price(assets - pool.doubt(), shares);
         let is_final = pool.is_dust(pool.doubt());
         let returned = holdings::give_back(&pool.leavers.settle(price, is_final));
@@ -70,6 +78,7 @@ impl Lender<'_> {
             self.pool.swap(0, returned);
             pool.shares += returned;
         }
+        pool.due_to_groups = pool.leavers.due_to_groups(price);
         pool
     }
 

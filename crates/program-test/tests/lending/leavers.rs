@@ -1,7 +1,10 @@
 //! Suppliers who leave while loans are short or in doubt.
 
 use crate::world::*;
-use kestrel_examples::lender::{CREDIT_LINES_MAX, Command, LEAVERS_MAX, Loans};
+use kestrel_examples::Load;
+use kestrel_examples::lender::{
+    self, CREDIT_LINES_MAX, Command, GROUPS_MAX, LEAVERS_MAX, Loans, Outcome,
+};
 use kestrel_program_test::*;
 use rand::{Rng, SeedableRng};
 
@@ -158,20 +161,117 @@ fn the_most_leavers_get_their_shares_back_in_one_call_after_every_line_has_died(
     let mut world = World::new();
     let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
     world.open_secured_pool(&lines);
-    world.pledge(world.alice, 100_000);
-    world.run(world.alice, Command::Borrow { amount: 50_000 });
-    let leavers = Vec::from_iter((0..LEAVERS_MAX).map(|_| world.new_supplier(10_000)));
+    world.pledge(world.alice, 2_200_000);
+    world.vault_buys(4_400);
+    let leavers = Vec::from_iter((0..LEAVERS_MAX).map(|_| world.new_supplier(100)));
+    let late = Vec::from_iter((0..=GROUPS_MAX).map(|_| world.new_supplier(10_000)));
+    world.run(world.alice, Command::Borrow { amount: 1_080_000 });
     lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 100 }));
-    world.pause(true);
+    let mut mark = 780;
+    world.move_mark(mark);
     let paid = Vec::from_iter(leavers.iter().map(|&leaver| world.withdraw_all(leaver)));
-    let refusal = world.abort_message(world.supplier, Command::Withdraw { shares: 1_000_000 });
-    assert_eq!(refusal, "too many have left while loans are in doubt");
+    // Each fall of the price by over a tenth takes another group.
+    let (mut worth, mut paid_late) = (i128::MAX / 1_000, Vec::new());
+    for &leaver in &late {
+        while world.value(world.supplier) > worth * 895 / 1_000 {
+            mark -= 1;
+            world.move_mark(mark);
+        }
+        worth = world.value(world.supplier);
+        let shares = world.balance(leaver).shares;
+        paid_late.push(world.try_run(leaver, Command::Withdraw { shares }));
+    }
+    let refusal = Revert::Aborted("too many have left while loans are in doubt".into());
+    assert_eq!(paid_late[GROUPS_MAX].outcome, Err(refusal));
     world.run(world.supplier, Command::WithdrawAtLeast { shares: 10_000_000, min_amount: 1 });
 
     lines.iter().for_each(|&line| world.drain(line, 0));
-    world.pause(false);
+    world.move_mark(1_000);
+    let stayed = world.value(world.supplier);
+    assert!((994_000..995_000).contains(&stayed), "{stayed}");
     for place in [0, LEAVERS_MAX - 1] {
-        assert_about(paid[place] + world.value(leavers[place]), 10_000 - 6_400 / 228);
+        assert_about(paid[place] + world.value(leavers[place]), stayed / 10_000);
+    }
+    for place in [0, GROUPS_MAX - 1] {
+        let paid = output::<Outcome>(&paid_late[place]).amount;
+        assert_about(paid + world.value(late[place]), stayed / 100);
+    }
+}
+
+/// Fills every leaver's place with a crumb, once `doubt` has made a loan short.
+fn crowd_out(world: &mut World, doubt: impl FnOnce(&mut World)) {
+    let crumbs = Vec::from_iter((0..128).map(|_| world.new_supplier(10)));
+    doubt(world);
+    for crumb in crumbs {
+        let shares = world.balance(crumb).shares;
+        world.run(crumb, Command::WithdrawAtLeast { shares, min_amount: 1 });
+    }
+}
+
+/// Loans are half of the pool, so its price falls and rises by up to a third.
+#[test]
+fn those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay() {
+    for seed in 0..6 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::new();
+        world.open_secured_pool(&[]);
+        world.pledge(world.alice, 2_000_000);
+        world.vault_buys(4_000);
+        let [stayer, leavers @ ..] = [(); 41].map(|()| world.new_supplier(25_000));
+        world.run(world.alice, Command::Borrow { amount: 1_000_000 });
+        crowd_out(&mut world, |it| it.move_mark(700));
+        let paid = leavers.map(|leaver| {
+            world.move_mark(random.random_range(600..750));
+            let (own, others) = (world.value(leaver), world.value(stayer));
+            let paid = world.withdraw_all(leaver);
+            assert!((own * 8 / 10 - 1..=own).contains(&paid), "seed {seed}: {paid} of {own}");
+            assert_about(world.value(stayer), others);
+            paid
+        });
+        let borrow = lender::call(world.pool, Command::Borrow { amount: 1 }, Load::default());
+        let gas = Gas(10_000_000);
+        let refused =
+            world.venue.run(world.alice, Call { gas_limit: gas, late_gas_limit: gas, ..borrow });
+        assert_eq!(
+            refused.outcome,
+            Err(Revert::Aborted("too many suppliers wait for shares".into()))
+        );
+        let mark = random.random_range(750..850);
+        world.move_mark(mark);
+        world.bid(4_000, mark);
+        world.try_run(world.maker, Command::Enforce { borrower: world.alice.0 });
+        let stayed = world.value(stayer);
+        for (leaver, paid) in leavers.into_iter().zip(paid) {
+            let total = paid + world.withdraw_all(leaver);
+            assert!((total - stayed).abs() <= 4, "seed {seed}: {total} against {stayed}");
+        }
+    }
+}
+
+#[test]
+fn a_group_shares_in_what_is_repaid_as_far_as_it_bore_the_default() {
+    let mut world = World::new();
+    let lines = [(); 2].map(|()| world.venue.open_account(RICH));
+    world.open_secured_pool(&lines);
+    let [early, other, late] = [200_000, 300_000, 500_000].map(|it| world.new_supplier(it));
+    lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 500_000 }));
+    crowd_out(&mut world, |it| lines.iter().for_each(|&line| it.drain(line, 400_000)));
+    let paid = [early, other].map(|leaver| world.withdraw_all(leaver));
+    world.drain(lines[0], 0);
+    let paid_late = world.withdraw_all(late);
+    for line in lines {
+        world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+        world.run(line, Command::Repay);
+    }
+    let totals = [(early, paid[0]), (other, paid[1]), (late, paid_late), (world.supplier, 0)].map(
+        |(supplier, paid)| match world.balance(supplier).shares {
+            0 => paid + world.run(supplier, Command::Claim).amount,
+            _ => paid + world.withdraw_all(supplier),
+        },
+    );
+    for (total, supplied) in totals.into_iter().zip([200_000, 300_000, 500_000, 1_000_000]) {
+        // Each crumb has left up to an atom behind.
+        assert!((0..128).contains(&(total - supplied)), "{totals:?}");
     }
 }
 
