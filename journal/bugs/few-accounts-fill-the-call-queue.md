@@ -6,8 +6,9 @@
 
 **Cause.** Limits count towards the bounds, while only use is paid for, and one sender may fill a twenty-fifth.
 
-**Fix.** Under rules 4 a sender with nothing queued may pass the common bound by a fifth. Filling that took only 200 more accounts, so a first call with the default gas and a small input now has room beside 50,000 others. Charging for limits lost: a redemption needs a high one, and seldom uses it.
+**Fix.** Under rules 4, others' gas limits do not count against a sender's first eight calls. Only the queue's bytes do, which must really be sent.
+A first fix gave first calls a higher bound, and 225 accounts filled that. Charging for limits lost: a redemption needs a high one, and seldom uses it.
 
-**Test.** `a_full_queue_still_takes_each_senders_first_call_up_to_a_second_bound`.
+**Test.** `no_number_of_senders_can_fill_the_queue_with_gas_limits_for_anothers_first_calls`.
 
-**Cost.** The queue may be a call longer for each sender. Some 225 accounts can still keep out second calls, deployments and calls of over 50,000,000 gas.
+**Cost.** The queue may be eight calls longer for each sender, and hold 1 GB of large calls where it held 300 MB.

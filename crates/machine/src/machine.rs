@@ -213,6 +213,7 @@ impl Machine {
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         if self.exchange.time() < self.head.time {
             self.leases.step_back(self.head.time - self.exchange.time());
+            self.slow.step_back(self.head.time - self.exchange.time());
         }
         self.move_cutoff(self.exchange.time());
         if let Some(lineup) = self.lineup.take() {

@@ -183,8 +183,14 @@ impl Machine {
         account: AccountId,
         viewer: Option<AccountId>,
     ) -> Result<AccountInfo, Reject> {
-        if viewer == Some(self.known(account)?) || self.slow.is_open(account, viewer) {
+        if viewer == Some(self.known(account)?) || self.slow.program(account).is_some() {
             self.exchange.account(account)
+        } else if self.slow.is_open(account, viewer) {
+            let all = self.exchange.account(account)?;
+            Ok(match self.rules().hides_sound_pools() {
+                true => AccountInfo { open_orders: 0, dead_man: None, ..all },
+                false => all,
+            })
         } else if self.rules().hides_sound_pools() {
             Ok(self.exchange.liquidatable_part(account).ok_or(Reject::NotPermitted)?.0)
         } else if self.exchange.is_liquidatable(account) {

@@ -20,8 +20,13 @@ impl Model {
             }
             Query::ShownAccount { account, viewer } => {
                 let info = exchange.account_info(account)?;
-                let is_open = viewer == Some(account) || self.now.is_open(account, viewer);
-                Reply::Account(if is_open { info } else { exchange.public_part(account)?.0 })
+                Reply::Account(if viewer == Some(account) || self.now.is_open(account, None) {
+                    info
+                } else if self.now.is_open(account, viewer) {
+                    AccountInfo { open_orders: 0, dead_man: None, ..info }
+                } else {
+                    exchange.public_part(account)?.0
+                })
             }
             Query::Viewers(who) => Reply::Accounts(
                 exchange.check_account(who).ok().map(|()| self.now.viewers_of(who))?,

@@ -10,8 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 /// Bounds on the queue's weight and late gas for one sender, and on its weight for all.
 const SENDER_MAX: (u64, u64) = (10_000_000_000, 1_000_000_000);
 const QUEUE_WEIGHT_MAX: u64 = 250_000_000_000;
-const QUEUE_WEIGHT_MAX_FOR_A_FIRST_CALL: u64 = 300_000_000_000;
-const QUEUE_WEIGHT_MAX_FOR_A_SMALL_ONE: u64 = 3_000_000_000_000;
 const WEIGHT_PER_PRICE_STEP: u64 = 10_000_000_000;
 
 /// All that a call can change, in both lanes.
@@ -133,15 +131,14 @@ impl SlowLane {
         let all = || self.queue.iter().chain([&new]);
         let own = load(all().filter(|queued| queued.sender == sender));
         let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;
-        let is_first = self.queue.iter().all(|queued| queued.sender != sender);
-        let is_small =
-            call.gas_limit.0 <= 50_000_000 && call.input.len() + code_bytes(call) <= 1_000;
-        let most = match (is_first, is_small) {
-            (false, _) => QUEUE_WEIGHT_MAX,
-            (true, false) => QUEUE_WEIGHT_MAX_FOR_A_FIRST_CALL,
-            (true, true) => QUEUE_WEIGHT_MAX_FOR_A_SMALL_ONE,
+        let bytes = |call: &Call| (200 + call.input.len() + code_bytes(call)) as u64;
+        let has_room = if all().filter(|queued| queued.sender == sender).count() <= 8 {
+            let most = if bytes(call) <= 1_200 { 3_000_000_000 } else { 1_000_000_000 };
+            all().map(|queued| bytes(&queued.call)).sum::<u64>() <= most
+        } else {
+            load(all()).0 <= QUEUE_WEIGHT_MAX
         };
-        need(fits && load(all()).0 <= most, Reject::QueueFull)?;
+        need(fits && has_room, Reject::QueueFull)?;
         let result_at = now.exchange.events.len();
         now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
         let result = Event::Queued { call: new.id, ahead: self.queue.len() as u32 };

@@ -11,21 +11,17 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// The bounds for one sender and for all. Limits are several times what most calls use, so a bound
 /// on everyone's late gas would refuse calls for which the window has room.
-const LOADS_MAX: [Load; 2] = [
-    Load { weight: 10_000_000_000, late: 1_000_000_000 },
-    Load { weight: 250_000_000_000, late: u64::MAX },
-];
-/// The weight beyond that which only senders with nothing queued can use, so that a few cannot shut out all.
-const FIRST_CALLS: Load = Load { weight: 50_000_000_000, late: 0 };
-/// The same for a call of the usual size, which has room even if every other maker has queued one.
-const USUAL_FIRST_CALLS: Load = Load { weight: 2_750_000_000_000, late: 0 };
-const USUAL_GAS_MAX: Gas = Gas(50_000_000);
-const USUAL_BYTES_MAX: u64 = BYTES_PER_CALL + 1_000;
+const LOADS_MAX: [Load; 2] =
+    [Load::bound(10_000_000_000, 1_000_000_000), Load::bound(250_000_000_000, u64::MAX)];
+/// A gas limit costs nothing unless it is used, so others' limits do not count against this many of a
+/// sender's calls. Only the queue's memory does, of which small calls may have more.
+const FIRST_CALLS: u64 = 8;
+const BYTES_MAX: u64 = 1_000_000_000;
+const BYTES_MAX_IF_SMALL: u64 = 3_000_000_000;
+const SMALL_BYTES_MAX: u64 = BYTES_PER_CALL + 1_000;
 /// The bounds up to rules 3.
-const LOADS_MAX_3: [Load; 2] = [
-    Load { weight: 10_000_000_000, late: 2_000_000_000 },
-    Load { weight: 250_000_000_000, late: 40_000_000_000 },
-];
+const LOADS_MAX_3: [Load; 2] =
+    [Load::bound(10_000_000_000, 2_000_000_000), Load::bound(250_000_000_000, 40_000_000_000)];
 /// Counting bytes as gas lets one bound cover the queue's memory too.
 const WEIGHT_PER_BYTE: u64 = 1_000;
 const BYTES_PER_CALL: u64 = 200;
@@ -73,7 +69,7 @@ impl Queued {
     }
 
     fn load(&self) -> Load {
-        Load { weight: self.weight(), late: self.call.late_gas_limit.0 }
+        Load { weight: self.weight(), late: self.call.late_gas_limit.0, calls: 1 }
     }
 }
 
@@ -109,15 +105,28 @@ impl Row for QueueRow {
 struct Load {
     weight: u64,
     late: u64,
+    calls: u64,
 }
 
 impl Load {
+    const fn bound(weight: u64, late: u64) -> Self {
+        Self { weight, late, calls: 0 }
+    }
+
     fn plus(self, other: Self) -> Self {
-        Self { weight: self.weight + other.weight, late: self.late + other.late }
+        Self {
+            weight: self.weight + other.weight,
+            late: self.late + other.late,
+            calls: self.calls + other.calls,
+        }
     }
 
     fn minus(self, other: Self) -> Self {
-        Self { weight: self.weight - other.weight, late: self.late - other.late }
+        Self {
+            weight: self.weight - other.weight,
+            late: self.late - other.late,
+            calls: self.calls - other.calls,
+        }
     }
 
     fn tenths_of(self, bound: Self) -> u64 {
@@ -179,11 +188,14 @@ impl Queue {
     pub fn has_room_for(&self, call: &Queued, rules: Rules) -> bool {
         let [own_max, all_max] = if rules.prices_floods() { LOADS_MAX } else { LOADS_MAX_3 };
         let own = self.own_load(call.sender);
-        let is_first = own.weight == 0 && rules.prices_floods();
-        let is_usual = call.call.gas_limit <= USUAL_GAS_MAX && call.bytes() <= USUAL_BYTES_MAX;
-        let spare = if is_usual { USUAL_FIRST_CALLS } else { FIRST_CALLS };
-        let all_max = if is_first { all_max.plus(spare) } else { all_max };
-        own.plus(call.load()).within(own_max) && self.load.plus(call.load()).within(all_max)
+        let is_first = own.calls < FIRST_CALLS && rules.prices_floods();
+        let bytes_max =
+            if call.bytes() <= SMALL_BYTES_MAX { BYTES_MAX_IF_SMALL } else { BYTES_MAX };
+        let fits = match is_first {
+            true => self.bytes + call.bytes() <= bytes_max,
+            false => self.load.plus(call.load()).within(all_max),
+        };
+        fits && own.plus(call.load()).within(own_max)
     }
 
     fn own_load(&self, sender: AccountId) -> Load {

@@ -66,7 +66,7 @@ pub enum Query {
     /// Gives [`Reply::Contexts`].
     Contexts,
     /// An account, if it is public or shown to `viewer`. A gateway asks this for a client that
-    /// lacks the account's key. Gives [`Reply::Account`].
+    /// lacks the account's key, and is told of no orders and no dead-man time. Gives [`Reply::Account`].
     ShownAccount { account: AccountId, viewer: Option<AccountId> },
     /// Whom an account is shown to. Gives [`Reply::Accounts`].
     Viewers(AccountId),

@@ -30,6 +30,7 @@ impl Engine {
                 check_amount(amount)?;
                 self.venue.insurance += amount;
                 self.venue.net_deposits += amount;
+                self.repay_old_debt();
             }
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),

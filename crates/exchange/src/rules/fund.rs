@@ -55,6 +55,14 @@ impl Engine {
         self.venue.fund.old_debt = self.venue.fund.old_debt.clamp(least, most);
     }
 
+    /// Call it after the fund has had income, or the next loss could pass for the debt that this repaid.
+    pub(super) fn repay_old_debt(&mut self) {
+        if self.venue.fund.old_debt > Atoms::ZERO {
+            let most = (-self.insurance_span()[0]).max(Atoms::ZERO);
+            self.venue.fund.old_debt = self.venue.fund.old_debt.min(most);
+        }
+    }
+
     /// Closes the fund's losing positions, for what it lacks.
     pub(super) fn deleverage(&mut self, out: &mut Output) -> Deleveraged {
         let lack = -(self.insurance_span()[1] + self.venue.fund.old_debt);

@@ -68,7 +68,12 @@ impl Engine {
             }
             (matched.steps, matched.met) = (matched.steps + 1, matched.met + 1);
             self.expect_fills();
+            let met = matched.met;
             self.meet(taker, slot, &mut matched, out);
+            // A program that bounds its steps counts on that to bound its gas.
+            if self.action.is_some_and(|it| it.steps.is_some()) {
+                matched.steps = steps_max.min(matched.steps + matched.met - met);
+            }
         }
         if let Some(action) = &mut self.action {
             action.steps = action.steps.map(|it| it - u64::from(matched.steps));

@@ -14,13 +14,17 @@ impl Engine {
 
         // Time may have stood still for hours, so the age of a mark from the future is unknown.
         let stale = Millis(to.0.saturating_sub(limits.price_age_max.0).saturating_sub(1));
+        let back = |time: Millis| Millis(time.0.saturating_sub((from - to).0));
         for market in &mut self.markets {
-            market.mark_time = if market.mark_time > to { stale } else { market.mark_time };
+            // No price gets younger.
+            for time in market.feed.price_times().chain([&mut market.mark_time]) {
+                *time = if *time > to { back(*time).min(stale) } else { back(*time) };
+            }
             market.feed.step_back(to, stale);
         }
         // A switch keeps the time that it had left. Too early cancels orders; too late loses money.
         for (at, account) in self.dead_men.clone() {
-            let dead_man = Some(Millis(at.0.saturating_sub((from - to).0)));
+            let dead_man = Some(back(at));
             self.set_account(account, AccountRow { dead_man, ..*self.account_row(account) });
         }
     }

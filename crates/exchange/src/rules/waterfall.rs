@@ -62,6 +62,7 @@ impl Engine {
         if is_paid_for {
             self.sell_for_fund(out);
         }
+        self.repay_old_debt();
         self.venue.fund.is_behind = !(is_paid_for && closed_all);
 
         // Any sooner, the order of a round would decide whether it pays for its owner's cross pool.

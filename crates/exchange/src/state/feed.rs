@@ -235,12 +235,16 @@ impl Feed {
         jumps.chain(self.left.filter(|_| is_halted).into_iter().flat_map(|left| left.span))
     }
 
+    /// When each price that may yet become the mark was sent.
+    pub fn price_times(&mut self) -> impl Iterator<Item = &mut Millis> {
+        let jumps = self.jump.iter_mut().chain(&mut self.further).map(|jump| &mut jump.latest.time);
+        self.votes.iter_mut().map(|vote| &mut vote.time).chain(jumps)
+    }
+
     /// Makes what was sent after `to` as old as `stale`.
     pub fn step_back(&mut self, to: Millis, stale: Millis) {
-        let jumps = self.jump.iter_mut().chain(&mut self.further).map(|jump| &mut jump.latest.time);
-        let times = self.votes.iter_mut().map(|vote| &mut vote.time).chain(jumps);
-        let times = times.chain(self.left.iter_mut().map(|left| &mut left.time));
-        times.filter(|time| **time > to).for_each(|time| *time = stale);
+        self.price_times().filter(|time| **time > to).for_each(|time| *time = stale);
+        self.left.iter_mut().filter(|left| left.time > to).for_each(|left| left.time = stale);
         // Under a long age limit `stale` is long ago, which would free a lone key.
         self.last_agreed.iter_mut().for_each(|agreed| agreed.time = agreed.time.min(to));
     }

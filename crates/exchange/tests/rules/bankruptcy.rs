@@ -245,6 +245,33 @@ fn the_funds_income_repays_debt() {
 }
 
 #[test]
+fn debt_that_has_just_been_repaid_does_not_come_back_with_a_crash() {
+    for (repaid, left) in [(400, 0), (300, 100)] {
+        let mut desk = in_debt(FREE);
+        desk.admin(Admin::FundInsurance(Atoms(repaid)));
+        desk.script("mark 0 80\n close");
+        assert_eq!(pair_and_debt(&desk), [0, 1_100, left]);
+    }
+}
+
+#[test]
+fn nor_does_debt_that_a_liquidations_fee_has_just_repaid() {
+    let mut desk = in_debt(MarketTerms { liquidation_fee: Ppm(10_000), ..FREE });
+    desk.script("4 sell 10@100 m1\n 2 buy 10@100 m1\n 2 sell 190@100 m1\n 5 buy 190@100 m1");
+    desk.script("4 buy 10@91");
+    desk.step(|exchange, out| {
+        exchange.apply(
+            AccountId::VENUE,
+            &Op::SetPrices([(MarketId(0), Ticks(91))].into_iter().collect()),
+            out,
+        )
+    });
+    assert_eq!(desk.exchange.venue().debt(), Atoms(390));
+    desk.script("mark 1 120\n close");
+    assert_eq!(desk.exchange.venue().debt(), Atoms(390));
+}
+
+#[test]
 fn old_debt_is_not_charged_to_later_gains() {
     let mut desk = in_debt(FREE);
     desk.script("mark 0 80\n close");

@@ -29,6 +29,27 @@ fn a_mark_from_the_future_is_stale_until_the_next_price() {
 }
 
 #[test]
+fn a_step_back_makes_no_mark_younger() {
+    let (mut desk, _) = ahead();
+    let priced = desk.exchange.time().0;
+    for time in [priced + 20_000, priced + 1_000, priced - 30_000, priced - 33_000] {
+        close_at(&mut desk, time);
+        desk.script("1 buy 1@9000 => 1 StalePrice");
+    }
+}
+
+#[test]
+fn nor_does_it_lessen_the_doubt_in_one_that_has_long_been_stale() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[10_000], &[200_000, RICH]);
+    close_at(&mut desk, 9 * HOUR);
+    desk.script("mark 0 10000\n 2 sell 10@10000\n 1 buy 10@10000");
+    close_at(&mut desk, 11 * HOUR + HOUR / 2);
+    let before = desk.account(1).withdrawable;
+    close_at(&mut desk, 8 * HOUR);
+    assert_eq!(desk.account(1).withdrawable, before);
+}
+
+#[test]
 fn a_dead_man_switch_keeps_the_time_that_it_had_left() {
     let (mut desk, now) = ahead();
     desk.apply(3, Op::SetDeadMan { at: Some(desk.exchange.time() + Millis(10_000)) });

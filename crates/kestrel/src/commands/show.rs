@@ -128,7 +128,8 @@ fn account_text(account: &AccountInfo, markets: &Markets) -> String {
         ("initial margin", money(account.initial_margin)),
         ("maintenance margin", money(account.maintenance_margin)),
         ("withdrawable", money(account.withdrawable)),
-        ("open orders", account.open_orders.to_string()),
+        // A viewer is told of none.
+        ("open orders", or_dash(Some(account.open_orders).filter(|count| *count > 0))),
         ("dead-man switch (ms)", or_dash(account.dead_man)),
     ]);
     let header = ["market", "position", "cost", "unrealised", "funding", "leverage", "isolated"];

@@ -78,8 +78,8 @@ fn fill_the_queue(rules: Rules, last_escrows: [Atoms; 2]) {
     let escrows: Vec<_> = (1..=30).map(&mut fill).collect();
     assert_eq!((escrows[0].len(), &escrows[0][..4]), (39, &[Atoms(2_500_000); 4][..]));
     assert_eq!([escrows[0][38], escrows[1][38]], last_escrows);
-    // Those who came too late each get one call in, under the newest rules.
-    let admitted = if rules == Rules(3) { 999 } else { 999 + 4 };
+    // Those who came too late each get eight calls in, under the newest rules.
+    let admitted = if rules == Rules(3) { 999 } else { 999 + 4 * 8 };
     assert_eq!(escrows.concat().len(), admitted);
     assert_eq!(offer(&mut venue, AccountId(30), heavy.clone()), Err(Reject::QueueFull));
     assert_eq!(venue.settle().len(), admitted);
@@ -87,20 +87,20 @@ fn fill_the_queue(rules: Rules, last_escrows: [Atoms; 2]) {
 }
 
 #[test]
-fn a_full_queue_still_takes_each_senders_first_call_up_to_a_second_bound() {
-    let mut venue = Venue::new(250);
+fn no_number_of_senders_can_fill_the_queue_with_gas_limits_for_anothers_first_calls() {
+    let mut venue = Venue::new(251);
     let program = venue.deploy(probe::deploy(&[]));
     let heavy = with_gas(program, 250_000_000, 0);
     let mut fill = |sender| {
         std::iter::from_fn(|| offer(&mut venue, AccountId(sender), heavy.clone()).ok()).count()
     };
     let admitted: Vec<_> = (1..=250).map(&mut fill).collect();
-    assert_eq!(admitted[26..], [[1; 199].as_slice(), &[0; 25]].concat());
-    let usual = with_gas(program, 50_000_000, 10_000_000);
-    for sender in (226..=250).map(AccountId) {
-        let [first, second] = [(); 2].map(|()| offer(&mut venue, sender, usual.clone()));
-        assert_eq!((first.is_ok(), second), (true, Err(Reject::QueueFull)), "{sender}");
+    assert_eq!(admitted[26..], [8; 224]);
+    let (last, usual) = (AccountId(251), with_gas(program, 50_000_000, 10_000_000));
+    for call in [probe::deploy(&[]), heavy].into_iter().chain(vec![usual.clone(); 6]) {
+        assert!(offer(&mut venue, last, call).is_ok());
     }
+    assert_eq!(offer(&mut venue, last, usual), Err(Reject::QueueFull));
 }
 
 #[test]

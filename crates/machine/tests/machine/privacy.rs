@@ -65,6 +65,21 @@ fn set_viewer(venue: &mut Venue, viewer: AccountId, sees: bool) {
 }
 
 #[test]
+fn a_viewer_sees_neither_the_count_of_orders_nor_the_dead_man_time() {
+    let (mut venue, _) = with_probe(Rules::NEWEST);
+    set_viewer(&mut venue, CAROL, true);
+    let at = Some(venue.machine.head().time + Millis(60_000));
+    venue.send(BOB, [limit(2, Side::Buy, MARK - 1, 1_000), Op::SetDeadMan { at }]);
+    let own = venue.account(BOB);
+    assert_eq!((own.open_orders, own.dead_man), (1, at));
+    let viewed = AccountInfo { open_orders: 0, dead_man: None, ..own.clone() };
+    for (viewer, shown) in [(BOB, own), (CAROL, viewed)] {
+        let query = Query::ShownAccount { account: BOB, viewer: Some(viewer) };
+        assert_eq!(venue.ask(query), Reply::Account(shown));
+    }
+}
+
+#[test]
 fn a_program_sees_its_caller_and_programs_and_nobody_else() {
     let (mut venue, program) = with_probe(Rules(2));
     assert!(sees(&mut venue, CAROL, program, BOB), "stored logs replay as they ran");

@@ -74,6 +74,26 @@ fn a_call_that_expires_during_an_outage_takes_no_money() {
 }
 
 #[test]
+fn a_queued_call_keeps_the_time_that_it_had_left_when_the_time_steps_back() {
+    let (mut venue, program) = with_probe();
+    let close_at = |venue: &mut Venue, time| {
+        venue.apply(Entry::Close { block: venue.machine.head().id.next().number, time });
+    };
+    let right = venue.machine.head().time + Millis(BLOCK_MS);
+    let fast = right + Millis(3_600_000);
+    close_at(&mut venue, fast);
+    for life in [2_500, 60_000] {
+        let call = Op::Call(call(program, &[], Grant::default()).into());
+        venue.send(BOB, [call, expire(None, fast + Millis(life))]);
+    }
+    for passed in (0..9).map(|it| Millis(it * 1_000)) {
+        close_at(&mut venue, right + passed);
+    }
+    venue.seal_all();
+    assert_eq!(reverts(&venue.seal(2)), [Some(Revert::Expired), None]);
+}
+
+#[test]
 fn a_request_can_give_its_own_call_an_expiry_and_no_other() {
     let (mut venue, program) = with_probe();
     let call = |program| Op::Call(call(program, &[], Grant::default()).into());

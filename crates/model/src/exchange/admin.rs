@@ -60,6 +60,7 @@ impl Exchange {
             Admin::FundInsurance(amount) => {
                 check_amount(amount.0)?;
                 self.fund.untold += amount.0;
+                self.repay_old_debt();
                 self.net_deposits += amount.0;
             }
             Admin::WithdrawFees(_) | Admin::PauseProgram { .. } | Admin::GrantOwner { .. } => {

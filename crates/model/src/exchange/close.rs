@@ -73,11 +73,16 @@ impl Exchange {
     fn step_back(&mut self, to: Millis) {
         let from = std::mem::replace(&mut self.now, to);
         self.furthest_time = self.furthest_time.max(from);
-        let stale = i128::from(to.0) - i128::from(self.limits.price_age_max.0) - 1;
+        let stale = Millis(to.0.saturating_sub(self.limits.price_age_max.0).saturating_sub(1));
         for market in &mut self.markets {
             market.oracle.last_agreed.iter_mut().for_each(|(_, since)| *since = to.min(*since));
-            for time in market.oracle.times().into_iter().chain([&mut market.mark_time]) {
-                *time = if *time > to { Millis(stale.max(0) as u64) } else { *time };
+            let (left, prices) = market.oracle.times();
+            if *left > to {
+                *left = stale;
+            }
+            for time in prices.into_iter().chain([&mut market.mark_time]) {
+                let as_old = Millis(time.0.saturating_sub(from.0 - to.0));
+                *time = if *time > to { as_old.min(stale) } else { as_old };
             }
         }
         let switches = self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut());

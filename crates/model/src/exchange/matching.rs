@@ -131,7 +131,13 @@ impl Exchange {
             } else {
                 self.steps += 1;
             }
-            sweep.met += 1 + std::mem::take(&mut self.pull_work);
+            let pull_work = std::mem::take(&mut self.pull_work);
+            sweep.met += 1 + pull_work;
+            if self.steps_allowed.is_some() {
+                let counted = pull_work.min(last_step - self.steps);
+                // An action's work is the sum of the two.
+                (self.steps, self.removals) = (self.steps + counted, self.removals - counted);
+            }
             match meeting {
                 Meeting::Removed => {}
                 Meeting::Passed => _ = passed.insert(resting.id),

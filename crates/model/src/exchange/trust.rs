@@ -315,11 +315,10 @@ impl Oracle {
         self.jumps.first().filter(|_| !self.has_just_stood).map(|jump| jump.price)
     }
 
-    /// Every time that it holds.
-    pub fn times(&mut self) -> Vec<&mut Millis> {
-        let mut times = vec![&mut self.left.1];
-        times.extend(self.votes.values_mut().map(|(_, time)| time));
-        times.extend(self.jumps.iter_mut().map(|jump| &mut jump.time));
-        times
+    /// When it last left a mark, and the times of its prices.
+    pub fn times(&mut self) -> (&mut Millis, Vec<&mut Millis>) {
+        let mut prices = Vec::from_iter(self.votes.values_mut().map(|(_, time)| time));
+        prices.extend(self.jumps.iter_mut().map(|jump| &mut jump.time));
+        (&mut self.left.1, prices)
     }
 }

@@ -65,6 +65,7 @@ impl Exchange {
         if losses_are_placed {
             self.sell_the_funds_positions();
         }
+        self.repay_old_debt();
         self.clear_leftovers();
         self.fund.spent.dust = self.dust;
         (self.steps, self.dust) = block;
@@ -233,6 +234,10 @@ impl Exchange {
         }
         let [most, least] = self.insurance_seen().map(|equity| (-equity).max(0));
         self.fund.old_debt = self.fund.old_debt.clamp(least, most);
+    }
+
+    pub(super) fn repay_old_debt(&mut self) {
+        self.fund.old_debt = self.fund.old_debt.min((-self.insurance_seen()[0]).max(0));
     }
 
     fn sell_the_funds_positions(&mut self) {

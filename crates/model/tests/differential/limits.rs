@@ -208,7 +208,7 @@ fn the_call_queue_fills_and_its_price_rises() {
     (1..=30).for_each(|sender| log.ops(sender, vec![Op::Call(call.clone().into()); 41]));
     (0..10).for_each(|_| _ = log.close(100, 0));
     let seen = log.agree();
-    assert_eq!((seen["Committed"], seen["QueueFull"]), (1 + 1_003, 30 * 41 - 1_003));
+    assert_eq!((seen["Committed"], seen["QueueFull"]), (1 + 1_031, 30 * 41 - 1_031));
 }
 
 #[test]

@@ -88,3 +88,19 @@ fn makers_whose_positions_end_bring_none_of_their_many_exit_orders_into_the_way(
     world.venue.next_boundary();
     assert!(owners.iter().all(|owner| world.venue.orders(*owner).is_empty()));
 }
+
+#[test]
+fn protections_that_a_turn_sets_off_in_many_markets_do_not_use_up_its_gas() {
+    let (mut world, shares, _) = behind_dust(0, |it| it.manager);
+    (2..250).for_each(|_| _ = world.venue.list_market(Ticks(1_000)));
+    let protection =
+        Protection { window: Millis(1_000), size: Some(Atoms(1)), net: None, freeze: None };
+    for _ in 0..100 {
+        let owner = world.venue.open_account(RICH);
+        let protect = Op::Protect { market: None, protection: Some(protection.into()) };
+        assert_eq!(world.venue.send(owner, protect), [Event::Done]);
+        world.venue.place(owner, MarketId(1), Side::Buy, 1, 999);
+    }
+    assert!(paid_in_turns(&mut world, shares, 10) >= STAKE - 200_000);
+    assert!(world.worth(world.bob) >= STAKE);
+}

@@ -116,6 +116,17 @@ impl SlowLane {
         Ok(())
     }
 
+    /// The venue's time has stepped back. Each queued call keeps the time that it had left.
+    pub fn step_back(&mut self, by: Millis) {
+        if self.row.rules.expires_calls_at_settling() {
+            let Stays { expiries, edits, .. } = &mut self.stays;
+            for (call, at) in expiries {
+                let old = std::mem::replace(at, Millis(at.0.saturating_sub(by.0)));
+                edits.0.note(*call, Some(ExpiryRow(old)), Some(ExpiryRow(*at)));
+            }
+        }
+    }
+
     /// The programs that are paused now.
     pub fn paused(&self) -> impl Iterator<Item = AccountId> {
         self.stays.paused.iter().copied()
