@@ -19,4 +19,6 @@ lost, since such orders could then make a premium. An order that only doubt make
 `a_sample_removes_no_bid_that_only_doubt_makes_too_dear`.
 
 **Cost.** A close may pass 50,000 more orders, and there is one more table. Over 51,000 such orders through the mark
-still hide the depth behind them.
+still hide the depth behind them, as `tests/known/void_orders_hold_funding_at_zero.py` shows. Three more ways lost on paper. Taking no sample
+then would let their owner choose which samples count. Dooming them would remove honest exits whenever someone has used the budget up. Remembering how far
+the last sample got fails for protection, where an order's worth depends on those before it.

@@ -1,0 +1,20 @@
+# A manager's position without a bid holds up the sale of its pledge
+
+**Found by.** An independent test of the lender.
+
+**How it showed.** Half of a vault was pledged by its manager. The vault held 50,000 of a market without bids, and `Enforce` recovered nothing of 49,000.
+With a smaller position the sale goes through, and what it leaves behind goes to the other holders, who may be the manager too.
+
+**Cause.** The pledge's part of that position cannot be closed, so somebody must go on holding it.
+
+**Open.** These were worked through, and none was built.
+
+| Who holds it | Why not |
+|---|---|
+| The other holders, at the mark | Any holder can be its own lender, and would so hand them whatever it cannot sell |
+| They do, and are paid its whole value | That is today's rule. Suppliers pay, within the sale's band |
+| The same, but only from what the borrower can spare | Suppliers give nothing away, but anything above a speck then stops the sale of a short loan |
+| The pool, or whoever enforces | It needs margin. Bidding for the position does the same already |
+| The pledge, as a second class of shares | It is the one whole fix. Every price of a share, and `Unwind` itself, would have to leave those lots out for as long as nobody bids |
+
+**Test.** `tests/known/managers_position_holds_up_its_sale.py` shows it.
