@@ -26,7 +26,7 @@ mod swarm;
 mod workload;
 
 use anyhow::{Context, Result};
-use kestrel_net::{Address, ClusterConfig};
+use kestrel_net::{Address, ClusterConfig, say};
 use layout::{Layout, Part};
 use scenario::Scenario;
 use std::path::PathBuf;
@@ -124,13 +124,13 @@ pub fn run(args: BenchArgs) -> Result<()> {
     if args.dry_run {
         let scenario = &workload.scenario;
         let (layout, fingerprint) = (args.layout(scenario), scenario.fingerprint());
-        println!(
+        say!(
             "scenario {fingerprint:016x}: {} s, {} gateways, {} load threads in {} processes",
             scenario.duration_s(),
             args.gateway_count(scenario),
             layout.threads(),
             layout.processes
-        );
+        )?;
         return Ok(());
     }
     if let (Some(history), None) = (&args.history, args.load_process) {
@@ -148,7 +148,7 @@ pub fn run(args: BenchArgs) -> Result<()> {
             anyhow::ensure!(args.report.is_none(), "only part 1 writes the report");
             anyhow::ensure!(args.beside.is_none(), "only part 1 runs a command beside the load");
             let config = ClusterConfig::load(cluster)?;
-            println!("Offering part {part} of the load. The lead at {lead} shows the progress.");
+            _ = say!("Offering part {part} of the load. The lead at {lead} shows the progress.");
             loaders::Loaders::start(&args, &workload.scenario, &config, lead)?.wait()
         }
         _ => lead::run(&args, &workload),

@@ -3,7 +3,8 @@
 use crate::{Checker, Record, Replay, read_history, told::Told};
 use anyhow::Context;
 use kestrel_types::Millis;
-use std::{fs::File, io::BufWriter, path::PathBuf};
+use std::io::{BufWriter, Write};
+use std::{fs::File, path::PathBuf};
 
 /// Checks a recorded history against each promise. Fails if one was broken.
 #[derive(Debug, clap::Args)]
@@ -62,16 +63,18 @@ pub fn run(args: CheckArgs) -> anyhow::Result<()> {
     written.and_then(|()| told.map_or(Ok(()), Told::finish)).context(cannot_tell)?;
     let mut verdict = checker.finish();
     let replayed = replay.map_or(Ok(()), |replay| replay.finish(&mut verdict));
-    if args.json {
-        println!("{}", serde_json::to_string_pretty(&verdict)?);
+    let text = if args.json {
+        serde_json::to_string_pretty(&verdict)?
+    } else if verdict.violations.is_empty() {
+        format!("Checked:\n{}No promise was broken.", verdict.coverage)
     } else {
-        print!("Checked:\n{}", verdict.coverage);
-        verdict.violations.iter().for_each(|violation| println!("{violation}"));
-        if verdict.violations.is_empty() {
-            println!("No promise was broken.");
-        }
-    }
+        let violations = Vec::from_iter(verdict.violations.iter().map(ToString::to_string));
+        format!("Checked:\n{}{}", verdict.coverage, violations.join("\n"))
+    };
+    // The exit code is the verdict, even if nobody reads it.
+    let printed = writeln!(std::io::stdout(), "{text}");
     let count = verdict.violations.len() as u64 + verdict.violations_left_out;
     anyhow::ensure!(count == 0, "{count} violations");
-    replayed.context("the replay could not be finished")
+    replayed.context("the replay could not be finished")?;
+    Ok(printed?)
 }

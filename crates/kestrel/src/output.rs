@@ -4,7 +4,6 @@ use crate::markets::Markets;
 use anyhow::Result;
 use kestrel_types::{decimal::Scale, *};
 use serde::Serialize;
-use std::io::Write;
 
 /// Chooses between the two forms.
 #[derive(Clone, Copy, clap::Args)]
@@ -21,9 +20,16 @@ impl Output {
 
     /// Prints `data` on one line, or else its text.
     pub fn print(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
-        let line = if self.json { serde_json::to_string(data)? } else { text() };
-        // One write, so that a reader that stops after the first line has been given all.
-        Ok(std::io::stdout().write_all((line + "\n").as_bytes())?)
+        Ok(kestrel_net::print_line(self.line(data, text)?)?)
+    }
+
+    /// The same for a command that has had its effect, and keeps no note of it.
+    pub fn announce(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        kestrel_net::announce(self.line(data, text)?)
+    }
+
+    fn line(self, data: &impl Serialize, text: impl FnOnce() -> String) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(data)? } else { text() })
     }
 }
 

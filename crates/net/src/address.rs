@@ -1,6 +1,6 @@
 //! Where a node is: listening there, and calling there.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::select_ok;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
@@ -24,6 +24,20 @@ pub struct Address {
 }
 
 impl Address {
+    /// Refuses what is neither a name nor an IP address. [`Address::bind`] would take it for a name.
+    pub fn new(host: &str, port: u16) -> Result<Self> {
+        let host = host.trim().trim_matches(['[', ']']);
+        let is_name = host.starts_with(|it: char| it.is_ascii_alphanumeric())
+            && host.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
+        let without_zone = host.split('%').next().unwrap_or_default();
+        ensure!(
+            is_name || without_zone.parse::<IpAddr>().is_ok(),
+            "`{}` is not a host: write one name or IP address, with no scheme or space",
+            host.escape_default()
+        );
+        Ok(Self { host: host.into(), port })
+    }
+
     /// A port on this machine's loopback.
     pub fn loopback(port: u16) -> Self {
         Self { host: "127.0.0.1".into(), port }
@@ -84,9 +98,7 @@ impl std::str::FromStr for Address {
     type Err = anyhow::Error;
     fn from_str(text: &str) -> Result<Self> {
         match text.trim().rsplit_once(':').map(|(host, port)| (host, port.parse())) {
-            Some((host, Ok(port))) if !host.is_empty() => {
-                Ok(Self { host: host.trim_matches(['[', ']']).into(), port })
-            }
+            Some((host, Ok(port))) if !host.is_empty() => Self::new(host, port),
             _ => bail!("`{text}` is not an address of the form host:port"),
         }
     }

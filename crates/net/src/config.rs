@@ -1,6 +1,6 @@
 //! The cluster file: who the nodes are and where. It holds no secret, so clients get a copy.
 
-use crate::{Address, Certificate, LowestSerials, NodeName, OperatorKey, Origin};
+use crate::{Address, Certificate, LowestSerials, NodeName, OperatorKey, Origin, explain_toml};
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{AccountId, KeyGrant, NodeId, PublicKey, Role};
 use serde::{Deserialize, Serialize};
@@ -92,17 +92,8 @@ impl ClusterConfig {
     }
 
     pub(crate) fn parse(origin: Origin) -> Result<Self> {
-        let mut config: Self = toml::from_str(&origin.text).map_err(|error| {
-            // Text from a web page often has one, which the parser's report does not show.
-            let rest = error.span().and_then(|span| origin.text.get(span.start..));
-            match rest.and_then(|rest| rest.lines().next()).is_some_and(|it| it.contains('\u{a0}'))
-            {
-                true => {
-                    anyhow::Error::new(error).context("replace the no-break space with a plain one")
-                }
-                false => error.into(),
-            }
-        })?;
+        let mut config: Self =
+            toml::from_str(&origin.text).map_err(|it| explain_toml(it, &origin.text))?;
         config.dir = origin.path.parent().unwrap_or(Path::new("")).into();
         config.origin = Some(origin);
         config.check()?;

@@ -1,6 +1,6 @@
 //! Small files that appear whole or not at all, so that a command may be killed at any moment.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -14,6 +14,28 @@ pub fn read_text(path: &Path) -> std::io::Result<String> {
 /// The text of such a file: UTF-8, or whatever its byte-order mark says.
 pub fn decode_text(bytes: &[u8]) -> String {
     encoding_rs::UTF_8.decode(bytes).0.into()
+}
+
+/// The parser's report on such a file, with what it does not show.
+pub fn explain_toml(error: toml::de::Error, text: &str) -> anyhow::Error {
+    let hint = hint(&error, text);
+    anyhow!("{hint}{error}")
+}
+
+/// The same for a file whose lines must not be quoted.
+pub(crate) fn explain_secret_toml(error: toml::de::Error, text: &str) -> anyhow::Error {
+    let before = error.span().filter(|it| it.end > 0).and_then(|it| text.get(..it.start));
+    let line = before.map(|it| format!("line {}: ", it.split('\n').count()));
+    anyhow!("{}{}{}", hint(&error, text), line.unwrap_or_default(), error.message())
+}
+
+/// Text from a web page often has a space that only looks like one.
+fn hint(error: &toml::de::Error, text: &str) -> &'static str {
+    let line = error.span().and_then(|span| text.get(span.start..)?.lines().next());
+    match line.is_some_and(|it| it.contains('\u{a0}')) {
+        true => "replace the no-break space with a plain one: ",
+        false => "",
+    }
 }
 
 /// Whether a file holds anything. Version 1 left an empty one if it was killed while writing.

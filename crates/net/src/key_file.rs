@@ -1,6 +1,6 @@
 //! A user's secret key on disk.
 
-use crate::{is_written, write_secret};
+use crate::{files::explain_secret_toml, is_written, write_secret};
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use kestrel_types::{AccountId, PublicKey};
@@ -45,9 +45,8 @@ impl KeyFile {
     /// Reads a key file.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
-            // The parser's full report quotes the line, which may be the secret.
-            let key: Self = toml::from_str(&crate::read_text(path)?)
-                .map_err(|error| anyhow::anyhow!("{}", error.message()))?;
+            let text = crate::read_text(path)?;
+            let key: Self = toml::from_str(&text).map_err(|it| explain_secret_toml(it, &text))?;
             ensure!(key.version == KEY_FILE_VERSION, "unknown version {}", key.version);
             Ok(key)
         };

@@ -9,14 +9,13 @@ use crate::{amending, currency, records::beside};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_log::Membership;
-use kestrel_net::ClusterConfig;
+use kestrel_net::{ClusterConfig, announce, remark, say};
 use kestrel_records::{Location, Store};
 use kestrel_replica::{
     Copied, Copying, DUE_FILE, RULES_FILE, Verified,
     history::{Origin, Outline, Sequel},
 };
 use kestrel_types::{Boundary, NodeId, StateHash};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -112,18 +111,18 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
                 true => format!(r#"{{"boundary":{boundary},"hash":"{hash:032x}"}}"#),
                 false => format!("boundary {boundary} {hash:032x}"),
             };
-            printed = writeln!(std::io::stdout(), "{line}");
+            printed = say!("{line}");
         })?;
-        printed?;
         lacks.extend(verified.lacks.into_iter().chain(at_end));
         ensure!(lacks.is_empty(), "it is not whole: {}", lacks.join("; "));
         let (checkpoint, index) = (verified.checkpoint, verified.end.index);
-        eprintln!(
+        remark!(
             "the checkpoint of boundary {checkpoint} and the log up to entry {index} are sound"
         );
-        Ok(())
+        Ok(printed)
     };
-    verify().with_context(|| format!("cannot verify {}", args.data.display()))
+    // The exit code is the verdict, even if nobody reads the hashes.
+    Ok(verify().with_context(|| format!("cannot verify {}", args.data.display()))??)
 }
 
 /// Runs `kestrel backup`.
@@ -155,9 +154,9 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         made = back_up();
     }
     let made = made.with_context(in_folder)?;
-    report("backed up", &made);
-    SavedRecords::of(&args.to)?.iter().for_each(|it| eprintln!("{}", it.describe(&args.to)));
-    Ok(())
+    let shown = report("backed up", &made);
+    SavedRecords::of(&args.to)?.iter().for_each(|it| remark!("{}", it.describe(&args.to)));
+    shown
 }
 
 /// Runs `kestrel restore`.
@@ -190,14 +189,14 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         })
     };
     let made = restore().with_context(|| format!("cannot restore {}", args.from.display()))?;
-    report("restored", &made);
+    let shown = report("restored", &made);
     let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
-    eprintln!(
+    remark!(
         "a new history begins once replicas {} are restored alike and started; if some cannot be, \
          start the others with --without and their ids",
         voters.join(", ")
     );
-    Ok(())
+    shown
 }
 
 impl RestoreArgs {
@@ -221,7 +220,7 @@ impl RestoreArgs {
                 self.partial,
                 "{why}. Those records may tell of revoked keys; if they are gone for good, add --partial"
             );
-            eprintln!("{why}");
+            remark!("{why}");
         }
 
         let state_of = |folder: &Path| {
@@ -232,7 +231,7 @@ impl RestoreArgs {
         for folder in self.abandoned.iter().chain(self.boundary.map(|_| &self.from)) {
             match state_of(folder).with_context(|| format!("cannot read {}", folder.display())) {
                 // Damage after the boundary may be the reason for it.
-                Err(why) if self.partial || *folder == self.from => eprintln!("{why:#}"),
+                Err(why) if self.partial || *folder == self.from => remark!("{why:#}"),
                 state => later.push(state?),
             }
         }
@@ -257,11 +256,11 @@ fn check_voters_are_listed(members: &Membership, cluster: &ClusterConfig) -> Res
     Ok(())
 }
 
-fn report(done: &str, (copied, verified): &(Copied, Verified)) {
+fn report(done: &str, (copied, verified): &(Copied, Verified)) -> Result<()> {
     let Verified { last: (boundary, hash), end, commit, lineage, .. } = verified;
-    println!("{done} boundary {boundary} {:032x}", hash.0);
-    eprintln!("the backup covers {}", covered(copied));
-    eprintln!(
+    let shown = announce(format!("{done} boundary {boundary} {:032x}", hash.0));
+    remark!("the backup covers {}", covered(copied));
+    remark!(
         "{done} {} up to block {} (term {}, entry {}, of which the last {} may not have been \
          committed), with the archive from block {}",
         lineage.history(),
@@ -271,7 +270,8 @@ fn report(done: &str, (copied, verified): &(Copied, Verified)) {
         end.index - commit,
         copied.archive_from.number,
     );
-    copied.lacks.iter().for_each(|lack| eprintln!("it is not whole: {lack}"));
+    copied.lacks.iter().for_each(|lack| remark!("it is not whole: {lack}"));
+    shown
 }
 
 fn covered(Copied { earliest, latest, .. }: &Copied) -> String {

@@ -132,7 +132,7 @@ impl SavedRecords {
         let (place, own) =
             (place.unwrap_or(self.location(backup)), own.map_or_else(|| beside(data), Ok)?);
         let has = self.extent().restore(&Store::new(&place, venue)?, &Store::new(&own, venue)?)?;
-        eprintln!("its records are in {own}");
+        kestrel_net::remark!("its records are in {own}");
         Ok(lack(&self.blocks, &has))
     }
 

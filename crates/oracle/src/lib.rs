@@ -21,7 +21,7 @@ use ledger::{Ages, Ledger};
 use parking_lot::Mutex;
 use skip::Skip;
 use source::{Message, Source};
-use std::{cell::Cell, io::Write, net::SocketAddr, sync::Arc, time::Duration};
+use std::{cell::Cell, net::SocketAddr, sync::Arc, time::Duration};
 use symbols::Symbols;
 use tokio::time::Instant;
 use venue::Venue;
@@ -121,7 +121,12 @@ fn log_skip(Skip { reason, detail }: &Skip, count: u64) {
 
 /// Prints a line of a dry run, which is over once nobody reads it, as after `| head`.
 fn show(line: std::fmt::Arguments) {
-    if writeln!(std::io::stdout(), "{line}").is_err() {
-        std::process::exit(0);
+    match kestrel_net::print_line(line) {
+        Ok(()) => {}
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => std::process::exit(0),
+        Err(error) => {
+            kestrel_net::remark!("error: {error}");
+            std::process::exit(1);
+        }
     }
 }

@@ -21,10 +21,13 @@ pub(crate) struct SymbolArgs {
     all_markets: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Symbols {
     pattern: String,
     /// By market. Both are in upper case.
     named: BTreeMap<String, String>,
+    /// Where the file names each market.
+    lines: BTreeMap<String, usize>,
     feeds_all: bool,
 }
 
@@ -33,7 +36,7 @@ impl Symbols {
         let SymbolArgs { pattern, markets, markets_file, all_markets } = args;
         ensure!(pattern.contains("{}"), "--pattern needs {{}} for the market's name");
         let feeds_all = all_markets || (markets.is_empty() && markets_file.is_none());
-        let mut symbols = Self { pattern, named: BTreeMap::new(), feeds_all };
+        let mut symbols = Self { pattern, feeds_all, ..Self::default() };
         for text in &markets {
             symbols.add(&text.splitn(2, '=').map(str::trim).collect::<Vec<_>>())?;
         }
@@ -65,6 +68,7 @@ impl Symbols {
             }
             if !cells.is_empty() {
                 self.add(&cells).with_context(|| format!("line {number}"))?;
+                self.lines.insert(cells[0].to_uppercase(), number);
             }
         }
         ensure!(self.feeds_all || !self.named.is_empty(), "it names no market");
@@ -99,7 +103,14 @@ impl Symbols {
         let mut unknown = self.named.clone();
         listed.for_each(|name| _ = unknown.remove(&name.to_uppercase()));
         match unknown.keys().next() {
-            Some(name) => bail!("unknown market `{name}`; `kestrel markets` lists them"),
+            Some(name) => {
+                let line =
+                    self.lines.get(name).map(|it| format!(" in line {it} of the markets file"));
+                bail!(
+                    "unknown market `{name}`{}; `kestrel markets` lists them",
+                    line.unwrap_or_default()
+                )
+            }
             None => Ok(()),
         }
     }
@@ -110,6 +121,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_title_that_is_taken_for_a_market_is_pointed_to() {
+        let mut symbols = Symbols::default();
+        symbols.add_lines("\nFeeds,\nmarket,symbol\nBTC,XBT\n").unwrap();
+        let error = symbols.check(["BTC"].into_iter()).unwrap_err().to_string();
+        assert!(error.contains("`FEEDS` in line 2 of the markets file"), "{error}");
+    }
+
+    #[test]
     fn a_markets_file_is_read_by_its_headings_with_any_line_ends() {
         for text in [
             "BTC=XBT\nETH",
@@ -118,8 +137,7 @@ mod tests {
             "note,market,base,symbol\n\"big, \"\"old\"\"\",BTC,B,XBT\n,ETH\n",
             ",market,note,symbol\n,BTC,the big one,XBT\n,,,\n,ETH,,\n",
         ] {
-            let mut symbols =
-                Symbols { pattern: "{}USD".into(), named: BTreeMap::new(), feeds_all: false };
+            let mut symbols = Symbols { pattern: "{}USD".into(), ..Symbols::default() };
             symbols.add_lines(text).unwrap();
             let found = ["BTC", "ETH", "SOL"].map(|it| symbols.of(it).unwrap_or_default());
             assert_eq!(found, ["XBT", "ETHUSD", ""], "{text}");

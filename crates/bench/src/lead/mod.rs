@@ -91,9 +91,9 @@ pub fn run(args: &BenchArgs, workload: &Workload) -> Result<()> {
     if let Some(file) = report_file {
         report.write(file).context("cannot write the report")?;
     }
-    print!("{report}");
+    let printed = kestrel_net::print_line(report.to_string().trim_end());
     ensure!(report.violations.is_empty(), "{} violations", report.violations.len());
-    Ok(())
+    Ok(printed?)
 }
 
 fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
@@ -202,7 +202,7 @@ fn start_cluster(
 
 impl Lead<'_> {
     fn say(&self, text: impl std::fmt::Display) {
-        eprintln!("{:>7.1} s  {text}", self.began.elapsed().as_secs_f64());
+        kestrel_net::remark!("{:>7.1} s  {text}", self.began.elapsed().as_secs_f64());
     }
 
     fn turn(&mut self) -> Result<()> {

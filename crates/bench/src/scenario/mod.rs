@@ -92,7 +92,7 @@ impl Scenario {
 
     /// Parses and checks a scenario.
     pub fn parse(text: &str) -> Result<Self> {
-        let scenario = toml::from_str(text)?;
+        let scenario = toml::from_str(text).map_err(|it| kestrel_net::explain_toml(it, text))?;
         limits::check(&scenario)?;
         Ok(scenario)
     }

@@ -4,7 +4,7 @@ use super::init::write_host_folders;
 use crate::output::table;
 use anyhow::Result;
 use kestrel_net::*;
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "To rotate without downtime: `renew`, copy the hosts' folders, `retire`, \
@@ -44,7 +44,7 @@ impl Folder {
 pub fn run(command: CertsCommand) -> Result<()> {
     let (authority, next) = match command {
         CertsCommand::List(folder) => {
-            return Ok(writeln!(std::io::stdout(), "{}", list(&folder.config()?)?)?);
+            return Ok(print_line(list(&folder.config()?)?)?);
         }
         CertsCommand::Renew { folder, nodes, days } => {
             let mut authority = Authority::open(folder.config()?)?;
@@ -63,7 +63,7 @@ pub fn run(command: CertsCommand) -> Result<()> {
         ),
     };
     let (advice, list) = (write_host_folders(&authority.config)?, list(&authority.config)?);
-    Ok(writeln!(std::io::stdout(), "{list}\n{advice}{next}")?)
+    announce(format!("{list}\n{advice}{next}"))
 }
 
 fn list(config: &ClusterConfig) -> Result<String> {

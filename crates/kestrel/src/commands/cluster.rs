@@ -60,5 +60,5 @@ pub async fn run(command: ClusterCommand, plain: Plain) -> Result<()> {
     };
     let operator = connect.connect_operator().await?;
     crate::sending::control(operator.control(None, control)).await?;
-    output.print(&"done", || "done".into())
+    output.announce(&"done", || "done".into())
 }

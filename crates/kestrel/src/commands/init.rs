@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use kestrel_net::*;
 use kestrel_types::NodeId;
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
 const REPLICA_PORT: u16 = 7100;
 const GATEWAY_PORT: u16 = 7200;
@@ -44,12 +44,11 @@ pub fn run(args: InitArgs) -> Result<()> {
         found(&args)?
     };
     let (advice, file) = (write_host_folders(&config)?, config.path());
-    Ok(writeln!(
-        std::io::stdout(),
+    announce(format!(
         "{news}{advice}Each replica keeps the permanent records beside its data folder, or where \
          its --records says.\nClients need {}, and a key of their own.",
         file.display()
-    )?)
+    ))
 }
 
 /// Gives each host the cluster file and its own nodes' keys, and no other secret. Says what to copy.
@@ -79,22 +78,17 @@ fn for_host(config: &ClusterConfig, address: &Address) -> ClusterConfig {
 fn found(args: &InitArgs) -> Result<ClusterConfig> {
     let hosts = args.replicas.iter().chain(&args.observers);
     ensure!(hosts.clone().count().max(args.gateways.len()) < 100, "at most 99 nodes of each kind");
-    for host in hosts.clone().chain(&args.gateways).map(|host| host.trim()) {
-        let is_name = host.starts_with(char::is_alphanumeric) && !host.contains([':', '/', ' ']);
-        ensure!(is_name || host.parse::<std::net::IpAddr>().is_ok(), "`{host}` is not a host");
+    let (mut replicas, mut gateways) = (Vec::new(), Vec::new());
+    for (n, host) in (1_u16..).zip(hosts) {
+        let (address, voter) =
+            (Address::new(host, REPLICA_PORT + n)?, usize::from(n) <= args.replicas.len());
+        replicas.push(ReplicaConfig { id: NodeId(n.into()), address, voter });
     }
-    let address = |host: &String, port| Address { host: host.trim().into(), port };
-    let replicas = (1..).zip(hosts).map(|(n, host): (u16, _)| ReplicaConfig {
-        id: NodeId(n.into()),
-        address: address(host, REPLICA_PORT + n),
-        voter: usize::from(n) <= args.replicas.len(),
-    });
-    let gateways = (1..).zip(&args.gateways).map(|(n, host): (u16, _)| GatewayConfig {
-        id: n.into(),
-        address: address(host, GATEWAY_PORT + n),
-        http: Address::loopback(HTTP_PORT + n),
-    });
-    let (replicas, gateways) = (Vec::from_iter(replicas), Vec::from_iter(gateways));
+    for (n, host) in (1_u16..).zip(&args.gateways) {
+        let (address, http) =
+            (Address::new(host, GATEWAY_PORT + n)?, Address::loopback(HTTP_PORT + n));
+        gateways.push(GatewayConfig { id: n.into(), address, http });
+    }
     // The same line again finishes a run that was stopped among the hosts' folders.
     if let Ok(config) = ClusterConfig::load(&args.dir.join(CLUSTER_FILE_NAME))
         && (&config.replicas, &config.gateways) == (&replicas, &gateways)

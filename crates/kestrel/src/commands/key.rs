@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::output::{describe, table, word};
-use crate::sending::remark;
 use kestrel_client::{ClientError, Goodbye, SessionError};
+use kestrel_net::remark;
 use kestrel_net::{Authority, ClusterConfig, KeyFile, OperatorKey, REREAD_EVERY, SETTLE_TIME};
 use std::path::PathBuf;
 
@@ -41,7 +41,7 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
             let key = KeyFile::generate(account);
             key.save(&file)?;
             let public = public_text(key.public());
-            return output.print(&public, || public.clone());
+            return output.announce(&public, || public.clone());
         }
         KeyCommand::List => {
             let client = connect.connect().await?;
@@ -132,14 +132,14 @@ async fn operators_after(
 async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>) -> Result<()> {
     if !Authority::key_path(&config).exists() {
         let keys = Vec::from_iter(operators.iter().map(|it| hex::encode(it.0)));
-        remark("For `kestrel cluster`, set this in every replica's cluster file:");
-        remark(&format!("operators = {keys:?}"));
+        remark!("For `kestrel cluster`, set this in every replica's cluster file:");
+        remark!("operators = {keys:?}");
         return Ok(());
     }
     config.operators = Some(operators);
     let advice = super::init::write_host_folders(&config.amend()?)?;
-    remark("The cluster file's `operators` is up to date, which `kestrel cluster` goes by.");
-    remark(advice.trim_end());
+    remark!("The cluster file's `operators` is up to date, which `kestrel cluster` goes by.");
+    remark!("{}", advice.trim_end());
     // Replicas on this machine read that very file, and have taken it up when this returns.
     tokio::time::sleep(SETTLE_TIME + 3 * REREAD_EVERY).await;
     Ok(())

@@ -129,9 +129,8 @@ pub async fn run(command: MakingCommand) -> Result<()> {
             let all = Markets::load(&client).await?;
             let markets = names.iter().map(|it| Ok(all.find(it)?.id)).collect::<Result<_>>()?;
             let ack = client.cancel_on_disconnect(Some(Lease { within, markets })).await?;
-            common
-                .output
-                .print(&ack.head, || "armed; end this command to pull the quotes".into())?;
+            let armed = || "armed; end this command to pull the quotes".into();
+            common.output.announce(&ack.head, armed).context("the quotes are pulled")?;
             Err(client.ended().await).context("the quotes are pulled")
         }
         MakingCommand::Maker { account, common } => {

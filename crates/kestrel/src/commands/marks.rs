@@ -92,8 +92,8 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
     let Ok(markets) = Markets::load(client).await else { return };
     if let Some(it) = markets.0.iter().find(|it| it.id == market && it.mark != price) {
         let mark = markets.price(market, it.mark);
-        crate::sending::remark(&format!(
+        kestrel_net::remark!(
             "the mark is {mark}: a jump must be sent again and stand, and keys must agree; see `kestrel marks`"
-        ));
+        );
     }
 }

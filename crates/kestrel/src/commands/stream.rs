@@ -88,7 +88,7 @@ async fn print(
         None => {
             let (after, count) = oldest_recent(client, stream, end).await?;
             if count < RECENT_ITEMS.min(end) {
-                eprintln!(
+                kestrel_net::remark!(
                     "Items up to {after} are left out, as the archive lacks some of them. \
                      `kestrel records show` has every fill and payment."
                 );

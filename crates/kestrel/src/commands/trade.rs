@@ -99,7 +99,7 @@ impl ToOp for OrderArgs {
         let market = markets.find(&self.market)?;
         // In `order buy 1 2`, the market has been left out more likely than the price.
         anyhow::ensure!(
-            self.price.is_some() || self.market.trim().parse::<f64>().is_err(),
+            self.price.is_some() || self.market.contains(char::is_alphabetic),
             "`{}` could be a price or a market's number; for a market order, write its name, {}",
             self.market.trim(),
             market.spec.name

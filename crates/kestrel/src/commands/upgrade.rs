@@ -197,7 +197,7 @@ async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plai
             if rules == active {
                 let since = leader.pulse.rules_since;
                 let facts = serde_json::json!({ "rules": rules, "since": since });
-                return output.print(&facts, || format!("rules {rules} since boundary {since}"));
+                return output.announce(&facts, || format!("rules {rules} since boundary {since}"));
             }
             if let Some(names) = lacking(&nodes, rules) {
                 bail!("rules {rules} are not supported by {names}; upgrade every node first");

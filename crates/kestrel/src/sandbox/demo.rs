@@ -6,7 +6,7 @@ use crate::markets::Markets;
 use crate::output::{describe, describe_receipt};
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Client;
-use kestrel_net::NodeName;
+use kestrel_net::{NodeName, say};
 use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ struct Demo {
 pub async fn run() -> Result<()> {
     until_interrupted(async {
         let began = Instant::now();
-        println!("1. Starting five replicas and two gateways, with three markets and a vault");
+        say!("1. Starting five replicas and two gateways, with three markets and a vault")?;
         let sandbox = Sandbox::open(None, Vec::new(), false).await?;
         let oracle = traffic::oracle(&sandbox, false).await?;
         let (maker, manager) =
@@ -41,10 +41,10 @@ pub async fn run() -> Result<()> {
         };
         tokio::select!(outcome = story => outcome, outcome = oracle => outcome)?;
         drop(demo);
-        println!(
+        say!(
             "\nDone in {:.0?}, and cleaned up. `kestrel up` starts a venue that stays.",
             began.elapsed()
-        );
+        )?;
         Ok(())
     })
     .await
@@ -52,8 +52,8 @@ pub async fn run() -> Result<()> {
 
 impl Demo {
     async fn trade(&self) -> Result<()> {
-        println!("\n2. Trading");
-        println!("   a maker placed {} quotes in one request", traffic::quote(&self.maker).await?);
+        say!("\n2. Trading")?;
+        say!("   a maker placed {} quotes in one request", traffic::quote(&self.maker).await?)?;
         let ack = self
             .manager
             .place(traffic::order(1, &self.markets.0[0], Side::Buy, 1_000, 4_000))
@@ -62,36 +62,35 @@ impl Demo {
             ack.update.events.iter().any(|it| matches!(it, Event::Filled(_))),
             "nothing filled"
         );
-        ack.update
-            .events
-            .iter()
-            .for_each(|event| println!("   {}", describe(event, &self.markets)));
-        println!("   acknowledged once block {} was on a majority of disks", ack.head.id.number);
+        for event in &ack.update.events {
+            say!("   {}", describe(event, &self.markets))?;
+        }
+        say!("   acknowledged once block {} was on a majority of disks", ack.head.id.number)?;
         Ok(())
     }
 
     async fn commit(&self) -> Result<()> {
-        println!("\n3. One call: the vault sends 200 orders and reads its fills");
+        say!("\n3. One call: the vault sends 200 orders and reads its fills")?;
         let receipt =
             self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], false)).await?;
-        println!("   {}", describe_receipt(&receipt));
+        say!("   {}", describe_receipt(&receipt))?;
         ensure!(receipt.outcome.is_ok() && !receipt.fills.is_empty(), "the call did not trade");
-        println!(
+        say!(
             "   the vault now has {} resting orders",
             self.operator.account(stock::VAULT).await?.open_orders
-        );
+        )?;
         Ok(())
     }
 
     async fn revert(&self) -> Result<()> {
-        println!("\n4. The same call again, but it aborts after all its orders");
+        say!("\n4. The same call again, but it aborts after all its orders")?;
         let before = self.traces().await?;
         let receipt =
             self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], true)).await?;
-        println!("   {}", describe_receipt(&receipt));
+        say!("   {}", describe_receipt(&receipt))?;
         ensure!(matches!(receipt.outcome, Err(Revert::Aborted(_))), "the call did not abort");
         ensure!(self.traces().await? == before, "the reverted call left a trace");
-        println!("   every order, queue place, position and trade number is as it was");
+        say!("   every order, queue place, position and trade number is as it was")?;
         Ok(())
     }
 
@@ -108,9 +107,9 @@ impl Demo {
 
     async fn fail_over(&mut self) -> Result<NodeId> {
         let leader = self.sandbox.cluster.leader().await?;
-        println!(
+        say!(
             "\n5. Killing the leader, replica {leader}, in the middle of {FAILOVER_ORDERS} orders"
-        );
+        )?;
         let mut waits = Vec::new();
         for id in 1..=FAILOVER_ORDERS {
             if id == FAILOVER_ORDERS / 2 {
@@ -131,16 +130,16 @@ impl Demo {
             live.iter().map(|it| it.order.client_id.0).eq(1..=FAILOVER_ORDERS),
             "orders were lost"
         );
-        println!(
+        say!(
             "   replica {} took over; the longest wait was {longest:.0?}",
             self.sandbox.cluster.leader().await?
-        );
-        println!("   all {} are on the book, once each and in the order sent", live.len());
+        )?;
+        say!("   all {} are on the book, once each and in the order sent", live.len())?;
         Ok(leader)
     }
 
     async fn compare_hashes(&mut self, killed: NodeId) -> Result<()> {
-        println!("\n6. Restarting replica {killed} from its disk, and comparing state hashes");
+        say!("\n6. Restarting replica {killed} from its disk, and comparing state hashes")?;
         let cluster = &mut self.sandbox.cluster;
         cluster.restart(NodeName::Replica(killed))?;
         let newest =
@@ -158,9 +157,9 @@ impl Demo {
         let hashes = BTreeSet::from_iter(statuses.iter().flat_map(hash));
         let table =
             replica_table(&Vec::from_iter(statuses.into_iter().map(|it| (it.id, Some(it)))));
-        table.lines().for_each(|line| println!("  {line}"));
+        table.lines().try_for_each(|line| say!("  {line}"))?;
         ensure!(hashes.len() == 1, "the replicas' hashes differ");
-        println!("   all {voters} agree");
+        say!("   all {voters} agree")?;
         Ok(())
     }
 }

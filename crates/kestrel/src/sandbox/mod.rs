@@ -10,7 +10,7 @@ use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::Client;
 use kestrel_local::{LocalCluster, Options};
-use kestrel_net::KeyFile;
+use kestrel_net::{KeyFile, remark};
 use kestrel_types::AccountId;
 use std::path::PathBuf;
 
@@ -45,7 +45,7 @@ impl Sandbox {
 /// Runs `work` until it ends or the user interrupts it. Either way its cluster is then stopped.
 async fn until_interrupted(work: impl Future<Output = Result<()>>) -> Result<()> {
     unless_interrupted(work).await?.unwrap_or_else(|| {
-        eprintln!("Stopped.");
+        remark!("Stopped.");
         Ok(())
     })
 }

@@ -1,10 +1,10 @@
 //! The token in a sandbox's URLs, which reads every account.
 
 use super::Sandbox;
-use crate::sending::remark;
 use anyhow::Result;
 use kestrel_client::{ClientError, ReadError};
 use kestrel_net::KeyFile;
+use kestrel_net::remark;
 use kestrel_types::*;
 
 /// The one from the last start, unless it was revoked. None under rules that have no tokens.
@@ -27,7 +27,7 @@ pub async fn token(sandbox: &Sandbox) -> Result<Option<String>> {
             Err(ClientError::Rejected(Reject::AlreadyInUse)) => std::fs::remove_file(&path)?,
             // A venue that is short of room must still start.
             Err(error @ (ClientError::Rejected(_) | ClientError::Refused(_))) => {
-                remark(&format!("The URLs have no token, since adding one was {error}."));
+                remark!("The URLs have no token, since adding one was {error}.");
                 return Ok(None);
             }
             added => return Ok(added.map(|_| Some(key.token()))?),

@@ -2,11 +2,11 @@
 
 use super::{Sandbox, stock, token::token, traffic, until_interrupted};
 use anyhow::{Context, Result};
-use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName};
+use kestrel_net::{ClusterConfig, DEFAULT_DIR, NodeName, remark, say};
 use kestrel_records::Location;
 use serde_json::json;
 use std::os::unix::fs::DirBuilderExt;
-use std::{fs::File, io::Write, path::PathBuf, time::Duration};
+use std::{fs::File, path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -57,7 +57,7 @@ pub async fn run(args: UpArgs) -> Result<()> {
 }
 
 async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
-    eprintln!("Starting five replicas and two gateways in {} ...", args.dir.display());
+    remark!("Starting five replicas and two gateways in {} ...", args.dir.display());
     let records = args.records.iter().map(|bucket| format!("--records={bucket}"));
     let archive = args.archive_mib.map(|mib| format!("--archive-mib={mib}"));
     let replica_args = records.chain(archive).collect();
@@ -75,7 +75,8 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     let addresses =
         json!({"http": urls[0], "all_http": urls, "cluster": config.path(), "vault": stock::VAULT});
     kestrel_net::write_secret(endpoints, &format!("{addresses:#}\n"))?;
-    println!("{}", welcome(&sandbox, &urls[0]));
+    // A reader that has gone is no reason to stop the venue.
+    _ = say!("{}", welcome(&sandbox, &urls[0]));
     tokio::select! {
         Some(outcome) = async { Some(oracle?.await) } => outcome,
         outcome = trading, if args.traffic => outcome,
@@ -96,8 +97,7 @@ async fn supervise(sandbox: &mut Sandbox) -> Result<()> {
             if sandbox.cluster.pid(node).is_none() {
                 sandbox.cluster.restart(node)?;
                 let pid = sandbox.cluster.pid(node).context("a node that started has no id")?;
-                // A reader that has gone is no reason to stop the venue.
-                _ = writeln!(std::io::stdout(), "Started again: {node} {pid}");
+                _ = say!("Started again: {node} {pid}");
             }
         }
     }
@@ -109,7 +109,7 @@ fn report_deaths(sandbox: &mut Sandbox) -> bool {
     while let Err(death) = sandbox.cluster.check_alive() {
         let death = death.to_string();
         let cause = death.lines().next().unwrap_or_default();
-        eprintln!("{cause}. Its log is in {}. Starting it again within 5 s.", logs.display());
+        remark!("{cause}. Its log is in {}. Starting it again within 5 s.", logs.display());
         any = true;
     }
     any

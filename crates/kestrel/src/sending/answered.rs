@@ -1,11 +1,12 @@
 //! An acknowledged request, which stays unsettled until its answer has been shown.
 
-use super::doubt::{Advice, InDoubt, Way, answer, remark};
+use super::doubt::{Advice, InDoubt, Way, answer};
 use super::{Note, Sent, remove};
 use crate::markets::Markets;
 use crate::output::{Output, describe, reader_left};
 use anyhow::{Result, anyhow, bail};
 use kestrel_client::{Ack, Client, ClientError};
+use kestrel_net::remark;
 use kestrel_types::*;
 use serde::Serialize;
 
@@ -90,14 +91,14 @@ impl Answered {
             shown => shown,
         };
         if self.is_old {
-            remark(
+            remark!(
                 "This is a repeat: that was the earlier run's answer, and nothing new was done. \
                  To do it a second time, run the first command line once more.",
             );
         }
         // A note that stays makes the next run a repeat, and changes nothing about this one.
         if let Err(error) = remove(self.note) {
-            remark(&format!("{error:#}. Until it is gone, an equal command counts as a repeat."));
+            remark!("{error:#}. Until it is gone, an equal command counts as a repeat.");
         }
         shown
     }

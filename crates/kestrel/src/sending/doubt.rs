@@ -5,7 +5,7 @@ use crate::interrupt::unless_interrupted;
 use anyhow::Result;
 use kestrel_client::ClientError;
 use kestrel_types::{Reference, client_wire::is_control_in_doubt};
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
 /// How to find out, without doing the thing twice.
 #[derive(Clone, Debug)]
@@ -78,11 +78,6 @@ impl std::fmt::Display for InDoubt {
         };
         write!(f, "{how}:\n\n  {}", command_line(self.advice.key_file.as_deref(), extra))
     }
-}
-
-/// Writes a line to standard error. If that fails, the command must still go on to its end.
-pub fn remark(text: &str) {
-    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 /// Waits for an answer. The outer error is an [`InDoubt`], and the inner one is the venue's last word.

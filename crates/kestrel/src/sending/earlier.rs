@@ -1,11 +1,11 @@
 //! What became of the request that an earlier run left in doubt.
 
-use super::doubt::{answer, remark};
+use super::doubt::answer;
 use super::{Answered, Guard, Note, Sender, Sent, first_account, unsettled::*};
 use crate::{markets::Markets, output::describe};
 use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_client::{Ack, ClientError, ConnectArgs, Doubt};
-use kestrel_net::KeyFile;
+use kestrel_net::{KeyFile, remark};
 use kestrel_types::*;
 
 /// None of these can change any more.
@@ -32,7 +32,7 @@ impl Sender {
     /// answer.
     pub(super) async fn close(&self, note: &Note<Sent>, guard: Guard) -> Result<Fate> {
         if guard != Guard::Needless {
-            remark("An earlier run of this command was left in doubt. Settling that one.");
+            remark!("An earlier run of this command was left in doubt. Settling that one.");
         }
         let Sent { session, op, .. } = &note.content;
         let (blank, expired) = ([Op::SetPrices(Vec::new())], Some(Millis::ZERO));

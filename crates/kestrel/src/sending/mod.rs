@@ -6,6 +6,7 @@
 //! settles it from any machine.
 
 mod answered;
+mod deploying;
 mod doubt;
 mod earlier;
 mod line;
@@ -14,7 +15,7 @@ mod note;
 mod unsettled;
 
 pub use answered::Answered;
-pub use doubt::{InDoubt, control, remark};
+pub use doubt::{InDoubt, control};
 pub use money::{Naming, new_reference};
 pub use note::Note;
 pub use unsettled::Sent;

@@ -1,10 +1,10 @@
 //! Moving money in or out, once for its reference.
 
-use super::doubt::remark;
 use super::earlier::{Fate, ran_long_ago};
 use super::{Answered, Draft, Guard, Note, Sender, Sent, unsettled::Unsettled};
 use crate::output::describe_moved;
 use anyhow::{Result, bail, ensure};
+use kestrel_net::remark;
 use kestrel_types::*;
 
 /// Users see such a reference only once its command has been left in doubt, or has moved the money.
@@ -115,7 +115,7 @@ impl Sender {
         let sent = Sent { may_be_under_way: was_in_doubt, ..self.sent(Draft::new(op, within)) };
         let answered = self.send(sent, within, unsettled, None, Guard::Reference).await?;
         if !was_in_doubt && answered.rejection().is_some_and(|it| it != Reject::ReferenceInUse) {
-            remark(
+            remark!(
                 "The reference stays unused. If a run elsewhere was left in doubt under it, that \
                  one may yet move the money.",
             );
@@ -128,7 +128,7 @@ impl Sender {
         match answered.rejection() {
             Some(Reject::ReferenceInUse) => {
                 if let Ok(Some(moved)) = self.moved_under(&answered.sent.op).await {
-                    remark(&format!("Earlier, {}.", describe_moved(&moved)));
+                    remark!("Earlier, {}.", describe_moved(&moved));
                 }
             }
             Some(reason) if answered.sent.may_be_under_way => bail!(answered.doubt(format!(

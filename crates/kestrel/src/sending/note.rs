@@ -85,6 +85,11 @@ impl<T: Serialize + DeserializeOwned> Note<T> {
         take().with_context(|| format!("cannot read {}, which an earlier run left", path.display()))
     }
 
+    /// What a note holds, if it can be read, without taking it over.
+    pub fn peek(path: &Path) -> Option<T> {
+        Some(serde_json::from_slice::<Stored<T>>(&std::fs::read(path).ok()?).ok()?.content)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

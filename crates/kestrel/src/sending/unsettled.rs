@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 /// An equal command this long after a doubt may well be a new one, and not its retry.
 pub const STALE_MINUTES: u64 = 10;
+const STEM: &str = "unsettled-";
 
 /// All that it takes to settle a request. Earlier releases wrote only the first four fields.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,16 +73,27 @@ impl Unsettled {
         let hash = xxhash_rust::xxh3::xxh3_128(&codec::encode(&(cluster, account, meaning)));
         Self {
             folders: folders.into_iter().flatten().collect(),
-            prefix: format!("unsettled-{hash:032x}-"),
+            prefix: format!("{STEM}{hash:032x}-"),
         }
+    }
+
+    /// Whether this is the name of one of them.
+    pub fn owns(&self, path: &Path) -> bool {
+        begins_with(path, &self.prefix)
+    }
+
+    /// The notes that any command keeps in the same folders.
+    pub fn all_commands(&self) -> Vec<PathBuf> {
+        let entries = self.folders.iter().flat_map(|it| it.read_dir()).flatten().flatten();
+        entries.map(|it| it.path()).filter(|it| begins_with(it, STEM)).collect()
     }
 
     /// Takes over a wanted note that an earlier run left.
     pub fn take(&self, wanted: impl Fn(&Note<Sent>) -> bool) -> Result<Option<Note<Sent>>> {
         for entry in self.folders.iter().flat_map(|it| it.read_dir()).flatten() {
-            let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(self.prefix.as_bytes())
-                && let Some(note) = Note::take(&entry.path())?
+            let path = entry?.path();
+            if self.owns(&path)
+                && let Some(note) = Note::take(&path)?
                 && wanted(&note)
             {
                 return Ok(Some(note));
@@ -96,7 +108,7 @@ impl Unsettled {
         if let Some(mut note) = earlier {
             // Even as it is, a movement's note keeps a later run to the same reference.
             let has_reference = matches!(note.content.op, Op::Move(_));
-            if note.rewrite(sent.clone()).is_ok() || has_reference {
+            if (self.owns(note.path()) && note.rewrite(sent.clone()).is_ok()) || has_reference {
                 return Some(note);
             }
             // It would tell a later run that nothing has happened.
@@ -108,4 +120,8 @@ impl Unsettled {
             Note::write(&path, sent.clone()).ok()
         })
     }
+}
+
+fn begins_with(path: &Path, start: &str) -> bool {
+    path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes()))
 }

@@ -482,3 +482,32 @@ fn a_grant_in_doubt_is_settled_as_what_must_happen_once() {
     let said = up.hold_up(&format!("admin grant-owner 2 0x{}", "12".repeat(20))).0;
     assert!(said.contains("--settle") && !said.contains("no harm"), "{said}");
 }
+
+#[test]
+fn a_deployment_in_doubt_happens_once_although_its_line_brings_other_code_the_second_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let build = |wasm| std::fs::write(dir.path().join("own.wasm"), wasm).unwrap();
+    let (line, settle) = ("program deploy --code own.wasm", "--settle");
+    for (program, fault) in
+        [(13, Fault::AnswerLost(Signal::INT)), (14, Fault::RequestLost(Signal::INT))]
+    {
+        build(kestrel_examples::compute::WASM);
+        let said = up.doubt(line, fault);
+        build(kestrel_examples::liquidator::WASM);
+        let (succeeded, refusal) = up.run(line);
+        let id = said.rsplit_once(settle).unwrap().1;
+        assert!(!succeeded && refusal.contains(&format!("{settle}{id}")), "{refusal}");
+        // The second try is left in doubt as well.
+        if let Fault::RequestLost(_) = fault {
+            let full_disk = std::fs::File::create("/dev/full").unwrap();
+            let unshown = kestrel(up.dir, &advised(&said)).stdout(full_disk).output().unwrap();
+            assert!(outcome(unshown).1.contains("The command has run"));
+            up.play(&format!("{line} => deployed as program {program}"));
+        } else {
+            assert!(up.follow_advice(&said).contains(&format!("deployed as program {program}")));
+        }
+        up.play(&format!("program show {} !> unknown", program + 1));
+        assert!(up.notes().is_empty());
+    }
+}

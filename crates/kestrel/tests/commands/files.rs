@@ -43,3 +43,46 @@ fn a_certificate_that_has_expired_is_not_said_to_expire_soon() {
     assert!(note('1').contains("EXPIRED") && !note('1').contains("soon"), "{list}");
     assert!(note('2').contains("expires soon") && !note('2').contains("EXPIRED"), "{list}");
 }
+
+#[test]
+fn what_is_no_host_is_refused_and_not_taken_for_a_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let refuses = |line: &str| {
+        let (succeeded, said) = outcome(kestrel(dir.path(), line).output().unwrap());
+        assert!(!succeeded && said.contains("is not a host"), "{line}\ngave: {said}");
+    };
+    refuses("init prod --replicas r1;r2;r3 --gateways g1");
+    run(dir.path(), "init prod --replicas r_1,r-2.example.,::1 --gateways 127.0.0.1");
+    let path = dir.path().join("prod/cluster.toml");
+    let clean = std::fs::read_to_string(&path).unwrap();
+    let with_http = |address| std::fs::write(&path, clean.replace("127.0.0.1:7301", address));
+    for address in ["http://127.0.0.1:7301", "\u{200b}127.0.0.1:7301", "127.0.0.1:7301:7302"] {
+        with_http(address).unwrap();
+        refuses("certs list prod");
+    }
+    for address in ["127.0.0.1 :7301", " [::1]:7301", "LocalHost:7301"] {
+        with_http(address).unwrap();
+        assert!(ClusterConfig::load(&path).unwrap().gateways[0].http.is_loopback(), "{address}");
+    }
+}
+
+#[test]
+fn a_no_break_space_is_named_in_every_file_and_no_secret_is_quoted() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), "init prod --replicas 127.0.0.1,127.0.0.2,127.0.0.3 --gateways 127.0.0.1");
+    std::fs::write(dir.path().join("load.toml"), "seed = 1\n\nmakers = 2\n").unwrap();
+    let secret = KeyFile::load(&dir.path().join("prod/keys/oracle.key")).unwrap().token();
+    for (file, field, line) in [
+        ("load.toml", "makers", "bench load.toml --dry-run"),
+        ("prod/keys/oracle.key", "secret", "admin price BTC 1 --cluster prod/cluster.toml"),
+        ("prod/cluster.toml", "operator", "certs list prod"),
+    ] {
+        let path = dir.path().join(file);
+        let text = std::fs::read_to_string(&path).unwrap();
+        let pasted = text.replace(&format!("{field} = "), &format!("{field} =\u{a0}"));
+        std::fs::write(path, pasted).unwrap();
+        let (succeeded, said) = outcome(kestrel(dir.path(), line).output().unwrap());
+        assert!(!succeeded && said.contains("no-break space") && said.contains("line 3"), "{said}");
+        assert!(!said.contains(&secret[2..]), "{said}");
+    }
+}

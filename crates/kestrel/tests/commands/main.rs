@@ -6,6 +6,7 @@ mod lending;
 mod losses;
 mod marks;
 mod oracle;
+mod outputs;
 mod ports;
 mod starts;
 mod tripwire;
@@ -201,6 +202,20 @@ fn an_operator_runs_a_market_from_listing_to_settlement() {
          order buy 1 SOL 101 !> too many open orders
          venue => open orders limit 1 operations per block 20000"
     ));
+}
+
+#[test]
+fn a_market_whose_name_spells_a_float_takes_market_orders() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    for name in ["INF", "NAN", "1E3"] {
+        up.play(&format!(
+            "admin list {name} --lot-decimals 0 --tick 1 --mark 100 => listed
+             order sell 1 {name} 100 as2 => accepted
+             order buy 1 {name} => bought 1 {name} at 100"
+        ));
+    }
+    up.play("order buy 1 2 !> could be a price");
 }
 
 #[test]

@@ -74,7 +74,10 @@ impl Input {
             word if word.chars().all(char::is_alphabetic) => format!("\"{word}\""),
             text => text,
         };
-        serde_json::from_str(&text).context("the input is not what this example takes")
+        serde_json::from_str(&text).context(
+            "the input is not what this example takes, which is JSON with whole numbers, money in \
+             millionths, and no quotes around either",
+        )
     }
 
     fn typed(&self) -> Result<Vec<u8>> {

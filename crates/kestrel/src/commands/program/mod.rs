@@ -6,10 +6,11 @@ mod receipt;
 use super::{Plain, ask, parse_money};
 use crate::markets::Markets;
 use crate::output::{facts, money};
-use crate::sending::{Sender, remark};
+use crate::sending::Sender;
 use anyhow::{Context, Result, anyhow, ensure};
 use input::{Example, Input};
 use kestrel_client::{Client, ClientError};
+use kestrel_net::{announce, remark, say};
 use kestrel_types::*;
 use kestrel_vm::{Code, gas};
 use std::path::{Path, PathBuf};
@@ -122,20 +123,19 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
         ProgramCommand::New { folder, kestrel } => {
             kestrel_program_build::create(&folder, kestrel.as_deref())?;
             let folder = folder.display();
-            println!(
+            announce(format!(
                 "Created {folder}. Next:\n  cd {folder}\n  cargo test\n  kestrel program deploy"
-            );
-            Ok(())
+            ))
         }
         ProgramCommand::Build { folder } => {
             let path = kestrel_program_build::build(&folder)?;
             let code = load(&path)?;
-            println!(
+            say!(
                 "{}: {} bytes, {} gas to start",
                 path.display(),
                 code.wasm().len(),
                 code.start_gas()
-            );
+            )?;
             Ok(())
         }
         ProgramCommand::Deploy(args) => {
@@ -198,11 +198,11 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
     } else {
         receipt::Of::Deployment
     };
-    let (sender, op) = (Sender::trader(&terms.common.connect).await?, Op::Call(call.into()));
-    let answered = sender.once(op).await?;
+    let sender = Sender::trader(&terms.common.connect).await?;
+    let answered = sender.call(call).await?;
     let call = match answered.ack.update.events.first() {
         Some(&Event::Queued { call, ahead }) => {
-            remark(&format!("call {call} is queued behind {ahead} others"));
+            remark!("call {call} is queued behind {ahead} others");
             call
         }
         Some(&Event::Rejected { reason, .. }) => {

@@ -22,7 +22,7 @@ pub async fn markets_for(client: &Client, receipt: &Receipt) -> Option<Markets> 
 
 /// Prints the receipt, and fails if its call reverted.
 pub fn report(receipt: &Receipt, markets: Option<Markets>, terms: &Terms, of: Of) -> Result<()> {
-    terms.common.output.print(receipt, || {
+    let printed = terms.common.output.print(receipt, || {
         let mut lines = vec![headline(receipt, of), costs(receipt)];
         if let Some(output) = receipt.outcome.as_ref().ok().filter(|output| !output.is_empty()) {
             lines.push(facts([("output", describe_output(output, terms))]));
@@ -41,9 +41,10 @@ pub fn report(receipt: &Receipt, markets: Option<Markets>, terms: &Terms, of: Of
             }),
         );
         lines.join("\n")
-    })?;
+    });
     match &receipt.outcome {
-        Ok(_) => Ok(()),
+        Ok(_) => printed,
+        // The error tells all of what had no effect.
         Err(revert) => bail!("{}", revert.to_string().escape_debug()),
     }
 }
