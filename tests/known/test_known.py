@@ -29,6 +29,7 @@ RACES = {
     "cancelled_orders_block_the_book",
     "damaged_logs_restarted_before_mending",
     "expired_order_runs_after_outage",
+    "killed_after_its_answer",
     "step_back_repeats_fills_to_pollers",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
