@@ -137,6 +137,28 @@ fn a_start_on_a_full_disk_deletes_nothing_that_diverged() {
 }
 
 #[test]
+fn a_start_on_a_full_disk_drops_no_block_for_a_file_of_records_that_was_never_checked() {
+    let before = Tenant::with_blocks(160);
+    let store = kestrel_records::Store::on_disk(Arc::new(SimDisk::new(0)), "records");
+    store.create("_lineage.json", "[]".into()).unwrap();
+    store.create("history-0/000000/000000000001-000000000100.parquet", "a name".into()).unwrap();
+    let records = RecordsConfig { store, lineage: <_>::default(), given_up_before: BlockId::FIRST };
+    let config = Config { records: Some(records), ..config(Some(1)) };
+    before.disk.remove(BALLAST).unwrap();
+    let disk = before.disk.clone() as Arc<dyn Disk>;
+    let drops_any = || {
+        before.leave_free(0);
+        let files = disk.list(archive::FOLDER).unwrap();
+        make_room(&disk, &config).unwrap();
+        disk.list(archive::FOLDER).unwrap() != files
+    };
+    assert!(!drops_any());
+    before.leave_free(MIB);
+    disk.replace(kestrel_records::REGISTER_FILE, &[0; 8]).unwrap();
+    assert!(drops_any());
+}
+
+#[test]
 fn damage_can_be_isolated_on_a_full_disk() {
     let before = Tenant::with_blocks(160);
     let names = before.disk.list(archive::FOLDER).unwrap();
