@@ -1,6 +1,6 @@
 # A cursor passes in a venue that was put back from copies, or founded again
 
-Open. `tests/known/cursor_passes_in_a_venue_put_back.py` shows it.
+Fixed for copies of files. Open for images of whole volumes, and for a second founding: `tests/known/cursor_passes_in_a_venue_put_back.py` shows it.
 
 ## Found by
 
@@ -14,11 +14,32 @@ Every folder was put back from a copy, on rebooted hosts. A reader's cursor was 
 
 No replica knows that it has gone back, so no history begins. A cursor is a bare number.
 
-## What was considered
+## Fix
 
-- Beginning a history at every founding would tell two foundings apart, but streams are promised to begin at 1, and the first release's clients need that.
-- Beginning one after every loss of power would end every session for an ordinary fault.
-- Records of later blocks would give it away, but they lag by 15 s, and may have been put back too.
-- A digest in each cursor would do, in every protocol and client.
+A data folder has a file, `birth`, that holds the time at which the file system made that very file. It is made anew at each start. No tool that copies files keeps
+that time, so a copy gives itself away on any host and after any reboot. A copy that no witness vouches for counts as an old disk. One or two of them rejoin as before. A majority waits for
+`--trust-disk`, which begins a history, and so refuses the lost cursors and keeps revoked keys revoked. `kestrel up` gives that flag itself to a copy of its folder.
 
-Starting the copies with `--trust-disk` begins a history, and a new cluster file tells a new venue from the old.
+The file is only ever evidence against a folder. Where it is missing or damaged, or the file system keeps no such time, nothing changes.
+
+- An inode's number is given out again, and is not stable on every file system. A file's time of change also moves with `chown`, which some hosts run at each mount.
+- Records of later blocks lag by 15 s, and are mostly copied along with the data. Where they are not, `records_foreign` is raised anyway.
+
+## What cannot be fixed so
+
+Let run A take images of all five volumes, go on, and be rolled back on rebooted hosts. Let run B lose power at the time of the images. Every byte that a replica can read is the same in both, so they
+do the same. B is promised numbers without gaps, and sessions that go on. So A gives its next numbers out again, and a cursor that is a bare number cannot show which of the two it has seen.
+
+- Beginning a history after every loss of power would end every session, and break the promise of gapless streams, for an ordinary fault.
+- Beginning one at every founding would tell two foundings apart, but streams are promised to begin at 1, and the first release's clients need that.
+- A digest in each cursor would do, in every protocol and client. Hyperliquid's clients have no place for one.
+
+Starting the images with `--trust-disk` begins a history, and a new cluster file tells a new venue from the old.
+
+## Test
+
+`copies_that_are_put_back_on_rebooted_hosts_go_on_only_in_a_new_history` and `a_copy_of_a_local_venue_goes_on_in_a_history_of_its_own`.
+
+## Cost
+
+Two syncs at each start. Moving most replicas of a stopped venue by copying now takes `--trust-disk`, unless the operator deletes `birth` in each copy first.

@@ -24,4 +24,4 @@ Waiting for every voter is simpler, but two survivors and one empty replica are 
 
 ## Cost
 
-4 s more if a voter is absent. A survivor that was never heard, and starts later than that, is still left out if two others have logs.
+4 s more if a voter is absent. A survivor that was never heard, and starts later than that, was [still left out](unheard-survivor-was-left-out.md) if two others had logs.

@@ -1,7 +1,8 @@
-"""A cursor passes in a venue whose folders were all put back, and its reader misses an update.
+"""A cursor passes in a venue whose volumes were all rolled back, and its reader misses an update.
 
-Trigger: copy every data folder, and deposit 7. Put the copies back on rebooted hosts, and deposit 3 and 4.
-Right: the cursor that had read the 7 is refused. With CONTROL=1 the copies start with --trust-disk.
+Trigger: take an image of every volume, and deposit 7. Put those back on rebooted hosts, and deposit 3 and 4.
+An image keeps each file's time of birth, so this links the one file whose birth counts.
+Right: the cursor that had read the 7 is refused. With CONTROL=1 the images start with --trust-disk.
 """
 
 from suspects_tools import *
@@ -26,6 +27,8 @@ def case(venue):
     venue.kill(*names(ALL))
     for n in ALL:
         shutil.copytree(venue.data(n), venue.dir / f"copy-{n}")
+        (venue.dir / f"copy-{n}/birth").unlink()
+        (venue.dir / f"copy-{n}/birth").hardlink_to(venue.data(n) / "birth")
     start()
     deposit(7)
     cursor = owner.cli("events", "--after", 0)[-1]["item"]["update"]["head"]["seq"]

@@ -77,7 +77,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Creates or resumes the cluster and starts every node. It serves once it has a leader.
+    /// Creates or resumes the cluster and starts every node. It serves once it has a leader. A copy of a
+    /// cluster's folder begins a new history.
     pub fn start(options: Options) -> Result<Self> {
         let mut cluster = Self::stopped(options)?;
         let founding = cluster.config.dir.join(FOUNDING_FILE_NAME);
@@ -86,13 +87,16 @@ impl LocalCluster {
         }
         // Earlier releases lack the second flag, and only a bucket can be slow to come up.
         let has_bucket = cluster.options.replica_args.iter().any(|it| it.contains("s3://"));
-        let create: &[&str] = match founding.exists() {
+        let voters = || cluster.config.replicas.iter().filter(|it| it.voter);
+        let copies = voters().filter(|it| Witness::is_copy(&cluster.data_dir(it.id))).count();
+        let flags: &[&str] = match founding.exists() {
             true if !cluster.resumed && has_bucket => &["--create", "--new-venue"],
             true => &["--create"],
+            false if copies > voters().count() / 2 => &["--trust-disk"],
             false => &[],
         };
         for replica in cluster.config.replicas.clone() {
-            cluster.start_with(NodeName::Replica(replica.id), create)?;
+            cluster.start_with(NodeName::Replica(replica.id), flags)?;
         }
         for gateway in cluster.config.gateways.clone() {
             cluster.restart(NodeName::Gateway(gateway.id))?;

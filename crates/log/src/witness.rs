@@ -6,6 +6,8 @@
 //!
 //! It knows only its own path on its own host. For the rest, see [`crate::Incarnations`].
 
+mod birth;
+
 use crate::{
     Incarnation,
     format::{open_words, seal_words},
@@ -15,7 +17,7 @@ use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Once},
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,13 +30,18 @@ pub(crate) struct Mark {
     pub batch: u64,
 }
 
+/// What no log has reached. A folder that was copied may have got any distance since.
+const UNKNOWN: (Mark, Incarnation) =
+    (Mark { salt: 0, batch: u64::MAX }, Incarnation { number: u64::MAX, seed: u64::MAX });
+
 /// Remembers the last batch of one log.
 #[derive(Debug)]
 pub struct Witness {
     disk: Arc<dyn Disk>,
     name: String,
-    /// Whether `disk` is this user's folder of witnesses.
-    is_shared: bool,
+    /// The data folder, if `disk` is this user's folder of witnesses and may be written.
+    data: Option<PathBuf>,
+    first_note: Once,
 }
 
 impl Witness {
@@ -44,7 +51,7 @@ impl Witness {
         let (name, disk) = (name_for(data)?, RealDisk::new(private_folder()?)?);
         // Only a backup of the folder, once that has been moved, needs this.
         _ = disk.replace(&pointer_name(&data.metadata()?), name.as_bytes());
-        Ok(Self { disk: Arc::new(disk), name, is_shared: true })
+        Ok(Self { disk: Arc::new(disk), name, data: Some(data.into()), first_note: Once::new() })
     }
 
     /// For reading only, also by root: the witness of a folder's place, and that of the place where a
@@ -55,13 +62,13 @@ impl Witness {
         let folder = folder_of(if user.is_root() { found.uid() } else { user.as_raw() });
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::read_only(&folder));
         let earlier = disk.read(&pointer_name(&data.metadata()?))?;
-        let named = |name| Self { disk: disk.clone(), name, is_shared: false };
+        let named = |name| Self { disk: disk.clone(), name, data: None, first_note: Once::new() };
         Ok((named(name_for(data)?), earlier.and_then(|it| String::from_utf8(it).ok()).map(named)))
     }
 
     /// A witness on a disk of its own.
     pub fn on(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, name: "witness".to_owned(), is_shared: false }
+        Self { disk, name: "witness".to_owned(), data: None, first_note: Once::new() }
     }
 
     /// Keeps a few bytes beside it, where no copy of the folder has them, or with none erases them.
@@ -80,20 +87,37 @@ impl Witness {
         self.disk.remove(&self.name)
     }
 
+    /// Whether a data folder is known to have been copied since its log was last opened.
+    pub fn is_copy(data: &Path) -> bool {
+        birth::is_copy(data)
+    }
+
     pub(crate) fn recall(&self) -> io::Result<Option<(Mark, Incarnation)>> {
         let bytes = self.disk.read(&self.name)?.unwrap_or_default();
         let version_1 = || open_words(&bytes, 1).map(|[salt, batch]| [salt, batch, 0, 0]);
         let words = open_words(&bytes, VERSION).or_else(version_1);
+        if words.is_none() && self.data.as_deref().is_some_and(birth::is_copy) {
+            tracing::warn!(
+                "its data folder is a copy that nothing vouches for, and so counts as old"
+            );
+            return Ok(Some(UNKNOWN));
+        }
         Ok(words.map(|[salt, batch, number, seed]| {
             (Mark { salt, batch }, Incarnation { number, seed })
         }))
     }
 
     pub(crate) fn note(&self, mark: Mark, of: Incarnation) -> io::Result<()> {
+        // By now the log has any doubt that follows from its being a copy.
+        self.first_note.call_once(|| {
+            if let Some(Err(error)) = self.data.as_deref().map(birth::renew) {
+                tracing::warn!(%error, "cannot mark the data folder as the original");
+            }
+        });
         // Opened each time, since logind empties `/dev/shm` when a user logs out.
         let file = match self.disk.open(&self.name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                if self.is_shared {
+                if self.data.is_some() {
                     private_folder()?;
                 }
                 self.disk.create(&self.name)?

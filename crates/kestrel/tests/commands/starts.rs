@@ -128,3 +128,18 @@ fn the_same_line_finishes_an_init_that_was_stopped() {
     }
     assert_eq!(std::fs::read(path("keys/operator.key")).unwrap(), secret);
 }
+
+#[test]
+fn a_copy_of_a_local_venue_goes_on_in_a_history_of_its_own() {
+    let [first, second] = [Folder::new(), Folder::new()];
+    let up = Up::start(first.dir.path());
+    up.play("admin deposit 1 7 --reference kept => kept");
+    drop(up);
+    let mut copy = Command::new("cp");
+    assert!(copy.arg("-a").args([first.path(""), second.path("")]).status().unwrap().success());
+    let up = Up::start(second.dir.path());
+    up.play("admin deposit 1 3 --reference later => later");
+    assert_eq!(up.total("net_deposits"), 13 * MILLION + 10_000_000);
+    let log = std::fs::read_to_string(second.path("logs/replica-1.log")).unwrap();
+    assert!(log.contains("joined a restored history"), "{log}");
+}

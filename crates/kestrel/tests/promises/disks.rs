@@ -94,8 +94,9 @@ async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() 
     venue.checkpoints_pass(replicas[3], 1).await;
     venue.stop_recording_heads().await;
     replicas[..3].iter().for_each(|id| venue.cluster.wipe(*id).unwrap());
+    let without = format!("--without={},{}", replicas[0], replicas[1]);
     for id in &replicas[2..] {
-        venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk"]).unwrap();
+        venue.cluster.start_with(NodeName::Replica(*id), &["--trust-disk", &without]).unwrap();
     }
     assert!(replicas[3..].contains(&venue.cluster.leader().await.unwrap()));
     for id in &replicas[3..] {

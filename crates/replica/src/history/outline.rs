@@ -3,7 +3,7 @@
 use crate::checkpointer::position_at;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Log, LogEntry, Position, Recovered};
+use kestrel_log::{Body, Doubt, Log, LogEntry, Position, Recovered};
 use kestrel_types::{BlockId, Entry, Lane};
 use std::{io, sync::Arc};
 
@@ -14,6 +14,8 @@ pub struct Outline {
     pub(super) is_reset: bool,
     /// Whether its log begins at its checkpoint or before, so that it needs no peer's state.
     pub(super) has_state: bool,
+    /// Whether the log is damaged, or was found to be old or empty and has not caught up since.
+    pub(super) is_lost: bool,
     pub(super) entries: Vec<LogEntry>,
     pub(super) commit: u64,
     /// The highest term that it has seen.
@@ -32,7 +34,8 @@ impl Outline {
         let checkpoint = manifest.and_then(|it| position_at(&it.stamp).ok()).unwrap_or_default();
         let (commit, term) = (state.commit.max(checkpoint.index), state.term.max(checkpoint.term));
         let has_state = checkpoint.index >= base.index;
-        let mut this = Self { base, is_reset: false, has_state, entries, commit, term };
+        let is_lost = state.doubt == Doubt::Lost;
+        let mut this = Self { base, is_reset: false, has_state, is_lost, entries, commit, term };
         let joins = |it: &LogEntry| (it.index, it.term) == (checkpoint.index, checkpoint.term);
         if checkpoint.index > this.base.index && !this.entries.iter().any(joins) {
             this.commit = checkpoint.index;

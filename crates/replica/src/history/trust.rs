@@ -26,7 +26,7 @@ pub struct Trusted {
     /// The entry before its log's first, and then the last of each term.
     log: Vec<EntryId>,
     commit: EntryId,
-    /// Whether it has more than a part of what it was copying from others.
+    /// Whether it has, as far as it knows, all that it ever acknowledged.
     is_survivor: bool,
     /// What its clock says now. The ticket may be from an earlier try.
     pub time: Millis,
@@ -83,7 +83,7 @@ impl Trusted {
             term: outline.term,
             log,
             commit,
-            is_survivor: has_log && outline.has_state && !was_empty,
+            is_survivor: has_log && outline.has_state && !outline.is_lost && !was_empty,
             time: ticket.time,
             amends: None,
         }
@@ -134,18 +134,20 @@ impl Trusted {
             voters.iter().filter(|id| claims.get(id).is_some_and(|it| it.begun().is_some()));
         let (untrusted, absent) =
             (list(untrusted), list(voters.iter().filter(|id| !founders.contains_key(id))));
-        let has_majority = |it: &kestrel_log::Membership| {
-            it.voters.iter().filter(|id| founders.contains_key(id)).count() >= it.majority()
+        let are_majority = |counts: fn(&Self) -> bool| {
+            let counts = |id: &&NodeId| founders.get(id).is_some_and(|it| counts(it));
+            members.iter().all(|it| it.voters.iter().filter(counts).count() >= it.majority())
         };
-        // Empty replicas start fastest, and a survivor with a long log slowest.
-        let is_too_few = founders.values().filter(|it| it.is_survivor).count() < voters.len() / 2;
+        // Only a majority is sure to have all that was committed. Empty replicas start fastest, and a
+        // survivor with a long log slowest.
+        let is_too_few = !are_majority(|it| it.is_survivor);
         let has_come = |id| matches!(claims.get(id), Some(Claim::Trusted(_)));
         let awaited = voters.iter().filter(|id| !has_come(*id) && !without.contains(id));
         let has_gone = |id: &NodeId| heard.contains(id) && !claims.contains_key(id);
         let awaited = list(awaited.filter(|id| is_too_few || has_gone(id)));
         if !untrusted.is_empty() {
             Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
-        } else if !members.iter().all(has_majority) {
+        } else if !are_majority(|_| true) {
             Step::Wait(format!(
                 "a majority of the voters to start with --trust-disk; {absent} have not"
             ))

@@ -53,7 +53,7 @@ async fn a_majority_of_old_voters_with_a_longer_log_and_a_higher_term_is_refused
     site.shelve(&[3, 4, 5], "abandoned");
     site.bring_back(&[3], "new");
     // Another folder has run in its place, so with two empty ones a majority would be in doubt.
-    site.start_with(&[1, 2, 3], &["--trust-disk"]);
+    site.start_with(&[1, 2, 3], &["--trust-disk", "--without=4,5"]);
     site.serving(&[1, 2, 3]).await;
     site.start(&[4]);
     // A wiped replica joins even if it is still told to found a cluster.

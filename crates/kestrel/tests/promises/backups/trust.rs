@@ -3,6 +3,7 @@
 use super::*;
 
 const TRUST: &[&str] = &["--trust-disk"];
+const WITHOUT_2_3: &[&str] = &["--trust-disk", "--without=2,3"];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for_a_lost_one() {
@@ -20,7 +21,7 @@ async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for
     site.next_boundary(6).await;
     site.shelve(&[1, 2, 3], "lost");
 
-    site.start_with(&[5, 4], TRUST);
+    site.start_with(&[5, 4], WITHOUT_2_3);
     site.assert_waits(4, "a majority of the voters to start with --trust-disk").await;
     site.start(&[2]);
     site.assert_waits(2, "the replicas with --trust-disk to begin a history").await;
@@ -70,6 +71,25 @@ async fn empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_hist
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.next_boundary(4).await;
+    site.next_boundary(5).await;
+    site.kill(&[4, 5]);
+    site.trade(&[2]).await;
+    site.kill(&[3]);
+    site.shelve(&[1, 2], "lost");
+
+    site.start_with(&[1, 2, 4, 5], TRUST);
+    // Longer than the founders wait for latecomers.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    site.start_with(&[3], TRUST);
+    site.serving(&[1, 2, 4, 5]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_history_begins_while_a_founder_cannot_read_its_records() {
     let mut site = Site::open().await;
     site.trade(&[1]).await;
@@ -84,6 +104,7 @@ async fn no_history_begins_while_a_founder_cannot_read_its_records() {
     std::fs::write(&note, text(&site.path("not-mounted"))).unwrap();
     site.start_with(&ALL, TRUST);
     site.assert_waits(4, "its records, which may tell of revoked keys").await;
+    site.assert_waits(4, "delete `_moved_to`").await;
     std::fs::remove_file(note).unwrap();
     site.serving(&ALL).await;
 }
@@ -124,6 +145,8 @@ async fn a_gateway_that_stayed_up_forgets_the_blocks_of_folders_that_were_all_pu
     site.kill(&ALL);
     for id in ALL {
         crate::disks::copy_folder(&site.data(id), &site.path(&format!("copy-{id}")));
+        // An image of a volume does not show that it is a copy.
+        std::fs::remove_file(site.path(&format!("copy-{id}/birth"))).unwrap();
     }
     site.start(&ALL);
     site.serving(&ALL).await;
@@ -148,6 +171,37 @@ async fn a_gateway_that_stayed_up_forgets_the_blocks_of_folders_that_were_all_pu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copies_that_are_put_back_on_rebooted_hosts_go_on_only_in_a_new_history() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.kill(&ALL);
+    for id in ALL {
+        crate::disks::copy_folder(&site.data(id), &site.path(&format!("copy-{id}")));
+    }
+    site.start(&ALL);
+    site.serving(&ALL).await;
+    site.trade(&[7]).await;
+    let lost = site.last_trade().await;
+
+    site.kill(&ALL);
+    for id in ALL {
+        kestrel_log::Witness::for_folder(&site.data(id)).unwrap().forget().unwrap();
+    }
+    site.shelve(&ALL, "later");
+    site.bring_back(&ALL, "copy");
+    site.assert_waits(1, "an operator").await;
+    site.kill(&ALL);
+    site.start(&ALL);
+    site.assert_waits(1, "an operator").await;
+    site.kill(&ALL);
+    site.start_with(&ALL, TRUST);
+    site.serving(&ALL).await;
+    site.trade(&[3, 4]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 3, 4]);
+    assert_eq!(site.trades_after(lost).await, Err(ABANDONED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_emptied_replica_reads_the_cheaper_store_that_it_is_started_with() {
     let mut site = Site::open().await;
     site.next_boundary(4).await;
@@ -163,7 +217,7 @@ async fn an_emptied_replica_reads_the_cheaper_store_that_it_is_started_with() {
     std::fs::remove_dir_all(own).unwrap();
 
     site.start_with(&[1], &flags);
-    site.start_with(&[4, 5], TRUST);
+    site.start_with(&[4, 5], WITHOUT_2_3);
     site.serving(&[1, 4, 5]).await;
     assert!(!site.is_let_in(&site.keys[0], Op::Withdraw(Atoms(1).into())).await);
 }
@@ -175,14 +229,14 @@ async fn a_founder_that_is_restarted_with_the_same_line_goes_on_in_its_history()
     site.next_boundary(4).await;
     site.kill(&ALL);
     site.shelve(&[1, 2, 3], "lost");
-    site.start_with(&[1, 4, 5], TRUST);
+    site.start_with(&[1, 4, 5], WITHOUT_2_3);
     site.serving(&[1, 4, 5]).await;
     site.kill(&[5]);
     let has_no_leader = |all: &[node_wire::ReplicaStatus]| {
         (all.len() == 2 && all.iter().all(|it| !it.pulse.leads)).then_some(())
     };
     site.venue.cluster.wait_for("the leader to step down", PATIENCE, has_no_leader).await.unwrap();
-    site.start_with(&[5], TRUST);
+    site.start_with(&[5], WITHOUT_2_3);
     site.serving(&[1, 4, 5]).await;
     site.trade(&[3]).await;
     assert_eq!(site.sizes_after(0).await, [1, 3]);

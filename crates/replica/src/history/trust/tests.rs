@@ -9,7 +9,7 @@ fn log(last: u64) -> Outline {
     base.membership.voters = (1..=5).map(NodeId).collect();
     let body = Body::Venue(Entry::Requests(std::iter::empty::<&Request>().collect()));
     let entries = (1..=last).map(|index| LogEntry { index, term: 1, body: body.clone() }).collect();
-    Outline { base, is_reset: false, has_state: true, entries, commit: 0, term: 1 }
+    Outline { base, is_reset: false, has_state: true, is_lost: false, entries, commit: 0, term: 1 }
 }
 
 /// The history that an earlier try began after entry 9.
@@ -79,7 +79,14 @@ fn a_decider_that_was_restarted_does_not_wait_for_a_survivor_that_has_yet_to_joi
 
 #[test]
 fn a_voter_that_has_answered_is_not_left_out_while_it_restarts() {
-    let three = || [0, 5, 5].map(original).into();
+    let three = || [5, 5, 5].map(original).into();
     assert!(matches!(step(three(), Absent::default()), Step::Join(..)));
     assert_awaits(step(three(), Absent { heard: &[NodeId(4)], ..Absent::default() }), "4");
+}
+
+#[test]
+fn only_a_majority_of_sound_logs_leaves_out_a_voter_that_was_never_heard() {
+    let damaged = || (Begun::default(), Outline { is_lost: true, ..log(5) }, false);
+    assert_awaits(step([0, 0, 5, 5].map(original).into(), Absent::default()), "5");
+    assert_awaits(step(vec![original(5), damaged(), original(5)], Absent::default()), "4, 5");
 }
