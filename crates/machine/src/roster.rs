@@ -58,7 +58,7 @@ fn by_operator(admin: Admin) -> (AccountId, Op) {
 
 /// Lists a market that only holds its number.
 fn use_up(market: MarketId) -> [(AccountId, Op); 2] {
-    let (name, terms) = (format!("ABANDONED-{}", market.0), MarketTerms::default());
+    let (name, terms) = (format!("{}{}", Amends::PLACEHOLDER, market.0), MarketTerms::default());
     let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
     [Admin::ListMarket { spec, mark: Ticks(1) }, Admin::SettleMarket { market, price: Ticks(1) }]
         .map(by_operator)
@@ -76,11 +76,12 @@ impl Roster {
         live.map(|(key, it)| (key, it.grant.key))
     }
 
-    /// What a later state of the same venue has to tell this one.
-    pub fn learn_from(&self, (later, at): (&Self, Moment), now: Millis) -> Amends {
-        let (accounts, markets) = (later.accounts, later.markets.len() as u32);
-        let mut amends = Amends { known_to: at, accounts, markets, ..Amends::default() };
-        for (&key, theirs) in &later.keys {
+    /// What any other state of the same venue has to tell this one. Numbers are never given back, and
+    /// neither is a key.
+    pub fn learn_numbers_from(&self, other: &Self, now: Millis) -> Amends {
+        let (accounts, markets) = (other.accounts, other.markets.len() as u32);
+        let mut amends = Amends { accounts, markets, ..Amends::default() };
+        for (&key, theirs) in &other.keys {
             match self.keys.get(&key) {
                 None => _ = amends.added.insert(key),
                 Some(own) if own.grant != theirs.grant => {}
@@ -91,6 +92,12 @@ impl Roster {
             }
         }
         amends.added.retain(|key| key.0.0 < self.accounts);
+        amends
+    }
+
+    /// What a state that comes from this one tells of rights. Any other may never have had them.
+    pub fn learn_rights_from(&self, later: &Self, at: Moment) -> Amends {
+        let mut amends = Amends { known_to: at, ..Amends::default() };
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
         // Records end earlier, and may have a halt without its end.
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {

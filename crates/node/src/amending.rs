@@ -31,7 +31,12 @@ pub(crate) fn read(
         let cheaper = moved_to(store).and_then(|place| {
             let Some(place) = place else { return Ok(()) };
             let cheaper = Store::new(&place, &hex::encode(cluster.id))?;
-            ensure!(is_live(&cheaper)?, "{place} is empty, as if it were not mounted");
+            ensure!(
+                is_live(&cheaper)?,
+                "{place} is empty, as if it were not mounted; if it is no longer used, delete \
+                 `_moved_to` in {}",
+                store.location()
+            );
             found.read(&cheaper)
         });
         if let Err(error) = own.and(cheaper) {
@@ -43,7 +48,7 @@ pub(crate) fn read(
     failures
 }
 
-/// The amends that a restored state needs, if any. `later` are states of the abandoned history.
+/// The amends that a restored state needs, if any. `later` are states that it abandons.
 pub(crate) fn for_restore(
     (restored, after): (&Verified, BlockId),
     mut found: Abandoned,
@@ -52,9 +57,19 @@ pub(crate) fn for_restore(
     let mut known_to = after;
     for state in later {
         let end = BlockId { number: state.end.cursor.block, lane: Lane::Fast };
-        let state = (&state.roster, (state.lineage.history(), end));
-        found.amends.merge(restored.roster.learn_from(state, now().wall));
-        known_to = known_to.max(end);
+        let (own, history) = (&restored.roster, state.lineage.history());
+        found.amends.merge(own.learn_numbers_from(&state.roster, now().wall));
+        if comes_from(state, (restored, after)) {
+            found.amends.merge(own.learn_rights_from(&state.roster, (history, end)));
+            known_to = known_to.max(end);
+        } else {
+            found.amends.known_to = found.amends.known_to.max((history, BlockId::default()));
+            eprintln!(
+                "the abandoned folder, at block {} of {history}, does not come from this backup, so it \
+                 tells only of keys and numbers",
+                end.number
+            );
+        }
     }
     known_to = found.blocks.get(&known_to.next()).map_or(known_to, |run| run.end);
     let amended = restored.roster.amended(&found.amends);
@@ -75,7 +90,21 @@ pub(crate) fn for_restore(
         known_to.number
     );
     let is_current = restored.end.cursor.rules.amends_restores();
+    if !is_current && !amended.is_empty() {
+        eprintln!(
+            "only this build can begin the history. To go back to an earlier release, first run this \
+             one until the venue serves"
+        );
+    }
     Ok((is_current || !amended.is_empty()).then(|| found.amends.into()))
+}
+
+/// Whether a state has run all that a restored one has, which is sure up to the block `after`.
+fn comes_from(state: &Verified, (restored, after): (&Verified, BlockId)) -> bool {
+    match state.lineage == restored.lineage {
+        true => (state.end.term, state.end.index) >= (restored.end.term, restored.end.index),
+        false => state.lineage.keeps(restored.lineage.history(), after),
+    }
 }
 
 fn report(Amended { reserved, revoked, operators, orphans, ops, .. }: &Amended) {

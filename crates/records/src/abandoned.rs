@@ -20,6 +20,8 @@ pub struct Abandoned {
     after: BlockId,
     now: Millis,
     read: HashSet<Part>,
+    /// The markets that only held a number, each with the history that listed it.
+    placeholders: HashSet<(HistoryId, MarketId)>,
     /// What they tell.
     pub amends: Amends,
     /// If set, only histories before this one count.
@@ -33,8 +35,8 @@ pub struct Abandoned {
 impl Abandoned {
     /// Nothing yet.
     pub fn new(lineage: Lineage, after: BlockId, now: Millis) -> Self {
-        let (read, amends, before, settings, blocks) = Default::default();
-        Self { lineage, after, now, read, amends, before, settings, blocks }
+        let (read, placeholders, amends, before, settings, blocks) = Default::default();
+        Self { lineage, after, now, read, placeholders, amends, before, settings, blocks }
     }
 
     /// Reads every such file of a store and its cheaper one, in sight or put away. One that is damaged leaves a gap.
@@ -104,10 +106,26 @@ impl Abandoned {
         }
         if matches!(cells.kind()?, RecordKind::Key | RecordKind::Action | RecordKind::Receipt) {
             let event = cells.record()?.event;
-            self.amends.note_event((account, at), &event, self.now);
-            self.settings.extend(setting(&event));
+            if !self.is_of_a_placeholder(&event, at.0) {
+                self.amends.note_event((account, at), &event, self.now);
+                self.settings.extend(setting(&event));
+            }
         }
         Ok(())
+    }
+
+    /// A later backup has the real market of that number, which nobody has settled.
+    fn is_of_a_placeholder(&mut self, event: &Event, history: HistoryId) -> bool {
+        let Event::Administered(admin) = event else { return false };
+        match **admin {
+            Admin::ListMarket { ref spec, .. } => {
+                let id = spec.name.strip_prefix(Amends::PLACEHOLDER).and_then(|it| it.parse().ok());
+                self.placeholders.extend(id.map(|id| (history, MarketId(id))));
+                id.is_some()
+            }
+            Admin::SettleMarket { market, .. } => self.placeholders.contains(&(history, market)),
+            _ => false,
+        }
     }
 }
 

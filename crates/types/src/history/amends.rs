@@ -59,6 +59,9 @@ pub struct Amends {
 }
 
 impl Amends {
+    /// With its number, the name of a market that is listed and settled only to use that up.
+    pub const PLACEHOLDER: &str = "ABANDONED-";
+
     /// Adds what another source knows.
     pub fn merge(&mut self, other: Self) {
         self.known_to = self.known_to.max(other.known_to);

@@ -70,7 +70,9 @@ async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read
     site.next_boundary(2).await;
     site.shelve(&ALL, "old");
     let old = site.path("old-2");
-    site.restore(&[2], "backup", &["--abandoned", text(&old)]).await;
+    let said = site.restore_to(2, &site.data(2), "backup", &["--abandoned", text(&old)]).await;
+    assert_says(said.unwrap(), "To go back to an earlier release, first run this one");
+    site.start(&[2]);
     site.restore(&[1, 3, 4, 5], "backup", &[]).await;
     site.serving(&ALL).await;
     site.assert_rights_are_gone().await;
@@ -144,4 +146,37 @@ async fn under_rules_3_a_request_from_before_the_restore_does_not_run_again() {
     let again = site.user(&site.keys[0]).await.client.resend(session, &ops, None).wait().await;
     let expired = Event::Rejected { client_id: None, reason: Reject::Expired };
     assert_eq!(again.unwrap().update.events[0], expired);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_an_older_folder_nor_an_earlier_backups_history_takes_away_what_it_never_had() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "early").await;
+    site.next_boundary(5).await;
+    site.shelve(&[5], "older");
+    let view = Op::SetViewer { viewer: AccountId(2), sees: true };
+    assert!(site.is_let_in(&site.keys[0], view).await);
+    site.venue.operator.run(vec![list("ETH")]).await;
+    site.back_up_running(1, "late").await;
+    site.await_records(1).await;
+    site.shelve(&[1, 2, 3, 4], "old");
+    site.restore(&ALL, "early", &[]).await;
+    site.serving(&ALL).await;
+    let store = site.venue.cluster.records_dir(NodeId(1));
+    let store = store.join(hex::encode(site.venue.cluster.config().id));
+    let has_recorded = |folder: PathBuf| {
+        !folder.ends_with("history-0") && folder.is_dir() && amends::has_tables(&folder)
+    };
+    let folders = || store.read_dir().unwrap().map(|it| it.unwrap().path());
+    until("the amends' records", async || folders().any(has_recorded).then_some(())).await;
+    site.shelve(&ALL, "sibling");
+
+    let [older, sibling] = ["older-5", "sibling-4"].map(|name| site.path(name));
+    site.restore(&[5], "late", &["--abandoned", text(&older)]).await;
+    site.restore(&[4], "late", &["--abandoned", text(&sibling)]).await;
+    site.restore(&[1, 2, 3], "late", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.viewers().await, Reply::Accounts(vec![AccountId(2)]));
+    let markets = site.guest().await.markets().await.unwrap();
+    assert_eq!(Vec::from_iter(markets.iter().map(|it| it.status)), [MarketStatus::Open; 2]);
 }
