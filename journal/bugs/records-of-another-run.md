@@ -32,8 +32,7 @@ A start on a full disk, which dropped blocks on the word of a name, now goes no 
 - A chain from each footer to the one before must be walked from the newest before an old file may be read, and a year has three million.
 - The founding's time in each footer would not tell apart two runs from one copy. Refusing files older than the founding would refuse real ones after a step back of the time.
 
-**Still open:** a file whose blocks aged out before 0.4.0 first ran has no note, and nothing else is left of its run. We thought of setting aside all that a store has when a folder of 0.2.0 is
-upgraded. But that folder may be a replaced disk's or a restore's, whose store is right. `tests/known/records_of_another_run_that_no_replica_noted.py` shows it.
+A file whose blocks aged out before 0.4.0 first ran has no note: see [what is done about that](unnoted-file-gave-another-runs-money.md).
 
 ## Test
 

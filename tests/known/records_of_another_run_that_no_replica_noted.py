@@ -2,7 +2,7 @@
 
 Trigger: the first file of a trial run is in the store of a venue that was founded again, and whose
 archive has aged past it under a release before 0.4.0. Those keep no notes, so this deletes them.
-Right: the custody feed fails, or lacks the trial's deposit. With CONTROL=1 the file is not there.
+Right: the account's records fail, or lack the trial's deposit. With CONTROL=1 the file is not there.
 """
 
 from suspects_tools import *
@@ -35,10 +35,10 @@ def case(venue):
     for store in [] if CONTROL else stores:
         next(store.glob(FIRST)).write_bytes(trial)
     venue.start_all()
-    feed = until(lambda: venue.cli("records", "custody", must=False), 60) or []
-    amounts = [money(it["event"]["custody"]["amount"]) for it in feed]
-    expect(f"whether the feed has the trial's deposit ({amounts})", 777 in amounts, False)
-    return "the feed has no deposit of the trial"
+    shown = until(lambda: noise.cli("records", "show", "--kind", "deposit", must=False), 60) or []
+    amounts = [money(it["event"]["transfer"]["amount"]) for it in shown]
+    expect(f"whether the records have the trial's deposit ({amounts})", 777 in amounts, False)
+    return "the records have no deposit of the trial"
 
 
 run(case, archive_mib=1)

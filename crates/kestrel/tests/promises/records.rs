@@ -1,5 +1,6 @@
 //! No fill is ever deleted: the records equal what clients were told, whatever fails.
 
+mod foreign;
 mod missing;
 
 use crate::traffic::*;

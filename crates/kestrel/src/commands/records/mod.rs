@@ -1,5 +1,6 @@
 //! Commands that read the permanent records.
 
+mod custody;
 mod explain;
 pub mod statement;
 mod trade_name;
@@ -7,7 +8,7 @@ mod trade_name;
 use super::{Plain, account_or_own, ask, parse_word};
 use crate::markets::Markets;
 use crate::output::describe;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
 use kestrel_client::{Client, ClientError, ReadError, SessionError};
 use kestrel_types::{client_wire::Goodbye, *};
@@ -127,21 +128,31 @@ pub async fn run(command: RecordsCommand) -> Result<()> {
             let mut client = range.common.connect.connect().await?;
             let kinds = if kind.is_empty() { RecordKinds::ALL } else { RecordKinds::of(&kind) };
             let account = account_or_own(account, &client)?;
-            print(&mut client, account, kinds, range).await
+            print(&mut client, account, kinds, range, None).await
         }
         RecordsCommand::Custody(range) => {
             let mut client = range.common.connect.connect_operator().await?;
-            check_custody_is_whole(&mut client, &range).await?;
-            print(&mut client, AccountId::VENUE, RecordKinds::of(&[RecordKind::Custody]), range)
-                .await
+            let total = check_custody_is_whole(&mut client, &range).await?;
+            print(
+                &mut client,
+                AccountId::VENUE,
+                RecordKinds::of(&[RecordKind::Custody]),
+                range,
+                total,
+            )
+            .await
         }
         RecordsCommand::Explain(args) => explain::run(args).await,
     }
 }
 
 /// Account 0 is told of movements only from rules 3 on. If those were activated, its ledger opens with a
-/// balance. If the venue began with them, it opens with the operator's first action.
-async fn check_custody_is_whole(client: &mut Client, range: &Range) -> Result<()> {
+/// balance. If the venue began with them, it opens with the operator's first action, and
+/// then the whole feed must add up.
+async fn check_custody_is_whole(
+    client: &mut Client,
+    range: &Range,
+) -> Result<Option<custody::Total>> {
     const INSTEAD: &str = "`kestrel records show ACCOUNT --kind deposit,withdrawal` lists";
     ensure!(
         ask!(client, Query::Rules, Reply::Rules(it) => it).keeps_ledger(),
@@ -149,7 +160,7 @@ async fn check_custody_is_whole(client: &mut Client, range: &Range) -> Result<()
     );
     // A cursor is of the feed itself, and so from after its start.
     if range.after.is_some() {
-        return Ok(());
+        return Ok(None);
     }
     let has_customers = ask!(client, Query::Venue, Reply::Venue(it) => it).accounts > 1;
     let mut first_of = async |kinds| {
@@ -162,27 +173,40 @@ async fn check_custody_is_whole(client: &mut Client, range: &Range) -> Result<()
         None if has_customers => "now".into(),
         Some((_, time)) if range.day < Some(time) => {
             if first != first_of(&[RecordKind::Balance]).await? {
-                return Ok(());
+                // A venue that was activated with nothing but a fund has no balance either.
+                let kinds = [RecordKind::Action, RecordKind::Reference, RecordKind::Insurance];
+                if range.day.is_some() || first != first_of(&kinds).await? {
+                    return Ok(None);
+                }
+                return custody::Total::ask(client, range.follow).await.map(Some);
             }
             time_text(time)
         }
-        _ => return Ok(()),
+        _ => return Ok(None),
     };
     eprintln!(
         "The feed may lack the movements before {since}; {INSTEAD} those from before rules 3."
     );
-    Ok(())
+    Ok(None)
 }
 
-/// If it `waits`, a page outlasts any outage, and a restore.
 async fn patient_page(
     client: &mut Client,
     query: &RecordsQuery,
     waits: bool,
 ) -> Result<RecordsPage> {
+    patiently(client, waits, async |client| page(client, query).await).await
+}
+
+/// If it `waits`, a read outlasts any outage, and a restore.
+async fn patiently<T>(
+    client: &mut Client,
+    waits: bool,
+    read: impl AsyncFn(&Client) -> Result<T, ClientError>,
+) -> Result<T> {
     let mut has_said = false;
     loop {
-        let mut result = page(client, query).await;
+        let mut result = read(client).await;
         if waits
             && matches!(result, Err(ClientError::Ended(SessionError::Bye(Goodbye::Abandoned(_)))))
         {
@@ -231,6 +255,7 @@ async fn print(
     account: AccountId,
     kinds: RecordKinds,
     range: Range,
+    mut total: Option<custody::Total>,
 ) -> Result<()> {
     #[derive(serde::Serialize)]
     struct Json<'a> {
@@ -245,9 +270,17 @@ async fn print(
     }
     let (markets, mut told_since) = (Markets::load(client).await?, None);
     loop {
-        let page = patient_page(client, &query, range.follow).await?;
+        let read = async |client: &Client| {
+            let page = page(client, &query).await?;
+            Ok((custody::first_unknown(client, &page.records).await?, page))
+        };
+        let (unknown, page) = patiently(client, range.follow, read).await?;
         // Afterwards, since the restore may come just before the page.
         check_cursor(client, &query, range.follow).await?;
+        if let Some(place) = unknown {
+            return Err(custody::refusal(place));
+        }
+        total = total.map_or(Ok(None), |it| it.add(&page))?;
         if let Some(since) = page.whole_since.filter(|it| told_since.replace(*it) != Some(*it)) {
             eprintln!("Some blocks before {} were never recorded.", time_text(since));
         }

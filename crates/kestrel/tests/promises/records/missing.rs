@@ -5,7 +5,7 @@ use crate::operations::cluster_command;
 use kestrel_types::node_wire::{RECORDS_SHORT, ReplicaRole, ReplicaStatus};
 
 /// A venue whose first trade is only in the records.
-async fn aged() -> Venue {
+pub(super) async fn aged() -> Venue {
     let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
     let forgetful = ["--archive-mib=1", "--checkpoint-every=1", "--retain-entries=10"];
     options.replica_args.extend(forgetful.map(Into::into));

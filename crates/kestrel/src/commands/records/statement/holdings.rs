@@ -41,6 +41,15 @@ fn value(markets: &Markets, market: MarketId, lots: i128, price: Ticks) -> Resul
     Ok(lots * i128::from(price.0) * i128::from(spec.tick_value))
 }
 
+fn check(agrees: bool, block: BlockId) -> Result<()> {
+    ensure!(
+        agrees,
+        "the records do not add up at block {}, so some before it are missing or of another run",
+        block.number
+    );
+    Ok(())
+}
+
 impl Holdings {
     pub fn of(balance: &Balance) -> Self {
         let position = |it: &Held| {
@@ -82,21 +91,24 @@ impl Holdings {
                 true
             }
             Event::Balance(balance) => {
-                let figures = |of: &Self| {
-                    let positions =
-                        of.positions.iter().map(|(market, it)| (*market, it.lots, it.cost));
-                    (of.collateral, positions.collect::<Vec<_>>())
-                };
-                figures(&std::mem::replace(self, Self::of(balance))) == figures(self)
+                std::mem::replace(self, Self::of(balance)).figures() == self.figures()
             }
             _ => true,
         };
-        ensure!(
-            agrees,
-            "the records do not add up at block {}, so some before it are missing",
-            block.number
-        );
-        Ok(())
+        check(agrees, block)
+    }
+
+    /// Fails unless it is what the venue's state has, after a block.
+    pub fn compare(&self, info: &AccountInfo, block: BlockId) -> Result<()> {
+        let isolated: Atoms = info.positions.iter().filter_map(|it| it.isolated).sum();
+        let held = info.positions.iter().filter(|it| it.lots.0 != 0);
+        let positions = held.map(|it| (it.market, it.lots.0.into(), it.cost.0)).collect();
+        check(self.figures() == (info.collateral + isolated, positions), block)
+    }
+
+    fn figures(&self) -> (Atoms, Vec<(MarketId, i128, i128)>) {
+        let positions = self.positions.iter().map(|(market, it)| (*market, it.lots, it.cost));
+        (self.collateral, positions.collect())
     }
 
     /// Values the positions as they stood before a block. None if no mark is known, as before rules 3.

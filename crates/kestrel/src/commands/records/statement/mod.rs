@@ -167,6 +167,24 @@ impl Walk<'_> {
         })?;
         self.until(end.max(next.place.block.next()), |_| Ok(())).await
     }
+
+    /// The day must lead to the next balance, or to what the account holds now. A file of another run
+    /// adds up within itself.
+    async fn arrive(&mut self, day: Millis, end: BlockId) -> Result<()> {
+        let (now, Reply::Account(info)) = self.client.query(Query::Account(self.account)).await?
+        else {
+            bail!(ClientError::Unexpected)
+        };
+        match self.balance(end, false).await? {
+            // What is missing may be of a later day.
+            (_, Some(whole_since)) if whole_since > day => Ok(()),
+            (Some(next), _) => self.until(next.place.block.next(), |_| Ok(())).await,
+            (None, _) => {
+                self.until(now.id.next(), |_| Ok(())).await?;
+                self.holdings.compare(&info, now.id)
+            }
+        }
+    }
 }
 
 pub async fn run(args: StatementArgs) -> Result<()> {
@@ -203,5 +221,6 @@ pub async fn run(args: StatementArgs) -> Result<()> {
     line.block = (head.time <= last).then_some(head.id.number);
     printer.add(line)?;
     printer.finish(args.common.output)?;
-    walk.prove_whole(day, [start, end]).await
+    walk.prove_whole(day, [start, end]).await?;
+    walk.arrive(day, end).await
 }

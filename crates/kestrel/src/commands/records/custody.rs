@@ -1,0 +1,79 @@
+//! Holds the custody feed against the venue's state, which knows every reference and the sum of all movements.
+//!
+//! A replica cannot check a file that is older than its archive and its notes, and that may be of another run.
+
+use super::*;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+/// Well within what a connection may have unanswered.
+const QUERIES_AT_ONCE: usize = 32;
+const CAUSE: &str = "a file of the records is of another run of its blocks, or a restore has just \
+                     taken them back";
+
+/// The first of these movements whose reference did not move that money in that block.
+pub async fn first_unknown(
+    client: &Client,
+    records: &[Recorded],
+) -> Result<Option<RecordPlace>, ClientError> {
+    let check = async |record: &Recorded| -> Result<_, ClientError> {
+        let Event::Custody(custody) = &record.event else { return Ok(None) };
+        let Custody { account, amount, reference: Some(reference) } = (**custody).clone() else {
+            return Ok(None);
+        };
+        let sender = if amount < Atoms::ZERO { account } else { AccountId::VENUE };
+        let moved = match client.movement(sender, reference).await {
+            Err(ClientError::Read(ReadError::Query(QueryError::Rejected(_)))) => None,
+            other => other?,
+        };
+        let found = moved.map(|it| (it.block, it.account, inflow(&it.movement.funds)));
+        Ok((found != Some((record.place.block.number, account, amount))).then_some(record.place))
+    };
+    let checks = stream::iter(Vec::from_iter(records.iter().map(check))).buffered(QUERIES_AT_ONCE);
+    Ok(checks.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
+}
+
+pub fn refusal(place: RecordPlace) -> anyhow::Error {
+    anyhow::anyhow!("the venue knows no such movement as the record {}: {CAUSE}", Cursor(place))
+}
+
+fn inflow(funds: &Funds) -> Atoms {
+    match *funds {
+        Funds::OpenAccount { deposit: amount, .. }
+        | Funds::Deposit { amount, .. }
+        | Funds::FundInsurance(amount) => amount,
+        Funds::Withdraw(amount) | Funds::WithdrawFees(amount) => -amount,
+    }
+}
+
+/// What the movements up to a block have yet to add up to.
+pub struct Total {
+    until: BlockId,
+    left: Atoms,
+}
+
+impl Total {
+    /// For a feed that began with the venue, and is read from there.
+    pub async fn ask(client: &mut Client, waits: bool) -> Result<Self> {
+        let totals = patiently(client, waits, async |it| it.query(Query::Venue).await).await?;
+        let (head, Reply::Venue(venue)) = totals else { bail!(ClientError::Unexpected) };
+        Ok(Self { until: head.id, left: venue.net_deposits })
+    }
+
+    /// Takes the next page. Nothing is left to check after the last, or once blocks are known to be missing.
+    pub fn add(mut self, page: &RecordsPage) -> Result<Option<Self>> {
+        for record in page.records.iter().filter(|it| it.place.block <= self.until) {
+            if let Event::Custody(custody) = &record.event {
+                self.left -= custody.amount;
+            }
+        }
+        if page.whole_since.is_some() || page.next.is_some() {
+            return Ok(page.whole_since.is_none().then_some(self));
+        }
+        ensure!(
+            self.left == Atoms::ZERO,
+            "the venue's net deposits differ from the sum of the feed by {}: {CAUSE}",
+            crate::output::money(self.left)
+        );
+        Ok(None)
+    }
+}

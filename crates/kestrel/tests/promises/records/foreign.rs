@@ -1,0 +1,38 @@
+//! A file that no replica can check is still held against the venue's state.
+
+use super::*;
+use std::fs;
+
+const FIRST_FILE: &str = "history-0/000000/000000000001-000000000100.parquet";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn custody_and_statements_fail_on_a_file_of_another_run_that_no_replica_noted() {
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    let first_file = |venue: &Venue, id| {
+        venue.cluster.records_dir(id).join(hex::encode(venue.cluster.config().id)).join(FIRST_FILE)
+    };
+    let trial = {
+        let venue = Venue::open(&[Atoms(777)]).await;
+        let file = first_file(&venue, all[0]);
+        until("the trial's file", async || fs::read(&file).ok()).await
+    };
+    let mut venue = missing::aged().await;
+    venue.stop_recording().await;
+    let key = venue.cluster.config().operator_key();
+    let lines = ["records custody".into(), format!("statement 1 --key {}", key.display())];
+    for line in &lines {
+        venue.command(line).await.unwrap();
+    }
+
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    for id in all {
+        // As under a release that kept no notes.
+        fs::remove_file(venue.cluster.data_dir(id).join("archive/recorded")).unwrap();
+        fs::write(first_file(&venue, id), &trial).unwrap();
+    }
+    venue.heal().await;
+    for (line, words) in lines.iter().zip(["differ from the sum of the feed", "do not add up"]) {
+        let said = venue.command(line).await.unwrap_err();
+        assert!(said.contains(words), "{said}");
+    }
+}
