@@ -42,6 +42,7 @@ pub use backup::Extent;
 pub use catalog::Records;
 pub use cold::Cold;
 pub use location::Location;
+pub use part::PART_BLOCKS;
 pub use peers::Holdings;
 pub use recorder::{Recorder, Source, Stock, Usage, Wish};
 pub use recorder::{is_live, moved_to};

@@ -174,7 +174,10 @@ impl Archivist {
         };
         self.board.alarm("archive_short", holes.describe());
         holes.owed.iter().for_each(|run| lacking.remove(run.clone()));
-        self.records.iter().for_each(|records| records.raise_alarms(&lacking, &self.board));
+        if let Some(records) = &self.records {
+            let archived = notes.sound(now).fold(Blocks::new(), |all, (_, it)| &all | &it.archive);
+            records.raise_alarms(&lacking, &archived, &self.board);
+        }
         (holes, debts)
     }
 

@@ -22,7 +22,11 @@ pub(crate) fn addendum(
     }
     let mut found = Abandoned::new(lineage, fork.after, now().wall);
     found.before = Some(fork.history);
-    while !amending::read(&mut found, std::slice::from_ref(store), file).is_empty() {
+    let mut has_said = false;
+    while let Some(why) = amending::read(&mut found, std::slice::from_ref(store), file).pop() {
+        if !std::mem::replace(&mut has_said, true) {
+            tracing::warn!(why, "waiting for its records, which may tell of revoked keys");
+        }
         std::thread::sleep(REREAD_AFTER);
     }
     (found.amends.known_to != Moment::default()).then(|| {

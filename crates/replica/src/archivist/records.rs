@@ -6,6 +6,7 @@
 use crate::recorder::{Recordable, Report};
 use crate::{RecordsConfig, board::Board, room::Hold};
 use kestrel_archive::Blocks;
+use kestrel_records::PART_BLOCKS;
 use kestrel_types::{BlockId, node_wire::RECORDS_SHORT};
 use std::time::Duration;
 
@@ -77,8 +78,8 @@ impl Recorded {
         lacking
     }
 
-    /// `lacking` leaves out what the archive's own alarm covers.
-    pub fn raise_alarms(&self, lacking: &Blocks, board: &Board) {
+    /// `lacking` leaves out what the archive's own alarm covers. `archived` is what peers' archives have.
+    pub fn raise_alarms(&self, lacking: &Blocks, archived: &Blocks, board: &Board) {
         let Some(Report { stock, failure }) = &self.report else { return };
         let away = failure.as_ref().map(|why| {
             let place = &self.place;
@@ -94,18 +95,7 @@ impl Recorded {
                 self.place
             )
         });
-        let ends = lacking.first().zip(lacking.last()).filter(|_| away.is_none());
-        let short = ends.map(|(first, last)| {
-            let (from, to) = (first.start.number, last.end.number);
-            let outlook = match lacking.iter().any(|run| stock.offered.overlaps(run)) {
-                true => "it is copying them from its peers, so replace no other disk".to_owned(),
-                false => format!(
-                    "no replica that is up has them. Start those that are down, or copy the files \
-                     back. To give them up, restart with --records-lost-before {to}"
-                ),
-            };
-            format!("it lacks records between blocks {from} and {to}; {outlook}")
-        });
+        let short = shortage(&lacking, &stock.offered, archived).filter(|_| away.is_none());
         let partial = stock.partial.as_ref().map(|blocks| {
             let (from, to) = (blocks.start.number, blocks.end.number);
             format!(
@@ -118,5 +108,39 @@ impl Recorded {
         board.alarm("cold_records_away", stock.cold_failure.clone());
         board.alarm(RECORDS_SHORT, short);
         board.alarm("records_partial", partial);
+    }
+}
+
+/// What to do about records that it lacks, given what its peers' stores and archives have.
+fn shortage(lacking: &Blocks, offered: &Blocks, archived: &Blocks) -> Option<String> {
+    let (from, to) = (lacking.first()?.start.number, lacking.last()?.end.number);
+    let makable = archived & lacking;
+    let outlook = if lacking.iter().any(|run| offered.overlaps(run)) {
+        "it is copying them from its peers, so replace no other disk".to_owned()
+    } else if makable.iter().any(|run| run.end.number.0 - run.start.number.0 >= PART_BLOCKS) {
+        "its peers can make some again from their archives, so replace no other disk".to_owned()
+    } else {
+        format!(
+            "no replica that is up has them. Start those that are down, or copy the files back. To \
+             give them up, restart with --records-lost-before {to}"
+        )
+    };
+    Some(format!("it lacks records between blocks {from} and {to}; {outlook}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_types::BlockNumber;
+
+    #[test]
+    fn nobody_is_told_to_give_up_records_that_a_peer_can_make_again() {
+        let at = |number| BlockId { number: BlockNumber(number), ..BlockId::FIRST };
+        let advises_giving_up = |archived_from| {
+            let [lacking, archived] =
+                [at(1)..at(501), at(archived_from)..at(900)].map(|it| [it].into());
+            shortage(&lacking, &Blocks::new(), &archived).unwrap().contains("--records-lost-before")
+        };
+        assert_eq!([1, 401, 402, 600].map(advises_giving_up), [false, false, true, true]);
     }
 }
