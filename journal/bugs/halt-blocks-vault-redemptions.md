@@ -12,7 +12,7 @@ is a price. A vault whose positions are over about 40% of its value has too litt
 Options that lost:
 - Paying at the worst plausible price takes from the leaver, and still lets one who knows better take from the others.
 - Handing the halted position over in kind trades in a halted market, and rounds lots at its mark.
-- Closing the leaver's part of the other positions needs a second class of shares for what is left.
+- Closing the leaver's part of the other positions needs a second class of shares for what is left. That would have to outlast the halt, until the books had taken those lots too.
 - Closing that part and keeping one class breaks a hedge between a halted market and an open one, for those who stay too.
 - Settling when the leaver asks gives it a free option on the manager's later trades. So the first call with a price settles all.
 - A list of leavers has a bound, which crumbs can fill. One rate for each doubt needs none.

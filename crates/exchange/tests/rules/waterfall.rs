@@ -220,3 +220,22 @@ fn a_small_step_costs_the_fund_nothing_where_markets_differ_in_maintenance() {
     assert_eq!((desk.positions(1), desk.held(3)), (vec![], 10_000));
     assert!(desk.exchange.venue().insurance >= Atoms(100_000_000));
 }
+
+#[test]
+fn where_the_cushion_is_capped_a_takeover_and_a_sale_still_cost_the_fund_nothing() {
+    let terms =
+        MarketTerms { leverage_max: 2, maintenance: Ppm(300_000), backstop: Ppm(200_000), ..FREE };
+    for (way, [opens, closes]) in [(-1, ["buy", "sell"]), (1, ["sell", "buy"])] {
+        for step in [1, 30, 70, 99] {
+            let mut desk = Desk::new(terms, &[10_000], &[35_000, RICH, RICH]);
+            desk.script(&format!("2 {closes} 7@10000\n 1 {opens} 7@10000"));
+            let mut mark = 10_000;
+            while desk.held(1) != 0 {
+                mark += way * (mark * step / 1_000);
+                desk.script(&format!("mark 0 {mark}"));
+            }
+            desk.script(&format!("3 {opens} 7@{}\n close", mark + way * (mark / 20)));
+            assert_eq!((desk.held(3).abs(), desk.exchange.venue().debt()), (7, Atoms::ZERO));
+        }
+    }
+}
