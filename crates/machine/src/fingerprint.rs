@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xf31108921c056d0ee4a26df9b82186ac;
+    const OPEN: u128 = 0xb01aa96cabe91c493e9dcd26d19a025a;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

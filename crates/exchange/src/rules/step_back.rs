@@ -1,7 +1,7 @@
 //! Brings back a venue whose time has run ahead. See `docs/time.md`.
 
 use crate::Engine;
-use crate::state::AccountRow;
+use crate::state::{AccountRow, Guard};
 use kestrel_types::*;
 
 impl Engine {
@@ -21,6 +21,12 @@ impl Engine {
                 *time = if *time > to { back(*time).min(stale) } else { back(*time) };
             }
             market.feed.step_back(to, stale);
+        }
+        // What has ended must not begin again when its time comes round.
+        for (key, guard) in self.protections.clone() {
+            if !(guard.is_running(from) && guard.is_running(to)) {
+                self.protections.set(key, Some(Guard::new(guard.protection)));
+            }
         }
         // A switch keeps the time that it had left. Too early cancels orders; too late loses money.
         for (at, account) in self.dead_men.clone() {

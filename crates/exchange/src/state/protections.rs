@@ -32,15 +32,23 @@ impl Guard {
         }
     }
 
-    /// A time that has stepped back ends a timed freeze, as it does a window.
     pub fn is_frozen(&self, now: Millis) -> bool {
         (self.frozen_at..self.frozen_until).contains(&now)
     }
 
+    /// Whether its window is open, or its freeze lasts.
+    pub fn is_running(&self, now: Millis) -> bool {
+        self.is_open(now) || self.is_frozen(now)
+    }
+
+    fn is_open(&self, now: Millis) -> bool {
+        self.size > Atoms::ZERO && (self.since..self.since + self.protection.window).contains(&now)
+    }
+
     /// Counts a fill of this signed value, and says whether that freezes the quotes.
     pub fn count(&mut self, bought: Atoms, now: Millis) -> bool {
-        let Protection { window, size, net, freeze } = self.protection;
-        if self.size == Atoms::ZERO || !(self.since..self.since + window).contains(&now) {
+        let Protection { size, net, freeze, .. } = self.protection;
+        if !self.is_open(now) {
             *self = Self { since: now, ..Self::new(self.protection) };
         }
         (self.size, self.net) = (self.size + Atoms(bought.0.abs()), self.net + bought);

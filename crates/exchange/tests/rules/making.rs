@@ -66,6 +66,19 @@ fn quoting(protection: Op) -> Desk {
 }
 
 #[test]
+fn a_freeze_that_has_ended_does_not_return_with_its_time() {
+    for times in [[20_100, 1_000, 20_200], [20_100, 30_000, 20_200]] {
+        let mut desk = quoting(protect(Some(0), Some(500), None, Some(500)));
+        desk.close(20_000);
+        desk.script("mark 0 100\n 3 sell 10@99 ioc\n 1 buy 1@50 #1 => 1 Frozen");
+        for time in times {
+            desk.step(|exchange, out| exchange.close_block(Millis(time), out));
+        }
+        desk.script("mark 0 100\n 1 buy 1@50 #1");
+    }
+}
+
+#[test]
 fn a_sweep_stops_filling_a_protected_maker_within_the_match() {
     for tif in ["ioc", "fok"] {
         for (market, left) in [(Some(0), 9), (None, 1)] {

@@ -85,6 +85,8 @@ impl Exchange {
                 *time = if *time > to { as_old.min(stale) } else { as_old };
             }
         }
+        let guards = self.accounts.iter_mut().flat_map(|account| account.guards.values_mut());
+        guards.for_each(|guard| guard.step_back([from, to]));
         let switches = self.accounts.iter_mut().filter_map(|account| account.dead_man.as_mut());
         for at in switches.chain(self.leases.values_mut().filter_map(|it| it.ends.as_mut())) {
             *at = Millis(at.0.saturating_sub(from.0 - to.0));

@@ -32,6 +32,13 @@ impl Guard {
         self.frozen_at.is_some_and(lasts)
     }
 
+    pub(super) fn step_back(&mut self, times: [Millis; 2]) {
+        let lasts =
+            |opened| times.iter().all(|it| (opened..opened + self.protection.window).contains(it));
+        self.window = self.window.filter(|it| lasts(it.0));
+        self.frozen_at = self.frozen_at.filter(|_| times.iter().all(|it| self.is_frozen(*it)));
+    }
+
     /// Counts a fill of this signed value. Returns whether it is the last.
     fn count(&mut self, value: i128, now: Millis) -> bool {
         let Protection { window, size: size_max, net: net_max, .. } = self.protection;
