@@ -2,7 +2,7 @@
 
 use crate::wiring::now;
 use anyhow::{Result, ensure};
-use kestrel_net::ClusterConfig;
+use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Abandoned, Store, is_live, moved_to};
 use kestrel_replica::{Amended, Verified};
 use kestrel_types::*;
@@ -64,7 +64,7 @@ pub(crate) fn for_restore(
             known_to = known_to.max(end);
         } else {
             found.amends.known_to = found.amends.known_to.max((history, BlockId::default()));
-            eprintln!(
+            remark!(
                 "the abandoned folder, at block {} of {history}, does not come from this backup, so it \
                  tells only of keys and numbers",
                 end.number
@@ -81,9 +81,9 @@ pub(crate) fn for_restore(
     report(&amended);
     if !found.settings.is_empty() {
         let settings = Vec::from_iter(found.settings).join(", ");
-        eprintln!("later changes to these are abandoned: {settings}");
+        remark!("later changes to these are abandoned: {settings}");
     }
-    eprintln!(
+    remark!(
         "nothing here tells of the blocks after {}: a key or right that was revoked since works again, and the \
          number of an account or market that was opened since is given out again, unless another replica's \
          restore knows of them. --abandoned names a data folder that does",
@@ -91,7 +91,7 @@ pub(crate) fn for_restore(
     );
     let is_current = restored.end.cursor.rules.amends_restores();
     if !is_current && !amended.is_empty() {
-        eprintln!(
+        remark!(
             "only this build can begin the history. To go back to an earlier release, first run this \
              one until the venue serves"
         );
@@ -109,26 +109,26 @@ fn comes_from(state: &Verified, (restored, after): (&Verified, BlockId)) -> bool
 
 fn report(Amended { reserved, revoked, operators, orphans, ops, .. }: &Amended) {
     for (account, key) in revoked {
-        eprintln!("key {} of account {account} was revoked later, and stays so", key.0);
+        remark!("key {} of account {account} was revoked later, and stays so", key.0);
     }
     if !operators.is_empty() {
-        eprintln!(
+        remark!(
             "the operators are those of the cluster file, of which {} are new",
             operators.len()
         );
     }
     for account in orphans {
-        eprintln!("account {account} has no owner left; `kestrel admin grant-owner` gives it one");
+        remark!("account {account} has no owner left; `kestrel admin grant-owner` gives it one");
     }
     if !reserved.is_empty() {
-        eprintln!(
+        remark!(
             "accounts {} to {} may have been opened later. They stay empty and without a key, until \
              `kestrel admin grant-owner` gives one back",
             reserved.start,
             reserved.end - 1
         );
     }
-    ops.iter().filter_map(describe).for_each(|line| eprintln!("{line}"));
+    ops.iter().filter_map(describe).for_each(|line| remark!("{line}"));
 }
 
 fn describe((sender, op): &(AccountId, Op)) -> Option<String> {

@@ -56,7 +56,11 @@ fn a_backup_and_its_restore_finish_whatever_becomes_of_their_outputs() {
     let restore = "restore --cluster kestrel-data/cluster.toml --id 1 --from backup";
     says_that_it_has_run(up.dir, "backup --data kestrel-data/replica-1 --to backup");
     says_that_it_has_run(up.dir, &format!("{restore} --data restored"));
-    for line in ["backup --data kestrel-data/replica-1 --to second", "verify second"] {
+    for line in [
+        "backup --data kestrel-data/replica-1 --to second",
+        "verify second",
+        &format!("{restore} --data third"),
+    ] {
         let status = kestrel(up.dir, line).stdout(closed_pipe()).stderr(full_disk()).status();
         assert_eq!(status.unwrap().code(), Some(0), "{line}");
     }

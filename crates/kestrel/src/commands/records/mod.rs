@@ -11,6 +11,7 @@ use crate::output::describe;
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
 use kestrel_client::{Client, ClientError, ReadError, SessionError};
+use kestrel_net::remark;
 use kestrel_types::{client_wire::Goodbye, *};
 use std::time::Duration;
 
@@ -184,9 +185,7 @@ async fn check_custody_is_whole(
         }
         _ => return Ok(None),
     };
-    eprintln!(
-        "The feed may lack the movements before {since}; {INSTEAD} those from before rules 3."
-    );
+    remark!("The feed may lack the movements before {since}; {INSTEAD} those from before rules 3.");
     Ok(None)
 }
 
@@ -226,7 +225,7 @@ async fn patiently<T>(
                 ))),
             ) if waits => {
                 if !std::mem::replace(&mut has_said, true) {
-                    eprintln!("Waiting for the venue: {error}");
+                    remark!("Waiting for the venue: {error}");
                 }
                 tokio::time::sleep(POLL).await;
             }
@@ -282,7 +281,7 @@ async fn print(
         }
         total = total.map_or(Ok(None), |it| it.add(&page))?;
         if let Some(since) = page.whole_since.filter(|it| told_since.replace(*it) != Some(*it)) {
-            eprintln!("Some blocks before {} were never recorded.", time_text(since));
+            remark!("Some blocks before {} were never recorded.", time_text(since));
         }
         for Recorded { place, time, event } in &page.records {
             let cursor = Cursor(*place);

@@ -146,7 +146,7 @@ impl Walk<'_> {
             (self.holdings, self.past, self.short) = Default::default();
             return Ok((day, Unsettled::default()));
         };
-        eprintln!(
+        remark!(
             "The statement begins at {}, with the first balance in the records.",
             time_text(own.time)
         );
