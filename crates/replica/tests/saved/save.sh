@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Saves one replica's data folder, after a venue has run every kind of operation. Some of them are
-# meant to be rejected. The test of the folder then prints what its contents.txt should hold.
+# meant to be rejected. `scripts/save-formats.sh` runs this, and has the test write contents.txt.
 #
 # usage: save.sh PATH_TO_KESTREL NEW_FOLDER
 set -eu
@@ -53,6 +53,16 @@ as 6 dead-man 3600
 as 7 order sell 200 DOGE 0.1
 as 8 order buy 100 DOGE
 as 13 order buy 0.1 BTC 65100
+
+# Makers' tools: quotes that stay, a protection that a fill trips, and a lease.
+as 9 quote BTC --bid 0.1@60990 --bid 0.2@60980 --ask 0.1@66010
+as 9 protect BTC --size 500000 --net 200000
+as 10 quote SOL --ask 1@151 --ask 1@152
+as 10 protect SOL --size 100 --freeze-ms 600000
+as 9 order buy 1 SOL 151
+as 10 quote ETH --bid 1@2400
+timeout 3 kestrel cancel-on-disconnect ETH --key kestrel-data/keys/account-10.key || true
+kestrel admin hold-takers DOGE off
 
 # Calls that store, add to counters, trade and revert.
 terms='{"manager": 1, "band_ppm": 50000, "anyone_may_trade": false}'
