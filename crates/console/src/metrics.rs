@@ -260,7 +260,11 @@ impl Writer<'_> {
         samples: impl Iterator<Item = (Labels, f64)>,
     ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, kind)?;
-        for (labels, value) in samples {
+        for (mut labels, value) in samples {
+            // The encoder escapes nothing, and Prometheus drops a whole scrape for one bad line.
+            for (_, text) in &mut labels {
+                *text = text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            }
             let mut metric = family.encode_family(&labels)?;
             match kind {
                 MetricType::Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
@@ -284,4 +288,27 @@ fn buckets(latencies: &Latencies) -> Vec<(f64, u64)> {
 
 fn flag(value: bool) -> f64 {
     u8::from(value).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug)]
+    struct Held(&'static str);
+
+    impl Collector for Held {
+        fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+            let sample = (vec![("market", self.0.into())], 1.0);
+            Writer(encoder).family("held", "", MetricType::Gauge, [sample].into_iter())
+        }
+    }
+
+    #[test]
+    fn a_markets_name_cannot_end_its_label() {
+        let (mut registry, mut body) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(Held(r#"PIPE-6"\"#)));
+        text::encode(&mut body, &registry).unwrap();
+        assert!(body.contains(r#"held{market="PIPE-6\"\\"} 1"#), "{body}");
+    }
 }
