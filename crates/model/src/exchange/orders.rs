@@ -177,7 +177,7 @@ impl Exchange {
         let is_cut_short = source != Source::Operation
             && matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit));
         if let Some(saved) = saved.filter(|_| left.is_some()) {
-            *self = Self { steps: self.steps, dust: self.dust, ..saved };
+            *self = Self { steps: self.steps, removals: self.removals, dust: self.dust, ..saved };
             self.count_in_vain(new.owner, met);
             return Err(if is_cut_short { Reject::StalePrice } else { Reject::CannotFill });
         }

@@ -126,7 +126,9 @@ impl Exchange {
         }
         let (mut part, mut done) = (raised, self.attempt(&mut job, raised));
         if done.is_none() && [manner::MOST, manner::HALF].contains(&ask.way()) {
-            part = job.even(job.judge(raised).0, false, &mut self.removals);
+            // If every book took its part and only the cost was too high, none is tried again.
+            let reached = Some(job.judge(raised).0).filter(|it| *it < raised).unwrap_or(0);
+            part = job.even(reached, false, &mut self.removals);
             let own = part - i128::from(ask.arrears);
             let exact =
                 job.legs.iter().map(|leg| pro_rata(leg.held * leg.lot_value, own.max(0), ONE));

@@ -2,6 +2,8 @@
 
 use crate::generate::World;
 use crate::limits::*;
+use crate::script::Writer;
+use kestrel_examples::probe::{self, abi};
 use kestrel_types::*;
 
 impl World {
@@ -119,4 +121,61 @@ fn funding_counts_only_the_quotes_that_protection_would_let_fill() {
             assert_eq!(log.agree().contains_key("FundingPaid"), moves_funding, "{lots} lots");
         }
     }
+}
+
+/// With one market, each of ten makers takes a step for its fill and one for its pull.
+#[test]
+fn an_unwinding_counts_the_protections_that_it_sets_off_as_steps() {
+    for (steps_max, closes) in [(7, false), (18, false), (19, true), (20, true)] {
+        let mut log = venue(11);
+        let (program, money) = (AccountId(12), Atoms(1_000_000));
+        log.ops(
+            1,
+            [Op::Call(probe::deploy(&[]).into()), Op::place(order(0, Side::Sell, 1_000, 10))],
+        );
+        let run = |log: &mut Writer, script: &[_]| {
+            (0..20).for_each(|_| _ = log.close(100, 1));
+            log.mark(1_000);
+            let grant = Grant { spend: money, trade: false };
+            log.ops(1, [Op::Call(probe::call(program, script, grant).into())]);
+        };
+        let buy = probe::orders(program, &[Op::place(order(0, Side::Buy, 1_000, 10))]);
+        run(&mut log, &[probe::take(AccountId(1), money), probe::pay(program, money), buy]);
+        let (window, size) = (Millis(5_000), Some(Atoms(1)));
+        let protection = Some(Protection { window, size, net: None, freeze: None }.into());
+        let protect = Op::Protect { market: None, protection };
+        for maker in 2..=11 {
+            log.ops(maker, [protect.clone(), Op::place(order(0, Side::Buy, 999, 1))]);
+        }
+        let (cost_max, part, band_ppm) = (money.0, abi::WHOLE, 10_000);
+        let ask = abi::Unwind {
+            cost_max,
+            part,
+            band_ppm,
+            steps_max,
+            lot_value_max: 0,
+            specks_max: 0,
+            arrears: 0,
+            manner: abi::manner::ALL,
+        };
+        run(&mut log, &[probe::unwind(&ask, &[])]);
+        (0..20).for_each(|_| _ = log.close(100, 1));
+        assert_eq!(log.agree().get("Frozen").copied(), closes.then_some(10), "{steps_max} steps");
+    }
+}
+
+#[test]
+fn a_programs_failed_fill_or_kill_order_pays_for_the_protection_that_it_set_off() {
+    let mut log = venue(2);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let (window, size) = (Millis(5_000), Some(Atoms(1)));
+    let protection = Some(Protection { window, size, net: None, freeze: None }.into());
+    log.ops(2, [Op::Protect { market: None, protection }, Op::place(order(0, Side::Buy, 999, 1))]);
+    let sale = Op::place(Order { tif: TimeInForce::FillOrKill, ..order(0, Side::Sell, 999, 2) });
+    let (script, grant) =
+        ([probe::orders(AccountId(1), &[sale])], Grant { trade: true, ..Grant::default() });
+    log.ops(1, [Op::Call(probe::call(AccountId(3), &script, grant).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    assert_eq!(log.agree()["CannotFill"], 1);
 }
