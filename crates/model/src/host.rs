@@ -57,6 +57,8 @@ pub struct Host<'a> {
     pub program: Option<AccountId>,
     pub fills: Vec<(AccountId, Fill)>,
     pub wrote: LateWrites,
+    /// The work that the gas left at the last host call pays for.
+    work_left: u64,
     /// Copies of all that a script may change, by its program's depth.
     marks: BTreeMap<usize, Marked>,
 }
@@ -79,6 +81,7 @@ impl<'a> Host<'a> {
             program: None,
             fills: Vec::new(),
             wrote,
+            work_left: 0,
             marks: BTreeMap::new(),
         }
     }
@@ -121,6 +124,7 @@ impl<'a> Host<'a> {
         loop {
             match step {
                 Step::Host(asked) => {
+                    self.work_left = run.work_left();
                     let reply = match subject(&asked).filter(|who| self.is_closed(&run, *who)) {
                         Some(who) => {
                             run.charge_for_closed_account(self.now.exchange.market_ids().len());
@@ -346,7 +350,8 @@ impl<'a> Host<'a> {
                 let positions = exchange.positions_of(id).len();
                 let ((unwound, freed), work) =
                     self.now.exchange.act(|it| it.unwind(id, heir, &ask, carries));
-                if freed > 0 {
+                // One that runs out of gas has moved no cash, and so makes no later read late.
+                if freed > 0 && work <= self.work_left {
                     self.now.exchange.release_margin(id, freed);
                     self.note_payment(id, id, -freed);
                 }
