@@ -16,7 +16,8 @@ Options that lost:
 - Having the newcomer buy the smallest claim out helps only against crumbs.
 - Leaving the shares in the pool against an advance gives them the whole recovery of a default that they bore in part.
 
-**Test.** `those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay`, `a_group_shares_in_what_is_repaid_as_far_as_it_bore_the_default`.
+**Test.** `those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay`, `a_group_shares_in_what_is_repaid_as_far_as_it_bore_the_default`,
+`whatever_happens_to_lines_a_group_takes_nothing_from_those_who_stay`.
 The test of the worst case for gas now fills the groups' places too.
 
 **Cost.** A member gets 80 to 100% of the low price at once, and the rest when the doubt ends. Members share the interest that accrued between their withdrawals.

@@ -373,3 +373,33 @@ fn an_enforcement_that_a_withdrawal_has_forestalled_is_no_failure() {
     let again = Command::Enforce { borrower: world.alice.0 };
     assert_eq!(world.abort_message(world.maker, again), COVERED);
 }
+
+/// Lines dip, recover and die while suppliers leave in groups. In the end all is repaid.
+#[test]
+fn whatever_happens_to_lines_a_group_takes_nothing_from_those_who_stay() {
+    for seed in 0..20 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::new();
+        let lines = [(); 4].map(|()| world.venue.open_account(RICH));
+        world.open_secured_pool(&lines);
+        let leavers = [(); 20].map(|()| world.new_supplier(50_000));
+        lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 200_000 }));
+        crowd_out(&mut world, |it| it.drain(lines[0], 150_000));
+        let paid = leavers.map(|leaver| {
+            let line = lines[random.random_range(1..4)];
+            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+            world.drain(line, [0, 110_000, 150_000, 190_000, 300_000][random.random_range(0..5)]);
+            world.withdraw_all(leaver)
+        });
+        for line in lines {
+            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+            world.run(line, Command::Repay);
+        }
+        let stayed = world.withdraw_all(world.supplier);
+        assert!(stayed >= 1_000_000, "seed {seed}: {stayed}");
+        for (leaver, paid) in leavers.into_iter().zip(paid) {
+            let total = paid + world.value(leaver);
+            assert!((49_995..=stayed / 20 + 5).contains(&total), "seed {seed}: {total}");
+        }
+    }
+}
