@@ -1,10 +1,16 @@
 """A maker's modifies and nonces."""
 
+import os
+import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
-from conftest import Venue
+from conftest import BINARY, Venue, eventually
 from test_guards import signed
+from test_tokens import sockets_of
 from trading import now
 
 GTC = {"limit": {"tif": "Gtc"}}
@@ -40,3 +46,26 @@ def test_no_nonce_from_the_future_locks_a_signer_out(venue: Venue) -> None:
         assert all(pool.map(runs, range(start + 3_600_000, start + 3_600_140)))
         assert all(pool.map(runs, range(start - 200, start)))
     assert runs(now())
+
+
+def test_a_gateway_that_stalls_pulls_no_quotes_before_their_lease_ends(venue: Venue) -> None:
+    words: list[str | Path] = ["cancel-on-disconnect", "--within-ms", "60000", "--gateway", "2"]
+    words += ["--key", venue.key(7), "--cluster", venue.dir / "cluster.toml"]
+
+    def quotes() -> Any:
+        return venue.info(type="openOrders", user=venue.wallets[7]["address"])
+
+    with subprocess.Popen([BINARY, *words], stdout=subprocess.PIPE) as guard:
+        try:
+            assert guard.stdout and b"armed" in guard.stdout.readline()
+            venue.command("quote", "BTC", "--bid", "0.1@60000", "--key", venue.key(7))
+            before = sockets_of(guard.pid)
+            os.kill(venue.pid("gateway-2"), signal.SIGSTOP)
+            eventually(lambda: sockets_of(guard.pid) - before)
+            os.kill(venue.pid("gateway-2"), signal.SIGCONT)
+            eventually(lambda: not before & sockets_of(guard.pid))
+            time.sleep(1)
+            assert len(quotes()) == 1
+        finally:
+            guard.kill()
+    eventually(lambda: not quotes())

@@ -47,6 +47,11 @@ impl Itinerary {
         self.home
     }
 
+    /// Takes another home, which counts from the next logon that is noted.
+    pub fn set_home(&mut self, home: usize) {
+        self.home = home;
+    }
+
     /// The gateway to use now.
     pub fn current(&self) -> usize {
         self.current

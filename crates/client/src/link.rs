@@ -6,7 +6,7 @@
 
 use crate::gateways::{Dial, Gateways, Reached, Socket};
 use crate::{Itinerary, Notice, Scout, Session, SessionError, new_session_id};
-use kestrel_types::{SessionId, client_wire::*};
+use kestrel_types::{KeyInfo, Role, SessionId, client_wire::*};
 use std::{collections::VecDeque, io, pin::Pin, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -19,6 +19,7 @@ const SILENT_PINGS_MAX: u32 = 6;
 const RETRY_MS: u64 = 100;
 /// A quarter of a second's ids, so that clients which go above one floor do not draw the same.
 const FLOOR_SPREAD: u64 = 1 << 28;
+const RETIRED_MAX: usize = 16;
 const READ_BYTES: usize = 32 << 10;
 
 struct Connection {
@@ -60,9 +61,9 @@ pub(crate) struct Link<T> {
     state: State,
     /// Set while a move would lose the answer to a control.
     pub must_stay: bool,
-    /// A connection that the cluster file no longer vouches for. It is not used, but closing it
-    /// before the session's lease is renewed elsewhere would end that.
-    retired: Option<State>,
+    /// Connections that were given up. They are not used, but closing one before the session's
+    /// lease is renewed elsewhere would end that.
+    retired: VecDeque<State>,
     /// Whether a gateway has said, since the last logon, that it has no leader.
     leaderless: bool,
 }
@@ -79,7 +80,7 @@ impl<T> Link<T> {
             gateways,
             itinerary: Itinerary::new(current),
             must_stay: false,
-            retired: None,
+            retired: VecDeque::new(),
             leaderless: false,
         }
     }
@@ -91,7 +92,7 @@ impl<T> Link<T> {
 
     /// Makes one step of progress. It may be cancelled. An error is final.
     pub async fn step(&mut self) -> Result<(), SessionError> {
-        let (was_ready, mut is_retired) = (self.session.is_ready(), false);
+        let was_ready = self.session.is_ready();
         let result = match &mut self.state {
             State::Dialling(dial) => match dial.await {
                 Ok((socket, reached)) => {
@@ -101,9 +102,7 @@ impl<T> Link<T> {
                 Err(error) => Err(error.into()),
             },
             State::Connected(connection) if self.gateways.take_change() => {
-                let checked = self.gateways.check(&connection.reached);
-                is_retired = checked.is_err() && was_ready && self.must_stay;
-                checked.map_err(Failure::from)
+                self.gateways.check(&connection.reached).map_err(Failure::from)
             }
             State::Connected(connection) => {
                 if self.itinerary.scout_at().is_some_and(|at| at <= now()) {
@@ -123,6 +122,12 @@ impl<T> Link<T> {
             }
         };
         if self.session.is_ready() && !was_ready {
+            // All oracles have one account, and a gateway that hangs must not silence them all.
+            for notice in &self.notices {
+                if let Notice::Ready(Some(KeyInfo { role: Role::Oracle, id, .. })) = notice {
+                    self.itinerary.set_home(id.0 as usize);
+                }
+            }
             self.itinerary.arrive(self.gateways.count(), now());
             self.leaderless = false;
         }
@@ -141,9 +146,10 @@ impl<T> Link<T> {
             self.dial(Duration::ZERO);
             return Ok(());
         }
-        if is_retired {
+        if was_ready && self.must_stay {
             let nowhere = State::Dialling(Box::pin(std::future::pending()));
-            self.retired = Some(std::mem::replace(&mut self.state, nowhere));
+            self.retired.push_front(std::mem::replace(&mut self.state, nowhere));
+            self.retired.truncate(RETIRED_MAX);
         }
         self.reconnect(matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))));
         match failure {
@@ -156,9 +162,9 @@ impl<T> Link<T> {
         }
     }
 
-    /// Closes a connection that was kept only for the session's lease.
+    /// Closes the connections that were kept only for the session's lease.
     pub fn close_retired(&mut self) {
-        self.retired = None;
+        self.retired.clear();
     }
 
     /// Reconnects under a new session id, above `floor` even if this machine's clock is behind.

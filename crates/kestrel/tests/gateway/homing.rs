@@ -4,8 +4,8 @@ use crate::venue::*;
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use kestrel_client::Client;
-use kestrel_net::NodeName;
-use kestrel_types::Side;
+use kestrel_net::{KeyFile, NodeName};
+use kestrel_types::{AccountId, KeyGrant, Op, Role, Side};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::task::block_in_place;
 
@@ -62,4 +62,22 @@ async fn clients_are_back_at_a_stopped_or_killed_gateway_when_the_wait_for_it_en
 
     is_over.store(true, Relaxed);
     try_join_all(traders).await?.into_iter().collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oracle_keys_that_were_added_in_turn_use_different_gateways() -> Result<()> {
+    const EACH: usize = 20;
+    let (venue, mut feeders) = (Venue::start(&[]).await?, Vec::new());
+    for key in [(); 2].map(|()| KeyFile::generate(AccountId::VENUE)) {
+        let grant = KeyGrant { key: key.public(), role: Role::Oracle };
+        venue.operator.run(Op::AddKey(grant.into())).await?;
+        feeders.extend(try_join_all((0..EACH).map(|_| venue.client(Some(&key), None))).await?);
+    }
+    let spread = async {
+        while venue.connections(1).await?.min(venue.connections(2).await?) < EACH as f64 {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(PATIENCE, spread).await?
 }
