@@ -137,6 +137,42 @@ def test_an_old_orders_size_has_its_fills_from_before_a_modify(venue: Venue) -> 
     assert sizes() == (7, 7)
 
 
+def test_an_old_native_orders_size_is_whole_or_says_that_it_is_not(venue: Venue) -> None:
+    taker, churner, user = venue.exchange(4), venue.exchange(2), venue.wallets[5]["address"]
+
+    def native(*words: str) -> None:
+        venue.command(*words, "--key", venue.key(5))
+
+    def age_out() -> None:
+        last_seen = now()
+
+        def has_aged() -> bool:
+            cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
+            answer = venue.post("/info", {"type": "historicalOrders", "user": user})
+            return int(answer.headers.get("kestrel-since", 0)) > last_seen + 1_000
+
+        eventually(has_aged, 120)
+
+    def size(oid: int) -> tuple[int, str]:
+        answer = venue.post("/info", {"type": "orderStatus", "user": user, "oid": oid})
+        return answer.status_code, answer.json()["order"]["order"]["origSz"]
+
+    # The first order with the id 3 is filled, so the second cannot be that one.
+    for oid, price, sold in [(3, 149.1, 10), (3, 149.2, 4), (2, 149.3, 4), (1, 149.4, 4)]:
+        native("order", "buy", "10", "SOL", str(price), "--id", str(oid))
+        taker.order("SOL", False, sold, price, IOC)
+    age_out()
+    assert [size(it) for it in (1, 2, 3)] == [(200, "10.0")] * 3
+    assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == 200
+    native("replace", "1", "6", "148")
+    for _ in range(2):
+        assert size(1) == (200, "10.0") or size(1)[0] == 206
+        assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == size(1)[0]
+        assert [size(it) for it in (2, 3)] == [(200, "10.0")] * 2
+        age_out()
+    native("cancel-all")
+
+
 def test_a_bot_hears_of_its_fills_while_the_records_are_away(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

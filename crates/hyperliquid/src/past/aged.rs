@@ -14,6 +14,8 @@ const TALLIES_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
 const PAGES_MAX: usize = 9;
 /// The first is short, since mostly only the newest fills are wanted.
 const FIRST_PAGE_ROWS: u32 = 100;
+/// The fills from before its place among which an order with a native id is looked for.
+const LOOK_BACK_ROWS: usize = PAGE_MAX as usize;
 
 /// An order. An id that the venue did not give out can recur, so that goes with its place in the queue.
 type Name = (AccountId, ClientOrderId, Option<OrderId>);
@@ -42,8 +44,10 @@ struct Tally {
     filled: Lots,
     /// Its size when a pass was last done.
     size: Lots,
-    /// Whether the records begin after it.
+    /// Whether it may have fills that cannot be counted.
     is_cut: bool,
+    /// While it is not known whether it traded before it took its place, how many more fills to look at.
+    look_back: Option<usize>,
 }
 
 impl Tally {
@@ -61,15 +65,21 @@ impl Tally {
     }
 
     /// Takes a fill with its id.
-    fn count(&mut self, place: RecordPlace, fill: &Fill) {
+    fn count(&mut self, story: &OrderStory, place: RecordPlace, fill: &Fill) {
         let is_own = match (self.order_id, fill.order_id) {
             (None, _) => true,
             (own, named @ Some(_)) => own == named,
             // Before rules 4 only its size ties a fill to its order.
             (_, None) => fill.lots_left == self.open_lots() + self.filled,
         };
-        if is_own && Some(place) < self.past && place.block > self.floor {
+        if Some(place) >= self.past {
+        } else if is_own && place.block > self.floor {
             self.filled += fill.lots;
+        } else if self.look_back.take().is_some() {
+            // Nothing tells a replace from a cancel and a new order of that id.
+            self.is_cut |= fill.lots_left != Lots::ZERO
+                && (fill.market, fill.tag.or(story.tag())) == (story.market, story.tag())
+                && story.terms.is_none_or(|it| it.side == fill.side);
         }
     }
 
@@ -79,12 +89,26 @@ impl Tally {
             block <= self.floor || (self.order_id.is_none() && id.was_numbered_after(update))
         };
         let is_through = page.records.last().is_some_and(|it| is_before(it.place));
-        self.past = page.next.filter(|_| !is_through).map(|next| next.min(past));
+        if let Some(left) = self.look_back {
+            let seen = page.records.iter().filter(|it| it.place < past && is_before(it.place));
+            let left = left.saturating_sub(seen.count());
+            self.look_back = Some(left).filter(|left| *left > 0 && page.next.is_some());
+            self.is_cut |=
+                self.look_back.is_none() && (page.next.is_some() || page.whole_since.is_some());
+        }
+        let is_done = is_through && self.look_back.is_none();
+        self.past = page.next.filter(|_| !is_done).map(|next| next.min(past));
         if self.past.is_none() {
             self.size = self.open_lots() + self.filled;
             self.is_cut |= !is_through && self.state.map(|it| it.0) < page.whole_since;
         }
     }
+}
+
+/// Whether an archive that lacks some order's placing may have begun this one's size at a replace.
+/// Only of an id that the venue gave out does it say so.
+pub(super) fn may_lack_fills(story: &OrderStory, dates_orders: bool) -> bool {
+    story.stated.is_some() && !(dates_orders && story.id.is_numbered())
 }
 
 impl Past<'_> {
@@ -99,9 +123,11 @@ impl Past<'_> {
             Some((_, size)) => size == Lots::ZERO && !it.fate.is_refusal(),
             None => it.fate.is_live(),
         };
+        let dates_orders = self.venue.rules().await?.dates_orders();
+        let is_sure = !stories.iter().flatten().any(|it| may_lack_fills(it, dates_orders));
         let mut aged = Vec::from_iter(stories.iter_mut().flatten().filter(is_aged));
-        if aged.is_empty() || !self.venue.rules().await?.dates_orders() {
-            return Ok(aged.is_empty());
+        if aged.is_empty() || !dates_orders {
+            return Ok(aged.is_empty() && is_sure);
         }
         let places = self.date(head, &mut aged).await?;
         let kept = &self.venue.first_sizes.0;
@@ -109,7 +135,8 @@ impl Past<'_> {
             it.stated?;
             let place = places.get(&it.id).filter(|_| !it.id.is_numbered());
             let (order_id, floor) = place.map(|it| (it.order_id, it.after)).unzip();
-            let new = Tally { order_id, floor: floor.unwrap_or_default(), ..Tally::default() };
+            let (floor, look_back) = (floor.unwrap_or_default(), place.map(|_| LOOK_BACK_ROWS));
+            let new = Tally { order_id, floor, look_back, ..Tally::default() };
             let known = kept.lock().get(&(self.account, it.id, order_id)).copied();
             Some((it.id, (**it, known.filter(|it| it.top <= head.id).unwrap_or(new))))
         };
@@ -126,7 +153,7 @@ impl Past<'_> {
             is_whole &= tally.past.is_none() && !tally.is_cut;
             kept.lock().put((self.account, story.id, tally.order_id), *tally);
         }
-        Ok(is_whole)
+        Ok(is_whole && is_sure)
     }
 
     /// Gives a time to those that have none, unless they have ended or moved since `head`.
@@ -168,9 +195,9 @@ impl Past<'_> {
             let page = self.records(&query).await?;
             for Recorded { place, event, .. } in &page.records {
                 if let Event::Filled(fill) = event
-                    && let Some((_, tally)) = fill.client_id.and_then(|id| tallies.get_mut(&id))
+                    && let Some((story, tally)) = fill.client_id.and_then(|id| tallies.get_mut(&id))
                 {
-                    tally.count(*place, fill);
+                    tally.count(story, *place, fill);
                 }
             }
             tallies.iter_mut().for_each(|(id, (_, tally))| tally.turn_page(*id, &page));

@@ -1,6 +1,6 @@
 //! What has become of an account's orders.
 
-use super::{PAGE_ROWS, Partial, Past};
+use super::{PAGE_ROWS, Partial, Past, aged::may_lack_fills};
 use crate::error::Result;
 use crate::venue::{ask, holding};
 use kestrel_types::*;
@@ -113,8 +113,10 @@ impl Past<'_> {
     pub async fn order(self, name: OrderRef) -> Result<Partial<Option<OrderStory>>> {
         let (story, since) = self.named(name.clone()).await?;
         let Some(from) = since.filter(|_| story.is_none_or(|it| it.fate.is_refusal())) else {
-            let is_live = story.is_some_and(|it| it.fate.is_live());
-            return Ok(Partial { value: story, since: since.filter(|_| is_live) });
+            let dates_orders = self.venue.rules().await?.dates_orders();
+            let is_unsure =
+                story.is_some_and(|it| it.fate.is_live() || may_lack_fills(&it, dates_orders));
+            return Ok(Partial { value: story, since: since.filter(|_| is_unsure) });
         };
         let traded = match self.last_traded(&name, from).await {
             Err(_) if story.is_some() => None,
