@@ -108,8 +108,24 @@ class Trader:
             status, body = over_socket(url, action.signed)
         else:
             status, body = over_http(url, "/exchange", action.signed)
-        action.attempts.append(Attempt(sent, time.time(), status, body))
+        attempt = Attempt(sent, time.time(), status, body)
+        if attempt.past_recall:
+            attempt.kept_since = self.kept_since()
+        action.attempts.append(attempt)
         return status
+
+    def kept_since(self) -> int:
+        """The answer about an order that there never was says how far back the archive goes."""
+        question = {"type": "orderStatus", "user": self.wallet["address"], "oid": "0x" + "f" * 32}
+
+        def answered() -> list[int]:
+            for url in self.urls:
+                with suppress(*BROKEN):
+                    if response := requests.post(url + "/info", json=question, timeout=PATIENCE):
+                        return [int(response.headers.get("kestrel-since", 0))]
+            return []
+
+        return eventually(answered, 60)[0]
 
     def choose(self) -> dict[str, Any]:
         dice = self.random.random()

@@ -37,6 +37,8 @@ class Attempt:
     ended: float
     status: int
     body: Any
+    kept_since: int = 0
+    """After a final doubt, the venue's time from which the archive is whole."""
 
     @property
     def past_recall(self) -> bool:

@@ -6,7 +6,7 @@ from decimal import Decimal
 from itertools import pairwise
 from typing import Any
 
-from chaos_record import DOUBT_AGE, LOST, REFUSED, Record, Setting, of_kind
+from chaos_record import LOST, REFUSED, Record, Setting, of_kind
 
 EFFECTS = ("placed", "replaced", "cancelled", "queued", "filled")
 NONCES_KEPT = 128
@@ -84,24 +84,32 @@ def at_most_once(record: Record) -> Iterator[str]:
 
 
 def doubts(record: Record) -> Iterator[str]:
-    """A resend settles every doubt, but for the two cases in which the venue cannot know."""
-    ran = dict(answers(record))
+    """A resend settles every doubt, unless the archive has dropped what could tell."""
+    times: dict[int, dict[int, int]] = {account: {} for account in record.accounts}
+    for account, own in times.items():
+        for it in record.history("account", account):
+            if answer(update := it["item"]["update"]):
+                own[update["head"]["answer"]["id"]["session"]] = it["block"]["time"]
     for action in record.actions:
         if not (action.refused or action.answers or action.past_recall):
             yield f"still in doubt: {action}"
         for attempt in (it for it in action.attempts if it.past_recall):
-            if (action.account, action.nonce) in ran:
-                # Its first answer must have been collected, and be old enough to have gone.
-                may = bool(action.answers) and attempt.ended - action.attempts[0].sent > DOUBT_AGE
+            ran = times[action.account]
+            sent = {
+                it.nonce
+                for it in record.actions
+                if it.account == action.account and it.attempts[0].sent < attempt.ended
+            }
+            later = [nonce for nonce in ran if nonce > action.nonce and nonce in sent]
+            if action.nonce in ran:
+                # Its first answer must have been collected, and be gone.
+                may = bool(action.answers) and ran[action.nonce] < attempt.kept_since
+            elif len(later) >= NONCES_KEPT:
+                # The search for a forgotten nonce goes back twice as far.
+                lowest = 2 * action.nonce - max(later)
+                may = any(ran[it] < attempt.kept_since for it in ran if it >= lowest)
             else:
-                later = [
-                    it
-                    for it in record.actions
-                    if it.account == action.account
-                    and it.nonce > action.nonce
-                    and it.attempts[0].sent < attempt.ended
-                ]
-                may = sum((it.account, it.nonce) in ran for it in later) >= NONCES_KEPT
+                may = False
             if not may:
                 yield f"the venue could have told, but left it in doubt: {action}"
 

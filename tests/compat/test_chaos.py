@@ -194,6 +194,22 @@ def forget_a_nonce_that_is_not_too_low(record: Record) -> None:
     record.actions.append(Action(last.account, last.signed | {"nonce": last.nonce + 1}, attempts))
 
 
+def forget_an_old_answer_that_is_kept(record: Record) -> None:
+    attempts = first_order(record).attempts
+    attempts.append(Attempt(time.time() + 60, time.time() + 60, 504, "retention"))
+
+
+def forget_a_low_nonce_while_the_archive_is_whole(record: Record) -> None:
+    first = record.actions[0]
+    attempts = [Attempt(time.time(), time.time(), 504, "retention")]
+    record.actions.append(Action(first.account, first.signed | {"nonce": 1}, attempts))
+    for nonce in range(2, 2 + rules.NONCES_KEPT):
+        record.actions.append(Action(first.account, {"nonce": nonce}, [Attempt(0, 0, 200, None)]))
+        update = {"head": {"answer": {"id": {"session": nonce}}}}
+        item = {"item": {"update": update}, "block": {"time": 1}}
+        record.history("account", first.account).append(item)
+
+
 def never_settle_a_doubt(record: Record) -> None:
     first_order(record).attempts = [Attempt(0, 0, 504, "no answer in time")]
 
@@ -238,6 +254,8 @@ def show_a_dead_order(record: Record) -> None:
         (rules.doubts, forget_a_fresh_answer),
         (rules.doubts, forget_an_answer_just_given),
         (rules.doubts, forget_a_nonce_that_is_not_too_low),
+        (rules.doubts, forget_an_old_answer_that_is_kept),
+        (rules.doubts, forget_a_low_nonce_while_the_archive_is_whole),
         (rules.doubts, never_settle_a_doubt),
         (rules.refusals, refuse_what_ran),
         (rules.majority, acknowledge_in_an_outage),
