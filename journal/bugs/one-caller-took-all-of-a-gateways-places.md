@@ -12,4 +12,4 @@ Looking up a token that a gateway has not seen has a pool of its own, since nobo
 
 **Test.** `each_caller_leaves_as_much_as_it_takes`, of the rule alone.
 
-**Cost.** A gateway can hold twice as many waiting requests and subscriptions. Callers without a token can still crowd each other out.
+**Cost.** A gateway can hold twice as many waiting requests and subscriptions. Callers without a token [were later told apart](strangers-crowded-each-other-out.md).

@@ -8,11 +8,13 @@
 
 **Fix.** Under rules 4 an action [must name its account](../naming-accounts.md), by a token or by `vaultAddress`.
 
-**Still open** for callers who may read every account: with the operator's token, `--local-accounts` or `--public-accounts`. Those exist so that a bot needs nothing but a URL.
+That first spared everybody who may read all accounts. With `--public-accounts` that is anybody, so a stranger could still bring a body from elsewhere. The flag now only shows accounts.
+
+**Still open** for the operator's token, and for programs on the machine of a gateway with `--local-accounts`. Those exist so that a bot needs nothing but a URL.
 Two such venues that know one wallet get the same bytes in the same state, and neither hears of the other. So whatever makes the first accept a body makes the second
-accept it too, and no rule can refuse only the replay. Refusing both is what a gateway without those flags does. A list of used bodies that a machine's venues share lost: it would
+accept it too, and no rule can refuse only the replay. Refusing both is what a gateway without that flag does. A list of used bodies that a machine's venues share lost: it would
 hold for no venue on another machine, and would still run the body wherever it came first.
 
-**Tests.** `test_an_action_counts_only_where_its_account_is_named`, and `tests/known/signed_action_runs_on_another_venue.py` for what is open.
+**Tests.** `test_an_action_counts_only_where_its_account_is_named`, `test_showing_accounts_to_anybody_lets_nobody_replay_another_venues_action`, and `tests/known/signed_action_runs_on_another_venue.py` for what is open.
 
-**Cost.** A remote bot must have its token in the URL, or sign its account's address.
+**Cost.** A remote bot must have its token in the URL, or sign its account's address, also under `--public-accounts`.

@@ -12,6 +12,10 @@ venue's time. Lowering the floor lost: the forgotten actions could run again. So
 **Still open** where the wallet used the time to which the venue steps back, as when the clocks were wrong for longer than they were off. Only a list of every nonce could tell a new
 one from a replay there. The wallet waits out the step, or its owner adds another. `tests/known/long_fast_clocks_shut_a_wallet_out.py` shows it.
 
+The archive is such a list, and a gateway does learn from it that the nonce never ran. But no result may depend on an archive, so the state would have to run a forgotten nonce on a
+gateway's word, and at most once would then rest on every gateway. Keeping more nonces only moves the edge. A cancel by the venue's `oid` is safe to repeat, but under another session its resend would lose its first answer.
+These were only reasoned.
+
 **Test.** `a_signer_that_was_an_hour_fast_with_the_venue_is_served_after_the_step_back`, and the model.
 
 **Cost.** Eight bytes in each band. A nonce that was refused as too low while the time was wrong could run if it is sent again after the step, within 10 s of its own time.

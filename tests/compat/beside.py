@@ -42,12 +42,18 @@ def persist(attempt: Callable[[], Any]) -> Any:
 
 
 def gateway_urls(scratch: Path) -> list[str]:
-    """Each gateway's address. Those beyond loopback use TLS, under the cluster's authority."""
-    cluster = tomllib.loads(Path(os.environ["KESTREL_CLUSTER"]).read_text())
+    """Each gateway's address. Those beyond loopback use TLS, and the operator's token."""
+    file = Path(os.environ["KESTREL_CLUSTER"])
+    cluster, operator = (
+        tomllib.loads(file.read_text()),
+        ("--key", file.parent / "keys/operator.key"),
+    )
     (authority := scratch / "authority.pem").write_text(cluster["authority"])
     os.environ["REQUESTS_CA_BUNDLE"] = os.environ["WEBSOCKET_CLIENT_CA_BUNDLE"] = str(authority)
     addresses = [it["http"] for it in cluster["gateway"]]
-    return [f"{'http' if it.startswith('127.') else 'https'}://{it}" for it in addresses]
+    if all(it.startswith("127.") for it in addresses):
+        return [f"http://{it}" for it in addresses]
+    return [it.rstrip("/") for it in persist(lambda: command("token", "new", *operator))["urls"]]
 
 
 def open_wallet(urls: list[str], scratch: Path) -> Any:

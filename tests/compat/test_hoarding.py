@@ -15,6 +15,7 @@ from conftest import Venue, running
 from trading import rest
 
 MIB = 1 << 20
+STRANGER = "https://venue.example"
 
 
 def memory(venue: Venue, figure: str) -> int:
@@ -28,8 +29,8 @@ def dial(venue: Venue, stack: ExitStack) -> socket.socket:
 
 
 def open_socket(venue: Venue, stack: ExitStack) -> websocket.WebSocket:
-    url, stranger = venue.url.replace("http", "ws") + "/ws", "https://venue.example"
-    return stack.enter_context(closing(websocket.create_connection(url, 30, origin=stranger)))
+    url = venue.url.replace("http", "ws") + "/ws"
+    return stack.enter_context(closing(websocket.create_connection(url, 30, origin=STRANGER)))
 
 
 def test_unfinished_frames_and_bodies_hold_little(venue: Venue) -> None:
@@ -71,3 +72,19 @@ def test_slow_senders_give_way_to_new_callers_and_sockets_stay(venue: Venue) -> 
         assert venue.post("/info", {"type": "meta"}).ok
         listener.send(json.dumps({"method": "ping"}))
         assert json.loads(listener.recv())["channel"] == "pong"
+
+
+def test_a_stranger_with_all_its_sockets_keeps_no_other_out(venue: Venue) -> None:
+    files, _ = resource.prlimit(venue.pid("gateway-1"), resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
+    url = urlparse(venue.url)
+    with ExitStack() as stack:
+        with suppress(websocket.WebSocketBadStatusException):
+            for _ in range(4_096):
+                stack.callback(open_socket(venue, ExitStack()).shutdown)
+        other = socket.create_connection((url.hostname, url.port), 30, ("127.0.0.2", 0))
+        with closing(
+            websocket.create_connection(f"ws://{url.netloc}/ws", origin=STRANGER, socket=other)
+        ) as listener:
+            listener.send(json.dumps({"method": "ping"}))
+            assert json.loads(listener.recv())["channel"] == "pong"

@@ -3,8 +3,11 @@
 import os
 import signal
 import subprocess
+import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from json import loads
+from contextlib import closing, contextmanager
+from json import dumps, loads
 from pathlib import Path
 from time import sleep
 from typing import Any
@@ -13,10 +16,13 @@ from urllib.parse import urljoin
 import ccxt
 import pytest
 import requests
+import websocket
+from chaos_clients import over_http
 from conftest import BINARY, Venue, eventually, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from test_guards import buy, signed
+from test_tokens import free_ports
 from trading import GTC, IOC, now, rest, status
 
 REMOTE = {"X-Forwarded-For": "192.0.2.1"}
@@ -101,6 +107,49 @@ def test_an_action_counts_only_where_its_account_is_named(venue: Venue) -> None:
     assert prices(venue, 3) == ["2002.0", "2001.0"]
     assert len(sdk.info.open_orders(own)) == 2
     assert venue.info(type="kestrelAccount", user=wallet["address"])["address"] == own
+
+
+def test_what_ran_with_a_token_tells_nothing_without_it(venue: Venue) -> None:
+    body = signed(venue.wallets[5]["private_key"], buy("2000"), now())
+    placed = status(requests.post(new_token(venue, 5)["urls"][0] + "exchange", json=body).json())
+    assert "another venue" in venue.post("/exchange", body, headers=REMOTE).text
+    assert status(venue.exchange(5).cancel("ETH", placed["resting"]["oid"])) == "success"
+
+
+@contextmanager
+def public_gateway(venue: Venue) -> Iterator[str]:
+    """The URL of another process of gateway 2, which shows every account to anybody."""
+    text, ports = (venue.dir / "cluster.toml").read_text(), free_ports(2)
+    for address in tomllib.loads(text)["gateway"][1].values():
+        if isinstance(address, str):
+            text = text.replace(f'"{address}"', f'"127.0.0.1:{next(ports)}"')
+    (file := venue.dir / "public.toml").write_text(text)
+    words: list[str | Path] = ["gateway", "--cluster", file, "--id", "2", "--public-accounts"]
+    with subprocess.Popen([BINARY, *words]) as gateway:
+        url = "http://" + tomllib.loads(text)["gateway"][1]["http"]
+        try:
+            eventually(lambda: over_http(url, "/info", {"type": "meta"})[0] == 200)
+            yield url
+        finally:
+            gateway.kill()
+
+
+def test_showing_accounts_to_anybody_lets_nobody_replay_another_venues_action(
+    tmp_path: Path,
+) -> None:
+    with running(tmp_path) as venue, public_gateway(venue) as url:
+        wallet = venue.wallets[0]
+        elsewhere = signed(wallet["private_key"], buy("2000"), now())
+        assert "another venue" in requests.post(url + "/exchange", json=elsewhere).text
+        with closing(websocket.create_connection(url.replace("http", "ws") + "/ws", 30)) as socket:
+            request = {"type": "action", "payload": elsewhere}
+            socket.send(dumps({"method": "post", "id": 1, "request": request}))
+            assert "another venue" in str(socket.recv())
+        key, token = Account.from_key(wallet["private_key"]), new_token(venue, 0)
+        sdk = Exchange(key, url, vault_address=token["address"])
+        rest(sdk, "ETH", True, 1, [2001])
+        rest(Exchange(key, f"{url}/t/{token['token']}"), "ETH", True, 1, [2002])
+        assert [it["limitPx"] for it in sdk.info.open_orders(key.address)] == ["2002.0", "2001.0"]
 
 
 @pytest.mark.parametrize("join", [urljoin, lambda base, path: f"{base}/{path}"])

@@ -6,7 +6,9 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
+from itertools import product
+from pathlib import Path
 from threading import Event
 from typing import Any
 
@@ -112,3 +114,37 @@ def test_a_gateway_that_is_behind_gives_no_old_fill_as_news(venue: Venue) -> Non
         oid = status(taker.order("SOL", True, 1, 151, IOC))["filled"]["oid"]
         # It cannot tell where in its wait the client asked.
         assert json.loads(ws.recv())["data"]["fills"][0]["oid"] == oid or waited > 2
+
+
+def test_a_crowd_that_subscribes_at_once_is_served(tmp_path: Path) -> None:
+    with running(tmp_path) as venue, ExitStack() as stack:
+        url, user = venue.url.replace("http", "ws") + "/ws", venue.wallets[0]["address"]
+        kinds = ["userFills", "orderUpdates", "userEvents", "userFundings"]
+        crowd = [
+            stack.enter_context(closing(websocket.create_connection(url, 120))) for _ in range(500)
+        ]
+        gateway = venue.pid("gateway-1")
+        os.kill(gateway, signal.SIGSTOP)
+        for socket, kind in product(crowd, kinds):
+            subscription = {"type": kind, "user": user}
+            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+        os.kill(gateway, signal.SIGCONT)
+        for socket, _ in product(crowd, kinds):
+            while (message := json.loads(socket.recv()))["channel"] != "subscriptionResponse":
+                assert message["channel"] != "error", message
+
+
+def test_a_subscription_waits_for_an_outage_and_ends_no_other(tmp_path: Path) -> None:
+    with running(tmp_path) as venue:
+        maker, user = venue.exchange(0), venue.wallets[0]["address"]
+        (oid,) = rest(maker, "SOL", True, 1, [140])
+        replicas = [venue.pid(f"replica-{it}") for it in (1, 2, 3)]
+        with follow(venue, "userFills", user=user) as socket:
+            for pid in replicas:
+                os.kill(pid, signal.SIGSTOP)
+            subscription = {"type": "orderUpdates", "user": user}
+            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+            time.sleep(5)
+            for pid in replicas:
+                os.kill(pid, signal.SIGCONT)
+            assert until(socket, lambda it: isinstance(it, list))[-1][0]["order"]["oid"] == oid

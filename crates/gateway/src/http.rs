@@ -73,7 +73,7 @@ impl Listener for PlainListener {
             let (tcp, peer) = Listener::accept(&mut self.tcp).await;
             if has_room_for(&tcp) {
                 let seats_max = CONNECTIONS_MAX.min(*FILES_MAX / FILES_DIVISOR) as usize;
-                return (self.seats.seat(tcp, seats_max), peer);
+                return (self.seats.seat(tcp, peer.ip(), seats_max), peer);
             }
         }
     }

@@ -25,6 +25,7 @@ pub use handle::{Handle, KeyWatch, Subscription};
 pub use http::spawn as spawn_http;
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
+pub use seats::Place as HttpConnection;
 
 use anyhow::{Context, Result};
 use kestrel_gateway_core::Settings;

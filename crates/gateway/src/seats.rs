@@ -7,7 +7,7 @@ use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use slotmap::{DefaultKey, SlotMap};
 use std::task::{Context, Poll};
-use std::{io, pin::Pin, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
@@ -70,24 +70,29 @@ impl Room {
 pub(crate) struct Seats(Arc<Mutex<Room>>);
 
 impl Seats {
-    pub fn seat(&self, tcp: TcpStream, seats_max: usize) -> Seated {
+    pub fn seat(&self, tcp: TcpStream, peer: IpAddr, seats_max: usize) -> Seated {
         let (mut room, since, waker) =
             (self.0.lock(), Instant::now(), Arc::<AtomicWaker>::default());
         if room.seats.len() >= seats_max {
             room.clear_oldest(|_| true);
         }
         let seat = Seat { since, unanswered_bytes: 0, is_socket: false, waker: waker.clone() };
-        let place = Place(self.clone(), room.seats.insert(seat));
+        let place = Place(self.clone(), room.seats.insert(seat), peer);
         Seated { tcp, place, waker, moved_at: since, timer: Box::pin(sleep(IDLE_TIMEOUT)) }
     }
 }
 
-/// Names one connection's seat.
+/// Names one HTTP connection's seat. Routes get it as their `ConnectInfo`.
 #[derive(Clone)]
-pub(crate) struct Place(Seats, DefaultKey);
+pub struct Place(Seats, DefaultKey, IpAddr);
 
 impl Place {
-    pub fn keep_for_socket(&self) {
+    /// The address of its other end.
+    pub fn peer(&self) -> IpAddr {
+        self.2
+    }
+
+    pub(crate) fn keep_for_socket(&self) {
         self.change(|seat| (seat.is_socket, seat.unanswered_bytes) = (true, 0));
     }
 

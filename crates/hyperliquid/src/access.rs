@@ -1,10 +1,10 @@
 //! Whose account data a caller may see. `docs/privacy.md` has the same in words.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, Hex, exchange::Scope, tokens, venue::ask};
-use axum::extract::{FromRequestParts, Path};
+use crate::{Api, Hex, exchange::Scope, shares::Party, tokens, venue::ask};
+use axum::extract::{ConnectInfo, FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
-use kestrel_gateway::KeyWatch;
+use kestrel_gateway::{HttpConnection, KeyWatch};
 use kestrel_net::KeyFile;
 use kestrel_types::*;
 use std::{net::IpAddr, sync::Arc};
@@ -31,6 +31,12 @@ impl AccountData {
             Self::Public => true,
         }
     }
+
+    /// The accounts that a caller without a token may bring actions for. If it could be anybody, it
+    /// could have copied them from another venue.
+    fn scope_of(self, headers: &HeaderMap) -> Scope {
+        if self == Self::Local && is_local(headers) { Scope::Any } else { Scope::Named }
+    }
 }
 
 #[derive(Clone)]
@@ -45,6 +51,27 @@ enum Sight {
 pub struct Caller {
     pub api: Arc<Api>,
     sight: Sight,
+    pub sender: Sender,
+}
+
+/// A caller, as far as its actions and its share of the gateway go.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub scope: Scope,
+    pub party: Party,
+}
+
+impl Sender {
+    fn new(scope: Scope, parts: &Parts) -> Self {
+        let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
+            parts.extensions.get().expect("a gateway serves these routes");
+        Self { scope, party: Party::of(scope, connection.peer()) }
+    }
+}
+
+/// What a caller is until its token has been looked up.
+fn stranger(parts: &Parts) -> Party {
+    Sender::new(Scope::Named, parts).party
 }
 
 async fn token_in(parts: &mut Parts) -> Result<Option<KeyFile>> {
@@ -60,39 +87,44 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let sight = match token_in(parts).await? {
             Some(token) => {
                 let name = (token.account, token.public_bytes());
-                Sight::Token(api.tokens.check(api, name).await?, name)
+                Sight::Token(api.tokens.check(api, name, stranger(parts)).await?, name)
             }
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
-        Ok(Self { api: api.clone(), sight })
+        let scope = match &sight {
+            Sight::Token(pass, _) => Scope::of_token(pass.key.account),
+            Sight::Public | Sight::All => api.account_data.scope_of(&parts.headers),
+        };
+        Ok(Self { api: api.clone(), sight, sender: Sender::new(scope, parts) })
     }
 }
 
 /// A revoked token will do here, so that its bot can still cancel; but not the operator's.
-impl FromRequestParts<Arc<Api>> for Scope {
+impl FromRequestParts<Arc<Api>> for Sender {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
-        match token_in(parts).await? {
-            None if api.account_data.is_shown_to(&parts.headers) => Ok(Self::Any),
+        let scope = match token_in(parts).await? {
+            None => api.account_data.scope_of(&parts.headers),
             Some(token) if token.account == AccountId::VENUE => {
-                match api.tokens.check(api, (token.account, token.public_bytes())).await {
-                    Err(ApiError::BadToken) => Ok(Self::Named),
-                    live => live.map(|_| Self::Any),
+                let name = (token.account, token.public_bytes());
+                match api.tokens.check(api, name, stranger(parts)).await {
+                    Err(ApiError::BadToken) => Scope::Named,
+                    live => live.map(|_| Scope::Any)?,
                 }
             }
             Some(token) if api.venue.rules().await?.shares_addresses() => {
                 let is_new =
                     api.venue.directory.known(Some(token.account), token.public()).is_none();
-                let permit = is_new.then(|| api.strangers.try_acquire());
-                let _permit = permit.transpose().map_err(|_| ApiError::Busy)?;
+                let _permit = is_new.then(|| api.strangers.take(stranger(parts))).transpose()?;
                 let key = api.venue.key(Some(token.account), token.public()).await?;
                 let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
-                Ok(Self::Account(key.account))
+                Scope::Account(key.account)
             }
-            _ => Ok(Self::Named),
-        }
+            _ => Scope::Named,
+        };
+        Ok(Self::new(scope, parts))
     }
 }
 
@@ -112,7 +144,8 @@ impl Caller {
         }
     }
 
-    pub fn scope(&self) -> Scope {
+    /// The accounts among which it may look for an address.
+    fn reach(&self) -> Scope {
         match &self.sight {
             Sight::Public => Scope::Named,
             Sight::Token(pass, _) => Scope::of_token(pass.key.account),
@@ -124,7 +157,7 @@ impl Caller {
     /// read every account learns that an address has none.
     pub async fn account(&self, user: Hex<20>) -> Result<Option<AccountId>> {
         let venue = &self.api.venue;
-        let account = match (self.scope(), venue.account_at(user)) {
+        let account = match (self.reach(), venue.account_at(user)) {
             (Scope::Named, _) => None,
             (_, Some(account)) => Some(account),
             (Scope::Account(own), _) => venue.key(Some(own), user.into()).await?.map(|_| own),
@@ -169,7 +202,7 @@ impl Caller {
         if let Sight::Token(_, name) = self.sight
             && !self.is_live()
         {
-            self.api.tokens.check(&self.api, name).await?;
+            self.api.tokens.check(&self.api, name, self.sender.party).await?;
         }
         Ok(())
     }

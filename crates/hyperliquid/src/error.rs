@@ -64,6 +64,11 @@ impl ApiError {
         Some(error)
     }
 
+    /// Whether the same read could succeed later.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Busy) || self.status().is_server_error()
+    }
+
     pub fn rejection(&self) -> Option<Reject> {
         let QueryError::Rejected(why) = self.of_query()? else { return None };
         Some(*why)

@@ -28,7 +28,7 @@ pub use hex_text::Hex;
 pub use shapes::trades_with_id;
 pub use signing::Wallet;
 
-use access::Caller;
+use access::{Caller, Sender};
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State, WebSocketUpgrade};
 use axum::routing::{get, post};
@@ -44,13 +44,17 @@ use venue::Venue;
 /// The largest request: room for a deployment's code in hex.
 const REQUEST_BYTES_MAX: usize = 2 * kestrel_types::REQUEST_BYTES_MAX + (4 << 10);
 /// Reads share the matching thread with native clients, so only so many may wait at once. This and
-/// the other limits on [`Shares`] are one caller's.
+/// the other limits on [`Shares`] are one account's.
 const READS_MAX: usize = 512;
 const ACTIONS_MAX: usize = 8_192;
 const SOCKETS_MAX: usize = 4_096;
 /// A message on a socket that anyone may open: room for the largest batch of orders.
 const PUBLIC_MESSAGE_BYTES_MAX: usize = 192 << 10;
 const FEEDS_MAX: usize = 32_768;
+/// Subscriptions that read their accounts' pasts at once. More would take the places of other reads.
+const SNAPSHOTS_MAX: usize = 128;
+/// And those that have a coin or a cursor checked.
+const CHECKS_MAX: usize = 64;
 
 struct Api {
     venue: Venue,
@@ -58,11 +62,13 @@ struct Api {
     account_data: AccountData,
     tokens: tokens::Tokens,
     /// Requests that wait to learn whose their token is.
-    strangers: Semaphore,
+    strangers: Shares,
     reads: Shares,
     actions: Shares,
     sockets: Shares,
     feeds: Shares,
+    snapshots: Semaphore,
+    checks: Semaphore,
 }
 
 /// Serves `/info`, `/exchange` and `/ws`, also under `/t/TOKEN`.
@@ -72,11 +78,13 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         books: ws::Books::default(),
         account_data,
         tokens: tokens::Tokens::default(),
-        strangers: Semaphore::new(ACTIONS_MAX),
+        strangers: Shares::new(ACTIONS_MAX),
         reads: Shares::new(READS_MAX),
         actions: Shares::new(ACTIONS_MAX),
         sockets: Shares::new(SOCKETS_MAX),
         feeds: Shares::new(FEEDS_MAX),
+        snapshots: Semaphore::new(SNAPSHOTS_MAX),
+        checks: Semaphore::new(CHECKS_MAX),
     };
     // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.
     let bases = ["", "/", "/t/{token}", "/t/{token}/"].into_iter();
@@ -96,16 +104,16 @@ async fn post_info(caller: Caller, body: Bytes) -> Result<past::Partial<info::An
 
 async fn post_exchange(
     State(api): State<Arc<Api>>,
-    scope: exchange::Scope,
+    sender: Sender,
     body: Bytes,
 ) -> Result<Json<Value>> {
     let signed = serde_json::from_slice(&body).map_err(ApiError::from);
-    Ok(Json(exchange::answer(&api, scope, signed, <_>::default()).await?))
+    Ok(Json(exchange::answer(&api, sender, signed, <_>::default()).await?))
 }
 
 async fn open_socket(caller: Caller, upgrade: WebSocketUpgrade) -> Result<Response> {
-    let is_public = matches!(caller.scope(), exchange::Scope::Named);
-    let permit = caller.api.sockets.take(caller.scope())?;
+    let is_public = caller.sender.scope == exchange::Scope::Named;
+    let permit = caller.api.sockets.take(caller.sender.party)?;
     let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
     let upgrade = upgrade.max_message_size(bytes).max_frame_size(bytes).read_buffer_size(4 << 10);
     Ok(upgrade.on_upgrade(async move |socket| {

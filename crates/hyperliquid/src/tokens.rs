@@ -3,8 +3,8 @@
 //! A token is the secret of a read-only key, and the venue has only the public half. So no log,
 //! backup or replica holds a token, and a gateway only while it reads the request's path.
 
-use crate::Api;
 use crate::error::{ApiError, Result};
+use crate::{Api, shares::Party};
 use kestrel_gateway::KeyWatch;
 use kestrel_types::{AccountId, Role};
 use lru::LruCache;
@@ -26,11 +26,16 @@ impl Default for Tokens {
 }
 
 impl Tokens {
-    pub async fn check(&self, api: &Api, name @ (account, key): Name) -> Result<KeyWatch> {
+    pub async fn check(
+        &self,
+        api: &Api,
+        name @ (account, key): Name,
+        asker: Party,
+    ) -> Result<KeyWatch> {
         if let Some(pass) = self.0.lock().get(&name).filter(|it| it.is_live()) {
             return Ok(pass.clone());
         }
-        let _permit = api.strangers.try_acquire().map_err(|_| ApiError::Busy)?;
+        let _permit = api.strangers.take(asker)?;
         let found = api.venue.handle.watch_key(account, key).await?;
         // The secret of a key that can trade must never get into the habit of travelling in URLs.
         let pass = found.filter(|it| it.key.role == Role::Reader).ok_or(ApiError::BadToken)?;

@@ -18,6 +18,11 @@ const LONG_LISTS_MAX: usize = 4;
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Look-ups of signers and listings at once. Thousands of actions could otherwise take all places for queries.
 const LOOK_UPS_MAX: usize = 64;
+/// Reads of one account's archive at once. Each is a connection of its own to the gateway's logic,
+/// which would otherwise let others wait behind all of them.
+const PAGES_MAX: usize = 32;
+/// Accounts share those places if their numbers are equal modulo this.
+const PAGE_QUEUES: usize = 1_024;
 /// Levels on each side of a book.
 const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -73,6 +78,7 @@ pub struct Venue {
     pub first_sizes: FirstSizes,
     long_lists: Arc<Semaphore>,
     look_ups: Arc<Semaphore>,
+    pages: Vec<Arc<Semaphore>>,
 }
 
 impl Venue {
@@ -87,6 +93,7 @@ impl Venue {
             first_sizes: FirstSizes::default(),
             long_lists: Arc::new(Semaphore::new(LONG_LISTS_MAX)),
             look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
+            pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Semaphore::new(PAGES_MAX).into())),
         }
     }
 
@@ -97,6 +104,14 @@ impl Venue {
     }
 
     async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {
+        let _turn = match query {
+            Query::Activity { account, .. }
+            | Query::Stories { account, .. }
+            | Query::History { stream: Stream::Account(account), .. } => {
+                Some(turn_at(&self.pages[account.0 as usize % PAGE_QUEUES]).await?)
+            }
+            _ => None,
+        };
         let (start, at_least) = (Instant::now(), block.max(*self.newest.lock()));
         loop {
             match self.handle.query(at_least, query.clone()).await {
@@ -171,11 +186,16 @@ impl Venue {
         if let Some(known) = known() { Ok(known) } else { self.markets().await }
     }
 
+    pub fn known_listing(&self, coin: &str) -> Option<MarketInfo> {
+        coins::find(&self.markets.read().0, coin).cloned()
+    }
+
     /// A market's listing, by name.
     pub async fn listing(&self, coin: &str) -> Result<MarketInfo> {
-        let find = |markets: Markets| coins::find(&markets.0, coin).cloned();
-        let known = find(self.markets.read().clone());
-        let found = if known.is_some() { known } else { find(self.markets().await?) };
+        let found = match self.known_listing(coin) {
+            None => coins::find(&self.markets().await?.0, coin).cloned(),
+            known => known,
+        };
         found.map_or_else(|| invalid(format!("Unknown coin {coin:?}.")), Ok)
     }
 
@@ -185,6 +205,13 @@ impl Venue {
             Some(_) => Ok(self.handle.rules()),
             None => Ok(ask!(self, Query::Rules, Reply::Rules(it) => it)?.1),
         }
+    }
+
+    /// The last block in which an action could run without naming its account, once none can.
+    pub fn names_needed_after(&self) -> Result<BlockNumber> {
+        let pulses = self.handle.status().replicas.into_iter().filter_map(|it| Some(it.1?.pulse));
+        let since = pulses.filter(|it| it.rules.shares_addresses()).map(|it| it.rules_since).min();
+        Ok(since.ok_or(ClientError::Read(QueryError::Unavailable.into()))?.block())
     }
 
     /// A turn at the gateway's memory.

@@ -129,7 +129,8 @@ impl Shard {
             ReadError::NotPermitted
         } else if connection.streams.len() >= SUBSCRIPTIONS_MAX {
             ReadError::TooManyStreams
-        } else if self.reads.is_crowded() {
+        } else if self.reads.is_crowded() && !connection.streams.is_empty() {
+            // Connections are limited, and one that has only this stream would be lost with it.
             QueryError::Busy.into()
         } else if self
             .streams

@@ -1,7 +1,7 @@
 //! Following and resuming streams.
 
 use crate::rig::*;
-use kestrel_client::{Notice, SessionError};
+use kestrel_client::{Notice, Session, SessionError};
 use kestrel_gateway_core::Settings;
 use kestrel_types::{client_wire::*, *};
 
@@ -164,6 +164,23 @@ fn a_client_that_keeps_subscribing_is_not_taken_for_stuck() {
         rig.run_ms(10);
     }
     assert_eq!(rig.users[user].error, None);
+}
+
+#[test]
+fn a_connections_only_stream_outlasts_a_crowd_that_catches_up() {
+    let mut rig = Rig::new(1, Settings::default());
+    let crowd = Vec::from_iter((0..14).map(|_| rig.add(Session::guest())));
+    let watcher = rig.add(Session::guest());
+    rig.run_ms(100);
+    rig.replicas.values_mut().for_each(|replica| replica.fails_queries = true);
+    for (user, market) in crowd.iter().flat_map(|user| (0..4_000).map(|it| (*user, it))) {
+        rig.users[user].session.subscribe(Stream::Trades(MarketId(market)), None);
+    }
+    rig.users[watcher].session.subscribe(Stream::Trades(MarketId(0)), None);
+    rig.run_ms(20);
+    let has_lost =
+        |user: usize| rig.users[user].notices.iter().any(|it| matches!(it, Notice::Ended { .. }));
+    assert_eq!([crowd[13], watcher].map(has_lost), [true, false]);
 }
 
 #[test]

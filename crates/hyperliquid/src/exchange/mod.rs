@@ -15,7 +15,7 @@ pub use turn::{Line, Turn};
 
 use crate::error::{ApiError, Result, invalid};
 use crate::signing::Signed;
-use crate::{Api, venue::Venue};
+use crate::{Api, Sender, venue::Venue};
 use action::Action;
 use items::Batch;
 use kestrel_client::{Ack, ClientError, Refusal};
@@ -79,10 +79,15 @@ impl Ids {
 
 /// The body of the response. What had no effect for a reason of its own is an `err` status, as on
 /// Hyperliquid; outages and doubts are HTTP errors, which clients do not take for a rejection.
-pub async fn answer(api: &Api, scope: Scope, signed: Result<Signed>, turn: Turn) -> Result<Value> {
-    let (venue, permit) = (&api.venue, api.actions.take(scope));
+pub async fn answer(
+    api: &Api,
+    sender: Sender,
+    signed: Result<Signed>,
+    turn: Turn,
+) -> Result<Value> {
+    let (venue, permit) = (&api.venue, api.actions.take(sender.party));
     let checked = match permit {
-        Ok(_) => async { Checked::of(venue, scope, signed?).await }.await,
+        Ok(_) => async { Checked::of(venue, sender.scope, signed?).await }.await,
         Err(_) => Err(ApiError::Busy),
     };
     let sent = turn.take(|| checked.map(|it| (it.submit(venue), it))).await;
@@ -183,6 +188,11 @@ impl Checked {
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
         let is_another = submitted.as_ref().is_ok_and(|it| !self.ids.appear_in(&it.update));
         if self.is_recalled && (never_ran(&submitted) || is_another) {
+            return invalid(UNNAMED);
+        }
+        if let (true, Ok(ack)) = (self.is_recalled, &submitted)
+            && ack.head.id.number > venue.names_needed_after()?
+        {
             return invalid(UNNAMED);
         }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {

@@ -16,7 +16,7 @@ pub enum Scope {
     Named,
     /// That of its token too.
     Account(AccountId),
-    /// Any, since it may read them all.
+    /// Any, since it is the operator or a program on the gateway's machine.
     Any,
 }
 

@@ -86,7 +86,7 @@ pub fn check_dex(request: &Value) -> Result<()> {
 }
 
 pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Answer>> {
-    let _permit = caller.api.reads.take(caller.scope())?;
+    let _permit = caller.api.reads.take(caller.sender.party)?;
     let venue = &caller.api.venue;
     let (info, kind) = (Info::deserialize(&request)?, request["type"].to_string());
     check_dex(&request)?;

@@ -8,11 +8,7 @@ use kestrel_types::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::{Arc, Weak};
-use std::{
-    collections::HashMap,
-    convert::Infallible,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 /// Books and prices are sent this often even if nothing changed, because bots act on their arrival.
 pub const REPEAT: Duration = Duration::from_millis(500);
@@ -70,16 +66,18 @@ impl Feed {
     pub async fn run(
         self,
         caller: &Caller,
-        subscription: Value,
+        (subscription, asked): (Value, Asked),
         place: &Place,
         outbox: &Outbox,
         confirmed: &mut bool,
     ) -> Result<Infallible> {
-        let _permit = caller.api.feeds.take(caller.scope())?;
         let venue = &caller.api.venue;
         crate::info::check_dex(&subscription)?;
         let mut echo = json!({"method": "subscribe", "subscription": subscription});
+        let has_snapshot = subscription.get("user").is_some();
+        let turn = if has_snapshot { Some(caller.api.snapshots.acquire().await) } else { None };
         let confirm = async move |since: Option<Millis>| {
+            drop(turn);
             *confirmed = true;
             if since.is_some() {
                 echo["kestrelSince"] = json!(since);
@@ -87,7 +85,6 @@ impl Feed {
             outbox.send("subscriptionResponse", echo).await;
         };
         let follow = async |kind, user, confirm| {
-            let asked = Asked { at: Instant::now(), head: venue.handle.head().unwrap_or_default() };
             let Some(account) = caller.account(user).await? else {
                 return invalid(format!("User {user} does not exist."));
             };
@@ -104,7 +101,7 @@ impl Feed {
                 prices("allMids", outbox, mids).await
             }
             Self::ActiveAssetCtx { coin } => {
-                let id = venue.listing(&coin).await?.id;
+                let id = listing(caller, &coin).await?.id;
                 confirm(None).await;
                 let context = async || {
                     let all = venue.recent_contexts().await?;
@@ -115,13 +112,13 @@ impl Feed {
             }
             Self::L2Book { n_sig_figs: Some(_), .. } => invalid("nSigFigs is not supported."),
             Self::L2Book { coin, .. } => {
-                let market = venue.listing(&coin).await?;
+                let market = listing(caller, &coin).await?;
                 let items = venue.handle.subscribe(Stream::Book(market.id), None).await?;
                 confirm(None).await;
                 caller.api.books.follow(venue, &market, items, outbox).await
             }
             Self::Trades { coin } => {
-                let market = venue.listing(&coin).await?;
+                let market = listing(caller, &coin).await?;
                 let mut items = venue.handle.subscribe(Stream::Trades(market.id), None).await?;
                 confirm(None).await;
                 loop {
@@ -144,6 +141,7 @@ impl Feed {
                 caller.check_may_read(stream)?;
                 if let Some(after) = after {
                     // A subscription would find a bad cursor only after it was confirmed.
+                    let _turn = caller.api.checks.acquire().await;
                     venue.history(stream, after, 1).await?;
                 }
                 let mut items = venue.handle.subscribe(stream, after).await?;
@@ -155,6 +153,13 @@ impl Feed {
             }
         }
     }
+}
+
+async fn listing(caller: &Caller, coin: &str) -> Result<MarketInfo> {
+    let (venue, checks) = (&caller.api.venue, &caller.api.checks);
+    let is_new = venue.known_listing(coin).is_none();
+    let _turn = if is_new { Some(checks.acquire().await) } else { None };
+    venue.listing(coin).await
 }
 
 /// Each message stands alone, so an outage is no reason to close the socket.

@@ -20,15 +20,18 @@ use kestrel_types::BlockHead;
 use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, interval_at, sleep, timeout};
+use user::Asked;
 
 const QUEUED_MESSAGES_MAX: usize = 64;
 const FEEDS_MAX: usize = 1_000;
 /// A subscription is kept for as long as it lasts, and echoed.
 const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
+/// A subscription waits for a venue that is busy or away, since clients do not ask again.
+const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that only listens still answers the pings that it is sent.
 const PING_EVERY: Duration = Duration::from_secs(40);
@@ -189,11 +192,24 @@ impl Socket {
 
 async fn follow(caller: Caller, feed: Feed, subscription: Value, place: Place, outbox: Outbox) {
     let mut confirmed = false;
-    let Err(error) = feed.run(&caller, subscription, &place, &outbox, &mut confirmed).await;
+    let run = async {
+        let _permit = caller.api.feeds.take(caller.sender.party)?;
+        let asked = Asked::now(&caller.api.venue);
+        loop {
+            let (feed, subscription) = (feed.clone(), subscription.clone());
+            let Err(error) =
+                feed.run(&caller, (subscription, asked), &place, &outbox, &mut confirmed).await;
+            if confirmed || !error.may_pass() {
+                return Err::<Infallible, _>(error);
+            }
+            sleep(START_AGAIN_AFTER).await;
+        }
+    };
+    let Err(error) = run.await;
     outbox.fail(&error).await;
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
     // would take an open, silent one for a quiet market.
-    if confirmed || error.status().is_server_error() {
+    if confirmed {
         _ = outbox.0.send(None).await;
     }
 }

@@ -97,7 +97,7 @@ async fn answer(caller: &Caller, post: Post, turn: Turn) -> Result<Value> {
         }
         Post::Action(signed) => {
             let signed = serde_json::from_value(signed).map_err(ApiError::from);
-            let payload = exchange::answer(&caller.api, caller.scope(), signed, turn).await?;
+            let payload = exchange::answer(&caller.api, caller.sender, signed, turn).await?;
             json!({"type": "action", "payload": payload})
         }
     })

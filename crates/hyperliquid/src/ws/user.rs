@@ -6,7 +6,7 @@ use super::orders::{LiveOrders, removed_unasked};
 use crate::error::Result;
 use crate::past::{PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, Traded};
-use crate::{Hex, venue::ask};
+use crate::{Hex, Venue, venue::ask};
 use futures_util::FutureExt;
 use kestrel_gateway::Subscription;
 use kestrel_types::*;
@@ -43,6 +43,10 @@ pub struct Asked {
 }
 
 impl Asked {
+    pub fn now(venue: &Venue) -> Self {
+        Self { at: Instant::now(), head: venue.handle.head().unwrap_or_default() }
+    }
+
     /// A time and a block before which nothing is news, if `start` closed within `waited` ms of it.
     /// The time alone would take in all that the venue stamped ahead before a step back.
     fn news_after(self, start: BlockHead, waited: u64) -> (Millis, BlockId) {

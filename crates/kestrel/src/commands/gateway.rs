@@ -10,7 +10,7 @@ pub struct GatewayArgs {
     #[command(flatten)]
     gateway: kestrel_gateway::GatewayArgs,
     /// Show any account's orders, fills and balances to whoever reaches the HTTP address, as
-    /// Hyperliquid does
+    /// Hyperliquid does. An action must still name its account
     #[arg(long)]
     public_accounts: bool,
     /// Show them to callers on this machine, if HTTP is on loopback. A proxy or a tunnel may pass
