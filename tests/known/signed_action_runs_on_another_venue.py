@@ -1,4 +1,4 @@
-"""An action that names no account runs on every venue that lets its sender read all accounts.
+"""An action that names no account runs on every venue that trusts its sender with all accounts.
 
 Trigger: one wallet has an account on two venues whose gateways have `--local-accounts`. It buys on the first, and a program
 on the same machine posts that body to the second.
