@@ -26,13 +26,11 @@ unproven, as after a reboot: the roll call and its bound apply unchanged. A dama
 Reporting only the lost log's last index as a bound was simpler, but waits for good when the three damaged disks alone hold the
 last commit. Mending before the log is opened would survive restarts, but needs every replica to lend from the lobby.
 
-Still open: the kept entries are in memory only. A replica that is stopped again before it has mended counts as lost, as it did
-before. A file of them would have to be withdrawn durably as soon as the replica follows a leader or learns that it is old, and that was not built.
+The kept entries were at first in memory only, which [a restart lost](damaged-logs-restarted-before-mending.md).
 
 ## Test
 
 `crates/consensus/tests/mending.rs`. Of its 60 runs with three to six bits flipped anywhere, 3 resumed before.
-`damaged_logs_restarted_before_mending` in `tests/known` shows what is open.
 
 ## Cost
 

@@ -27,7 +27,6 @@ SCRIPTS = sorted(
 RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
-    "damaged_logs_restarted_before_mending",
     "expired_order_runs_after_outage",
     "killed_after_its_answer",
     "step_back_repeats_fills_to_pollers",

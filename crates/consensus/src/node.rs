@@ -64,6 +64,9 @@ impl Consensus {
             engine,
             config,
         };
+        if this.mending.is_none() {
+            this.end_mending();
+        }
         if this.engine.doubt() != Doubt::None {
             this.begin_rejoin();
         }
@@ -174,7 +177,9 @@ impl Consensus {
     }
 
     fn fall_into(&mut self, doubt: Doubt) {
-        self.mending.take_if(|_| doubt == Doubt::Lost);
+        if doubt == Doubt::Lost {
+            self.end_mending();
+        }
         self.engine.outbox.set_doubt(doubt.max(self.engine.doubt()));
         self.engine.step_down();
         self.begin_rejoin();
@@ -253,7 +258,7 @@ impl Consensus {
                 self.engine.found(voters.clone());
             }
             self.engine.abstain_through(cover.term);
-            self.mending = None;
+            self.end_mending();
         }
     }
 
@@ -447,10 +452,15 @@ impl Consensus {
         let (Some(mending), Some(rejoin)) = (&mut self.mending, &self.rejoin) else { return };
         if rejoin.is_hopeless() && mending.tick(&mut self.engine, self.clock.now, rejoin.peers()) {
             tracing::warn!("mended its damaged log from its peers");
-            self.mending = None;
+            self.end_mending();
             self.engine.outbox.set_doubt(Doubt::Unproven);
             self.begin_rejoin();
         }
+    }
+
+    fn end_mending(&mut self) {
+        self.mending = None;
+        self.engine.outbox.forgo_mending();
     }
 
     /// When this replica will stand, if it may.

@@ -89,6 +89,13 @@ impl Outbox {
         }
     }
 
+    /// From the next write on, a start no longer mends the log. Whatever is promised waits for that.
+    pub fn forgo_mending(&mut self) {
+        if std::mem::take(&mut self.next.state.awaits_mending) {
+            self.latest_promise = self.edit().number;
+        }
+    }
+
     /// A new commit index alone is not worth a sync. It goes with the next write, and so with any
     /// entry that was logged because of it.
     pub fn set_commit(&mut self, commit: u64) {

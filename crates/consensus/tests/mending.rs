@@ -5,6 +5,9 @@ mod cluster;
 use cluster::Cluster;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
+use kestrel_log::{Log, Options, Witness};
+use kestrel_types::NodeId;
+use std::sync::Arc;
 
 fn order(number: u64) -> Vec<u8> {
     format!("order {number}").into()
@@ -53,6 +56,45 @@ fn damaged_logs_mend_each_other_even_if_no_sound_one_has_the_orders() {
 }
 
 #[test]
+fn damaged_logs_mend_each_other_though_each_was_started_alone_and_stopped() {
+    for reboots in [false, true] {
+        let mut cluster = Cluster::new(2);
+        let ids = cluster.roles();
+        trade(&mut cluster, ids[0], &ids[..3]);
+        (0..3).for_each(|at| spoil(&cluster.node(ids[at]).disk, at as u64));
+        for id in [&ids[..3], &ids[..3]].concat() {
+            cluster.start(id, Start::Resume);
+            cluster.run(300);
+            if reboots { cluster.lose_power(id) } else { cluster.kill(id) }
+        }
+        restart(&mut cluster);
+        cluster.assert_level(1..=5);
+        assert!(ids.iter().all(|id| cluster.node(*id).disk.open("log/remains").is_err()));
+    }
+}
+
+#[test]
+fn saved_remains_count_no_longer_once_their_replica_has_followed_a_leader() {
+    let mut cluster = Cluster::new(2);
+    let ids = cluster.roles();
+    trade(&mut cluster, ids[0], &ids);
+    spoil(&cluster.node(ids[0]).disk, 1);
+    ids[1..].iter().for_each(|id| cluster.start(*id, Start::Resume));
+    cluster.run(1_000);
+    cluster.start(ids[0], Start::Resume);
+    let remains = cluster.node(ids[0]).disk.read("log/remains").unwrap().unwrap();
+    cluster.run_until(|cluster| cluster.status(ids[0]).leader.is_some());
+    cluster.run(5);
+    cluster.kill(ids[0]);
+
+    let node = cluster.node(ids[0]);
+    node.disk.replace("log/remains", &remains).unwrap();
+    let (disk, witness) = (Arc::new(node.disk.clone()), Witness::on(Arc::new(node.memory.clone())));
+    let (_, found) = Log::open(disk, witness, Options::new(NodeId(ids[0]), 0)).unwrap();
+    assert_eq!(found.remains, None);
+}
+
+#[test]
 fn an_entry_with_no_good_copy_is_not_passed_over() {
     let mut cluster = Cluster::new(1);
     let ids = cluster.roles();
@@ -79,8 +121,10 @@ fn a_damaged_log_that_is_also_old_stays_lost() {
         (node.process, node.disk) = (None, old[*id as usize - 1].copy());
         spoil(&node.disk, number);
     }
-    restart(&mut cluster);
-    assert_eq!(cluster.leader(), None);
+    for _ in 0..2 {
+        restart(&mut cluster);
+        assert_eq!(cluster.leader(), None);
+    }
 }
 
 #[test]

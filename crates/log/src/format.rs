@@ -12,6 +12,9 @@
 //!
 //! Each write ends with an [end mark](end_mark), over which the next one begins. Versions up to 3 wrote
 //! none, and pass over it. A segment that has them says so: its first record is a `State`.
+//!
+//! A batch ends with its `State` twice while that [awaits mending](HardState::awaits_mending), which
+//! those versions pass over too.
 
 use crate::{HardState, LogEntry, Position, version_1};
 use kestrel_types::{NodeId, codec};

@@ -46,6 +46,9 @@ pub struct HardState {
     pub doubt: Doubt,
     /// Its own incarnation, and the latest of each peer that it has heard of.
     pub incarnations: Incarnations,
+    /// Whether its saved [`Remains`] still say all that it has promised. Earlier builds clear it.
+    #[serde(skip)]
+    pub awaits_mending: bool,
 }
 
 /// How far a disk can be trusted to hold all that its replica promised.

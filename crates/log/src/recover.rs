@@ -53,7 +53,7 @@ pub struct Recovered {
     pub entries: Vec<LogEntry>,
     /// The verdict on the disk.
     pub finding: Finding,
-    /// What a damaged log could be mended with. Only [`crate::Log::open`] gives it, and only once.
+    /// What a damaged log could be mended with. Only [`crate::Log::open`] gives it.
     pub remains: Option<Remains>,
 }
 
@@ -185,11 +185,16 @@ impl Replay {
             // A hole in an earlier segment was found at an earlier start, and is mended here.
             (self.last_batch, self.hole) = (Some(batch.number), false);
             (last_at, at) = (at, batch.end);
+            let awaits_mending = matches!(
+                batch.records[..],
+                [.., (Record::State { .. }, _), (Record::State { .. }, _)]
+            );
             for (record, bytes) in batch.records {
                 let (file, SegmentHead { salt, version, .. }) = (segment.file.clone(), &head);
                 self.apply(record, Place { file, salt: *salt, version: *version, bytes });
                 segment.highest = segment.highest.max(self.entries.last());
             }
+            self.state.awaits_mending = awaits_mending;
         }
         let last = self.last_batch.unwrap_or(0);
         self.hole |= format::holds_batch_after(&bytes[at..], head.salt, last + 1);

@@ -2,22 +2,57 @@
 //!
 //! Every batch repeats the hard state and the last index. So if the last batches are intact, they say
 //! exactly what the replica had promised, and its log is whole again once the gap before them is filled.
+//!
+//! They are saved in a file of their own, for a replica that is stopped before then. That counts only
+//! while the last batch [says so](HardState::awaits_mending).
+//!
+//! ```text
+//! file = version:8 checksum:8 postcard(Remains)
+//! ```
 
 use crate::{
     Doubt, HardState, LogEntry, LogReader,
+    format::{open_words, seal_words},
     reader::{Place, Run},
 };
+use kestrel_disk::Disk;
+use kestrel_types::codec;
+use serde::{Deserialize, Serialize};
+use std::io;
+use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) const FILE: &str = "log/remains";
+const VERSION: u64 = 1;
+const HEAD_BYTES: usize = 16;
 /// Earlier entries are left to be fetched with the gap.
 const BYTES_MAX: usize = 64 << 20;
 
 /// The end of a damaged log, which nothing else shows to be old.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remains {
     /// Its last entries, whole. There is at least one.
     pub entries: Vec<LogEntry>,
     /// An index that it knew to be committed.
     pub commit: u64,
+}
+
+impl Remains {
+    /// Says whether the disk had room to spare for them.
+    pub(crate) fn save(&self, disk: &dyn Disk) -> io::Result<bool> {
+        let body = codec::encode(self);
+        let has_room = disk.free_bytes()? / 4 > (HEAD_BYTES + body.len()) as u64;
+        if has_room {
+            disk.replace(FILE, &[seal_words(&[VERSION], xxh3_64(&body)), body].concat())?;
+        }
+        Ok(has_room)
+    }
+
+    /// Gives none if their file is gone or damaged too.
+    pub(crate) fn load(disk: &dyn Disk) -> Option<Self> {
+        let bytes = disk.read(FILE).ok()??;
+        let body = bytes.get(HEAD_BYTES..)?;
+        (open_words(&bytes, xxh3_64(body))? == [VERSION]).then(|| codec::decode(body).ok())?
+    }
 }
 
 /// The batches after the last damage, before their entries are read.

@@ -1,6 +1,6 @@
 //! Reads what version 1 stored. It named no rules, removed replicas or incarnations.
 
-use crate::{Doubt, HardState, Incarnations, format};
+use crate::{Doubt, HardState, format};
 use kestrel_types::{BlockNumber, Boundary, Entry, Millis, NodeId, Rules};
 use serde::Deserialize;
 use std::{
@@ -51,8 +51,8 @@ impl From<Record> for format::Record<'static> {
             }
             Record::Trim(base) => Self::Trim(Cow::Owned(base.into())),
             Record::State { term, vote, commit, doubt, last } => {
-                let incarnations = Incarnations::default();
-                Self::State { state: HardState { term, vote, commit, doubt, incarnations }, last }
+                let state = HardState { term, vote, commit, doubt, ..HardState::default() };
+                Self::State { state, last }
             }
         }
     }

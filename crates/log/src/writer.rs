@@ -5,10 +5,11 @@
 //! state, so that older segments can go once their entries are trimmed.
 
 use crate::{
-    Doubt, Finding, HardState, LogReader, Position, Recovered, Witness, Write,
+    Doubt, Finding, HardState, LogReader, Position, Recovered, Remains, Witness, Write,
     format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
     reader::{Place, Run},
     recover::{self, Tail},
+    remains,
     segments::{self, Segment},
     witness::Mark,
 };
@@ -61,6 +62,7 @@ pub struct Log {
     segment_bytes: u64,
     /// Files that were set aside after damage.
     aside: Vec<String>,
+    has_remains: bool,
     older: VecDeque<Segment>,
     current: Segment,
     offset: usize,
@@ -80,8 +82,18 @@ impl Log {
         options: Options,
     ) -> io::Result<(Self, Recovered)> {
         let mut scan = recover::scan(&*disk, Some(options.node), witness.recall()?)?;
-        let rest = scan.rest.take().filter(|_| scan.recovered.finding == Finding::Damaged);
-        scan.recovered.remains = rest.and_then(|rest| rest.salvage(&mut scan.recovered.state));
+        let Recovered { state, finding, remains, .. } = &mut scan.recovered;
+        state.awaits_mending = match finding {
+            Finding::Damaged => {
+                *remains = scan.rest.take().and_then(|rest| rest.salvage(state));
+                remains.as_ref().map_or(Ok(false), |remains| remains.save(&*disk))?
+            }
+            Finding::Witnessed | Finding::Unwitnessed if state.awaits_mending => {
+                *remains = Remains::load(&*disk);
+                remains.is_some()
+            }
+            _ => false,
+        };
         disk.sync_names(segments::FOLDER)?;
         // The last batch may be whole only in the cache. If its sync failed, its pages count as
         // clean, so syncing again stores nothing unless they are written again.
@@ -97,6 +109,7 @@ impl Log {
         let mut log = Self {
             current: options.start_segment(&*disk, number)?,
             aside: segments::list_aside(&*disk)?,
+            has_remains: disk.open(remains::FILE).is_ok(),
             segment_bytes: options.segment_bytes,
             disk,
             witness,
@@ -151,6 +164,9 @@ impl Log {
 
         self.recent_bytes += (end - self.offset) as u64;
         self.offset = end;
+        if !state.awaits_mending && std::mem::take(&mut self.has_remains) {
+            self.disk.remove(remains::FILE)?;
+        }
         self.free_one(writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None)
     }
 
@@ -226,6 +242,9 @@ impl Log {
             if let Some(base) = &write.trim {
                 put(Record::Trim(Cow::Borrowed(base)));
             }
+        }
+        if state.awaits_mending {
+            put(Record::State { state: state.clone(), last });
         }
         put(Record::State { state, last });
         format::seal_batch(buffer, salt, self.last_batch + 1);
