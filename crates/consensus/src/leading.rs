@@ -98,6 +98,8 @@ impl Leading {
         uncommitted <= engine.limits.backlog_bytes
             && !engine.disk_is_behind()
             && self.majority_reach(engine, true, is_there)
+            // A follower whose disk hangs still answers.
+            && now < self.committed.1 + self.timing.election / 2
     }
 
     pub fn fetched(&mut self, peer: NodeId) {

@@ -4,6 +4,7 @@ mod cluster;
 
 use cluster::Cluster;
 use kestrel_consensus::{Change, ChangeError, Start};
+use kestrel_types::Entry;
 use kestrel_types::{NodeId, node_wire::ReplicaRole};
 use std::time::Duration;
 
@@ -174,6 +175,29 @@ fn a_request_that_comes_after_the_majority_is_gone_does_not_run_at_its_return() 
         cluster.run(2_000);
         cluster.assert_level(1..=5);
         assert!(cluster.committed_items().is_empty());
+    }
+}
+
+#[test]
+fn a_request_that_comes_while_no_majority_stores_gets_a_time_from_after_that() {
+    for after_ms in [260, 400, 600, 800] {
+        let mut cluster = Cluster::new(5);
+        let [leader, _, hung @ ..] = cluster.roles();
+        cluster.run_until(|it| it.process(leader).executed.cursor.block.0 == 11);
+        hung.into_iter().for_each(|id| cluster.node(id).sync_ms = 2_500);
+        cluster.run(after_ms);
+        hung.into_iter().for_each(|id| cluster.node(id).sync_ms = 2);
+        let sent_at = cluster.now().wall.0;
+        cluster.forward(leader, b"expires soon");
+        cluster.run(4_000);
+        let mut later = cluster.entries().skip_while(|it| !matches!(it.1, Entry::Requests(_)));
+        let Some(time) = later.find_map(|it| match it.1 {
+            Entry::Close { time, .. } => Some(time.0),
+            _ => None,
+        }) else {
+            panic!("the request never ran")
+        };
+        assert!(time > sent_at + 1_500, "sent {after_ms} ms in, it ran as of {time}");
     }
 }
 
