@@ -2,6 +2,7 @@
 
 mod addendum;
 mod admission;
+mod handover;
 mod leaving;
 mod screening;
 mod timekeeper;
@@ -21,6 +22,7 @@ use crate::{
     stage::*,
 };
 use admission::{Admission, Forward};
+use handover::Handover;
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
 use kestrel_log::{LogEntry, Position};
 use kestrel_types::{node_wire::*, *};
@@ -70,7 +72,6 @@ pub(crate) enum ToOrderer {
 
 /// What an operator's command waits for.
 enum Outcome {
-    Leader(Option<NodeId>),
     Rules(Rules),
     /// The change that the leader of a term logged at an index.
     Members {
@@ -90,6 +91,7 @@ pub(crate) struct Orderer {
     closes: Closes,
     timekeeper: Timekeeper,
     commands: Vec<(Caller, Outcome, Duration)>,
+    handovers: Vec<(Caller, Handover)>,
     pulse: Pulse,
     next_pulse: Duration,
     /// When a gateway last showed that it has a leader, or this replica last did not lead.
@@ -114,6 +116,7 @@ impl Orderer {
             closes: Closes::default(),
             timekeeper: Timekeeper::new(config, board),
             commands: Vec::new(),
+            handovers: Vec::new(),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
             reached_at: Duration::ZERO,
@@ -254,12 +257,17 @@ impl Orderer {
         }
     }
 
-    fn finish_commands(&mut self, status: &Status, world: &mut dyn World) {
+    fn pursue_handovers(&mut self, now: Now, world: &mut dyn World) {
+        self.handovers.retain_mut(|(caller, handover)| {
+            let answer = handover.pursue(self.id, &mut self.consensus, now);
+            answer.map(|it| caller.controlled(world, it.map(|()| ControlReply::Done))).is_none()
+        });
+    }
+
+    fn finish_commands(&mut self, world: &mut dyn World) {
         let (committed, now) = (self.consensus.committed_position(), world.elapsed());
         self.commands.retain(|(caller, outcome, deadline)| {
             let done = match *outcome {
-                Outcome::Leader(Some(to)) => status.leader == Some(to),
-                Outcome::Leader(None) => status.leader.is_some_and(|leader| leader != self.id),
                 Outcome::Rules(rules) => committed.cursor.rules >= rules,
                 Outcome::Members { term, index } => {
                     committed.term == term && committed.index >= index
@@ -328,8 +336,7 @@ impl Logic for Orderer {
             ToOrderer::Owes(debts) => self.wholeness.debts = debts,
             ToOrderer::MakeWay(to) => _ = self.consensus.hand_over(now, Some(to)),
             ToOrderer::HandOver(caller, to) => {
-                let begun = self.consensus.hand_over(now, to).map(|()| Outcome::Leader(to));
-                self.await_outcome(caller, begun, world);
+                self.handovers.push((caller, Handover::new(to, now)))
             }
             ToOrderer::Activate(caller, rules) => {
                 let begun = self.consensus.activate(now, rules).map(|()| Outcome::Rules(rules));
@@ -357,6 +364,7 @@ impl Logic for Orderer {
         let now = self.timekeeper.tick(self.consensus.committed_position(), world);
         self.admit(now);
         self.offer_addendum(world);
+        self.pursue_handovers(now, world);
         self.consensus.set_spare_bytes(self.board.spare_bytes());
         self.consensus.tick(now);
         let effects: Vec<_> = std::iter::from_fn(|| self.consensus.poll()).collect();
@@ -375,7 +383,7 @@ impl Logic for Orderer {
         effects.into_iter().for_each(|effect| self.carry_out(effect, world));
         let status = self.consensus.status(now);
         self.report(now, &status, world);
-        self.finish_commands(&status, world);
+        self.finish_commands(world);
         self.leave(now, &status, world);
         world.hold_forwards(!self.admission.has_room());
         Ok(Some(self.consensus.deadline().min(self.next_pulse)))
