@@ -37,7 +37,11 @@ async fn an_empty_replica_that_waits_for_its_peers_ends_well_on_sigterm() {
     (1..=3).for_each(|id| venue.cluster.wipe(NodeId(id)).unwrap());
     let empty = NodeName::Replica(NodeId(1));
     venue.cluster.restart(empty).unwrap();
-    venue.status_when(NodeId(1), "it to wait", |it| it.waiting_for.is_some()).await;
+    let waits = |it: &kestrel_types::node_wire::ReplicaStatus| {
+        it.waiting_for.is_some() && it.voters.is_empty()
+    };
+    let status = venue.status_when(NodeId(1), "it to wait", waits).await;
+    assert!(status.disk_free_bytes > 0, "an alert would say that its disk is full");
     venue.cluster.stop(empty).unwrap();
 }
 

@@ -4,6 +4,7 @@
 
 use super::exchange;
 use anyhow::Result;
+use kestrel_disk::Disk;
 use kestrel_net::{
     Caller, Door, LinkReader, LinkWriter, Linker, NodeName, ReplicaConfig, build_name,
 };
@@ -24,18 +25,25 @@ pub(super) struct Lobby {
     id: NodeId,
     rules: Rules,
     linker: Linker,
+    disk: Arc<dyn Disk>,
     /// Each replica's last claim, this one's too.
     heard: Mutex<Claims>,
     waiting_for: Mutex<String>,
 }
 
 impl Lobby {
-    pub fn new((id, rules): (NodeId, Rules), linker: Linker, claim: Claim) -> Arc<Self> {
+    pub fn new(
+        (id, rules): (NodeId, Rules),
+        linker: Linker,
+        disk: Arc<dyn Disk>,
+        claim: Claim,
+    ) -> Arc<Self> {
         let heard = Mutex::new([(id, claim)].into());
         Arc::new(Self {
             id,
             rules,
             linker,
+            disk,
             heard,
             waiting_for: Mutex::new("its peers to answer".into()),
         })
@@ -143,7 +151,15 @@ impl Lobby {
         }
         let (id, waiting_for) = (self.id, Some(waiting_for));
         let (build, newest_rules) = (build_name().into(), self.rules);
-        let status = ReplicaStatus { id, waiting_for, build, newest_rules, ..Default::default() };
+        let disk_free_bytes = self.disk.free_bytes().unwrap_or(0);
+        let status = ReplicaStatus {
+            id,
+            waiting_for,
+            build,
+            newest_rules,
+            disk_free_bytes,
+            ..Default::default()
+        };
         Ok(ControlReply::Status(status.into()))
     }
 }

@@ -71,8 +71,8 @@ impl Settler<'_> {
         Ok(Arc::new(RealDisk::new(self.data)?))
     }
 
-    fn lobby(&self, claim: Claim) -> Arc<Lobby> {
-        Lobby::new((self.owner.replica, self.rules), self.linker.clone(), claim)
+    fn lobby(&self, claim: Claim) -> Result<Arc<Lobby>> {
+        Ok(Lobby::new((self.owner.replica, self.rules), self.linker.clone(), self.disk()?, claim))
     }
 
     fn time(&self) -> Millis {
@@ -112,7 +112,7 @@ impl Settler<'_> {
 
     /// For an empty folder.
     async fn join(&self) -> Result<Running> {
-        let lobby = self.lobby(Claim::Blank);
+        let lobby = self.lobby(Claim::Blank)?;
         let begun = lobby.wait(async |claims| {
             let voters = self.linker.credentials().config().likely_voters();
             let join = |create| for_blank(&claims, (self.owner.replica, &voters), create);
@@ -134,7 +134,7 @@ impl Settler<'_> {
     async fn found(&self, origin: Origin, mut sequel: Sequel) -> Result<Running> {
         let own = self.ticket()?;
         let founder = Founder::new(origin, self.without, own).map_err(|why| anyhow!(why))?;
-        let lobby = self.lobby(founder.claim(&sequel));
+        let lobby = self.lobby(founder.claim(&sequel))?;
         let found = lobby.wait(async |_| founder.hear_amending(&sequel, &lobby.heard()));
         let Running { begun, tickets, amends, .. } = found.await?;
         Tickets::save(&*self.disk()?, own, (tickets, amends.clone()))?;
@@ -149,7 +149,7 @@ impl Settler<'_> {
         let was_empty = self.disk()?.read(WAS_EMPTY)?.is_some();
         let mut trusted = Trusted::new(own, joined, &outline, was_empty);
         trusted.time = self.time();
-        let lobby = self.lobby(Claim::Trusted(trusted.clone().into()));
+        let lobby = self.lobby(Claim::Trusted(trusted.clone().into()))?;
         let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
         let step = lobby.wait(async |mut claims| {
             trusted.time = self.time();
