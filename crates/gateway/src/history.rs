@@ -61,7 +61,7 @@ pub(crate) fn admit(replica: NodeId, lineage: &Lineage, linker: &Linker) -> io::
     let (served, seen) = &mut *KNOWN.lock();
     let served = served.get_or_insert_with(|| lineage.clone());
     seen.note(replica, lineage.clone());
-    if let Some(next) = seen.successor(served, &linker.credentials().config().likely_voters()) {
+    if let Some(next) = seen.successor(served, &linker.credentials().likely_voters()) {
         // What the successor comes from is abandoned too, though this process may not have met it.
         let earlier = lineage.ancestors().filter(|_| next == history).chain([served.history()]);
         start_afresh(next, earlier.fold(left, |left, it| format!("{left} {}", it.0)));

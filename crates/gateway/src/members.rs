@@ -29,7 +29,8 @@ impl Reports {
                 let mut reports = self.0.lock();
                 reports.insert(from, std::mem::take(members));
                 let removed = removed(&reports, &linker.credentials().config().replicas);
-                linker.set_roll(Roll { removed, ..Roll::default() });
+                let voters = reports.values().flat_map(|it| &it.voters).copied().collect();
+                linker.set_roll(Roll { removed, voters, ..Roll::default() });
                 return None;
             }
             FromReplica::Pulse(pulse) => {

@@ -17,6 +17,8 @@ pub struct Roll {
     pub removed: BTreeSet<NodeId>,
     /// Members from the start. Every cluster file has listed them, unless they were taken out.
     pub founders: BTreeSet<NodeId>,
+    /// Those who vote, or none while that is unknown.
+    pub voters: BTreeSet<NodeId>,
 }
 
 /// What a node shows of its credentials when it calls another.
@@ -54,6 +56,15 @@ impl Credentials {
     /// The cluster file in force.
     pub fn config(&self) -> &ClusterConfig {
         &self.trust.config
+    }
+
+    /// The cluster file's [likely voters](ClusterConfig::likely_voters), but for successors that the log
+    /// gives no vote.
+    pub fn likely_voters(&self) -> BTreeSet<NodeId> {
+        let (voters, successors) = (&self.roll.voters, self.config().successors());
+        let mut likely = self.config().likely_voters();
+        likely.retain(|id| voters.is_empty() || voters.contains(id) || !successors.contains(id));
+        likely
     }
 
     /// Fails if a replica is out of the cluster, whatever certificate it holds.

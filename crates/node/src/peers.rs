@@ -85,7 +85,8 @@ impl Peers {
     /// Ends all links with those whom these members leave without rights.
     pub fn set_members(&self, members: &Membership) {
         let founders = members.members().filter(|id| !members.addresses.contains_key(id)).collect();
-        self.linker.set_roll(Roll { removed: members.removed.clone(), founders });
+        let Membership { removed, voters, .. } = members.clone();
+        self.linker.set_roll(Roll { removed, founders, voters });
     }
 
     /// Makes a change, and then dials exactly the replicas that have an address and rights.

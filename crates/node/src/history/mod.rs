@@ -117,7 +117,7 @@ impl History {
         if !self.running.lock().has_replaced(other.id) {
             seen.note(peer, other.lineage());
         }
-        let voters = self.linker.credentials().config().likely_voters();
+        let voters = self.linker.credentials().likely_voters();
         let by = is_replaced.then_some(other.id).or(seen.successor(&self.lineage, &voters));
         let Some(by) = by else { return Ok(()) };
         *guard = None;

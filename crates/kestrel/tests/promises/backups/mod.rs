@@ -3,6 +3,7 @@
 mod amends;
 mod cursors;
 mod feeder;
+mod observers;
 mod records;
 mod replicas;
 mod rights;
