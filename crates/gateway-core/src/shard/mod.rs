@@ -9,6 +9,7 @@ mod in_flight;
 mod inbound;
 mod leaving;
 mod logon;
+mod lookups;
 mod older;
 mod pages;
 mod publish;

@@ -4,7 +4,7 @@
 //! Replies can overtake the feed, which is what tells of a revocation. So one that is private waits
 //! until the shard has published its block.
 
-use super::{ConnId, Shard, connection::Phase, rights::secret_of};
+use super::{ConnId, Shard, connection::Phase, lookups::Lookups, rights::secret_of};
 use crate::{Leadership, ToUplink};
 use kestrel_types::{client_wire::*, *};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -71,15 +71,26 @@ pub(super) struct Reads {
     large: VecDeque<(u64, (BlockHead, Reply))>,
     waiting: VecDeque<(ConnId, Purpose)>,
     resting: Vec<(ConnId, Purpose)>,
+    pub lookups: Lookups,
 }
 
 impl Reads {
+    fn unsent(&self) -> usize {
+        self.waiting.len() + self.resting.len() + self.lookups.waiting.len()
+    }
+
+    /// Those that wait for the archives go first, and hold up no other.
+    fn next(&mut self) -> Option<(ConnId, Purpose)> {
+        let has_room = self.lookups.has_room();
+        self.lookups.waiting.pop_front_if(|_| has_room).or_else(|| self.waiting.pop_front())
+    }
+
     pub fn is_full(&self) -> bool {
-        self.waiting.len() + self.resting.len() >= WAITING_MAX
+        self.unsent() >= WAITING_MAX
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.waiting.len() + self.resting.len() >= CROWDED
+        self.unsent() >= CROWDED
     }
 
     /// Puts a read aside until the next [`Reads::wake`].
@@ -168,7 +179,7 @@ impl Shard {
         self.reads.budget = RECALL_BUDGET;
         while self.reads.own.len() < OWN_SENT_MAX
             && self.reads.budget > 0
-            && let Some((conn, purpose)) = self.reads.waiting.pop_front()
+            && let Some((conn, purpose)) = self.reads.next()
         {
             if !self.is_live(conn) {
                 continue;
@@ -182,9 +193,19 @@ impl Shard {
                 > self.closed.number.0 + AHEAD_BLOCKS_MAX
             {
                 self.shut(conn, Goodbye::Behind);
-            } else if let Some((at_least, query)) = self.query_for(conn, purpose) {
+            } else if let Some((at_least, mut query)) = self.query_for(conn, purpose) {
                 self.reads.last_token += 1;
-                let token = self.reads.last_token;
+                let (token, lookups) = (self.reads.last_token, &mut self.reads.lookups);
+                if matches!(purpose, Purpose::History { .. } | Purpose::FirstAnswer { .. }) {
+                    if !lookups.has_room() {
+                        lookups.waiting.push_back((conn, purpose));
+                        continue;
+                    }
+                    if let Query::History { limit, .. } = &mut query {
+                        *limit = lookups.page_max().min(*limit);
+                    }
+                    lookups.send(token, self.now);
+                }
                 let at_least = at_least.max(self.connections.all[conn].seen);
                 self.reads.own.insert(token, (conn, purpose));
                 // A logon looks out for revocations itself, and a first answer is of the key's own.
@@ -213,6 +234,7 @@ impl Shard {
     }
 
     pub(super) fn replied(&mut self, token: u64, result: QueryResult) {
+        self.reads.lookups.finish(token, self.now, result.is_ok());
         match (self.reads.private.remove(&token), result) {
             (true, Ok(reply)) if reply.0.id > self.closed => {
                 self.reads.early.push((token, self.now, reply));

@@ -2,6 +2,7 @@
 //!
 //! It looks only at outcomes, so it covers a replica that never answers as well as a fault here.
 //! Its time is counted in blocks, which stand still whenever the whole cluster does.
+//! One that queues for archives which do answer would only lose its place, and so stays.
 
 use super::{ConnId, Shard};
 use kestrel_types::client_wire::Goodbye;
@@ -24,7 +25,7 @@ impl Shard {
         if !self.blocks_published.is_multiple_of(ROUND_BLOCKS) {
             return;
         }
-        let mut stuck: Vec<ConnId> = Vec::new();
+        let (mut stuck, hopeful) = (Vec::<ConnId>::new(), self.reads.lookups.take_hopeful());
         for (conn, connection) in &mut self.connections.all {
             let lags =
                 connection.streams.iter().filter_map(|it| self.streams.lagging_at(*it, conn));
@@ -34,6 +35,7 @@ impl Shard {
             };
             if std::mem::replace(&mut connection.awaited, awaited) == awaited
                 && awaited != Awaited::default()
+                && !hopeful.contains(&conn)
             {
                 stuck.push(conn);
             }

@@ -3,6 +3,7 @@
 mod answers;
 mod farewells;
 mod half_dead;
+mod lookups;
 mod rig;
 mod rights;
 mod shares;

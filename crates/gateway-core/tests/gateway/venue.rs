@@ -216,6 +216,11 @@ pub struct Replica {
     pub skipped_before: BlockId,
     /// Its archive lacks the updates up to this number.
     pub archive_floor: u64,
+    /// If set, each read of history takes about this many steps, and is dropped after waiting for 100.
+    pub lookup_steps: Option<u64>,
+    /// Those reads, each with the step at which it came.
+    lookups: VecDeque<(u64, u64, BlockHead, Query)>,
+    steps: u64,
     /// Items that its archive has been made to read.
     pub items_read: usize,
     /// The most items that it puts in a page of history, if fewer than asked for.
@@ -280,9 +285,14 @@ impl Replica {
         let head = venue.blocks[..open].last().map(|block| block.head).unwrap_or_default();
         let is_due = |(_, at_least, _): &mut (_, BlockId, _)| *at_least <= head.id;
         for (id, _, query) in self.queries.extract_if(.., is_due).collect::<Vec<_>>() {
+            if self.lookup_steps.is_some() && matches!(query, Query::History { .. }) {
+                self.lookups.push_back((self.steps, id, head, query));
+                continue;
+            }
             let result = self.answer(venue, query).map(|reply| (head, reply));
             self.outbox.push_back(FromReplica::Reply { id, result });
         }
+        self.look_up(venue, rng);
         for (id, ..) in self.queries.extract_if(.., |_| self.is_impatient) {
             self.outbox.push_back(FromReplica::Reply { id, result: Err(QueryError::Unavailable) });
         }
@@ -311,6 +321,19 @@ impl Replica {
             ..Pulse::default()
         };
         self.outbox.push_back(FromReplica::Pulse(pulse));
+    }
+
+    fn look_up(&mut self, venue: &Venue, rng: &mut ChaCha8Rng) {
+        self.steps += 1;
+        while let Some((_, id, ..)) = self.lookups.pop_front_if(|it| self.steps > it.0 + 100) {
+            self.outbox.push_back(FromReplica::Reply { id, result: Err(QueryError::Busy) });
+        }
+        if self.lookup_steps.is_some_and(|steps| rng.random_range(0..steps) == 0)
+            && let Some((_, id, head, query)) = self.lookups.pop_front()
+        {
+            let result = self.answer(venue, query).map(|reply| (head, reply));
+            self.outbox.push_back(FromReplica::Reply { id, result });
+        }
     }
 
     fn answer(&mut self, venue: &Venue, mut query: Query) -> Result<Reply, QueryError> {
