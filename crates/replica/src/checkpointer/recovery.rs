@@ -23,7 +23,7 @@ use kestrel_types::{BlockId, BlockNumber, Boundary};
 use std::{ops::RangeInclusive, time::Duration};
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
-const EXECUTED_BOUNDARIES_MAX: u64 = 120;
+const EXECUTED_BOUNDARIES_MAX: u64 = 60;
 /// After this many failed tries, a run counts as damaged wherever it is on offer.
 const SETBACKS_MAX: u32 = 8;
 /// How long the archive may stand still before the log is executed instead.
@@ -382,7 +382,7 @@ mod tests {
         last_block(Boundary(boundary)).next()
     }
 
-    /// The moves of replica 1 of 5, whose log is whole, when this many peers are 200 boundaries ahead and
+    /// The moves of replica 1 of 5, whose log is whole, when this many peers are 100 boundaries ahead and
     /// have aged the first ten out. At each second it keeps the blocks from some boundary on.
     fn moves<const N: usize>(peers: u64, steps: [(u64, u64); N]) -> [Move; N] {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
@@ -390,9 +390,9 @@ mod tests {
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
         board.ordering.take_pen().post(|it| {
             (it.membership.voters, it.committed) =
-                ((1..=5).map(NodeId).collect(), Boundary(200).block());
+                ((1..=5).map(NodeId).collect(), Boundary(100).block());
         });
-        let (archive, checkpoint) = ([after(10)..after(200)].into(), Boundary(200));
+        let (archive, checkpoint) = ([after(10)..after(100)].into(), Boundary(100));
         let note = Note { archive, archive_start: after(10), checkpoint, ..Note::default() };
         let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
         let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk, log).unwrap();
@@ -410,11 +410,11 @@ mod tests {
     fn a_checkpoint_replaces_the_own_log_only_once_a_majority_has_the_blocks() {
         use Move::*;
         assert!(matches!(moves(1, [(0, 0)]), [Load]));
-        assert!(matches!(moves(3, [(0, 200)]), [StartTransfer]));
-        let fetching = moves(2, [(0, 200), (60, 10), (61, 0)]);
+        assert!(matches!(moves(3, [(0, 100)]), [StartTransfer]));
+        let fetching = moves(2, [(0, 100), (60, 10), (61, 0)]);
         assert!(matches!(fetching, [Prefetch(_), Prefetch(_), StartTransfer]));
         // It executes if nothing comes, and does not stop again for each block that this gives.
-        let stuck = moves(2, [(0, 200), (60, 200), (61, 100)]);
+        let stuck = moves(2, [(0, 100), (60, 100), (61, 50)]);
         assert!(matches!(stuck, [Prefetch(_), Load, Load]));
     }
 }
