@@ -104,7 +104,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub fn open(
     config: Config,
     disk: Arc<dyn Disk>,
-    (log, recovered): (Log, Recovered),
+    (log, mut recovered): (Log, Recovered),
     now: Now,
 ) -> Result<Vec<Stage>> {
     let (config, board) = (Arc::new(config), Board::default());
@@ -112,6 +112,9 @@ pub fn open(
     let archive = room::open_archive(&disk, &config)?;
     let checkpointer =
         checkpointer::Checkpointer::open(&config, &board, disk.clone(), log.reader())?;
+    if let Some(fork) = config.records.as_ref().and_then(|it| it.lineage.0.last()) {
+        history::drop_abandoned(&mut recovered, fork.after, config.consensus.first_entry);
+    }
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
     let room = room::Room::new(&config, &board, disk.clone());

@@ -5,12 +5,12 @@
 //! the whole log  Fork     [Seal]   [Requests]                              before rules 4
 //! ```
 
-use super::{Begun, Origin, Outline};
+use super::{Begun, Origin, Outline, outline::last_block};
 use crate::decoder::BATCH_BYTES;
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
-use kestrel_types::{Amends, Entry, NodeId};
+use kestrel_types::{Amends, BlockId, Entry, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -101,6 +101,25 @@ fn first_state(begun: &Begun, node: NodeId, seed: u64) -> HardState {
     HardState { term: begun.first_entry().0, incarnations, ..HardState::default() }
 }
 
+/// Cuts a log that does not reach its history's `first_entry` back to the last block that this keeps.
+///
+/// Damage can cost a log the batch that began the history. What that batch replaced is then there again,
+/// may count as committed, and after a restore has the very terms and indexes of the new entries.
+pub(crate) fn drop_abandoned(log: &mut Recovered, kept: BlockId, first_entry: (u64, u64)) {
+    let last = log.entries.last().map_or((log.base.term, log.base.index), |it| (it.term, it.index));
+    if last >= first_entry {
+        return;
+    }
+    let (mut at, mut entries) = (log.base.clone(), log.entries.iter());
+    while last_block(&at.cursor) < kept
+        && let Some(entry) = entries.next()
+    {
+        at.advance(entry);
+    }
+    log.entries.retain(|entry| entry.index <= at.index);
+    log.state.commit = log.state.commit.min(at.index);
+}
+
 /// Puts requests in the place of amends, which the releases of earlier rules cannot read.
 fn spell_out(
     entries: &mut [LogEntry],
@@ -154,6 +173,31 @@ mod tests {
     use super::*;
     use kestrel_disk::SimDisk;
     use kestrel_types::HistoryId;
+
+    #[test]
+    fn a_log_that_falls_short_of_its_history_keeps_nothing_past_the_fork() {
+        use kestrel_types::{BlockNumber, Lane, Millis};
+        let close = |n| Entry::Close { block: BlockNumber(n), time: Millis(n) };
+        let bodies = [close(1), close(2), Entry::Requests(<_>::default()), close(3)];
+        let entry = |(index, it)| LogEntry { index, term: 2, body: Body::Venue(it) };
+        let found = Recovered {
+            state: HardState { commit: 3, ..HardState::default() },
+            base: Position::default(),
+            entries: (1..).zip(bodies).map(entry).collect(),
+            finding: Finding::Damaged,
+            remains: None,
+        };
+        let cut = |first_entry| {
+            let mut log = found.clone();
+            drop_abandoned(
+                &mut log,
+                BlockId { number: BlockNumber(2), lane: Lane::Fast },
+                first_entry,
+            );
+            (log.entries.len(), log.state.commit)
+        };
+        assert_eq!([(2, 5), (3, 1), (2, 4)].map(cut), [(2, 2), (2, 2), (4, 3)]);
+    }
 
     #[test]
     fn a_witness_of_the_abandoned_history_does_not_make_a_restored_folder_count_as_lost() {

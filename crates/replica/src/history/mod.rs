@@ -10,6 +10,7 @@ mod outline;
 mod tickets;
 mod trust;
 
+pub(crate) use beginning::drop_abandoned;
 pub use beginning::{Beginner, Sequel};
 pub use founding::{Founder, Ticket};
 pub use outline::Outline;

@@ -3,7 +3,7 @@
 use crate::checkpointer::position_at;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Doubt, Log, LogEntry, Position, Recovered};
+use kestrel_log::{Body, Cursor, Doubt, Log, LogEntry, Position, Recovered};
 use kestrel_types::{BlockId, Entry, Lane};
 use std::{io, sync::Arc};
 
@@ -85,9 +85,12 @@ impl Outline {
     pub(super) fn fork(&self, commit: u64) -> (Option<u64>, BlockId) {
         let sure = self.last_sure(commit).filter(|it| it.cursor.rules.amends_restores());
         let cursor = sure.as_ref().map_or_else(|| self.end().cursor, |it| it.cursor);
-        let is_sealed =
-            cursor.block.boundary().is_some_and(|it| it.0 > 0) && cursor.settling.is_none();
-        let lane = if is_sealed { Lane::Slow } else { Lane::Fast };
-        (sure.map(|it| it.index), BlockId { number: cursor.block, lane })
+        (sure.map(|it| it.index), last_block(&cursor))
     }
+}
+
+/// The last block that has ended.
+pub(super) fn last_block(cursor: &Cursor) -> BlockId {
+    let is_sealed = cursor.block.boundary().is_some_and(|it| it.0 > 0) && cursor.settling.is_none();
+    BlockId { number: cursor.block, lane: if is_sealed { Lane::Slow } else { Lane::Fast } }
 }
