@@ -10,7 +10,7 @@ use crate::verdict::{Verdict, require};
 use crate::{Record, Reference, Rule};
 use kestrel_model::Block;
 use kestrel_types::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 const OVERRUN_MIN: Gas = Gas(10_000_000);
 
@@ -24,6 +24,10 @@ pub struct Replay {
     blocks: BTreeMap<BlockId, Seen>,
     /// By the last block before each.
     restores: BTreeMap<BlockId, HistoryId>,
+    /// Those of them that began with a branch.
+    branches: BTreeSet<HistoryId>,
+    /// By the last block that ended before each, with the history that they belong to.
+    amends: BTreeMap<BlockId, (HistoryId, Amends)>,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +87,18 @@ impl Replay {
         }
     }
 
+    /// Adds what only the log shows of a restored history: whether it began with a branch, and its amends
+    /// with the last block that ended before them.
+    pub fn amend(
+        &mut self,
+        history: HistoryId,
+        branches: bool,
+        (after, amends): (BlockId, Amends),
+    ) {
+        self.branches.extend(branches.then_some(history));
+        self.amends.insert(after, (history, amends));
+    }
+
     /// Runs the model, and adds its findings to `verdict`. It stops after the first block that
     /// differs, since all later ones would.
     pub fn finish(self, verdict: &mut Verdict) -> Result<(), Incomplete> {
@@ -98,13 +114,26 @@ impl Replay {
             let BlockHead { id, time, count } = seen.head;
             // It may have come between two requests, and the numbers of their answers show where.
             let mut restore = self.restores.get(&model.head().id).copied();
+            let mut amends = self.amends.get(&model.head().id);
+            let begin = |model: &mut Reference, history| match self.branches.contains(&history) {
+                true => model.branch(history),
+                false => model.fork(history),
+            };
             for ordinal in (0..count).filter(|_| id.lane == Lane::Fast) {
                 let lacking = || Incomplete::Request { block: id.number, ordinal };
                 let (request, seq) = seen.requests.get(&ordinal).ok_or_else(lacking)?;
-                restore.take_if(|it| seq.0 > it.floor()).into_iter().for_each(|it| model.fork(it));
+                if let Some(history) = restore.take_if(|it| seq.0 > it.floor()) {
+                    begin(&mut model, history);
+                }
+                // Amends end every earlier session.
+                let session = request.1.session;
+                if let Some((_, amends)) = amends.take_if(|it| session.time() > it.0.time()) {
+                    model.amend(amends);
+                }
                 model.request(self.sent.get(request).ok_or_else(lacking)?);
             }
-            restore.into_iter().for_each(|history| model.fork(history));
+            restore.into_iter().for_each(|history| begin(&mut model, history));
+            amends.into_iter().for_each(|(_, amends)| model.amend(amends));
             let block = match id.lane {
                 Lane::Fast => {
                     seen.lineup().into_iter().for_each(|lineup| model.line_up(lineup));

@@ -87,10 +87,11 @@ impl Client {
         }
     }
 
-    /// After a restore that abandoned blocks: gives up its unanswered requests and its session.
-    pub fn start_afresh(&mut self, env: &mut Env) {
+    /// In a new history: gives up its unanswered requests and its session.
+    pub fn start_afresh(&mut self, history: HistoryId, env: &mut Env) {
         self.hang_up(env);
-        self.session = session(self.number, 100 + self.number as u64, &env.history);
+        let id = SessionId::at(env.wall().max(history.time()) + Millis(1), self.number as u64);
+        self.session = session(self.number, id.0, &env.history);
         let mut updates = env.history.iter().filter_map(|(_, record)| match record {
             Record::Update { block, update } if update.head.account == self.part.account() => {
                 Some((update.head.seq.0, block.id))

@@ -1,11 +1,11 @@
 //! What all parts of a run share: true time, chance, the events to come and the findings.
 
-use crate::{Outcome, Trouble, faults::Fault, ledger::Ledger, marks};
+use crate::{Outcome, Trouble, beginning::Beginning, faults::Fault, ledger::Ledger, marks};
 use crate::{network::Network, restores::Restore, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
 use kestrel_replica::{PeerMessage, StageId, history::Claim};
 use kestrel_types::{
-    BlockId, Lineage, Millis, NodeId,
+    AccountId, BlockId, Lane, Lineage, Millis, NodeId, RequestId,
     node_wire::{FromReplica, ToReplica},
 };
 use rand::{
@@ -13,7 +13,8 @@ use rand::{
     distr::uniform::{SampleRange, SampleUniform},
 };
 use rand_chacha::ChaCha8Rng;
-use std::{borrow::Cow, collections::BTreeMap, ops::Range, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{borrow::Cow, ops::Range, time::Duration};
 
 /// The wall clock's true reading when a run starts.
 pub(crate) const EPOCH: Millis = Millis(1_800_000_000_000);
@@ -68,6 +69,11 @@ pub(crate) struct Env {
     /// The run's restore, and the history that it began.
     pub restore: Option<Restore>,
     pub lineage: Option<Lineage>,
+    /// How that began: until clients have been told, and afterwards.
+    pub beginning: Option<Beginning>,
+    pub begun: Option<Beginning>,
+    /// Requests that were acknowledged after its fork, and must run again.
+    owed: BTreeSet<(AccountId, RequestId)>,
     /// No new fault is drawn until then.
     pub lull_until: Duration,
     pub ledger: Ledger,
@@ -97,6 +103,9 @@ impl Env {
             roster: Roster::new(weather.founders),
             restore: None,
             lineage: None,
+            beginning: None,
+            begun: None,
+            owed: BTreeSet::new(),
             lull_until: weather.youth,
             ledger: Ledger::default(),
             is_cut_short: false,
@@ -196,8 +205,19 @@ impl Env {
         self.history.push((self.wall(), record));
     }
 
-    /// Strikes all that was seen after a slow block from the history.
-    pub fn take_back(&mut self, last: BlockId) {
+    /// Strikes all that was seen after a block from the history. Unless it `abandons` them, the
+    /// requests among that are owed.
+    pub fn take_back(&mut self, last: BlockId, abandons: bool) {
+        let later = self.history.iter().filter_map(|(_, record)| answer_in(record));
+        let later = Vec::from_iter(later.filter(|(block, _)| *block > last).map(|it| it.1));
+        match abandons {
+            _ if later.is_empty() => {}
+            true => self.count("histories that abandon acknowledged requests"),
+            false => {
+                self.count("histories that run acknowledged requests again");
+                self.owed.extend(later);
+            }
+        }
         self.ledger.take_back(last);
         self.history.retain(|(_, record)| match record {
             Record::Block(block)
@@ -206,7 +226,9 @@ impl Env {
             | Record::Trade { block, .. }
             | Record::Book { block, .. }
             | Record::Reply { block, .. } => block.id <= last,
-            Record::Hash { boundary, .. } => boundary.block() <= last.number,
+            Record::Hash { boundary, .. } => {
+                BlockId { number: boundary.block(), lane: Lane::Slow } <= last
+            }
             _ => true,
         });
     }
@@ -215,9 +237,14 @@ impl Env {
         self.add("events", self.scheduled);
         self.add("simulated ms", self.now.as_millis() as u64);
         let (mut checker, mut replay) = (Checker::default(), Replay::default());
-        let forks = self.lineage.iter().flat_map(|it| &it.0);
-        forks.for_each(|fork| replay.observe(Record::Restored(*fork)));
+        if let Some(Beginning { fork, branches, amends }) = self.begun.take() {
+            replay.observe(Record::Restored(fork));
+            amends.into_iter().for_each(|it| replay.amend(fork.history, branches, it));
+        }
         for (time, record) in std::mem::take(&mut self.history) {
+            if let Some((_, request)) = answer_in(&record) {
+                self.owed.remove(&request);
+            }
             if let Record::Update { block, update } = &record {
                 self.ledger.tell(*block, update);
             }
@@ -233,6 +260,9 @@ impl Env {
             let found = summary.violations().iter();
             self.outcome.violations.extend(found.map(ToString::to_string));
             return self.outcome;
+        }
+        if let Some(request) = self.owed.first().filter(|_| !self.has_violation()) {
+            self.violation(format!("a new history has lost {request:?}, which was acknowledged"));
         }
         let Outcome { mut violations, mut tally } = self.outcome;
         let mut verdict = checker.finish();
@@ -258,4 +288,12 @@ impl Env {
         tally.extend(checked.map(|(what, times)| (what.into(), times)));
         Outcome { violations, tally }
     }
+}
+
+/// The request that a record acknowledges, with its block.
+fn answer_in(record: &Record) -> Option<(BlockId, (AccountId, RequestId))> {
+    let (Record::Update { block, update } | Record::FirstAnswer { block, update }) = record else {
+        return None;
+    };
+    Some((block.id, (update.head.account, update.head.answer?.id)))
 }

@@ -65,6 +65,7 @@ pub(crate) enum Fault {
     /// A gateway gets SIGTERM.
     DrainGateway(usize),
     Restore,
+    TrustDisks,
     MendRestore,
 }
 
@@ -117,6 +118,7 @@ impl Fault {
             | Self::Ask(_)
             | Self::LeaveCreateOn(_)
             | Self::Restore
+            | Self::TrustDisks
             | Self::MendRestore
             | Self::Backup
             | Self::Resume(_)
@@ -180,6 +182,7 @@ impl Simulation {
             Fault::Ask(control) => self.ask_for(control),
             Fault::Upgrade => self.upgrade(),
             Fault::Restore => self.restore(),
+            Fault::TrustDisks => self.trust_disks(),
             Fault::MendRestore => self.mend_restore(),
             Fault::Err(id, wrong) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");

@@ -8,6 +8,7 @@ use crate::{
     process::Process,
     roster::machines,
     stores,
+    trusting::Trusting,
     weather::{self, Trouble},
     workload,
 };
@@ -15,7 +16,7 @@ use kestrel_archive::Blocks;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Doubt, Finding, Log, Options, Position, Recovered, Witness};
-use kestrel_replica::history::{Claim, Ticket};
+use kestrel_replica::history::{Begun, Claim, Ticket};
 use kestrel_replica::{Config, Kind, RecordsConfig};
 use kestrel_types::{BlockId, Lane, Millis, NodeId, Rules};
 use rand::Rng;
@@ -88,6 +89,8 @@ pub(crate) struct Host {
     pub claim: Claim,
     /// The ticket that it last waited with, until it joins or its folder is replaced.
     pub ticket: Option<Ticket>,
+    /// Set while it waits with `--trust-disk`.
+    pub trusting: Option<Trusting>,
     /// Whether it has said that its folder must be restored again.
     pub cannot_begin: bool,
     /// Unset on a machine that was never used.
@@ -122,6 +125,7 @@ impl Host {
             founds,
             claim: Claim::Blank,
             ticket: None,
+            trusting: None,
             cannot_begin: false,
             starts_at: None,
         }
@@ -180,6 +184,7 @@ impl Host {
             consensus.start = Start::Create;
         }
         consensus.rules = self.build;
+        consensus.first_entry = self.claim.begun().map(Begun::first_entry).unwrap_or_default();
         env.network.old_builds.remove(&id);
         env.network.old_builds.extend((self.build < Rules::NEWEST).then_some(id));
         let records = Some(RecordsConfig {
@@ -256,7 +261,7 @@ impl Host {
 
     pub fn die(&mut self, death: Death, env: &mut Env) {
         tracing::info!(id = self.id.0, ?death, "dies");
-        (self.doom, self.is_in_lobby) = (None, false);
+        (self.doom, self.is_in_lobby, self.trusting) = (None, false, None);
         // What a failing disk reads back may never have been stored.
         if self.process.is_some() && !self.disk_may_fail {
             self.note_intact();
@@ -353,7 +358,7 @@ impl Host {
         entries.last().map_or((base.term, base.index), |entry| (entry.term, entry.index))
     }
 
-    fn log(&self) -> Recovered {
+    pub fn log(&self) -> Recovered {
         marks::unheard(|| Log::inspect(Arc::new(self.disk.clone()))).expect("reads do not fail").0
     }
 
@@ -366,7 +371,7 @@ impl Host {
     }
 }
 
-fn last_closed(Position { cursor, .. }: &Position) -> BlockId {
+pub(crate) fn last_closed(Position { cursor, .. }: &Position) -> BlockId {
     let is_sealed = cursor.settling.is_none() && cursor.block.boundary().is_some();
     BlockId { number: cursor.block, lane: if is_sealed { Lane::Slow } else { Lane::Fast } }
 }

@@ -9,6 +9,7 @@
 //! first published. Every reading of the records must equal what clients were told.
 
 mod auditor;
+mod beginning;
 mod budget;
 mod client;
 mod clocks;
@@ -29,6 +30,7 @@ mod roster;
 mod scripts;
 mod simulation;
 mod stores;
+mod trusting;
 mod upgrades;
 mod weather;
 mod workload;

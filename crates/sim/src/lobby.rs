@@ -1,4 +1,4 @@
-//! The wait of restored and empty folders for a history.
+//! The wait of restored, trusted and empty folders for a history.
 
 use crate::{
     env::{Env, Event, Place},
@@ -9,27 +9,39 @@ use kestrel_disk::{Disk, SimDisk};
 use kestrel_replica::history::*;
 use kestrel_types::{NodeId, codec};
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc};
 
-/// Stands for what a node keeps in `identity.json`.
+/// Stands for what a node keeps in `identity.json`, and for its flags.
 const FILE: &str = "standing.json";
 
+pub(crate) type Claims = BTreeMap<NodeId, Claim>;
+
 /// What a folder says of its history, unless it is empty or of the original one.
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Standing {
-    Restored,
-    Begun(Box<Begun>),
+    Restored(Origin, Sequel),
+    /// It is started with `--trust-disk`.
+    Trusted {
+        was_empty: bool,
+    },
+    /// It was trusted and has joined, but its files may have yet to follow.
+    Beginning(Begun, Option<(Sequel, u64)>),
+    Begun(Begun),
 }
 
 impl Standing {
     pub fn store(self, disk: &SimDisk) -> io::Result<()> {
-        let begun = if let Self::Begun(begun) = self { Some(begun) } else { None };
-        disk.replace(FILE, &codec::encode(&begun))
+        disk.replace(FILE, &codec::encode(&self))
+    }
+
+    pub fn remove(disk: &SimDisk) -> io::Result<()> {
+        disk.remove(FILE)
     }
 
     fn of(disk: &SimDisk) -> Option<Self> {
         let bytes = disk.read(FILE).expect("reads do not fail")?;
-        let begun: Option<_> = codec::decode(&bytes).expect("no fault touches it");
-        Some(begun.map_or(Self::Restored, Self::Begun))
+        Some(codec::decode(&bytes).expect("no fault touches it"))
     }
 }
 
@@ -37,13 +49,17 @@ impl Simulation {
     /// One round of a waiting replica's questions. It acts on the answers a little later.
     pub(crate) fn gather_claims(&mut self, id: NodeId) {
         let (env, own) = (&mut self.env, Place::Replica(id));
-        let mut claims = BTreeMap::new();
+        let mut claims = Claims::new();
         for host in self.hosts.values().filter(|it| it.process.is_some() || it.is_in_lobby) {
             let peer = Place::Replica(host.id);
             let is_cut =
                 env.is_cut(own, peer) || env.is_cut(peer, own) || env.chance(env.weather.loss);
             if host.id == id || !(is_cut || self.paused.contains_key(&peer)) {
-                claims.insert(host.id, host.claim.clone());
+                let mut claim = host.claim.clone();
+                if let Claim::Running(running) = &mut claim {
+                    running.leads = self.auditor.leader() == Some(host.id);
+                }
+                claims.insert(host.id, claim);
             }
         }
         let delay = env.millis(10..100);
@@ -53,64 +69,117 @@ impl Simulation {
 
 impl Host {
     pub(crate) fn awaits_founding(&self) -> bool {
-        matches!(Standing::of(&self.disk), Some(Standing::Restored))
+        Standing::of(&self.disk).is_some_and(|it| !matches!(it, Standing::Begun(_)))
     }
 
     /// Reads what its folder claims, and says whether it must wait for a history.
     pub(crate) fn enter_lobby(&mut self, env: &mut Env) -> io::Result<bool> {
         let Some(restore) = &env.restore else { return Ok(false) };
-        let (origin, without, witness) =
-            (restore.origin.clone(), restore.without.clone(), self.witness());
+        let without = restore.without.clone();
         self.claim = match Standing::of(&self.disk) {
             None => Claim::Blank,
-            Some(Standing::Begun(it)) => {
-                Claim::Founded(*it, Tickets::spend(&self.disk, &witness)?.0)
+            Some(Standing::Begun(begun)) => {
+                let witness = self.witness();
+                let (tickets, amends) = Tickets::spend(&self.disk, &witness)?;
+                Claim::Running(Running { begun, tickets, amends, ..Running::default() }.into())
             }
-            Some(Standing::Restored) => {
-                let fresh = Ticket { number: env.random.random(), time: self.wall(env) };
-                let ticket = *self.ticket.insert(Tickets::own(&self.disk, &witness, fresh)?);
-                Claim::Founder(Founder::new(origin, &without, ticket).expect("most found it"))
+            Some(Standing::Restored(origin, sequel)) => {
+                let founder = Founder::new(origin, &without, self.own_ticket(env)?);
+                founder.expect("most found it").claim(&sequel)
+            }
+            Some(Standing::Trusted { was_empty }) => self.claim_on_trust(was_empty, env)?,
+            Some(Standing::Beginning(begun, sequel)) => {
+                self.beginner(env).on_trust(&begun, sequel.as_ref())?;
+                self.join_as_founder(begun, env)?;
+                env.cue("a trusted folder begins its history");
+                return self.enter_lobby(env);
             }
         };
         Ok(self.claim.begun().is_none())
     }
 
+    pub(crate) fn own_ticket(&mut self, env: &mut Env) -> io::Result<Ticket> {
+        let fresh = Ticket { number: env.random.random(), time: self.wall(env) };
+        let witness = self.witness();
+        Ok(*self.ticket.insert(Tickets::own(&self.disk, &witness, fresh)?))
+    }
+
+    fn beginner(&mut self, env: &mut Env) -> Beginner {
+        let options = kestrel_log::Options::new(self.id, env.random.random());
+        Beginner { disk: Arc::new(self.disk.clone()), witness: self.witness(), options }
+    }
+
     /// Joins a history if these claims allow it.
-    pub(crate) fn settle(
+    pub(crate) fn settle(&mut self, mut claims: Claims, env: &mut Env) -> io::Result<()> {
+        claims.insert(self.id, self.claim.clone());
+        match self.claim.clone() {
+            Claim::Founder(founder) => self.found(&founder, Sequel::default(), &claims, env),
+            Claim::Amending(founder, sequel) => self.found(&founder, *sequel, &claims, env),
+            Claim::Trusted(_) => self.settle_on_trust(&claims, env),
+            _ => {
+                claims.remove(&self.id);
+                let voters = env.roster.voters.iter().copied().collect();
+                let Ok(begun) = for_blank(&claims, (self.id, &voters), self.founds) else {
+                    return Ok(());
+                };
+                if begun == Begun::default() {
+                    env.violation(format!("replica {} founds a second venue", self.id));
+                }
+                env.cue("an empty folder joins a restored history");
+                Standing::Begun(begun).store(&self.disk)
+            }
+        }
+    }
+
+    fn found(
         &mut self,
-        mut claims: BTreeMap<NodeId, Claim>,
+        founder: &Founder,
+        mut sequel: Sequel,
+        claims: &Claims,
         env: &mut Env,
     ) -> io::Result<()> {
-        let begun = if let (Claim::Founder(founder), Some(own)) = (&self.claim, self.ticket) {
-            claims.insert(self.id, self.claim.clone());
-            let Ok((begun, tickets)) = founder.hear(&claims) else { return Ok(()) };
-            Tickets::save(&self.disk, own, (tickets.clone(), None))?;
-            let options = kestrel_log::Options::new(self.id, env.random.random());
-            let folder =
-                Beginner { disk: Arc::new(self.disk.clone()), witness: self.witness(), options };
-            let restore = env.restore.as_mut().expect("it was restored");
-            folder
-                .after_restore(&begun, &Sequel::default())
-                .inspect_err(|_| self.cannot_begin = !self.disk_may_fail)?;
-            restore.joined.insert(self.id);
-            let is_other = !restore.tickets.is_empty() && restore.tickets != tickets;
-            restore.tickets = tickets;
-            if is_other {
-                // Only links, which are not simulated, keep the two apart.
-                env.cut_short("a founder drew a new ticket after another had heard its first");
-            }
-            env.lineage = Some(begun.lineage());
-            env.cue("a restored folder begins its history");
-            begun
-        } else {
-            claims.remove(&self.id);
-            let voters = env.roster.voters.iter().copied().collect();
-            let Ok(begun) = for_blank(&claims, (self.id, &voters), false) else { return Ok(()) };
-            env.cue("an empty folder joins a restored history");
-            begun
+        let (Some(own), Ok(running)) = (self.ticket, founder.hear_amending(&sequel, claims)) else {
+            return Ok(());
         };
-        Standing::Begun(begun.into()).store(&self.disk)?;
+        let Running { begun, tickets, amends, .. } = running;
+        if env.is_second_history(&tickets) {
+            return Ok(());
+        }
+        Tickets::save(&self.disk, own, (tickets.clone(), amends.clone()))?;
+        sequel.amends = amends;
+        self.beginner(env)
+            .after_restore(&begun, &sequel)
+            .inspect_err(|_| self.cannot_begin = !self.disk_may_fail)?;
+        env.note_tickets(tickets);
+        env.cue("a restored folder begins its history");
+        self.join_as_founder(begun, env)
+    }
+
+    fn join_as_founder(&mut self, begun: Begun, env: &mut Env) -> io::Result<()> {
+        env.restore.as_mut().expect("it was restored").joined.insert(self.id);
+        if env.lineage.replace(begun.lineage()).is_none() {
+            env.beginning = Some(self.beginning(&begun));
+        }
+        Standing::Begun(begun).store(&self.disk)?;
         self.ticket = None;
         Ok(())
+    }
+}
+
+impl Env {
+    /// Notes the tickets with which a founder joins.
+    pub(crate) fn note_tickets(&mut self, tickets: Vec<Ticket>) {
+        self.restore.as_mut().expect("it was restored").tickets = tickets;
+    }
+
+    /// Ends the run if a founder has joined with other tickets than these.
+    pub(crate) fn is_second_history(&mut self, tickets: &[Ticket]) -> bool {
+        let known = &self.restore.as_ref().expect("it was restored").tickets;
+        let is_other = !known.is_empty() && known != tickets;
+        if is_other {
+            // Only links, which are not simulated, keep the two apart.
+            self.cut_short("a founder drew a new ticket after another had heard its first");
+        }
+        is_other
     }
 }

@@ -137,6 +137,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         }
         Trouble::Turnabout => return turnabout(aim, env),
         Trouble::Restore => Fault::Restore,
+        Trouble::Trust => Fault::TrustDisks,
     };
     vec![(ms(0), fault)]
 }

@@ -19,25 +19,31 @@ use kestrel_checkpoint::Manifest;
 use kestrel_disk::SimDisk;
 use kestrel_log::Options;
 use kestrel_replica::{Copied, Copying, Verified, history::*};
-use kestrel_types::{BlockId, Boundary, Lane, NodeId};
+use kestrel_types::{Boundary, NodeId};
 use rand::Rng;
 use std::sync::Arc;
 
 /// How often the operator looks for folders that cannot join.
 const MEND_EVERY: std::time::Duration = ms(1_500);
 
-/// The run's one backup, and what has become of it.
+/// The run's one new history, and what has become of it.
 pub(crate) struct Restore {
-    backup: SimDisk,
-    pub origin: Origin,
+    /// None if disks are trusted instead.
+    backup: Option<SimDisk>,
     voters: Ids,
     pub without: Vec<NodeId>,
+    /// Whether it may lose acknowledged requests.
+    pub abandons: bool,
     /// The founders that have begun the history, and the tickets that they began it with.
     pub joined: Ids,
     pub tickets: Vec<Ticket>,
 }
 
 impl Restore {
+    pub fn new(backup: Option<SimDisk>, voters: Ids, without: Vec<NodeId>, abandons: bool) -> Self {
+        Self { backup, voters, without, abandons, joined: Ids::new(), tickets: Vec::new() }
+    }
+
     fn founders(&self) -> Ids {
         self.voters.iter().copied().filter(|id| !self.without.contains(id)).collect()
     }
@@ -46,7 +52,7 @@ impl Restore {
 impl Simulation {
     /// Does nothing unless that log's folder is whole, or if there has been a restore already.
     pub(crate) fn restore(&mut self) {
-        let env = &mut self.env;
+        let (opened, env) = (self.opened_in().map(|block| block.number), &mut self.env);
         let best =
             self.hosts.values().max_by_key(|host| host.last_entry()).expect("there are hosts");
         let is_sound = best.harm == Harm::None && !best.errs;
@@ -56,8 +62,6 @@ impl Simulation {
         let Some(mut copy) = copy(&best.disk, best.id, None, env) else { return };
         // The operator's idea of the members and of the rules does not go back.
         let may_abandon = !env.weather.has(Trouble::Members) && !env.weather.has(Trouble::Upgrade);
-        let opened = self.clients.iter().map(|it| it.opened_in.map(|block| block.number));
-        let opened = opened.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
         let checkpoint = Manifest::read(&best.disk).ok().flatten().map(|it| it.stamp.boundary.0);
         let earlier = (copy.1.earliest.0..=checkpoint.unwrap_or(0)).map(Boundary);
         let earlier =
@@ -69,28 +73,32 @@ impl Simulation {
             copy = shorter;
         }
         let (backup, _, verified) = copy;
-        if verified.end.cursor.block.0 == 0 {
+        // Amends end the sessions, and with them the clients' openings.
+        let cursor = verified.end.cursor;
+        if cursor.block.0 == 0 || (opened.is_none() && cursor.rules.amends_restores()) {
             return;
         }
         stores::back_up(&best.disk, &backup, &verified);
-        let (origin, voters) = (Origin::of(&verified), verified.end.membership.voters);
+        let voters = verified.end.membership.voters;
         let absent = env.pick(&Vec::from_iter(voters.iter().copied()));
         let without = Vec::from_iter((voters.len() > 2 && env.chance(0.4)).then_some(absent));
-        let (joined, tickets) = Default::default();
-        env.restore = Some(Restore { backup, origin, voters, without, joined, tickets });
+        env.restore = Some(Restore::new(Some(backup), voters, without, until.is_some()));
         env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
         self.restore_all();
-        until.into_iter().for_each(|boundary| self.abandon_after(boundary));
         self.env.cue("done: restored");
     }
 
     fn restore_all(&mut self) {
         let restore = self.env.restore.as_mut().expect("there is a backup");
-        tracing::info!(origin = %restore.origin, without = ?restore.without, "restores");
+        tracing::info!(without = ?restore.without, "restores");
         (restore.joined, restore.tickets, self.env.lineage) = Default::default();
         let used = self.hosts.values().filter(|host| host.starts_at.is_some());
         Vec::from_iter(used.map(|host| host.id)).into_iter().for_each(|id| self.restore_one(id));
-        // Links keep histories apart, and a gateway starts afresh in a new one.
+        self.cut_old_links();
+    }
+
+    /// Links keep histories apart, and a gateway starts afresh in a new one.
+    pub(crate) fn cut_old_links(&mut self) {
         self.env.forget_peer_messages();
         let is_of_peers = |it: &Event| matches!(it, Event::Peer(..) | Event::Claims(_));
         self.paused.values_mut().for_each(|held| held.retain(|it| !is_of_peers(it)));
@@ -102,30 +110,28 @@ impl Simulation {
         host.die(Death { power: false, down_for: env.millis(1..600) }, env);
         let restore = env.restore.as_ref().expect("there is a backup");
         if restore.founders().contains(&id) {
-            let backup = restore.backup.clone();
+            let backup = restore.backup.clone().expect("there is a backup");
             let (folder, _, verified) =
                 copy(&backup, id, None, env).expect("a whole backup restores");
             if host.harm == Harm::None && env.chance(0.7) {
                 stores::copy(&host.disk, &folder);
             }
             stores::restore(&backup, &folder, &verified);
-            Standing::Restored.store(&folder).expect("a new disk works");
+            let log = Outline::read(Arc::new(folder.clone())).expect("a new disk works");
+            let mut origin = Origin::of(&verified);
+            let mut sequel = Sequel::of_restore(&mut origin, &log);
+            // The model cannot follow amends that are spelled out for earlier rules.
+            if verified.end.cursor.rules.amends_restores() {
+                let place = (verified.lineage.clone(), origin.block());
+                sequel.amends = Some(stores::amends(&folder, place, host.wall(env)).into());
+            }
+            Standing::Restored(origin, sequel).store(&folder).expect("a new disk works");
             host.replace_folders(folder, Harm::None);
         } else {
             let harm = if restore.voters.contains(&id) { Harm::Passing } else { Harm::None };
             host.replace_folders(SimDisk::new(env.random.random()), harm);
         }
         self.auditor.forget_the_dead(&self.hosts);
-    }
-
-    /// Clients read afresh, and all that was seen after the boundary is struck from the history.
-    fn abandon_after(&mut self, boundary: Boundary) {
-        let last = BlockId { number: boundary.block(), lane: Lane::Slow };
-        tracing::info!(%boundary, "abandons all after");
-        self.env.count("restores that abandon blocks");
-        self.env.take_back(last);
-        self.auditor.take_back(last);
-        self.clients.iter_mut().for_each(|client| client.start_afresh(&mut self.env));
     }
 
     /// Does what the runbook says for a restored folder that cannot join.
@@ -139,8 +145,15 @@ impl Simulation {
             (host, true) => host.ticket.is_some_and(|it| !restore.tickets.contains(&it)),
             (host, false) => !host.awaits_founding(),
         };
+        let is_trust = restore.backup.is_none();
         for id in Vec::from_iter(restore.founders().into_iter().filter(is_stuck)) {
-            if !has_begun {
+            if is_trust && !has_begun {
+                return;
+            } else if is_trust && !could_commit {
+                if self.env.now > self.env.weather.storm + 4 * MEND_EVERY {
+                    self.env.cut_short("too few trusted replicas kept their tickets");
+                }
+            } else if !has_begun {
                 self.env.count("folders restored again");
                 self.restore_one(id);
             } else if !could_commit {

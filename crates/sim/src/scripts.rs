@@ -24,6 +24,8 @@ pub enum Script {
     LongWayBehind,
     /// Both founders are replaced. After a restore they are started empty, as they first were.
     RetiredFounders,
+    /// Right after a restore, a bit flips in the part of a log that begins the new history.
+    LostBranch,
 }
 
 impl Script {
@@ -69,6 +71,11 @@ impl Script {
                     (6_500, Fault::LeaveCreateOn(second)),
                 ]
             }
+            Self::LostBranch => vec![
+                (3_050, Fault::Restore),
+                (4_100, Fault::FlipBit(first, "log/000000000002")),
+                (4_100, Fault::Away(first, down(false, 10))),
+            ],
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![

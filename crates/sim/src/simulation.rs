@@ -128,6 +128,9 @@ impl Simulation {
                 if host.process.is_none() {
                     self.auditor.forget_the_dead(&self.hosts);
                 }
+                if let Some(beginning) = self.env.beginning.take() {
+                    self.follow(beginning);
+                }
             }
             (Place::Gateway(number), event) => self.gateways[number].handle(event, env),
             (Place::Client(number), event) => self.clients[number].handle(event, env),

@@ -1,9 +1,9 @@
 //! Looks at the records on a replica's disk, as an operator with that folder would.
 
-use crate::{budget::open_archive, env::Env, host::Host, ledger, marks};
+use crate::{budget::open_archive, env::Env, host::Host, ledger, marks, workload::Part};
 use kestrel_archive::Blocks;
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_records::{Records, Store};
+use kestrel_records::{Abandoned, Records, Store};
 use kestrel_replica::Verified;
 use kestrel_types::*;
 use std::sync::Arc;
@@ -44,6 +44,14 @@ pub(crate) fn back_up(from: &SimDisk, to: &SimDisk, verified: &Verified) {
 /// The same for `kestrel restore`.
 pub(crate) fn restore(from: &SimDisk, to: &SimDisk, verified: &Verified) {
     verified.extent().restore(&store(from), &store(to)).expect("a new disk works");
+}
+
+/// What a store tells of all that came after a block.
+pub(crate) fn amends(disk: &SimDisk, (lineage, after): (Lineage, BlockId), now: Millis) -> Amends {
+    let mut found = Abandoned::new(lineage, after, now);
+    marks::unheard(|| found.read(&store(&disk.copy()))).expect("a copy works");
+    found.amends.operators.insert(Part::Operator.public_key());
+    found.amends
 }
 
 pub(crate) fn remove(disk: &SimDisk) {

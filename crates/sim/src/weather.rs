@@ -73,6 +73,8 @@ troubles! {
     Ageing,
     /// Where a bit would flip, a sector may become unreadable instead.
     BadSector,
+    /// The operator starts the cluster with `--trust-disk`, often with a majority of its disks lost.
+    Trust,
 }
 
 impl Trouble {
@@ -141,8 +143,8 @@ impl Weather {
         let troubles = Trouble::ALL.iter().filter(|trouble| match trouble {
             // Rare events must be common for others to be aimed at them.
             Trouble::Members | Trouble::Turnabout => random.random_bool(0.5),
-            // One rules out others, and the other undoes them.
-            Trouble::WildClock | Trouble::Restore => random.random_bool(0.25),
+            // The first rules out others, and the rest undo them.
+            Trouble::WildClock | Trouble::Restore | Trouble::Trust => random.random_bool(0.25),
             // It makes a run twice as long.
             Trouble::Ageing => random.random_bool(0.3),
             _ => random.random_bool(density),

@@ -59,7 +59,7 @@ impl Part {
         &KEYS[PARTS.iter().position(|part| *part == holder).expect("it is one of them")]
     }
 
-    fn public_key(self) -> PublicKey {
+    pub fn public_key(self) -> PublicKey {
         PublicKey::Ed25519(self.key().verifying_key().to_bytes())
     }
 

@@ -150,3 +150,8 @@ fn founders_that_were_replaced_found_no_second_venue() {
 fn a_fetched_checkpoint_waits_until_the_archive_is_durable() {
     assert!(run_script(Script::HastyCheckpoint, 24, "path: fetched a checkpoint") > 0);
 }
+
+#[test]
+fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
+    assert!(run_script(Script::LostBranch, 24, "path: opened the log: Damaged") > 0);
+}
