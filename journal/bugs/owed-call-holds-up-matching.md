@@ -14,6 +14,11 @@ boundaries lost, as a run has seen its boundary. Reverting the call after logged
 lost: a slow leader would fail honest calls, and charge for them. So on a host where one call needs over a second, the
 rest is still a gap.
 
+No rule of the seal can close that. A call reads one boundary and settles at the next, a second later. If it takes longer, that
+boundary waits, or the call slips and starts again for ever with the whole queue behind it, or it fails for the leader's slowness.
+Only a call that kept its first boundary would escape all three, and that changes what programs read and what a checkpoint holds.
+`long_call_holds_up_matching` in `tests/known` shows a wait of 1.0 s, with five replicas on one core.
+
 **Test.** `an_owed_call_that_is_being_planned_in_haste_is_waited_for_and_not_run_again`. The priority itself shows only
 on real processes.
 
