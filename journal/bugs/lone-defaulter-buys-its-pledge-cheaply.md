@@ -6,7 +6,7 @@
 
 **Cause.** A sale's band widened by 1% a second, which is too fast for a supplier or a maker to answer.
 
-**Fix.** Beyond 2%, a sale gives up only as much as the pledge has lost since the first try, and 1% for every ten minutes.
+**Fix.** Narrowed. Beyond 2%, a sale gives up only as much as the pledge has lost since the first try, and 1% for every ten minutes.
 So a wider bid wins only if nobody betters it while the price runs on, or for a long time. That is the insurance fund's own risk.
 The clock starts only when the borrower's spare collateral no longer pays, so it cannot be run down ahead.
 
@@ -15,7 +15,7 @@ a second account defeats it, and a program cannot see who bids. Widening by the 
 suppliers could never sell.
 
 **Test.** `makers_get_time_to_outbid_a_defaulter`, `a_sale_goes_further_at_once_by_what_waiting_has_cost`,
-`a_defaulter_that_bids_alone_waits_for_each_percent_and_takes_nothing_that_was_counted`.
+`a_defaulter_that_bids_alone_waits_for_each_percent_and_takes_nothing_that_was_counted`. `tests/known/lone_defaulter_buys_its_pledge_cheaply.py` shows the rest.
 
 **Cost.** In a still market, a short loan whose sale costs over 2% of its positions waits up to half an hour. The tests of such sales
 now wait ten minutes between calls.

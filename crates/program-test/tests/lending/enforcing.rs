@@ -151,7 +151,7 @@ fn a_sale_goes_further_at_once_by_what_waiting_has_cost() {
 fn a_manager_cannot_make_its_loan_short_by_levering_up() {
     let mut world = after_a_gap(1_900, 1_000);
     world.venue.place(world.alice, world.market, Side::Buy, 1_900, 955);
-    enforce_six_times(&mut world);
+    enforce_six_times(&mut world, true);
     assert_about(world.value(world.supplier), 1_000_000);
 }
 
@@ -303,11 +303,13 @@ fn after_a_gap(lots: u64, mark: u32) -> World {
     world
 }
 
-/// Gives what suppliers recovered, with ten minutes between the calls.
-pub fn enforce_six_times(world: &mut World) -> i128 {
+/// Gives what suppliers recovered. If it `waits`, the calls are ten minutes apart.
+pub fn enforce_six_times(world: &mut World, waits: bool) -> i128 {
     let enforce = Command::Enforce { borrower: world.alice.0 };
     let receipts = [(); 6].map(|()| {
-        world.wait_ten_minutes();
+        if waits {
+            world.wait_ten_minutes();
+        }
         world.try_run(world.maker, enforce.clone())
     });
     receipts.iter().filter_map(kestrel_examples::output).map(|it: Outcome| it.amount).sum()
@@ -320,7 +322,7 @@ fn a_short_loan_is_sold_into_deep_bids_for_no_less_than_the_books_counted() {
         let counted = world.value(world.supplier);
         world.bid(10_000, bid);
         let fetched = 100_000 - 300 * (1_000 - i128::from(bid));
-        assert_about(enforce_six_times(&mut world), fetched);
+        assert_about(enforce_six_times(&mut world, bid * 100 < mark * 98), fetched);
         assert!(world.value(world.supplier) >= counted, "a bid of {bid} under {mark}");
     }
 }
@@ -335,7 +337,7 @@ fn a_small_loan_is_enforced_though_the_vault_is_short_of_margin() {
     world.venue.admin(Admin::SetTerms { market: world.market, terms });
     world.move_mark(830);
     world.bid(10_000, 820);
-    assert!((45_500..=46_000).contains(&enforce_six_times(&mut world)));
+    assert!((45_500..=46_000).contains(&enforce_six_times(&mut world, false)));
 }
 
 #[test]
@@ -359,7 +361,7 @@ fn no_queue_in_the_vault_keeps_a_loan_from_being_enforced() {
         queue(&mut world, crumbs);
         world.move_mark(mark);
         world.bid(10_000, mark);
-        let recovered = enforce_six_times(&mut world);
+        let recovered = enforce_six_times(&mut world, false);
         assert!(recovered >= 49_000, "{recovered} behind {crumbs} crumbs");
     }
 }
@@ -391,7 +393,7 @@ fn cash_that_the_vault_sets_aside_does_not_cheapen_a_pledge() {
         let counted = world.value(world.supplier);
         // The manager bids for her own collateral, 9% under the mark.
         world.venue.place(world.alice, world.market, Side::Buy, 150, mark * 91 / 100);
-        enforce_six_times(&mut world);
+        enforce_six_times(&mut world, true);
         let values = [counted, world.value(world.supplier)];
         assert!(values.iter().all(|it| it.abs_diff(promised) <= 3), "{values:?} of {promised}");
     }

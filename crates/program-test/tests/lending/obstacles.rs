@@ -47,10 +47,12 @@ impl World {
 
     /// Enforces, and checks that it cost neither a supplier nor the holder anything. Gives what it recovered.
     #[track_caller]
-    fn enforce_fairly(&mut self, holder: AccountId, case: &str) -> i128 {
+    fn enforce_fairly(&mut self, holder: AccountId, waits: bool, case: &str) -> i128 {
         let mut recovered = 0;
         for _ in 0..6 {
-            self.wait_ten_minutes();
+            if waits {
+                self.wait_ten_minutes();
+            }
             let (supplied, held) = (self.value(self.supplier), self.holding(holder));
             let receipt = self.try_run(self.maker, Command::Enforce { borrower: self.alice.0 });
             match &receipt.outcome {
@@ -76,7 +78,7 @@ fn positions_without_a_bid_do_not_hold_up_the_sale_of_the_rest() {
         world.move_mark(800);
         world.bid(10_000, 792);
         let (case, held) = (format!("{positions:?} beside {stake}"), world.holding(holder));
-        let recovered = world.enforce_fairly(holder, &case);
+        let recovered = world.enforce_fairly(holder, false, &case);
         assert!(recovered >= 49_000, "{case}: {recovered}");
 
         // However what stays open ends, the holder has no less than if nobody had enforced.
@@ -100,7 +102,8 @@ fn a_large_position_without_a_bid_keeps_only_its_own_value_from_the_pool() {
         world.bid(10_000, mark - 8);
         let free = 100_000 - 200 * (1_008 - i128::from(mark)) - 100 * i128::from(lots);
         let case = format!("{lots} lots beside {stake} at {mark}");
-        let recovered = world.enforce_fairly(holder, &case);
+        // At 720 the loan is short, and what stays open takes its sale past the first 2%.
+        let recovered = world.enforce_fairly(holder, mark == 720, &case);
         assert!(recovered >= free * 9 / 10, "{case}: {recovered} of {free}");
     }
 }
@@ -112,7 +115,7 @@ fn a_pledge_of_less_than_a_lot_is_sold_if_that_repays_the_loan() {
     let market = world.vault_opens(3, 666_666);
     world.venue.set_mark(market, Ticks(533_333));
     world.venue.place(world.maker, market, Side::Buy, 3, 522_666);
-    assert_about(world.enforce_fairly(holder, "a tenth"), 49_000);
+    assert_about(world.enforce_fairly(holder, false, "a tenth"), 49_000);
 }
 
 #[test]
@@ -122,7 +125,7 @@ fn a_pledge_that_cannot_pay_for_its_last_lot_sells_the_others() {
     let market = world.vault_opens(3, 166_666);
     world.venue.set_mark(market, Ticks(125_000));
     world.venue.place(world.maker, market, Side::Buy, 3, 120_000);
-    assert_about(world.enforce_fairly(holder, "two fifths"), 41_667 - 5_000);
+    assert_about(world.enforce_fairly(holder, true, "two fifths"), 41_667 - 5_000);
 }
 
 #[test]
@@ -131,7 +134,8 @@ fn cash_that_the_vault_sets_aside_does_not_keep_it_from_selling() {
         let mut world = with_cash(thousands, mark);
         world.bid(10_000, bid);
         let fetched = 100_000 - 150 * (1_000 - i128::from(bid));
-        assert_about(enforce_six_times(&mut world).min(49_000), fetched.min(49_000));
+        let waits = bid * 100 < mark * 98;
+        assert_about(enforce_six_times(&mut world, waits).min(49_000), fetched.min(49_000));
     }
 }
 
@@ -147,7 +151,7 @@ fn every_try_fits_in_one_call_on_crowded_books_in_sixteen_markets() {
     for market in &markets[..14] {
         (0..30).for_each(|_| _ = world.venue.place(world.maker, *market, Side::Buy, 1, 10));
     }
-    let recovered = world.enforce_fairly(holder, "sixteen markets");
+    let recovered = world.enforce_fairly(holder, false, "sixteen markets");
     assert!(recovered >= 49_000, "{recovered}");
 }
 
@@ -176,7 +180,7 @@ fn no_sale_reverts_or_costs_a_supplier_or_a_holder_anything() {
         let depth = random.random_range(1..=2 * lots as u64);
         let bid = mark - mark * random.random_range(0..6) / 100;
         world.venue.place(world.maker, main, Side::Buy, depth, bid);
-        sales += u32::from(world.enforce_fairly(holder, &format!("seed {seed}")) > 0);
+        sales += u32::from(world.enforce_fairly(holder, true, &format!("seed {seed}")) > 0);
     }
     assert!(sales >= 50, "only {sales} cases sold anything");
 }
