@@ -189,6 +189,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     history::observer::clear_if_abandoned(&args.data, &owner).with_context(in_folder)?;
     let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
     let mut records = args.records.config(&args.data, &owner)?;
+    records.store.hosts = cluster.replicas.iter().map(|it| it.address.to_string()).collect();
     args.make_room(&cluster, &records).with_context(in_folder)?;
     args.records.note(&args.data).with_context(in_folder)?;
 

@@ -26,6 +26,8 @@ pub struct Store {
     pub(crate) cold: Option<Arc<Cold>>,
     /// Whether it is a folder on another volume than its replica's data.
     pub has_own_volume: bool,
+    /// The replicas' addresses, which tell a venue from a drill that was restored elsewhere.
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -65,14 +67,20 @@ impl Store {
                 Home::Bucket(Bucket::new(bucket, &format!("{prefix}/{venue}"), variable)?.into())
             }
         };
-        Ok(Self { home, location: location.clone(), cold: None, has_own_volume: false })
+        Ok(Self {
+            home,
+            location: location.clone(),
+            cold: None,
+            has_own_volume: false,
+            hosts: Vec::new(),
+        })
     }
 
     /// A folder of any disk, such as a simulated one.
     pub fn on_disk(disk: Arc<dyn Disk>, folder: &str) -> Self {
         let location = Location::Folder(folder.into());
         let home = Home::Folder(Folder { disk, root: folder.into(), writer: None });
-        Self { home, location, cold: None, has_own_volume: false }
+        Self { home, location, cold: None, has_own_volume: false, hosts: Vec::new() }
     }
 
     /// The same store of a replica, with a cheaper one behind it.

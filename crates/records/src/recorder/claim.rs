@@ -14,6 +14,8 @@ pub const OWNER: &str = "_owner";
 const OLD_OWNER: &str = "owner";
 /// Marks a bucket or a cheaper store that replicas use.
 const SHARED: &str = "_shared";
+/// Has the addresses of the replicas whose history a store shows, one a line.
+const HOSTS: &str = "_hosts";
 /// Names the cheaper store that a folder's files have moved to.
 const MOVED_TO: &str = "_moved_to";
 
@@ -76,6 +78,7 @@ impl Recorder {
             start <= part.first
                 && (end <= part.first || held.gaps(&(part.first..end)).next().is_none())
         };
+        self.claim_for_hosts(store)?;
         store.remove_drafts()?;
         if !store.is_folder() {
             self.check_may_change(store, source)?;
@@ -93,6 +96,7 @@ impl Recorder {
             };
             let prepare = || {
                 check_cold_is_there(store)?;
+                self.claim_for_hosts(cold)?;
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
                 cold.create(SHARED, "replicas\n".into())?;
@@ -131,6 +135,22 @@ impl Recorder {
         let runs = 2 * heard >= source.voters.len() && !source.archive.held().is_empty();
         ensure!(runs, "it shows {}, until a majority of the voters runs this one", other.history());
         Ok(())
+    }
+
+    /// A history that was restored on other hosts may be a drill, beside a venue that still uses the store.
+    fn claim_for_hosts(&self, store: &Store) -> Result<()> {
+        let own = &self.records.store.hosts;
+        let noted = unless_lost(store.read_own(HOSTS))?.unwrap_or_default();
+        let noted = String::from_utf8_lossy(&noted);
+        let is_theirs =
+            !noted.is_empty() && !noted.lines().any(|it| own.iter().any(|own| own == it));
+        ensure!(
+            !is_theirs || shown(store)?.is_none_or(|it| it == self.records.lineage),
+            "replicas at other addresses keep another history there. Give a drill a copy of it. In a \
+             copy, or once those replicas have stopped for good, delete the file `{HOSTS}`"
+        );
+        let own = own.join("\n");
+        if noted == own { Ok(()) } else { store.replace(HOSTS, own.into()) }
     }
 
     /// Replicas that shared a folder would each count its one disk as their own copy. Two may

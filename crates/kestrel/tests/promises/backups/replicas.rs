@@ -244,3 +244,28 @@ async fn a_majority_of_an_earlier_restores_folders_gives_way_to_a_restore_that_k
     site.serving(&ALL).await;
     assert_eq!(site.sizes_after(0).await, [2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "live");
+    let mut config = site.venue.cluster.config().clone();
+    for replica in &mut config.replicas {
+        replica.address = format!("127.0.0.2:{}", replica.address.port).parse().unwrap();
+    }
+    config.save().unwrap();
+    site.venue.cluster.reload().unwrap();
+    let store = site.venue.cluster.records_dir(NodeId(1)).join(hex::encode(config.id));
+    let shown = || std::fs::read_to_string(store.join("_lineage.json")).unwrap();
+
+    site.restore(&ALL, "backup", &[]).await;
+    let is_refused = |it: &node_wire::ReplicaStatus| {
+        it.alarms.iter().any(|it| it.detail.contains("replicas at other addresses"))
+    };
+    site.venue.status_when(NodeId(1), "the refusal", is_refused).await;
+    assert_eq!(shown(), "[]");
+    std::fs::remove_file(store.join("_hosts")).unwrap();
+    until("the store to change hands", async || (shown() != "[]").then_some(())).await;
+}
