@@ -14,8 +14,9 @@ use kestrel_vm::{Code, Run};
 
 /// The most calls of one slow block. However long the queue, a seal looks at no more of it.
 pub(crate) const BLOCK_CALLS_MAX: usize = 65_536;
-/// A trial starts no call once its receipts hold this much. Feeds keep twice as much to resume from.
-const RECEIPT_BYTES_MAX: usize = 64 << 20;
+/// A trial starts no call once its receipts hold this much. The next orders' answers wait behind them
+/// in every feed, and a replica keeps only eight times as much to resume from.
+const RECEIPT_BYTES_MAX: usize = 16 << 20;
 
 /// Nor once so many calls have used this much. It bounds heavy computing, which every replica must
 /// repeat, and not a crowd of light calls.

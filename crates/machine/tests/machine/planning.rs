@@ -186,7 +186,7 @@ fn a_trial_ends_before_its_receipts_outgrow_what_feeds_keep() {
         venue.queue_script(AccountId(1 + number % 20), program, &[emit(&[7; 60_000])]);
     }
     plan_next_block_then(&mut venue, |_| ());
-    assert!((1_100..1_120).contains(&try_all(&mut venue)), "{}", venue.machine.settled());
+    assert!((276..=280).contains(&try_all(&mut venue)), "{}", venue.machine.settled());
 }
 
 #[test]
