@@ -3,6 +3,10 @@
 //! Followers and observers are dealt out to gateways in turn, so that each gives as many feeds.
 //! Those whose blocks keep arriving late, as from another site, come after the rest. A gateway
 //! takes another's feed whenever that is quicker, and goes back to its own when it can.
+//!
+//! On a full link a replica's pulses queue behind its feed, so whichever gives a feed seems late, and
+//! each change wastes what was queued. So a gateway that keeps changing feeds bears longer with one
+//! that still moves, unless its replica says itself that it lags.
 
 use super::{Link, Uplink, merge::Place};
 use kestrel_types::{node_wire::ToReplica, *};
@@ -10,6 +14,13 @@ use std::{cmp::Reverse, time::Duration};
 
 /// How long a feed may lack a block that another replica has closed.
 const BEHIND_MAX: Duration = Duration::from_millis(80);
+/// Each change makes that so many times longer for a feed that flows, up to a number of changes.
+const BEARING_GROWTH: u32 = 4;
+const CHANGES_MAX: u32 = 4;
+/// The changes are forgotten once no feed has been late for this long.
+const CALM: Duration = Duration::from_secs(10);
+/// A feed flows if it was taken, or has brought something, within this time.
+const FLOWING: Duration = Duration::from_secs(1);
 /// How long a replica is passed over after it could not give the feed, or vouched for another.
 const SHUN: Duration = Duration::from_millis(500);
 /// How long every replica must fail to give the open block before the feed skips ahead.
@@ -35,6 +46,7 @@ pub(super) struct Source {
     chasing: Option<(BlockId, Duration)>,
     /// The block that it last could not give, and since when.
     lacks: Option<(Option<BlockId>, Duration)>,
+    flows_until: Duration,
     shunned_until: Duration,
     /// When it last had a part in a block that came wrong.
     suspected_at: Option<Duration>,
@@ -73,8 +85,9 @@ impl Uplink {
     }
 
     pub(super) fn chunk(&mut self, now: Duration, node: NodeId, chunk: Chunk) {
-        let source = self.links.get_mut(&node).and_then(|link| link.source.place.as_mut());
-        let (Some(source), Some(merged)) = (source, &mut self.merged) else { return };
+        let Some(Link { source, .. }) = self.links.get_mut(&node) else { return };
+        source.flows_until = now + FLOWING;
+        let (Some(source), Some(merged)) = (&mut source.place, &mut self.merged) else { return };
         if chunk.block != source.block {
             return self.feed_failed(now, node);
         }
@@ -187,7 +200,13 @@ impl Uplink {
     fn replace(&mut self, now: Duration, node: NodeId, spare: NodeId) {
         self.unfollow(node);
         self.follow(spare);
-        self.feeds_stay_until = now + STAY;
+        self.links.entry(spare).and_modify(|link| link.source.flows_until = now + FLOWING);
+        self.feeds_stay_until = now + STAY.max(self.bearing());
+    }
+
+    /// How long a feed that flows may be late.
+    fn bearing(&self) -> Duration {
+        BEHIND_MAX * BEARING_GROWTH.pow(self.feed_changes)
     }
 
     /// Replaces the feed that is last in rank, if a replica before it has executed `newest`.
@@ -203,13 +222,23 @@ impl Uplink {
     }
 
     pub(super) fn tend_feeds(&mut self, now: Duration) {
-        let newest = self.newest(now);
+        if now >= self.feed_late_at + CALM {
+            self.feed_changes = 0;
+        }
+        let (newest, bearing) = (self.newest(now), self.bearing());
         let (mut unfit, mut late) = (Vec::new(), Vec::new());
         for (node, link) in self.links.iter_mut().filter(|(_, link)| link.source.wanted) {
             let (executed, chasing) = (link.pulse.executed, &mut link.source.chasing);
             chasing.take_if(|(block, _)| *block <= executed);
-            if executed < newest && now >= chasing.get_or_insert((newest, now)).1 + BEHIND_MAX {
-                late.push((*node, executed));
+            if executed < newest
+                && let behind = now.saturating_sub(chasing.get_or_insert((newest, now)).1)
+                && behind >= BEHIND_MAX
+            {
+                self.feed_late_at = now;
+                let lags =
+                    Duration::from_millis(link.pulse.lag_ms.into()) >= BEHIND_MAX.max(behind / 2);
+                let may_be_queued = now < link.source.flows_until && !lags;
+                late.extend((behind >= bearing || !may_be_queued).then_some((*node, executed)));
             }
             if !link.pulse.serves {
                 unfit.push(*node);
@@ -218,6 +247,7 @@ impl Uplink {
         unfit.into_iter().for_each(|node| self.unfollow(node));
         for (node, executed) in late {
             if let Some((spare, _)) = self.spare_source(now).filter(|spare| spare.1 > executed) {
+                self.feed_changes = CHANGES_MAX.min(self.feed_changes + 1);
                 self.replace(now, node, spare);
             }
         }
@@ -235,7 +265,7 @@ impl Uplink {
             let Some((spare, _)) = self.spare_source(now) else { break };
             self.follow(spare);
         }
-        if merges {
+        if merges && now > self.feed_late_at {
             self.spread(now, newest);
         }
     }
@@ -282,6 +312,22 @@ mod tests {
     const FIVE: Cluster = Cluster { up: 5, leader: 1, far_from: 8 };
     const SEVEN: Cluster = Cluster { up: 7, ..FIVE };
 
+    /// Returns how many feeds it asked for.
+    fn answer_all(uplink: &mut Uplink, now: Duration) -> usize {
+        let mut feeds = 0;
+        while let Some(effect) = uplink.next_effect() {
+            let UplinkEffect::Send(node, message) = effect else { continue };
+            let answer = match message {
+                ToReplica::Follow { .. } => FromReplica::Feed(Ok(BlockId::FIRST)),
+                ToReplica::Probe { id, .. } => FromReplica::Logged { id, reach: None },
+                _ => continue,
+            };
+            feeds += usize::from(matches!(answer, FromReplica::Feed(_)));
+            uplink.receive(now, node, answer);
+        }
+        feeds
+    }
+
     /// How many feeds each replica gives to 12 gateways, after ten seconds of each stage.
     fn feeds_given(stages: &[Cluster]) -> [usize; 7] {
         let mut given = [0; 7];
@@ -299,15 +345,7 @@ mod tests {
                     uplink.receive(now, NodeId(node), FromReplica::Pulse(pulse));
                 }
                 uplink.tick(now);
-                while let Some(effect) = uplink.next_effect() {
-                    let UplinkEffect::Send(node, message) = effect else { continue };
-                    let answer = match message {
-                        ToReplica::Follow { .. } => FromReplica::Feed(Ok(BlockId::FIRST)),
-                        ToReplica::Probe { id, .. } => FromReplica::Logged { id, reach: None },
-                        _ => continue,
-                    };
-                    uplink.receive(now, node, answer);
-                }
+                answer_all(&mut uplink, now);
             }
             uplink.sources().for_each(|node| given[node.0 as usize - 1] += 1);
         }
@@ -321,6 +359,38 @@ mod tests {
         assert_eq!(feeds_given(&[three, FIVE]), [0, 6, 6, 6, 6, 0, 0]);
         assert_eq!(feeds_given(&[FIVE, SEVEN]), [0, 4, 4, 4, 4, 4, 4]);
         assert_eq!(feeds_given(&[SEVEN, Cluster { leader: 3, ..SEVEN }]), [4, 4, 0, 4, 4, 4, 4]);
+    }
+
+    /// How often a gateway takes a feed in 30 s. `carrying` gives how late a replica is heard while it
+    /// gives one, and what lag it tells of; or None if it then stands still.
+    fn feeds_taken(carrying: Option<(u64, u32)>) -> usize {
+        let (mut taken, mut uplink) = (0, Uplink::new(Duration::ZERO, 1, &[], Settings::default()));
+        (1..=5).for_each(|node| uplink.link_up(Duration::ZERO, NodeId(node)));
+        for ms in (1_000..31_000).step_by(5) {
+            let now = Duration::from_millis(ms);
+            for node in (1..=5).map(NodeId) {
+                let gives = uplink.sources().any(|it| it == node);
+                let (late, lag_ms) = if gives { carrying.unwrap_or((ms, 0)) } else { (0, 0) };
+                let number = BlockNumber((ms - late) / BLOCK_MS);
+                let (executed, leads) = (BlockId { number, lane: Lane::Fast }, node.0 == 1);
+                let pulse = Pulse { leads, serves: true, executed, lag_ms, ..Pulse::default() };
+                uplink.receive(now, node, FromReplica::Pulse(pulse));
+                if gives && carrying.is_some() {
+                    let chunk = Chunk { block: BlockId::FIRST, ..Chunk::default() };
+                    uplink.receive(now, node, FromReplica::Chunk(chunk));
+                }
+            }
+            uplink.tick(now);
+            taken += answer_all(&mut uplink, now);
+        }
+        taken
+    }
+
+    #[test]
+    fn a_gateway_stops_changing_feeds_only_if_their_links_are_full() {
+        assert!(feeds_taken(Some((400, 0))) < 10);
+        assert!(feeds_taken(Some((400, 400))) > 100);
+        assert!(feeds_taken(None) > 50);
     }
 
     #[test]

@@ -93,6 +93,9 @@ pub struct Uplink {
     /// Since when replicas have agreed on a later block than the gate's, but not on that.
     overtaken_at: Option<Duration>,
     feeds_stay_until: Duration,
+    /// When a feed was last late, and how many have been replaced for that since it was calm.
+    feed_late_at: Duration,
+    feed_changes: u32,
     /// Up to when the replicas' delays have been counted.
     timed_at: Duration,
     head: Option<BlockHead>,
@@ -129,6 +132,8 @@ impl Uplink {
             is_retaking: false,
             overtaken_at: None,
             feeds_stay_until: now,
+            feed_late_at: now,
+            feed_changes: 0,
             timed_at: now,
             head: None,
             head_at: now,
