@@ -22,6 +22,9 @@ state now names a block before each order, and the gateway adds up the order's f
 queue, or by its id alone if the venue gave that out. Such an id also tells at which update to stop. Searching from the account's first fill after every step back lost: it
 has no bound. A native id can recur, and nothing kept tells a replace from a new order of that id, so there the count begins at the last replace that has aged out.
 
+An independent test then found that a hashed id of rules 3, or a native one, can pass for the venue's, and stopped the search at once. An id now stops it only if the update that it names has come.
+`test_an_old_native_orders_size_is_whole_or_says_that_it_is_not` has such an id.
+
 ## Test
 
 `an_old_orders_first_size_has_its_fills_from_after_a_step_back`, `test_an_old_orders_size_has_its_fills_from_before_a_modify`, and for the outage

@@ -157,12 +157,17 @@ def test_an_old_native_orders_size_is_whole_or_says_that_it_is_not(venue: Venue)
         answer = venue.post("/info", {"type": "orderStatus", "user": user, "oid": oid})
         return answer.status_code, answer.json()["order"]["order"]["origSz"]
 
+    like_the_venues = 2**52 + 1_024 * 10**6
+    native("order", "buy", "10", "SOL", "149.05", "--id", str(like_the_venues))
+    taker.order("SOL", False, 4, 149.05, IOC)
+    rest(venue.exchange(5), "ETH", True, 0.01, [2490.0] * 150)
+    taker.order("ETH", False, 1.5, 2490, IOC)
     # The first order with the id 3 is filled, so the second cannot be that one.
     for oid, price, sold in [(3, 149.1, 10), (3, 149.2, 4), (2, 149.3, 4), (1, 149.4, 4)]:
         native("order", "buy", "10", "SOL", str(price), "--id", str(oid))
         taker.order("SOL", False, sold, price, IOC)
     age_out()
-    assert [size(it) for it in (1, 2, 3)] == [(200, "10.0")] * 3
+    assert [size(it) for it in (1, 2, 3, like_the_venues)] == [(200, "10.0")] * 4
     assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == 200
     native("replace", "1", "6", "148")
     for _ in range(2):

@@ -83,10 +83,13 @@ impl Tally {
         }
     }
 
-    fn turn_page(&mut self, id: ClientOrderId, page: &RecordsPage) {
+    /// `last` is the account's last update.
+    fn turn_page(&mut self, id: ClientOrderId, page: &RecordsPage, last: UpdateSeq) {
         let Some(past) = self.past else { return };
+        // Any id may look like one of the venue's, and then mostly names an update that is yet to come.
+        let is_numbered = self.order_id.is_none() && !id.was_numbered_after(last);
         let is_before = |RecordPlace { block, update, .. }| {
-            block <= self.floor || (self.order_id.is_none() && id.was_numbered_after(update))
+            block <= self.floor || (is_numbered && id.was_numbered_after(update))
         };
         let is_through = page.records.last().is_some_and(|it| is_before(it.place));
         if let Some(left) = self.look_back {
@@ -192,7 +195,9 @@ impl Past<'_> {
             }
             let limit = if pages == 0 { FIRST_PAGE_ROWS } else { PAGE_MAX };
             let query = RecordsQuery { newest_first: true, past, limit, ..all.clone() };
-            let page = self.records(&query).await?;
+            let end = Query::StreamEnd(Stream::Account(self.account));
+            let end = async { ask!(self.venue, end, Reply::StreamEnd(it) => UpdateSeq(it)) };
+            let (page, (_, last)) = tokio::try_join!(self.records(&query), end)?;
             for Recorded { place, event, .. } in &page.records {
                 if let Event::Filled(fill) = event
                     && let Some((story, tally)) = fill.client_id.and_then(|id| tallies.get_mut(&id))
@@ -200,7 +205,7 @@ impl Past<'_> {
                     tally.count(story, *place, fill);
                 }
             }
-            tallies.iter_mut().for_each(|(id, (_, tally))| tally.turn_page(*id, &page));
+            tallies.iter_mut().for_each(|(id, (_, tally))| tally.turn_page(*id, &page, last));
         }
         Ok(())
     }
