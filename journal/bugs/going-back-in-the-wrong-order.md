@@ -12,3 +12,6 @@ the same order backwards passes through states that the upgrade never does. The 
 **Test.** The script, with the gateways first, reads through both gateways after each step. It is not in the repository.
 
 **Cost.** None.
+
+**Between 0.3.0 and this build either order works.** After each restart there and back, 16 kinds of read, an order and a resend over HTTP, and 14 commands of both builds, were tried through each gateway.
+`replicas_back_first` in `scripts/upgrade/run` holds that. Only replicas of 0.2.0 lack queries that a newer gateway needs, and with the gateways first every read worked on the way back to it too.

@@ -6,7 +6,7 @@ from decimal import Decimal
 from itertools import pairwise
 from typing import Any
 
-from chaos_record import LOST, REFUSED, Record, Setting, of_kind
+from chaos_record import DOUBT_AGE, LOST, REFUSED, Record, Setting, of_kind
 
 EFFECTS = ("placed", "replaced", "cancelled", "queued", "filled")
 NONCES_KEPT = 128
@@ -102,8 +102,9 @@ def doubts(record: Record) -> Iterator[str]:
             }
             later = [nonce for nonce in ran if nonce > action.nonce and nonce in sent]
             if action.nonce in ran:
-                # Its first answer must have been collected, and be gone.
-                may = bool(action.answers) and ran[action.nonce] < attempt.kept_since
+                # Its first answer must have been collected, and be old and gone.
+                is_old = attempt.ended - action.attempts[0].sent > DOUBT_AGE
+                may = bool(action.answers) and is_old and ran[action.nonce] < attempt.kept_since
             elif len(later) >= NONCES_KEPT:
                 # The search for a forgotten nonce goes back twice as far.
                 lowest = 2 * action.nonce - max(later)

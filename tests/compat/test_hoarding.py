@@ -10,6 +10,7 @@ from pathlib import Path
 from time import sleep
 from urllib.parse import urlparse
 
+import pytest
 import websocket
 from conftest import Venue, running
 from trading import rest
@@ -77,10 +78,12 @@ def test_slow_senders_give_way_to_new_callers_and_sockets_stay(venue: Venue) -> 
 def test_a_stranger_with_all_its_sockets_keeps_no_other_out(venue: Venue) -> None:
     files, _ = resource.prlimit(venue.pid("gateway-1"), resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
+    if files // 4 < 4_096:
+        pytest.skip("the gateway runs out of files before a stranger does of places")
     url = urlparse(venue.url)
     with ExitStack() as stack:
-        with suppress(websocket.WebSocketBadStatusException):
-            for _ in range(4_096):
+        with pytest.raises(websocket.WebSocketBadStatusException, match="429"):
+            for _ in range(4_097):
                 stack.callback(open_socket(venue, ExitStack()).shutdown)
         other = socket.create_connection((url.hostname, url.port), 30, ("127.0.0.2", 0))
         with closing(

@@ -95,7 +95,9 @@ def test_look_ups_of_signers_wait_their_turn(venue: Venue) -> None:
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
-        assert not [it for _ in range(1_000) if "too many queries" in str(it := socket.recv())]
+        answers = [str(socket.recv()) for _ in range(1_000)]
+        assert not [it for it in answers if "too many queries" in it]
+        assert any("does not exist" in it for it in answers)
     eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
 
 

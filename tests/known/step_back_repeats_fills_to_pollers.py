@@ -1,6 +1,6 @@
 """After the venue's time steps back, a bot that polls its fills from the greatest time it has seen gets some again.
 
-Trigger: a trade, a step back by ten minutes, and a second trade. The bot polls twice, each time from one past the greatest time.
+Trigger: a trade, a step back by ten minutes, and a second trade. The bot polls again and again, each time from one past the greatest time.
 Right: it gets each fill once. With CONTROL=1 the clocks are left alone.
 """
 
@@ -30,7 +30,7 @@ def case(venue):
     )
     trade("ETH", maker, taker, 1, 100)
     until(lambda: poll() or len(seen) > 1)
-    poll()
+    until(lambda: poll() or len(seen) > 2, 5)
     if len(seen) != 2 or len(set(seen)) != 2:
         raise Wrong(f"of two fills, the poller got {seen}")
     return "the poller got each fill once"
