@@ -269,7 +269,10 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let price = priced(it)?;
             // One that an outage held up would pass for fresh.
             let within = Some(Limits::default().price_age_max);
-            sender.again(Op::SetPrices(vec![price]), within).await?.report(&markets, output)?;
+            // A second sending would confirm a slip of the finger, before its user was told of it.
+            let could_confirm = markets.0[usize::from(price.0.0)].mark != price.1;
+            let answered = sender.again_unless(could_confirm, Op::SetPrices(vec![price]), within);
+            answered.await?.report(&markets, output)?;
             marks::warn_unless_mark(&sender.client, price).await;
             return Ok(());
         }

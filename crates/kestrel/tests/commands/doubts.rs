@@ -511,3 +511,22 @@ fn a_deployment_in_doubt_happens_once_although_its_line_brings_other_code_the_se
         assert!(up.notes().is_empty());
     }
 }
+
+#[test]
+fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let mark = || number(&up.json("markets")[0]["mark"]);
+    // Then any later block could confirm it.
+    up.play("admin guards --jump-wait-ms 1 => done");
+    let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
+    let text = up.follow_advice(&said);
+    up.flush();
+    assert_eq!(mark(), 650_000, "{text}");
+    assert!(text.contains("a repeat") && text.contains("must be sent again"), "{text}");
+    up.play("admin price BTC 6500 => done \n markets ~> BTC open 6500 -");
+
+    // The mark's own price is only made fresh, so it is sent again.
+    let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
+    assert!(!up.follow_advice(&said).contains("a repeat"));
+}
