@@ -10,6 +10,8 @@ that it already had. The official SDK never connects again. A stranger who subsc
 **Fix.** A subscription that has not begun has missed nothing, so it tries again for as long as the venue is busy or away. Only 128 read their snapshots at once, and 64 have a coin or cursor checked.
 A native connection's first stream is always taken: connections are limited anyway, and `Client` gives each stream its own, in every release.
 
-**Tests.** `test_a_crowd_that_subscribes_at_once_is_served`, `test_a_subscription_waits_for_an_outage_and_ends_no_other` and `a_connections_only_stream_outlasts_a_crowd_that_catches_up`.
+An independent test of that found that `userEvents`, which has no snapshot, then missed the removals of its wait: just those of the first blocks after an outage. It now begins its stream at the first of them.
+
+**Tests.** `test_user_events_that_wait_tell_what_was_removed_meanwhile`, `test_a_crowd_that_subscribes_at_once_is_served`, `test_a_subscription_waits_for_an_outage_and_ends_no_other` and `a_connections_only_stream_outlasts_a_crowd_that_catches_up`.
 
 **Cost.** A crowd's confirmations come over some seconds, in the order of asking.

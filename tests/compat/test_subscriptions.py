@@ -14,7 +14,8 @@ from typing import Any
 
 import pytest
 import websocket
-from conftest import Venue, running
+from chaos_clients import over_http
+from conftest import Venue, eventually, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from sockets import follow, until
@@ -148,3 +149,26 @@ def test_a_subscription_waits_for_an_outage_and_ends_no_other(tmp_path: Path) ->
             for pid in replicas:
                 os.kill(pid, signal.SIGCONT)
             assert until(socket, lambda it: isinstance(it, list))[-1][0]["order"]["oid"] == oid
+
+
+def test_user_events_that_wait_tell_what_was_removed_meanwhile(tmp_path: Path) -> None:
+    with running(tmp_path) as venue:
+        maker, user = venue.exchange(0), venue.wallets[0]["address"]
+        (oid,) = rest(maker, "SOL", True, 1, [140])
+        assert maker.schedule_cancel(int(time.time() * 1000) + 9_000)["status"] == "ok"
+        replicas = [venue.pid(f"replica-{it}") for it in (1, 2, 3)]
+        with follow(venue, "allMids") as socket:
+            for pid in replicas:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(2)
+            subscription = {"type": "userEvents", "user": user}
+            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+            time.sleep(8)
+            os.kill(venue.pid("gateway-1"), signal.SIGSTOP)
+            for pid in replicas:
+                os.kill(pid, signal.SIGCONT)
+            read = {"type": "openOrders", "user": user}
+            eventually(lambda: over_http(venue.urls[1], "/info", read) == (200, []), 60)
+            os.kill(venue.pid("gateway-1"), signal.SIGCONT)
+            told = until(socket, lambda it: "nonUserCancel" in it)[-1]
+            assert told == {"nonUserCancel": [{"coin": "SOL", "oid": oid}]}

@@ -62,6 +62,8 @@ impl Asked {
 struct News {
     orders: Vec<OrderStory>,
     removed: Vec<(MarketId, ClientOrderId)>,
+    /// Only whole updates show which removals were asked for, so the stream is to bring those of the past.
+    first_removal: Option<UpdateSeq>,
     fills: Vec<Traded>,
     /// Of the feed's kind.
     transfers: Vec<Happening>,
@@ -81,6 +83,7 @@ impl<'a> UserFeed<'a> {
         let (venue, stream) = (self.past.venue, Stream::Account(self.past.account));
         let (start, cursor) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
         let Partial { value: news, since } = self.recall(asked, start).await?;
+        let cursor = news.first_removal.map_or(cursor, |update| update.0 - 1);
         let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
         confirm(since).await;
         let mut marks = json!({"isSnapshot": true});
@@ -89,7 +92,7 @@ impl<'a> UserFeed<'a> {
         }
         self.send(news, Some(marks)).await?;
         loop {
-            let news = self.follow(next_batch(&mut items).await?).await?;
+            let news = self.follow(next_batch(&mut items).await?, start).await?;
             self.send(news, None).await?;
         }
     }
@@ -126,6 +129,13 @@ impl<'a> UserFeed<'a> {
                 past.rows(recent(Topic::Fills), extent, traded).await?;
             past.tag(&mut news.fills).await?;
         }
+        if self.kind == Kind::Events {
+            let removal =
+                |it: Happening| matches!(it.event, Event::Removed { .. }).then_some(it.update);
+            let first = |events: Vec<_>| Vec::from_iter(events.into_iter().find_map(removal));
+            news.first_removal =
+                past.rows(recent(Topic::Endings), extent, first).await?.value.first().copied();
+        }
         if let Some(topic) = self.transfers() {
             Partial { value: news.transfers, since } =
                 past.rows(recent(topic), extent, |events| events).await?;
@@ -145,7 +155,9 @@ impl<'a> UserFeed<'a> {
         }
     }
 
-    async fn follow(&mut self, mut events: Vec<Happening>) -> Result<News> {
+    async fn follow(&mut self, mut events: Vec<Happening>, start: BlockHead) -> Result<News> {
+        let removed = removed_unasked(&events);
+        events.retain(|it| it.head.id > start.id);
         let (mut orders, mut fills) = (Vec::new(), shapes::traded(&events, self.combines()));
         if let Some(live) = &mut self.orders {
             let mut tags = HashMap::new();
@@ -162,9 +174,8 @@ impl<'a> UserFeed<'a> {
             let early = fills.partition_point(|it| live.were_listed_after(it.head.id));
             self.past.tag(&mut fills[..early]).await?;
         }
-        let removed = removed_unasked(&events);
         events.retain(|it| Topic::of(&it.event).any(|topic| Some(topic) == self.transfers()));
-        Ok(News { orders, removed, fills, transfers: events })
+        Ok(News { orders, removed, first_removal: None, fills, transfers: events })
     }
 
     /// A snapshot, which has `marks`, is sent even if it is empty.
