@@ -1,24 +1,26 @@
 //! What the permanent records need of the archive: that it keeps each block until they have it.
 
 use crate::page::damaged;
-use crate::{Archive, ArchiveReader, Blocks, segment::Segment};
+use crate::{Archive, ArchiveReader, Blocks, Catalogue, segment::Segment};
 use kestrel_types::{AccountId, BlockHead, BlockId, Stream, Update, codec};
 use std::{io, ops::Range};
 
 impl Archive {
     /// From now on, retention drops only these blocks.
     pub fn set_droppable(&mut self, droppable: Blocks) {
-        self.droppable = Some(droppable);
-    }
-
-    pub(crate) fn may_drop(&self, segment: &Segment) -> bool {
-        self.droppable.as_ref().is_none_or(|set| set.gaps(&segment.blocks()).next().is_none())
+        self.catalogue.write().droppable = Some(droppable);
     }
 
     /// The size of what retention cannot drop: the oldest segment that is held, and all after it.
     pub fn held_back_bytes(&self) -> u64 {
-        let segments = &self.catalogue.read().segments;
-        segments.iter().skip_while(|it| self.may_drop(it)).map(|it| it.bytes()).sum()
+        let catalogue = self.catalogue.read();
+        catalogue.segments.iter().skip_while(|it| catalogue.may_drop(it)).map(|it| it.bytes()).sum()
+    }
+}
+
+impl Catalogue {
+    pub(crate) fn may_drop(&self, segment: &Segment) -> bool {
+        self.droppable.as_ref().is_none_or(|set| set.gaps(&segment.blocks()).next().is_none())
     }
 }
 

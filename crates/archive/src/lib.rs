@@ -52,6 +52,8 @@ struct Catalogue {
     start: BlockId,
     /// Later blocks that are missing, and not expected to turn up.
     lost: Blocks,
+    /// If set, retention drops no other blocks.
+    droppable: Option<Blocks>,
 }
 
 /// A segment that is not sealed, and its file.
@@ -65,8 +67,6 @@ pub struct Archive {
     /// The one written longest ago is first.
     open: Vec<Open>,
     retention_bytes: u64,
-    /// If set, retention drops no other blocks.
-    droppable: Option<Blocks>,
     segment_bytes_max: u64,
     scrubbed: Option<BlockId>,
     reindexing: Option<segment::Reindexing>,
@@ -87,7 +87,6 @@ impl Archive {
             catalogue: Arc::new(RwLock::new(catalogue)),
             open: Vec::new(),
             retention_bytes,
-            droppable: None,
             segment_bytes_max: SEGMENT_BYTES_MAX,
             scrubbed: None,
             reindexing: None,

@@ -271,7 +271,7 @@ impl ArchiveReader {
     }
 
     pub(crate) fn stops(&self) -> Vec<Stop> {
-        let Catalogue { segments, start, lost } = &*self.catalogue.read();
+        let Catalogue { segments, start, lost, .. } = &*self.catalogue.read();
         let mut due = BlockId::FIRST;
         let stop = |segment: &Arc<Segment>| {
             let hole = std::mem::replace(&mut due, segment.next())..segment.first;

@@ -3,7 +3,7 @@
 //! The file `start` names the first block that was not dropped on purpose. Without it, a first
 //! segment that went missing would look like one that had aged out.
 
-use crate::{Archive, Blocks, page, segment, segment::Segment};
+use crate::{Archive, ArchiveReader, Blocks, page, segment, segment::Segment};
 use kestrel_disk::Disk;
 use kestrel_types::BlockId;
 use std::io;
@@ -51,7 +51,7 @@ impl Archive {
         while reader.bytes() > self.retention_bytes
             && let Some(oldest) = reader.first().and_then(|first| reader.holder(first))
             && Some(oldest.first.next()) != reader.next()
-            && self.may_drop(&oldest)
+            && self.catalogue.read().may_drop(&oldest)
         {
             let within = self.retention_bytes.saturating_sub(reader.bytes() - oldest.bytes());
             start = start.max(self.drop_all_but(&oldest, within)?);
@@ -84,6 +84,25 @@ impl Archive {
     }
 }
 
+impl ArchiveReader {
+    /// Drops the oldest segment without any write, while the writer waits for room. Returns false if
+    /// that would leave under `kept_min` bytes, or unless its blocks were [named](Archive::set_droppable).
+    pub fn shed(&self, kept_min: u64) -> io::Result<bool> {
+        let mut catalogue = self.catalogue.write();
+        let [oldest, rest @ ..] = &catalogue.segments[..] else { return Ok(false) };
+        let is_named = catalogue.droppable.is_some() && catalogue.may_drop(oldest);
+        let kept: u64 = rest.iter().map(|it| it.bytes()).sum();
+        if !is_named || !oldest.is_sealed() || kept < kept_min.max(1) {
+            return Ok(false);
+        }
+        let oldest = catalogue.segments.remove(0);
+        catalogue.start = catalogue.start.max(oldest.next());
+        drop(catalogue);
+        oldest.retire();
+        remove_without_writing(&*self.disk, oldest.first).map(|()| true)
+    }
+}
+
 /// Drops the oldest segment of an archive that is not open, since opening it may need space.
 /// Returns false if there is none, or if it has blocks other than the `droppable` ones.
 pub fn drop_oldest_unopened(disk: &dyn Disk, droppable: Option<&Blocks>) -> io::Result<bool> {
@@ -95,9 +114,13 @@ pub fn drop_oldest_unopened(disk: &dyn Disk, droppable: Option<&Blocks>) -> io::
     if !droppable.is_none_or(is_within) {
         return Ok(false);
     }
-    // Needs no space, and leaves the next start to be taken from the oldest segment.
+    remove_without_writing(disk, *oldest).map(|()| true)
+}
+
+/// Needs no space, and leaves the next start to be taken from the oldest segment.
+fn remove_without_writing(disk: &dyn Disk, oldest: BlockId) -> io::Result<()> {
     disk.remove(START)?;
-    segment::remove(disk, *oldest).map(|()| true)
+    segment::remove(disk, oldest)
 }
 
 /// None if the file was never written, as in a folder of the first release. A damaged one says that

@@ -210,6 +210,10 @@ impl Segment {
         self.first..self.next()
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.state.read().buckets.is_empty()
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.damaged.load(Relaxed)
     }

@@ -82,6 +82,11 @@ pub trait Disk: Debug + Send + Sync {
         file.sync()?;
         self.rename(&draft, name)
     }
+
+    /// The same for a file that can be done without. It fails on a full volume, where another write may wait.
+    fn replace_if_room(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace(name, bytes)
+    }
 }
 
 /// An open file. It has no cursor, so threads can share it.

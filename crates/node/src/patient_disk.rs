@@ -79,6 +79,9 @@ impl Disk for PatientDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }
+    fn replace_if_room(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.disk.replace(name, bytes)
+    }
 }
 
 impl File for PatientFile {
@@ -114,6 +117,8 @@ mod tests {
 
         disk.begin_waiting();
         disk.replace("a", &[1; 60]).unwrap();
+        let spared = disk.replace_if_room("c", &[3; 60]);
+        assert_eq!(spared.unwrap_err().kind(), io::ErrorKind::StorageFull);
         let writer = std::thread::spawn(move || disk.replace("b", &[2; 60]));
         std::thread::sleep(3 * RETRY_AFTER);
         assert!(!writer.is_finished());

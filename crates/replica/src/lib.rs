@@ -123,6 +123,7 @@ pub fn open(
     let records = config.records.as_ref();
     let recording =
         records.map(|it| recorder::stages((&config, it), &board, disk.clone(), &archive.reader()));
+    let relief = room::Relief::new(archive.reader());
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, &config, &board).into(),
         decoder::Decoder::new(log.reader()).into(),
@@ -137,7 +138,7 @@ pub fn open(
         librarian::Librarian::new(archive.reader(), config.records.is_some()).into(),
         archivist::Archivist::new(&config, &board, archive, room)?.into(),
         checkpointer.into(),
-        monitor::Monitor::new(&config, &board, disk, now).into(),
+        monitor::Monitor::new(&config, &board, disk, relief, now).into(),
     ];
     stages.extend((0..config.planners).map(planner::Planner::stage));
     stages.extend(recording.into_iter().flatten());

@@ -11,8 +11,10 @@
 //! Blocks that the permanent records lack never give way. Requests do, as `records` decides.
 
 mod records;
+mod relief;
 
 pub(crate) use records::{Hold, Outlook};
+pub(crate) use relief::Relief;
 
 use crate::monitor::DIVERGED_FILE;
 use crate::{Config, RecordsConfig, Result, board::*};

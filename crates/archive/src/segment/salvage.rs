@@ -36,7 +36,7 @@ pub fn salvage(
     let mut runs = blocks.chunk_by(|a, b| (a.id.next(), a.bytes.end) == (b.id, b.bytes.start));
     let stays = blocks.first().is_some_and(|it| (it.id, it.bytes.start) == (first, header.len()));
     let staying = if stays { runs.next() } else { None };
-    let moved = runs.rev().map(|run| move_out(disk, run));
+    let moved = runs.rev().map(|run| move_out(disk, run, Disk::replace));
     let mut segments = moved.collect::<io::Result<Vec<_>>>()?;
     if let Some(run) = staying {
         let segment = Segment::empty(first);
@@ -74,7 +74,7 @@ pub fn keep_tail(
         };
         let more = blocks.array_windows().rev().take_while(|pair| joins(pair)).count();
         let run = blocks.split_off(blocks.len() - 1 - more);
-        let (piece, file) = match move_out(disk, &run) {
+        let (piece, file) = match move_out(disk, &run, Disk::replace_if_room) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
             other => other?,
         };
@@ -143,7 +143,8 @@ fn set_flaws_aside(
                 true => tracing::info!(block = %due.number, "an archive segment ends mid-block"),
                 false => tracing::error!(block = %due.number, "found damage in the archive"),
             }
-            match disk.replace(&name(due, DAMAGED), &bytes[from..to]) {
+            let write = if torn { Disk::replace_if_room } else { Disk::replace };
+            match write(disk, &name(due, DAMAGED), &bytes[from..to]) {
                 // A full disk tears the tail itself, and must not keep the replica from starting.
                 Err(error) if torn && error.kind() == io::ErrorKind::StorageFull => {}
                 other => other?,
@@ -154,7 +155,11 @@ fn set_flaws_aside(
 }
 
 /// Gives a run of blocks its own file, which appears whole or not at all.
-fn move_out(disk: &dyn Disk, run: &[Intact]) -> io::Result<Open> {
+fn move_out<'a>(
+    disk: &'a dyn Disk,
+    run: &[Intact],
+    write: fn(&(dyn Disk + 'a), &str, &[u8]) -> io::Result<()>,
+) -> io::Result<Open> {
     let (first, segment) = (run[0].id, Segment::empty(run[0].id));
     let mut bytes = header(first);
     for block in run {
@@ -163,6 +168,6 @@ fn move_out(disk: &dyn Disk, run: &[Intact]) -> io::Result<Open> {
         segment.note_block(&block.pages, &offsets, bytes.len() as u64);
     }
     disk.remove(&name(first, INDEX))?;
-    disk.replace(&name(first, PAGES), &bytes)?;
+    write(disk, &name(first, PAGES), &bytes)?;
     Ok((Arc::new(segment), disk.open(&name(first, PAGES))?))
 }

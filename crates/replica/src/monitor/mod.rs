@@ -10,6 +10,7 @@ mod status;
 
 pub(crate) use aside::{DIVERGED_FILE, set_aside_if_diverged};
 
+use crate::room::Relief;
 use crate::{Config, Now, Result, board::*, orderer::ToOrderer, peer::*, stage::*};
 use kestrel_disk::Disk;
 use kestrel_types::{node_wire::*, *};
@@ -42,6 +43,7 @@ pub(crate) struct Monitor {
     notes: Pen<Notes>,
     own: agreement::Results,
     disk: Arc<dyn Disk>,
+    relief: Relief,
     started: Duration,
     next_note: Duration,
     next_look_aside: Duration,
@@ -55,7 +57,13 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(config: &Arc<Config>, board: &Board, disk: Arc<dyn Disk>, now: Now) -> Self {
+    pub fn new(
+        config: &Arc<Config>,
+        board: &Board,
+        disk: Arc<dyn Disk>,
+        relief: Relief,
+        now: Now,
+    ) -> Self {
         Self {
             config: config.clone(),
             board: board.clone(),
@@ -63,6 +71,7 @@ impl Monitor {
             notes: board.notes.take_pen(),
             own: <_>::default(),
             disk,
+            relief,
             started: now.elapsed,
             next_note: now.elapsed,
             next_look_aside: now.elapsed,
@@ -193,6 +202,7 @@ impl Logic for Monitor {
             self.note_progress(now);
             self.vigil.keep(&self.config, &self.board, now)?;
             self.send_notes(world);
+            self.relief.look(&*self.disk, now)?;
         }
         Ok(Some(self.next_note))
     }
@@ -207,7 +217,8 @@ mod tests {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
-        let mut monitor = Monitor::new(&Arc::new(config), &board, disk, Now::default());
+        let relief = Relief::new(kestrel_archive::Archive::open(disk.clone(), 0).unwrap().reader());
+        let mut monitor = Monitor::new(&Arc::new(config), &board, disk, relief, Now::default());
         let (role, leader) = (ReplicaRole::Follower, Some(NodeId(2)));
         board.ordering.take_pen().post(|it| (it.role, it.leader) = (role, leader));
         board.executing.take_pen().post(|it| it.has_machine = true);

@@ -277,3 +277,34 @@ fn a_start_refuses_nothing_for_an_archive_that_turns_out_to_be_recorded() {
     tenant.fit();
     assert_eq!(tenant.alarms(), ["disk_low"]);
 }
+
+#[test]
+fn recorded_blocks_give_way_on_a_full_volume_though_the_archivist_waits_in_a_write() {
+    let mut tenant = Tenant::with_blocks(60);
+    let reader = tenant.archive.reader();
+    let (mut relief, disk, mut now) =
+        (Relief::new(reader.clone()), tenant.disk.clone(), Duration::ZERO);
+    // Another program takes all that is freed, for five seconds.
+    let mut keep_full = || {
+        for _ in 0..50 {
+            disk.set_capacity(Some(disk.used_bytes().unwrap()));
+            now += Duration::from_millis(100);
+            relief.look(&*disk, now).unwrap();
+        }
+        (reader.start(), reader.bytes())
+    };
+    assert_eq!(keep_full().0, BlockId::FIRST, "nothing is known of the records yet");
+
+    let recorded = BlockId { number: BlockNumber(25), lane: Lane::Fast };
+    tenant.archive.set_droppable([BlockId::FIRST..recorded].into());
+    let (start, _) = keep_full();
+    assert!(BlockId::FIRST < start && start <= recorded, "{start:?}");
+
+    tenant.archive.set_droppable(reader.held());
+    let (start, bytes) = keep_full();
+    assert!(start > recorded && (MIB..3 * MIB).contains(&bytes), "{start:?}, {bytes}");
+    disk.set_capacity(None);
+    tenant.add_block();
+    let restarted = Tenant::start(&disk, None).archive.reader();
+    assert_eq!((restarted.start(), restarted.held()), (start, reader.held()));
+}
