@@ -124,7 +124,9 @@ fn a_leader_whose_majority_answers_but_cannot_store_takes_no_orders() {
     cluster.run(2_500);
     assert_eq!(cluster.leader(), None);
     cluster.node(stuck).sync_ms = 2;
+    let committed = cluster.history.len();
     cluster.run(4_000);
+    assert!(cluster.leader().is_some() && cluster.history.len() > committed, "it never resumed");
     cluster.assert_level([leader, stuck, sound]);
 }
 

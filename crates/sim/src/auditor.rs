@@ -260,7 +260,7 @@ impl Auditor {
             env.cue("boundaries");
         }
         // Reading every disk is slow, so fast blocks are sampled.
-        let is_restored = env.lineage.iter().flat_map(|it| &it.0).any(|fork| id <= fork.after);
+        let is_restored = env.begun.as_ref().is_some_and(|it| id <= it.last_block());
         if !is_restored && (id.lane == Lane::Slow || env.chance(0.1)) {
             env.count("blocks looked for on the disks");
             if !is_durable(id, hosts, env.roster.smallest_majority()) {

@@ -15,6 +15,13 @@ pub(crate) struct Beginning {
     pub amends: Option<(BlockId, Amends)>,
 }
 
+impl Beginning {
+    /// The last block that came with the history, and from no leader of it.
+    pub fn last_block(&self) -> BlockId {
+        self.amends.as_ref().map_or(self.fork.after, |it| it.0)
+    }
+}
+
 impl Host {
     pub(crate) fn beginning(&self, begun: &Begun) -> Beginning {
         let fork = *begun.lineage().0.last().expect("it is no original");

@@ -78,6 +78,20 @@ impl Simulation {
         })
     }
 
+    /// A replica that has started must have kept its blocks. It may have dropped a copy that nobody
+    /// could confirm, but only if another disk has that block.
+    pub(crate) fn check_kept(&mut self, id: NodeId) {
+        let host = self.hosts.get_mut(&id).expect("all machines exist");
+        let may_drop = host.has_dropped_unconfirmed;
+        for block in host.discarded(&self.env).unwrap_or_default() {
+            let mut others = self.hosts.values().filter(|it| it.id != id && !it.errs);
+            if !(may_drop && others.any(|it| intact(&it.disk).contains(&block))) {
+                let what = format!("replica {id} has thrown away {block:?}, which was intact");
+                return self.env.violation(what);
+            }
+        }
+    }
+
     /// Damages a replica's archive, unless that would spoil a block's last good copy.
     pub(crate) fn rot(&mut self, id: NodeId) -> bool {
         let host = self.hosts.get_mut(&id).expect("all machines exist");
@@ -118,21 +132,21 @@ impl Host {
         self.intact.extend(intact(&self.disk));
     }
 
-    /// After a start: the first block that no fault has touched, and that this disk held but lacks
-    /// now, although its checkpoint has passed that block. Later ones may have been unsynced.
-    pub(crate) fn discarded(&mut self, env: &Env) -> Option<BlockId> {
+    /// After a start: the blocks that no fault has touched, and that this disk held but lacks
+    /// now, although its checkpoint has passed them. Later ones may have been unsynced.
+    fn discarded(&mut self, env: &Env) -> Option<Vec<BlockId>> {
         let mut accounted_for = intact(&self.disk);
         let before = std::mem::replace(&mut self.intact, accounted_for.clone());
         let manifest = Manifest::read(&self.disk).ok()?.filter(|_| self.harm == Harm::None)?;
         if env.weather.has(Trouble::Ageing) {
-            if env.counted("path: dropping a block that no peer can confirm any more") > 0 {
+            if self.has_dropped_unconfirmed {
                 return None;
             }
             accounted_for.extend(self.stored(env));
         }
         accounted_for.extend(self.rotten.iter().map(|block| *block..block.next()));
-        let mut gaps = before.iter().flat_map(|run| accounted_for.gaps(run));
-        gaps.next().map(|gap| gap.start).filter(|it| it.number <= manifest.stamp.boundary.block())
+        let lacking = before.iter().flat_map(|run| accounted_for.gaps(run)).flat_map(each);
+        Some(lacking.filter(|it| it.number <= manifest.stamp.boundary.block()).collect())
     }
 
     /// The heads of those of its archived blocks that are `wanted`.

@@ -65,6 +65,8 @@ pub(crate) struct Host {
     pub rotten: BTreeSet<BlockId>,
     /// The blocks that this disk was seen to hold.
     pub intact: Blocks,
+    /// Whether it has said that it drops a block which no peer can confirm.
+    pub has_dropped_unconfirmed: bool,
     /// Set while the disk is full, which a restart does not cure.
     pub capacity: Option<u64>,
     /// Whether a failure to store is the simulator's doing.
@@ -112,6 +114,7 @@ impl Host {
             harm: Harm::None,
             rotten: BTreeSet::new(),
             intact: Blocks::new(),
+            has_dropped_unconfirmed: false,
             capacity: None,
             disk_may_fail: false,
             doom: None,
@@ -209,9 +212,6 @@ impl Host {
         let mut clock = Clock::draw(env);
         clock.wall_error_ms = self.wild_error_ms.unwrap_or(clock.wall_error_ms);
         let stages = kestrel_replica::open(config, disk, log, clock.read(env.now))?;
-        if let Some(block) = self.discarded(env) {
-            env.violation(format!("replica {id} has thrown away {block:?}, which was intact"));
-        }
         self.process = Some(Process::new(id, (clock, self.disk.clone()), stages, env));
         env.plug(Place::Replica(id));
         env.count("starts");

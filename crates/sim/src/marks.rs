@@ -36,6 +36,11 @@ pub(crate) fn take() -> Vec<String> {
     HEARD.take()
 }
 
+/// Whether those that [`take`] would give include this one.
+pub(crate) fn has_heard(message: &str) -> bool {
+    HEARD.with_borrow(|heard| heard.iter().any(|it| it == message))
+}
+
 /// Lets the simulator use the product's code without that counting as a path.
 pub(crate) fn unheard<T>(work: impl FnOnce() -> T) -> T {
     let (heard, result) = (take(), work());

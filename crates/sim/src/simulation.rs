@@ -124,9 +124,14 @@ impl Simulation {
             (Place::Replica(id), Event::AskForClaims) => self.gather_claims(id),
             (Place::Replica(id), event) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
+                let was_down = host.process.is_none();
                 host.handle(event, env);
+                host.has_dropped_unconfirmed |=
+                    marks::has_heard("dropping a block that no peer can confirm any more");
                 if host.process.is_none() {
                     self.auditor.forget_the_dead(&self.hosts);
+                } else if was_down {
+                    self.check_kept(id);
                 }
                 if let Some(beginning) = self.env.beginning.take() {
                     self.follow(beginning);
