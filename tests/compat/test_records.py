@@ -198,6 +198,13 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
             explained = run(venue, "records explain BTC 1 --records s3://venue/kept")
             assert re.search(r"account 1 +sold 0.013 BTC(.|\n)*account 2 +bought", explained)
             check_statement(venue)
+
+            backup, restored = str(tmp_path / "backup"), str(tmp_path / "restored")
+            data, file = f"{venue.dir}/replica-1", f"{venue.dir}/cluster.toml"
+            subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
+            line = ["restore", "--cluster", file, "--id", "1", "--from", backup, "--data", restored]
+            subprocess.check_call([BINARY, *line])
+            assert_same(tmp_path / "restored.records", fills, transfers)
     with proxy, pytest.raises(BlockingIOError):
         proxy.setblocking(False)
         proxy.accept()

@@ -95,9 +95,12 @@ impl Roster {
         amends
     }
 
-    /// What a state that comes from this one tells of rights. Any other may never have had them.
-    pub fn learn_rights_from(&self, later: &Self, at: Moment) -> Amends {
+    /// What a state that comes from this one adds to what is `known` of rights. Any other may never have
+    /// had them.
+    pub fn learn_rights_from(&self, (later, at): (&Self, Moment), known: &Amends) -> Amends {
         let mut amends = Amends { known_to: at, ..Amends::default() };
+        let given_back = known.rights.iter().filter(|it| later.rights.contains(&it.0));
+        amends.rights.extend(given_back.map(|it| (it.0, at, true)));
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
         // Records end earlier, and may have a halt without its end.
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {

@@ -60,7 +60,8 @@ pub(crate) fn for_restore(
         let (own, history) = (&restored.roster, state.lineage.history());
         found.amends.merge(own.learn_numbers_from(&state.roster, now().wall));
         if comes_from(state, (restored, after)) {
-            found.amends.merge(own.learn_rights_from(&state.roster, (history, end)));
+            let rights = own.learn_rights_from((&state.roster, (history, end)), &found.amends);
+            found.amends.merge(rights);
             known_to = known_to.max(end);
         } else {
             found.amends.known_to = found.amends.known_to.max((history, BlockId::default()));

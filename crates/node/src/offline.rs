@@ -181,7 +181,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
                 copied.lacks.extend(records.restore(
                     Backup(&args.from, &found.cluster),
                     places,
-                    &args.data,
+                    (&args.data, verified),
                 )?);
                 job.accept(&copied.lacks)?;
             }

@@ -124,13 +124,25 @@ impl SavedRecords {
         &self,
         Backup(backup, venue): Backup,
         [place, own]: [Option<Location>; 2],
-        data: &Path,
+        (data, restored): (&Path, &Verified),
     ) -> Result<Option<String>> {
+        let own = own.map_or_else(|| beside(data), Ok)?;
         if self.blocks.is_empty() {
-            return Ok(None);
+            // It left them all in a bucket, which this replica may not be going to use.
+            let Some(bucket) = place.or(self.buckets.first().cloned()).filter(|it| *it != own)
+            else {
+                return Ok(None);
+            };
+            let copy = || {
+                let extent = Extent { lineage: self.lineage.clone(), end: restored.extent().end };
+                extent.restore(&Store::new(&bucket, venue)?, &Store::new(&own, venue)?)
+            };
+            return Ok(match copy() {
+                Ok(has) => lack(&self.left, &has),
+                Err(error) => Some(format!("cannot copy its records from {bucket}: {error:#}")),
+            });
         }
-        let (place, own) =
-            (place.unwrap_or(self.location(backup)), own.map_or_else(|| beside(data), Ok)?);
+        let place = place.unwrap_or(self.location(backup));
         let has = self.extent().restore(&Store::new(&place, venue)?, &Store::new(&own, venue)?)?;
         kestrel_net::remark!("its records are in {own}");
         Ok(lack(&self.blocks, &has))

@@ -180,3 +180,19 @@ async fn neither_an_older_folder_nor_an_earlier_backups_history_takes_away_what_
     let markets = site.guest().await.markets().await.unwrap();
     assert_eq!(Vec::from_iter(markets.iter().map(|it| it.status)), [MarketStatus::Open; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_viewer_that_the_abandoned_folder_has_again_stays_though_the_records_end_without_it() {
+    let mut site = Site::open().await;
+    site.back_up_and_take_rights_away().await;
+    site.await_records(2).await;
+    let view = Op::SetViewer { viewer: AccountId(2), sees: true };
+    assert!(site.is_let_in(&site.keys[0], view).await);
+    site.next_boundary(2).await;
+    site.shelve(&ALL, "old");
+    let old = site.path("old-2");
+    site.restore(&[2], "backup", &["--abandoned", text(&old)]).await;
+    site.restore(&[1, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.viewers().await, Reply::Accounts(vec![AccountId(2)]));
+}
