@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// Exists until a new cluster has had a leader, so that an interrupted first start can be repeated.
 const FOUNDING_FILE_NAME: &str = "founding";
+/// The same for a copy of a cluster's folder, which begins a new history.
+const TRUSTING_FILE_NAME: &str = "trusting";
 
 /// A cluster for trying things out should not take most of its machine's disk.
 const ARCHIVE_MIB: &str = "1024";
@@ -89,10 +91,14 @@ impl LocalCluster {
         let has_bucket = cluster.options.replica_args.iter().any(|it| it.contains("s3://"));
         let voters = || cluster.config.replicas.iter().filter(|it| it.voter);
         let copies = voters().filter(|it| Witness::is_copy(&cluster.data_dir(it.id))).count();
+        let trusting = cluster.config.dir.join(TRUSTING_FILE_NAME);
+        if copies > voters().count() / 2 {
+            std::fs::write(&trusting, "")?;
+        }
         let flags: &[&str] = match founding.exists() {
             true if !cluster.resumed && has_bucket => &["--create", "--new-venue"],
             true => &["--create"],
-            false if copies > voters().count() / 2 => &["--trust-disk"],
+            false if trusting.exists() => &["--trust-disk"],
             false => &[],
         };
         for replica in cluster.config.replicas.clone() {
@@ -285,7 +291,9 @@ impl LocalCluster {
             self.check_alive()?;
             let statuses = self.statuses().await;
             if statuses.iter().any(|status| status.pulse.leads) {
-                _ = std::fs::remove_file(self.config.dir.join(FOUNDING_FILE_NAME));
+                for name in [FOUNDING_FILE_NAME, TRUSTING_FILE_NAME] {
+                    _ = std::fs::remove_file(self.config.dir.join(name));
+                }
             }
             if let Some(found) = check(&statuses) {
                 return Ok(found);

@@ -80,7 +80,7 @@ impl Host {
             None => Claim::Blank,
             Some(Standing::Begun(begun)) => {
                 let witness = self.witness();
-                let (tickets, amends) = Tickets::spend(&self.disk, &witness)?;
+                let (tickets, amends) = Tickets::spend(&self.disk, &witness, begun.id)?;
                 Claim::Running(Running { begun, tickets, amends, ..Running::default() }.into())
             }
             Some(Standing::Restored(origin, sequel)) => {
@@ -145,7 +145,7 @@ impl Host {
         if env.is_second_history(&tickets) {
             return Ok(());
         }
-        Tickets::save(&self.disk, own, (tickets.clone(), amends.clone()))?;
+        Tickets::save(&self.disk, own, begun.id, (tickets.clone(), amends.clone()))?;
         sequel.amends = amends;
         self.beginner(env)
             .after_restore(&begun, &sequel)

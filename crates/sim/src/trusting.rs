@@ -122,7 +122,7 @@ impl Host {
             Step::Resume => self.cannot_begin = true,
             Step::Join(_, tickets, _) if env.is_second_history(&tickets) => {}
             Step::Join(begun, tickets, sequel) => {
-                Tickets::save(&self.disk, own, (tickets.clone(), None))?;
+                Tickets::save(&self.disk, own, begun.id, (tickets.clone(), None))?;
                 Standing::Beginning(*begun, sequel).store(&self.disk)?;
                 env.note_tickets(tickets);
             }

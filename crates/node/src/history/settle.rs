@@ -106,7 +106,8 @@ impl Settler<'_> {
         if begun == Begun::default() {
             return Ok(Running::default());
         }
-        let (tickets, amends) = Tickets::spend(&*self.disk()?, &Witness::for_folder(self.data)?)?;
+        let (tickets, amends) =
+            Tickets::spend(&*self.disk()?, &Witness::for_folder(self.data)?, begun.id)?;
         Ok(Running { begun, tickets, amends, leads: false, is_trusted: self.trust_disk })
     }
 
@@ -137,7 +138,7 @@ impl Settler<'_> {
         let lobby = self.lobby(founder.claim(&sequel))?;
         let found = lobby.wait(async |_| founder.hear_amending(&sequel, &lobby.heard()));
         let Running { begun, tickets, amends, .. } = found.await?;
-        Tickets::save(&*self.disk()?, own, (tickets, amends.clone()))?;
+        Tickets::save(&*self.disk()?, own, begun.id, (tickets, amends.clone()))?;
         sequel.amends = amends;
         self.beginner()?.after_restore(&begun, &sequel)?;
         self.enter(begun)
@@ -149,6 +150,7 @@ impl Settler<'_> {
         let was_empty = self.disk()?.read(WAS_EMPTY)?.is_some();
         let mut trusted = Trusted::new(own, joined, &outline, was_empty);
         trusted.time = self.time();
+        trusted.cofounders = Tickets::founding(&*self.disk()?, joined.id).0;
         let lobby = self.lobby(Claim::Trusted(trusted.clone().into()))?;
         let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
         let step = lobby.wait(async |mut claims| {
@@ -187,7 +189,7 @@ impl Settler<'_> {
             tracing::warn!("ignoring --trust-disk, as the cluster runs");
             return Ok(None);
         };
-        Tickets::save(&*self.disk()?, own, (tickets, None))?;
+        Tickets::save(&*self.disk()?, own, begun.id, (tickets, None))?;
         self.mark(Standing::Beginning(begun.clone().into(), sequel.clone()))?;
         self.begin_on_trust(begun, sequel).map(Some)
     }

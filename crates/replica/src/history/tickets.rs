@@ -3,7 +3,7 @@
 use super::Ticket;
 use kestrel_disk::Disk;
 use kestrel_log::Witness;
-use kestrel_types::Amends;
+use kestrel_types::{Amends, HistoryId};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -17,6 +17,9 @@ pub struct Tickets {
     founders: Vec<Ticket>,
     #[serde(skip_serializing_if = "Option::is_none")]
     amends: Option<Box<Amends>>,
+    /// The history that they founded. Version 3 did not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<HistoryId>,
 }
 
 /// The founders' tickets, and the amends that they logged.
@@ -34,26 +37,45 @@ impl Tickets {
     }
 
     /// Call it before the folder begins its history.
-    pub fn save(disk: &dyn Disk, own: Ticket, (founders, amends): Founding) -> io::Result<()> {
-        disk.replace(FILE, &serde_json::to_vec(&Self { version: 1, own, founders, amends })?)
+    pub fn save(
+        disk: &dyn Disk,
+        own: Ticket,
+        history: HistoryId,
+        (founders, amends): Founding,
+    ) -> io::Result<()> {
+        Self { version: 1, own, founders, amends, history: Some(history) }.write(disk)
+    }
+
+    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        disk.replace(FILE, &serde_json::to_vec(self)?)
+    }
+
+    /// Who founded a history with this folder. Only a founder that is still waiting needs that, and it
+    /// can start empty instead.
+    pub fn founding(disk: &dyn Disk, history: HistoryId) -> Founding {
+        let stored = Self::read(disk).ok().flatten();
+        let stored = stored.filter(|it| it.history.is_none_or(|it| it == history));
+        stored.map(|it| (it.founders, it.amends)).unwrap_or_default()
     }
 
     /// The folder's own, which becomes `fresh` unless the witness says that it is unspent. So a copy
     /// of the folder cannot join again with it, and vote as if it had promised nothing.
     pub fn own(disk: &dyn Disk, witness: &Witness, fresh: Ticket) -> io::Result<Ticket> {
         let unspent = witness.aside()?;
-        let stored = Self::read(disk)?.map(|tickets| tickets.own);
-        if let Some(own) = stored.filter(|own| unspent == Some(own.number.to_le_bytes().into())) {
+        let stored = Self::read(disk)?;
+        let own = stored.as_ref().map(|tickets| tickets.own);
+        if let Some(own) = own.filter(|own| unspent == Some(own.number.to_le_bytes().into())) {
             return Ok(own);
         }
         witness.set_aside(Some(&fresh.number.to_le_bytes()))?;
-        Self::save(disk, fresh, Founding::default()).map(|()| fresh)
+        let none =
+            Self { version: 1, own: fresh, founders: Vec::new(), amends: None, history: None };
+        let kept = stored.filter(|it| it.history.is_some()).unwrap_or(none);
+        Self { own: fresh, ..kept }.write(disk).map(|()| fresh)
     }
 
     /// Spends the ticket of a folder that has joined its history, and gives the founders'.
-    pub fn spend(disk: &dyn Disk, witness: &Witness) -> io::Result<Founding> {
-        witness.set_aside(None)?;
-        // Only a founder that is still waiting needs them, and it can start empty instead.
-        Ok(Self::read(disk).ok().flatten().map(|it| (it.founders, it.amends)).unwrap_or_default())
+    pub fn spend(disk: &dyn Disk, witness: &Witness, history: HistoryId) -> io::Result<Founding> {
+        witness.set_aside(None).map(|()| Self::founding(disk, history))
     }
 }

@@ -32,6 +32,9 @@ pub struct Trusted {
     pub time: Millis,
     /// What its records tell of all that came after a block.
     pub amends: Option<((Lineage, BlockId), Amends)>,
+    /// The tickets that began the history which it had joined. It tells nobody.
+    #[serde(skip)]
+    pub cofounders: Vec<Ticket>,
 }
 
 /// What a trusted replica knows of the voters that do not answer.
@@ -50,8 +53,8 @@ pub struct Absent<'a> {
 pub enum Step {
     /// It waits for this.
     Wait(String),
-    /// The cluster has a leader, or the flag has had its effect on a peer of the same history. So it
-    /// starts as if it had not been told to trust its disk.
+    /// The cluster has a leader, or the flag has had its effect on a peer of the same history, or a peer has
+    /// yet to hear that it founded that. So it starts as if it had not been told to trust its disk.
     Resume,
     /// It fills in [`Trusted::amends`] for this place.
     ReadRecords((Lineage, BlockId)),
@@ -86,6 +89,7 @@ impl Trusted {
             is_survivor: has_log && outline.has_state && !outline.is_lost && !was_empty,
             time: ticket.time,
             amends: None,
+            cofounders: Vec::new(),
         }
     }
 
@@ -111,7 +115,17 @@ impl Trusted {
         } else if running().any(|it| it.leads || (it.is_trusted && it.begun.id == self.joined)) {
             return Step::Resume;
         }
+        let trusted = || {
+            claims.iter().filter_map(|(id, claim)| match claim {
+                Claim::Trusted(it) => Some((id, it.ticket)),
+                _ => None,
+            })
+        };
+        if trusted().any(|(_, ticket)| self.cofounders.contains(&ticket)) {
+            return Step::Resume;
+        }
         let founders = founders(claims);
+        let earlier = list(trusted().map(|it| it.0).filter(|id| !founders.contains_key(id)));
         let holds_all = |it: &Self| founders.values().all(|other| it.holds(other.commit));
         let best = founders.iter().filter(|(_, it)| it.last().1 > 0 && holds_all(it));
         let Some((&decider, best)) = best.max_by_key(|(id, it)| (it.last(), **id)) else {
@@ -147,6 +161,11 @@ impl Trusted {
         let awaited = list(awaited.filter(|id| is_too_few || has_gone(id)));
         if !untrusted.is_empty() {
             Step::Wait(format!("replicas {untrusted} to stop, or to start with --trust-disk too"))
+        } else if !are_majority(|_| true) && !earlier.is_empty() {
+            Step::Wait(format!(
+                "a majority of the voters to start with --trust-disk; the folders of replicas \
+                 {earlier} are of an earlier history, so move those away and start them empty"
+            ))
         } else if !are_majority(|_| true) {
             Step::Wait(format!(
                 "a majority of the voters to start with --trust-disk; {absent} have not"

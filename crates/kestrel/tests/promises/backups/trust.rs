@@ -241,3 +241,27 @@ async fn a_founder_that_is_restarted_with_the_same_line_goes_on_in_its_history()
     site.trade(&[3]).await;
     assert_eq!(site.sizes_after(0).await, [1, 3]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decider_that_is_restarted_before_anybody_has_heard_its_decision_tells_them_then() {
+    let mut site = Site::open().await;
+    site.trade(&[1]).await;
+    site.kill(&[3, 4]);
+    site.trade(&[2]).await;
+    site.next_boundary(5).await;
+    site.kill(&ALL);
+    // It reads this only after it has begun the history, and before it listens again.
+    let rules = site.data(5).join("rules.json");
+    let aside = site.path("rules.json");
+    std::fs::rename(&rules, &aside).unwrap();
+    std::fs::create_dir(&rules).unwrap();
+    site.start_with(&[3, 4, 5], TRUST);
+    until("the decider to stop", async || site.venue.cluster.check_alive().err()).await;
+    assert_says(site.venue.log_of(NodeId(5)), "joined a restored history");
+
+    std::fs::remove_dir(&rules).unwrap();
+    std::fs::rename(aside, rules).unwrap();
+    site.start_with(&[5], TRUST);
+    site.serving(&[3, 4, 5]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 2]);
+}
