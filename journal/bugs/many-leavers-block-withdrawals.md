@@ -8,8 +8,7 @@
 
 **Fix.** Past 112, leavers join a group, which takes one place and counts as one supplier. All in it must have the same terms, so it is paid 90% of the
 price at which it opened, and gets no shares back until the doubt ends. Each member then takes its part when it next calls, so no call visits them.
-A group serves prices within about a tenth, and none once it has borne a default. So the 16 places for groups run out by a fall of four fifths, or by
-16 defaults, and not by any number of accounts.
+A group serves prices within about a tenth. So the 16 places for groups run out by a fall of four fifths, and not by any number of accounts.
 
 Options that lost:
 - Dropping the smallest claim takes money from a supplier that did not agree to it.
@@ -21,4 +20,4 @@ Options that lost:
 The test of the worst case for gas now fills the groups' places too.
 
 **Cost.** A member gets 80 to 100% of the low price at once, and the rest when the doubt ends. Members share the interest that accrued between their withdrawals.
-`Borrow` is refused while a group waits. The lender is 10 kB larger.
+The lender is about 10 kB larger.

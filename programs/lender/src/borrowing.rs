@@ -13,12 +13,12 @@ impl Lender<'_> {
     pub fn borrow(&self, debt: &Debt, amount: Atoms) -> Outcome {
         require_owner();
         require(amount > 0, "a loan must be positive");
-        let (mut debt, mut drawn) = (*debt, 0);
+        let mut debt = *debt;
         // Leavers get their shares back first, or the money that they took out would bear this loan.
         if Leavers::are_waiting() {
-            // A group has one time of leaving, so some of it would bear this loan.
-            require(!self.value().leavers.has_groups(), "too many suppliers wait for shares");
-            (debt, drawn) = (self.pool.debt(debt.account), self.context.time);
+            let have_all = self.value().leavers.all().is_empty();
+            require(have_all, "nothing is lent while suppliers who have left wait for shares");
+            debt = self.pool.debt(debt.account);
         }
         let debt = &debt;
         require(!debt.loan.defaulted, "this borrower has defaulted");
@@ -33,7 +33,7 @@ impl Lender<'_> {
                 (Loan { units, pledged: 0, due, ..debt.loan }, cover)
             }
         };
-        let debt = self.pool.book(debt, Loan { drawn, ..loan }, -amount, || {
+        let debt = self.pool.book(debt, loan, -amount, || {
             act::require_margin(debt.account, cover);
             act::pay(debt.account, amount);
         });

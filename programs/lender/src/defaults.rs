@@ -3,20 +3,38 @@
 //! A borrower can look dead at will, by hiding or by moving its margin away. If a later repayment went
 //! to the pool, it could buy shares cheaply in between. So it goes to those who bore the loss. And
 //! the debt runs on at the pool's highest rate, so that looking dead saves no interest.
+//!
+//! While leavers wait, what they get depends on all recoveries together. So write-offs then stay *open*:
+//! the pool takes their repayments, and nobody can buy shares. When the doubt ends they become one
+//! default, which goes on paying leavers as a rise of the pool's price would have.
 
-use crate::leavers::Leavers;
+use crate::leavers::{Leaver, Leavers};
 use crate::pool::{self, Debt};
 use crate::{Lender, holdings};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::CREDIT_LINES_MAX;
 use kestrel_program::math::{Round, mul_div};
+use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::{Cell, Map};
 use kestrel_program::{AccountId, Atoms, require};
 
 /// Oldest first. A line defaults only once, and later loses what its collateral stood for, which bounds the list.
 const DEFAULTS: Cell<Vec<Loss>> = Cell::new(b'w');
 const UNPAID: Map<AccountId, Vec<Unpaid>> = Map::new(b'u');
+/// What is unpaid of the open write-offs, without interest. They will have the next place.
+const OPEN: Cell<Option<Atoms>> = Cell::new(b'k');
+/// By place, for the defaults that leavers share in: the pool then, and its price with what has been repaid since.
+const SHARED: Map<u8, Shared> = Map::new(b'h');
+const PRICES: Map<u8, (Atoms, i128)> = Map::new(b'r');
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Shared {
+    assets: Atoms,
+    shares: i128,
+    leavers: Leavers,
+    repaid: Atoms,
+}
 
 /// What a borrower owed at some time, of the default at this place.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,18 +48,8 @@ struct Unpaid {
 struct Loss {
     /// This is in the program's cash until it is claimed, but is no part of the pool.
     recovered: Atoms,
-    /// The shares that bore it: the pool's when it was written off, and some of earlier leavers.
+    /// The shares that bore it: the pool's when it was written off, or ceased to be open.
     shares: i128,
-}
-
-/// A loss that the books have just taken.
-#[derive(Clone, Copy)]
-pub struct WriteOff {
-    pub amount: Atoms,
-    /// As in its loan.
-    pub drawn: u64,
-    /// Whether it is still owed, and so is among the defaults.
-    pub is_default: bool,
 }
 
 /// One supplier's part in the defaults.
@@ -49,12 +57,49 @@ pub struct WriteOff {
 pub struct Claims {
     /// Its shares at each of them, in runs: the place at which each ends, and the shares.
     runs: Vec<(u8, i128)>,
+    /// What it had to come as a leaver, by the default's place.
+    pub left: Vec<(u8, Leaver)>,
     paid: Atoms,
 }
 
 /// How many defaults there have been.
 pub fn count() -> usize {
     DEFAULTS.get().map_or(0, |it| it.len())
+}
+
+pub fn open() -> Option<Atoms> {
+    OPEN.get().flatten()
+}
+
+/// Gives the new default's place.
+fn push(shares: i128) -> usize {
+    DEFAULTS.update(|it| it.push(Loss { recovered: 0, shares: shares.max(1) })).len() - 1
+}
+
+/// Makes a default of any open write-offs, when a doubt has ended with the pool and its leavers like this.
+pub fn close_open(assets: Atoms, shares: i128, leavers: Leavers) {
+    if open().is_none() {
+        return;
+    }
+    OPEN.set(&None);
+    let place = push(shares) as u8;
+    leavers.all().iter().for_each(|leaver| holdings::add_to_default(place, leaver));
+    SHARED.set(&place, &Shared { assets, shares, leavers, repaid: 0 });
+}
+
+/// Shares out a repayment of the default at this place.
+fn share(place: u8, amount: Atoms) {
+    let holders_total = SHARED.get(&place).map(|mut pool| {
+        pool.repaid += amount;
+        let price = pool.leavers.solve(pool.assets + pool.repaid, pool.shares);
+        SHARED.set(&place, &pool);
+        PRICES.set(&place, &price);
+        SharePrice::of_ledger(price.0, price.1).value(pool.shares) - pool.assets
+    });
+    DEFAULTS.update(|defaults| {
+        let recovered = &mut defaults[usize::from(place)].recovered;
+        *recovered = holders_total.unwrap_or(*recovered + amount).max(*recovered);
+    });
 }
 
 impl Claims {
@@ -76,7 +121,7 @@ impl Claims {
 
     /// Adds to its shares at each of those.
     pub fn add(&mut self, more: impl Iterator<Item = i128>) {
-        let old = Self { runs: core::mem::take(&mut self.runs), paid: 0 };
+        let old = Self { runs: core::mem::take(&mut self.runs), ..Self::default() };
         for (place, (held, more)) in old.at_each().zip(more).enumerate() {
             self.catch_up(place + 1, held + more);
         }
@@ -94,51 +139,31 @@ impl Claims {
             }
             start = end.into();
         }
-        earned - core::mem::replace(&mut self.paid, earned)
+        for (place, leaver) in &self.left {
+            let price = PRICES.get(place).map(|it| SharePrice::of_ledger(it.0, it.1));
+            earned += price.map_or(0, |price| price.value(leaver.due(price)));
+        }
+        // Rounding can take an atom back.
+        let due = (earned - self.paid).max(0);
+        self.paid += due;
+        due
     }
 }
 
 impl Lender<'_> {
     pub fn record_default(&self, borrower: AccountId, amount: Atoms) {
-        let (time, shares) = (self.context.time, self.pool.totals().shares.max(1));
-        let place = DEFAULTS.update(|it| it.push(Loss { recovered: 0, shares })).len() - 1;
+        let open = open().or_else(|| (!Leavers::load().all().is_empty()).then_some(0));
+        let place = match open {
+            Some(unpaid) => {
+                OPEN.set(&Some(unpaid + amount));
+                count()
+            }
+            None => push(self.pool.totals().shares),
+        };
+        let time = self.context.time;
         // Only a pool that lends to everyone can get this far.
         require(place < 2 * CREDIT_LINES_MAX, "too many credit lines are written off already");
         UNPAID.update(&borrower, |it| it.push(Unpaid { place: place as u8, amount, time }));
-    }
-
-    /// Gives earlier leavers their part in what was just written off. It takes together what the same
-    /// leavers bear, to fit in one call. Call it before any shares change.
-    pub fn share_write_offs(&self) {
-        let all = self.write_offs.take();
-        if all.is_empty() {
-            return;
-        }
-        let (mut leavers, pool_shares) = (Leavers::load(), self.pool.totals().shares.max(1));
-        let mut place = count() - all.iter().filter(|it| it.is_default).count();
-        let mut rest = &all[..];
-        while let [first, ..] = *rest {
-            let spared = leavers.before(first.drawn);
-            let is_alike = |it: &&WriteOff| {
-                it.is_default == first.is_default
-                    && (it.drawn == first.drawn || leavers.before(it.drawn) == spared)
-            };
-            let alike;
-            (alike, rest) = rest.split_at(rest.iter().take_while(is_alike).count());
-            let amount = alike.iter().map(|it| it.amount).sum();
-            let parts = leavers.bear(WriteOff { amount, ..first }, pool_shares);
-            let places = place..place + if first.is_default { alike.len() } else { 0 };
-            place = places.end;
-            if !parts.is_empty() {
-                let theirs: i128 = parts.iter().map(|it| it.1).sum();
-                DEFAULTS.update(|all| {
-                    all[places.clone()].iter_mut().for_each(|it| it.shares += theirs)
-                });
-            }
-            for (leaver, shares) in parts {
-                holdings::add_to_defaults(leaver, places.clone(), shares);
-            }
-        }
     }
 
     /// Takes a repayment of up to what is [`Self::unpaid`], for the oldest write-off first.
@@ -152,7 +177,14 @@ impl Lender<'_> {
                 let part = amount.min(owed);
                 (unpaid.amount, unpaid.time, amount) =
                     (owed - part, self.context.time, amount - part);
-                DEFAULTS.update(|defaults| defaults[usize::from(unpaid.place)].recovered += part);
+                match open().filter(|_| usize::from(unpaid.place) == count()) {
+                    _ if part == 0 => {}
+                    Some(open) => {
+                        OPEN.set(&Some((open - part).max(0)));
+                        self.pool.swap(part, 0);
+                    }
+                    None => share(unpaid.place, part),
+                }
             }
         });
     }

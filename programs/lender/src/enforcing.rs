@@ -3,7 +3,6 @@
 
 use crate::Lender;
 use crate::collateral::{Haircut, Pledge};
-use crate::defaults::WriteOff;
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::{Outcome, SALE_BAND_PPM, SALE_COST_PPM, WrittenOff};
 use kestrel_example_messages::vault::Recovered;
@@ -40,9 +39,7 @@ impl Lender<'_> {
             require(was_forestalled, COVERED);
             return Outcome::default();
         }
-        let outcome = self.act_on(&self.pool.debt(borrower)).unwrap_or_else(|| abort(COVERED));
-        self.share_write_offs();
-        outcome
+        self.act_on(&self.pool.debt(borrower)).unwrap_or_else(|| abort(COVERED))
     }
 
     /// Gives none if the loan calls for nothing.
@@ -151,8 +148,6 @@ impl Lender<'_> {
             if loan.defaulted {
                 self.record_default(debt.account, amount);
             }
-            let (drawn, is_default) = (loan.drawn, loan.defaulted);
-            self.write_offs.borrow_mut().push(WriteOff { amount, drawn, is_default });
             emit(&WrittenOff { borrower: debt.account, amount });
         }
         self.pool.book(debt, Loan { units: self.pool.units_after(debt, amount), ..loan }, 0, || ())

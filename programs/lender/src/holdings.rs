@@ -1,9 +1,9 @@
 //! Each supplier's shares, and its part in the defaults.
 
 use crate::defaults::{self, Claims};
+use crate::leavers::Leaver;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use core::ops::Range;
 use kestrel_program::math::{Round, mul_div};
 use kestrel_program::storage::Map;
 use kestrel_program::{AccountId, Atoms, require};
@@ -31,6 +31,7 @@ impl Holding {
             claims.catch_up(defaults, shares);
             self.claims.catch_up(defaults, self.shares);
             self.claims.add(claims.at_each().map(part));
+            self.claims.left.extend(claims.left.iter().map(|it| (it.0, it.1.part(*own, all))));
             self.shares += part(shares);
             false
         });
@@ -81,10 +82,7 @@ pub fn give_back(returned: &[(AccountId, i128)]) -> i128 {
     returned.iter().map(|it| it.1).sum()
 }
 
-/// Counts shares that a supplier no longer holds in the newest defaults, which are at these places.
-pub fn add_to_defaults(supplier: AccountId, places: Range<usize>, shares: i128) {
-    HOLDINGS.update(&supplier, |holding| {
-        holding.claims.catch_up(places.start, holding.shares);
-        holding.claims.catch_up(places.end, holding.shares + shares);
-    });
+/// Gives a leaver its part in the default at this place.
+pub fn add_to_default(place: u8, leaver: &Leaver) {
+    HOLDINGS.update(&leaver.account, |holding| holding.claims.left.push((place, *leaver)));
 }

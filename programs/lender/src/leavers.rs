@@ -2,13 +2,12 @@
 //!
 //! They were paid at the low price, so nobody who stays pays for them. If the price recovers, their
 //! money needed fewer shares, and they get the others back. That ends at the price which counts every
-//! loan in full, so money that has left earns no interest. Nor does it bear a loan that is drawn later.
+//! loan in full, so money that has left earns no interest. Nothing is lent while one waits.
 //!
 //! Every valuation visits them all, so there are only so many places. Those who find none share one, as a
 //! *group*, which counts as one supplier. It is paid somewhat under the price, so that others can join
 //! on the same terms while that moves, and gets its shares back only at the end.
 
-use crate::defaults::WriteOff;
 use crate::holdings;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,7 +15,7 @@ use kestrel_example_messages::lender::{GROUPS_MAX, LEAVERS_MAX};
 use kestrel_program::math::{Round, checked_mul_div, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::storage::Cell;
-use kestrel_program::{AccountId, Atoms, Context};
+use kestrel_program::{AccountId, Atoms};
 
 const LEAVERS: Cell<Vec<Leaver>> = Cell::new(b'e');
 /// How many groups there have been.
@@ -31,17 +30,13 @@ const OLDER_GROUP_PPM: u32 = 800_000;
 const PAYMENT_MIN: Atoms = 1_000;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Leaver {
-    account: AccountId,
+pub struct Leaver {
+    pub account: AccountId,
     paid: Atoms,
     /// The shares that it has given for that.
     shares: i128,
     /// Those that it would have given with every loan counted in full.
     least: i128,
-    /// When it last left.
-    time: u64,
-    /// Whether it has borne a default, in whose recovery no newcomer to a group may share.
-    has_borne: bool,
 }
 
 impl Leaver {
@@ -54,16 +49,20 @@ impl Leaver {
         price.shares_worth(self.paid, Round::Up).max(self.least)
     }
 
-    /// What it gets if every loan counts in full.
-    fn still_due(&self) -> Atoms {
-        mul_div(self.paid, self.shares - self.least, self.least.max(1), Round::Down)
+    /// The shares that it gets back at this price.
+    pub fn due(&self, price: SharePrice) -> i128 {
+        (self.shares - self.needs(price)).max(0)
     }
 
-    fn expect(&mut self, to_come: Atoms) {
-        self.least = mul_div(self.paid, self.shares, (self.paid + to_come).max(1), Round::Up);
+    /// One member's part of a group.
+    pub fn part(&self, own: i128, all: i128) -> Self {
+        let part = |amount, round| mul_div(amount, own, all, round);
+        let (paid, least) = (part(self.paid, Round::Up), part(self.least, Round::Up));
+        Self { paid, least, shares: part(self.shares, Round::Down), ..*self }
     }
 }
 
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Leavers(Vec<Leaver>);
 
 impl Leavers {
@@ -71,12 +70,22 @@ impl Leavers {
         Self(LEAVERS.get().unwrap_or_default())
     }
 
+    pub fn all(&self) -> &[Leaver] {
+        &self.0
+    }
+
     pub fn are_waiting() -> bool {
-        LEAVERS.get_at_boundary().is_some_and(|it| !it.is_empty())
+        LEAVERS.get().is_some_and(|it| !it.is_empty())
     }
 
     /// The price of a share in these assets, once the leavers have what is theirs at that price.
-    pub fn price(&self, mut assets: Atoms, mut shares: i128) -> SharePrice {
+    pub fn price(&self, assets: Atoms, shares: i128) -> SharePrice {
+        let (assets, shares) = self.solve(assets, shares);
+        SharePrice::of_ledger(assets, shares)
+    }
+
+    /// The same, as money for so many shares.
+    pub fn solve(&self, mut assets: Atoms, mut shares: i128) -> (Atoms, i128) {
         // Between two prices a leaver counts as if it had brought its money back.
         let mut steps = Vec::with_capacity(2 * self.0.len());
         for &Leaver { paid, shares, least, .. } in &self.0 {
@@ -89,10 +98,18 @@ impl Leavers {
             }
             (assets, shares) = (assets + paid, shares + given);
         }
-        SharePrice::of_ledger(assets, shares)
+        (assets, shares)
     }
 
-    /// Gives who gets how many shares back at this price. If it is final, nobody gets more later.
+    /// Ends all waiting, and gives those who had more to come.
+    pub fn take(&mut self) -> Self {
+        if !self.0.is_empty() {
+            LEAVERS.set(&Vec::new());
+        }
+        core::mem::take(self)
+    }
+
+    /// Gives who gets how many shares back at this price. If it is final, [`Self::take`] follows.
     pub fn settle(&mut self, price: SharePrice, is_final: bool) -> Vec<(AccountId, i128)> {
         let (mut returned, count) = (Vec::new(), self.0.len());
         self.0.retain_mut(|leaver| {
@@ -107,7 +124,7 @@ impl Leavers {
                 returned.push((leaver.account, leaver.shares - needed));
                 leaver.shares = needed;
             }
-            !is_final && leaver.shares > leaver.least
+            leaver.shares > leaver.least
         });
         if !returned.is_empty() || self.0.len() < count {
             LEAVERS.set(&self.0);
@@ -117,11 +134,7 @@ impl Leavers {
 
     /// The shares that groups would get back at this price, and have yet to.
     pub fn due_to_groups(&self, price: SharePrice) -> i128 {
-        self.groups().map(|it| (it.shares - it.needs(price)).max(0)).sum()
-    }
-
-    pub fn has_groups(&self) -> bool {
-        self.groups().next().is_some()
+        self.groups().map(|it| it.due(price)).sum()
     }
 
     fn groups(&self) -> impl Iterator<Item = &Leaver> {
@@ -132,15 +145,15 @@ impl Leavers {
     /// there was room.
     pub fn admit(
         &mut self,
-        context: &Context,
+        sender: AccountId,
         paid: Atoms,
         shares: i128,
         full: SharePrice,
     ) -> bool {
         let has_room = self.0.len() - self.groups().count() < LEAVERS_MAX
-            || self.0.iter().any(|it| it.account == context.sender);
+            || self.0.iter().any(|it| it.account == sender);
         if has_room {
-            self.note(context.sender, context.time, (paid, shares), full);
+            self.note(sender, (paid, shares), full);
         }
         has_room
     }
@@ -148,13 +161,13 @@ impl Leavers {
     /// The same in a group, for shares of this value. Gives what they are paid, if there was room.
     pub fn admit_to_group(
         &mut self,
-        context: &Context,
+        sender: AccountId,
         value: Atoms,
         shares: i128,
         full: SharePrice,
     ) -> Option<Atoms> {
         let offer = |it: &Leaver| (mul_div(it.paid, shares, it.shares, Round::Down), it.account);
-        let offers = self.groups().filter(|it| !it.has_borne).map(offer);
+        let offers = self.groups().map(offer);
         let has_room = self.groups().count() < GROUPS_MAX;
         let least = if has_room { ppm(value, OLDER_GROUP_PPM, Round::Down) } else { 0 };
         let (paid, group) = match offers.filter(|it| (least..=value).contains(&it.0)).max() {
@@ -166,74 +179,18 @@ impl Leavers {
             None => return None,
         };
         (paid >= PAYMENT_MIN).then(|| {
-            self.note(group, context.time, (paid, shares), full);
-            holdings::join_group(context.sender, group, shares);
+            self.note(group, (paid, shares), full);
+            holdings::join_group(sender, group, shares);
             paid
         })
     }
 
-    fn note(
-        &mut self,
-        account: AccountId,
-        time: u64,
-        (paid, shares): (Atoms, i128),
-        full: SharePrice,
-    ) {
+    fn note(&mut self, account: AccountId, (paid, shares): (Atoms, i128), full: SharePrice) {
         let place = self.0.iter().position(|it| it.account == account).unwrap_or(self.0.len());
         self.0.resize(self.0.len().max(place + 1), Leaver { account, ..Leaver::default() });
         let (it, least) = (&mut self.0[place], full.shares_worth(paid, Round::Up).min(shares));
         (it.paid, it.shares, it.least) = (it.paid + paid, it.shares + shares, it.least + least);
-        it.time = time;
         LEAVERS.set(&self.0);
-    }
-
-    /// How many left before this time.
-    pub fn before(&self, time: u64) -> usize {
-        self.0.iter().filter(|it| it.time < time).count()
-    }
-
-    /// A default takes from those who left after the loan was drawn, as far as they had anything to come.
-    /// Gives the shares with which each bears it, beside the pool's. What it has borne is no longer to come.
-    pub fn bear(&mut self, write_off: WriteOff, pool_shares: i128) -> Vec<(AccountId, i128)> {
-        let ((loss, shares), mut parts) = (self.fall(write_off, pool_shares), Vec::new());
-        for it in &mut self.0 {
-            let (most, least) = (it.still_due(), it.least);
-            if it.time < write_off.drawn {
-                // The prices between which it gets shares back fall with the pool's.
-                let fall = mul_div(loss, it.shares, shares, Round::Down);
-                it.paid = (it.paid - fall).max(1);
-                it.expect(most);
-            } else if write_off.is_default {
-                it.expect((most - mul_div(loss, it.shares, shares, Round::Up)).max(0));
-                (it.least, it.has_borne) = (it.least.max(least), true);
-                let part = mul_div(most, shares, loss.max(1), Round::Down).min(it.shares);
-                parts.push((it.account, part));
-            }
-        }
-        if !self.0.is_empty() {
-            LEAVERS.set(&self.0);
-        }
-        parts
-    }
-
-    /// What a write-off takes off the price: this much money, for so many shares.
-    fn fall(
-        &self,
-        WriteOff { mut amount, drawn, .. }: WriteOff,
-        mut shares: i128,
-    ) -> (Atoms, i128) {
-        let mut bearers = Vec::with_capacity(self.0.len());
-        for it in self.0.iter().filter(|it| it.time >= drawn) {
-            let most = it.still_due();
-            insert(&mut bearers, rank(most, it.shares), (most, it.shares));
-            shares += it.shares;
-        }
-        for (_, (most, given)) in bearers {
-            if most < mul_div(amount, given, shares, Round::Down) {
-                (amount, shares) = (amount - most, shares - given);
-            }
-        }
-        (amount, shares)
     }
 }
 

@@ -23,10 +23,8 @@ mod pool;
 mod suppliers;
 mod valuing;
 
-use alloc::vec::Vec;
 use collateral::Haircut;
-use core::cell::{Cell, RefCell};
-use defaults::WriteOff;
+use core::cell::Cell;
 use kestrel_example_messages::Input;
 use kestrel_example_messages::lender::{
     CREDIT_LINES_MAX, Collateral, Command, Credit, Outcome, SALE_COST_PPM, Terms,
@@ -95,12 +93,10 @@ struct Lender<'a> {
     pool: Pool,
     /// Found once, and again after a sale. With none found, the vault is asked for no price.
     haircut: Cell<Option<Option<Haircut>>>,
-    /// Those that are yet to be shared with earlier leavers.
-    write_offs: RefCell<Vec<WriteOff>>,
 }
 
 impl<'a> Lender<'a> {
     fn new(context: &'a Context, terms: Terms, pool: Pool) -> Self {
-        Self { context, terms, pool, haircut: Cell::new(None), write_offs: RefCell::default() }
+        Self { context, terms, pool, haircut: Cell::new(None) }
     }
 }

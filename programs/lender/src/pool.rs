@@ -44,8 +44,6 @@ pub struct Loan {
     pub pledged: i128,
     /// When its credit must be repaid.
     pub due: u64,
-    /// When it was last drawn on, and so found sound, if leavers were waiting then. Otherwise 0.
-    pub drawn: u64,
     /// Whether its credit line was found dead. That is for good.
     pub defaulted: bool,
 }

@@ -35,8 +35,8 @@ impl Lender<'_> {
         if !pool.is_dust(pool.doubt()) {
             let full_price = pool.full_price();
             // A leaver who names its least amount may give up the rest.
-            if !pool.leavers.admit(self.context, value, shares, full_price) && min_amount <= 0 {
-                value = (pool.leavers.admit_to_group(self.context, value, shares, full_price))
+            if !pool.leavers.admit(supplier, value, shares, full_price) && min_amount <= 0 {
+                value = (pool.leavers.admit_to_group(supplier, value, shares, full_price))
                     .unwrap_or_else(|| abort("too many have left while loans are in doubt"));
             }
         }

@@ -5,7 +5,7 @@ use crate::enforcing::FORESTALLED;
 use crate::ladder::{self, Secured};
 use crate::leavers::Leavers;
 use crate::pool::Totals;
-use crate::{Lender, holdings};
+use crate::{Lender, defaults, holdings};
 use kestrel_example_messages::lender::Credit;
 use kestrel_program::Atoms;
 use kestrel_program::math::{Round, mul_div, ppm};
@@ -50,9 +50,9 @@ impl Valuation {
         SharePrice::of_ledger(self.assets - self.doubt(), self.shares + self.due_to_groups)
     }
 
-    /// With every loan counted in full.
+    /// With every loan counted in full, and the write-offs that are open.
     pub fn full_price(&self) -> SharePrice {
-        self.leavers.price(self.assets, self.shares)
+        self.leavers.price(self.assets + defaults::open().unwrap_or(0), self.shares)
     }
 }
 
@@ -61,7 +61,6 @@ impl Lender<'_> {
     /// any recovery.
     pub fn value(&self) -> Valuation {
         let uncovered = self.review_lines();
-        self.share_write_offs();
         let Totals { idle, debt_units, shares, secured } = self.pool.totals();
         let (shortfall, unpriced) = match (secured.shares > 0).then(|| self.try_haircut()) {
             None => (0, 0),
@@ -77,6 +76,9 @@ impl Lender<'_> {
         if returned > 0 {
             self.pool.swap(0, returned);
             pool.shares += returned;
+        }
+        if is_final {
+            defaults::close_open(assets - pool.doubt(), pool.shares, pool.leavers.take());
         }
         pool.due_to_groups = pool.leavers.due_to_groups(price);
         pool

@@ -8,6 +8,8 @@ use kestrel_examples::lender::{
 use kestrel_program_test::*;
 use rand::{Rng, SeedableRng};
 
+const WAITING: &str = "nothing is lent while suppliers who have left wait for shares";
+
 /// Two suppliers of 1,000,000, and a loan of 50,000 on a pledge of 100,000 that is long 200 lots.
 fn secured() -> (World, AccountId) {
     let mut world = World::secured();
@@ -232,10 +234,7 @@ fn those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay() {
         let gas = Gas(10_000_000);
         let refused =
             world.venue.run(world.alice, Call { gas_limit: gas, late_gas_limit: gas, ..borrow });
-        assert_eq!(
-            refused.outcome,
-            Err(Revert::Aborted("too many suppliers wait for shares".into()))
-        );
+        assert_eq!(refused.outcome, Err(Revert::Aborted(WAITING.into())));
         let mark = random.random_range(750..850);
         world.move_mark(mark);
         world.bid(4_000, mark);
@@ -317,50 +316,78 @@ fn money_that_has_left_bears_no_loan_that_is_made_after_the_doubt() {
 }
 
 #[test]
-fn nor_one_that_is_made_during_it() {
-    for is_repaid in [true, false] {
-        let mut world = World::new();
-        let [short, runner] = [(); 2].map(|()| world.venue.open_account(RICH));
-        world.open_secured_pool(&[short, runner]);
-        let leaver = world.new_supplier(1_000_000);
-        world.run(short, Command::Borrow { amount: 500_000 });
-        world.drain(short, 300_000);
-        assert_about(world.withdraw_all(leaver), 900_000);
-        world.run(runner, Command::Borrow { amount: 400_000 });
-        world.drain(runner, 0);
-        assert_about(world.value(world.supplier), 500_000);
-        assert_about(world.value(leaver), 0);
-        if !is_repaid {
-            world.drain(short, 0);
-            assert_about(world.value(world.supplier), 200_000);
-        }
-        let payer = if is_repaid { short } else { runner };
-        world.venue.admin(Admin::Deposit { account: payer, amount: RICH });
-        world.run(payer, Command::Repay);
-        assert_about(world.value(leaver), if is_repaid { 100_000 } else { 0 });
-        assert_about(world.value(world.supplier), 600_000);
-    }
-}
-
-#[test]
-fn nor_a_secured_one() {
+fn and_none_is_made_while_it_waits() {
     let mut world = World::new();
-    let short = world.venue.open_account(RICH);
-    world.open_secured_pool(&[short]);
+    let [short, runner] = [(); 2].map(|()| world.venue.open_account(RICH));
+    world.open_secured_pool(&[short, runner]);
     let leaver = world.new_supplier(1_000_000);
+    world.pledge(world.alice, 100_000);
     world.run(short, Command::Borrow { amount: 500_000 });
     world.drain(short, 300_000);
     assert_about(world.withdraw_all(leaver), 900_000);
-    world.pledge(world.alice, 100_000);
-    world.vault_buys(200);
-    world.run(world.alice, Command::Borrow { amount: 50_000 });
-    world.move_mark(600);
-    world.bid(200, 600);
-    world.enforce(world.maker, world.alice);
+    for borrower in [runner, world.alice] {
+        assert_eq!(world.abort_message(borrower, Command::Borrow { amount: 40_000 }), WAITING);
+    }
     world.venue.admin(Admin::Deposit { account: short, amount: RICH });
     world.run(short, Command::Repay);
+    world.run(world.alice, Command::Borrow { amount: 40_000 });
     assert_about(world.value(leaver), 100_000);
-    assert_about(world.value(world.supplier), 970_000);
+    assert_about(world.value(world.supplier), 1_000_000);
+}
+
+/// Lines dip, die and repay any part, in any order, while suppliers leave. Whoever was paid more than a
+/// share comes to keeps that, and any shares that came back. All others end with the same.
+#[test]
+fn a_leaver_has_a_part_in_repayments_only_beyond_what_it_was_paid() {
+    for seed in 0..60 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::new();
+        let lines = [(); 3].map(|()| world.venue.open_account(RICH));
+        world.open_secured_pool(&lines);
+        let leavers = [(); 4].map(|()| world.new_supplier(1_000_000));
+        lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 300_000 }));
+        let leave_with = |world: &mut World, line, left| {
+            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+            world.drain(line, left);
+        };
+        let repay = |world: &mut World, line, most| {
+            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
+            let call = lender::call(world.pool, Command::Repay, Load::default());
+            let grant = Grant { spend: Atoms(most), ..call.grant };
+            output::<Outcome>(&world.venue.run(line, Call { grant, ..call })).amount
+        };
+        match seed % 3 {
+            0 => crowd_out(&mut world, |it| it.drain(lines[0], 160_000)),
+            _ => world.drain(lines[0], 160_000),
+        }
+        let (mut repaid, mut floors) = (0, vec![world.withdraw_all(leavers[0])]);
+        for &leaver in &leavers[1..] {
+            let line = lines[random.random_range(1..3)];
+            if random.random() {
+                repaid += repay(&mut world, line, random.random_range(1..70_000));
+            }
+            leave_with(&mut world, line, [0, 160_000, 250_000, 400_000][random.random_range(0..4)]);
+            floors.push(world.withdraw_all(leaver));
+        }
+        lines.iter().for_each(|&line| leave_with(&mut world, line, 0));
+        world.value(world.supplier);
+        for line in lines {
+            repaid +=
+                repay(&mut world, line, [1, 100_000, 250_000, 300_000][random.random_range(0..4)]);
+        }
+        let stayed = world.value(world.supplier);
+        let ends =
+            Vec::from_iter(leavers.iter().zip(&floors).map(|(it, paid)| paid + world.value(*it)));
+        let case = format!("seed {seed}: {floors:?} came to {ends:?}, beside {stayed}");
+        for (at, (end, &paid)) in ends.iter().zip(&floors).enumerate() {
+            // A group has no shares back before the end.
+            let best = if seed % 3 == 0 { paid } else { *floors[at..].iter().max().unwrap() };
+            let right = stayed.max(paid + (best - paid) * stayed / best);
+            assert!((end - right).abs() <= 10, "{case}");
+        }
+        let (all, right) = (stayed + ends.iter().sum::<i128>(), 5_000_000 - 900_000 + repaid);
+        assert!((all - right).abs() <= 300, "{case}: {all} of {right}");
+    }
 }
 
 #[test]
