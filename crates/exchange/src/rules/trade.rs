@@ -130,7 +130,11 @@ impl Engine {
         let near = if shrinks { market.terms().backstop.max(NEAR_THE_MARK) } else { NEAR_THE_MARK };
         let is_near = loss <= math::share(market.value(bought.abs(), market.mark), near);
         // Or an account could reopen again and again what it gives away by closing.
-        let is_spared = shrinks || doubt <= Atoms::ZERO || self.predates_doubt(party, pool);
+        let is_spared = shrinks
+            || doubt <= Atoms::ZERO
+            || self.predates_doubt(party, pool)
+                && (self.doubted_positions(pool).all(|it| self.trust(it.1) == Trust::Jumping)
+                    || self.keeps_backstop(party, deal, loss + fee + doubt));
         let doubt = if is_near && is_spared { doubt.min(Atoms::ZERO) } else { doubt };
         if party.is_resting() {
             let cost = loss + fee + doubt;
@@ -149,7 +153,9 @@ impl Engine {
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
         // A doubted position may yet save a pool in deficit, but not once it is closed.
         let may_recover = || self.is_trusted(deal.market) && !self.judge(pool).is_bankrupt();
-        loss + fee <= standing.cushion(market, held, deal.lots)
+        // What stays must be backed as well as before, by either margin.
+        let cushions = [Standing::cushion, Standing::cushion_3];
+        cushions.iter().all(|cushion| loss + fee <= cushion(&standing, market, held, deal.lots))
             && (standing.equity >= Atoms::ZERO || may_recover())
     }
 
@@ -160,6 +166,16 @@ impl Engine {
                 .any(|it| it.1.risk.doubted_after.is_none_or(|last| id <= last))
         };
         party.is_resting() && party.order_id.is_some_and(is_before)
+    }
+
+    /// Whether a pool has its backstop margin after a fill that costs so much. A close may give
+    /// that away, so only a doubt that is over within seconds can do without it.
+    fn keeps_backstop(&mut self, party: &Party, deal: &Deal, cost: Atoms) -> bool {
+        let before = self.solvency(self.pool_of(party.stake));
+        let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
+        let margin =
+            |lots: i64| math::share(market.value(lots.abs(), market.mark), market.terms().backstop);
+        before.equity - cost >= before.backstop - margin(held) + margin(held + party.bought(deal))
     }
 
     /// A resting order's fill takes nothing from the cross pool, so maintenance margin is enough.

@@ -245,7 +245,7 @@ impl Standing {
         self.cushion_by((self.backstop, market.terms().backstop), market, held, closed)
     }
 
-    /// The same by maintenance margin, as the frozen rules have it.
+    /// The same by maintenance margin. It binds an owner's fills too, and is all that the frozen rules have.
     pub fn cushion_3(&self, market: &Market, held: Lots, closed: Lots) -> Atoms {
         self.cushion_by((self.maintenance, market.terms().maintenance), market, held, closed)
     }

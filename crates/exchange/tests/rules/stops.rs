@@ -241,8 +241,14 @@ fn a_wrong_price_in_a_halted_market_fails_no_pool_by_its_margin() {
 
 #[test]
 fn an_order_from_after_a_halt_opens_nothing_on_money_that_the_halt_holds_back() {
-    for is_from_before in [true, false] {
-        let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[2_500_000, RICH]);
+    // The halt holds 2,500,000 back. Only the larger deposit then has its backstop margin.
+    for (deposit, is_from_before, held) in [
+        (2_750_000, true, -200),
+        (2_750_000, false, 0),
+        (2_500_000, true, 0),
+        (2_500_000, false, 0),
+    ] {
+        let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[deposit, RICH]);
         desk.script(
             "2 sell 10000@1000 m1\n 1 buy 10000@1000 m1\n 2 sell 200@1000\n 1 buy 200@1000",
         );
@@ -252,7 +258,7 @@ fn an_order_from_after_a_halt_opens_nothing_on_money_that_the_halt_holds_back() 
         desk.close(100);
         desk.script(if is_from_before { "close" } else { offer });
         desk.script("1 sell 200@990 reduce #2\n 2 buy 400@1000 ioc");
-        assert_eq!(desk.held(1), if is_from_before { -200 } else { 0 });
+        assert_eq!(desk.held(1), held, "{deposit} {is_from_before}");
     }
 }
 

@@ -239,3 +239,39 @@ fn where_the_cushion_is_capped_a_takeover_and_a_sale_still_cost_the_fund_nothing
         }
     }
 }
+
+#[test]
+fn closing_one_position_gives_away_none_of_anothers_maintenance_margin() {
+    for (price, is_sold) in [(967, false), (979, true)] {
+        let terms = MarketTerms {
+            leverage_max: 50,
+            maintenance: Ppm(15_000),
+            backstop: Ppm(10_000),
+            ..FREE
+        };
+        let mut desk = Desk::new(terms, &[1_000; 2], &[73_400, RICH]);
+        let terms = MarketTerms {
+            leverage_max: 3,
+            maintenance: Ppm(200_000),
+            backstop: Ppm(20_000),
+            ..FREE
+        };
+        desk.admin(Admin::SetTerms { market: MarketId(1), terms });
+        for (market, leverage) in [(MarketId(0), 50), (MarketId(1), 3)] {
+            desk.apply(1, Op::SetLeverage { market, leverage, mode: MarginMode::Cross });
+        }
+        desk.script("2 sell 2000@1000\n 1 buy 2000@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1");
+        desk.script(&format!("2 buy 2000@{price}\n 1 sell 2000@{price} ioc"));
+        assert_eq!(desk.held(1) == 0, is_sold, "at {price}");
+    }
+}
+
+#[test]
+fn quotes_from_before_a_halt_open_nothing_that_its_worst_price_leaves_without_a_backstop() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH]);
+    desk.script("2 sell 400@1000 m1\n 1 buy 400@1000 m1\n 1 buy 1500@999 #1\n close");
+    desk.set_status(1, MarketStatus::Halted);
+    desk.script("close\n 2 sell 1500@999 ioc\n 2 buy 1500@981");
+    desk.apply(1, op("sell 1500@981 ioc"));
+    assert_eq!(desk.account(1).equity, Atoms(100_000));
+}

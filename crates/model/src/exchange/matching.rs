@@ -280,8 +280,12 @@ impl Exchange {
             !self.is_trusted(*id)
                 && order.is_some_and(|it| it.id <= market.doubted_after.unwrap_or(it.id))
         };
-        let is_spared =
-            only_shrinks || self.account(party.who).wallet.positions(pool).iter().any(is_older);
+        let held = self.account(party.who).wallet.positions(pool);
+        let soon_ends =
+            held.iter().all(|id| matches!(self.trust(*id), Trust::Fresh | Trust::Jumping));
+        let is_spared = only_shrinks
+            || held.iter().any(is_older)
+                && (soon_ends || after.equity - doubt(pool) >= after.backstop);
         let near_doubt = if is_near && is_spared { doubt(pool).min(0) } else { doubt(pool) };
         let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial
@@ -291,7 +295,11 @@ impl Exchange {
                 && sure >= after.maintenance;
         if only_shrinks {
             let sure = Health { equity: before.equity - near_doubt, ..before };
-            let cushion = sure.cushion(after.backstop, market.1.value(deal.lots, market.1.mark));
+            let value = market.1.value(deal.lots, market.1.mark);
+            let by_maintenance = Health { backstop: sure.maintenance, ..sure };
+            let cushion = sure
+                .cushion(after.backstop, value)
+                .min(by_maintenance.cushion(after.maintenance, value));
             let is_solvent = match self.is_trusted(deal.market) {
                 true => !self.is_bankrupt(party.who, pool),
                 false => sure.equity >= 0,
