@@ -128,3 +128,15 @@ fn shares_that_were_paid_ahead_share_in_no_risk_that_is_taken_later() {
     world.venue.set_mark(MarketId(1), Ticks(1_200));
     assert!((world.worth(world.bob) - bobs * (equity + 4_000) / equity).abs() <= 2);
 }
+
+#[test]
+fn an_advance_counts_for_no_more_than_its_shares_are_worth() {
+    let (mut world, alices, _) = two_holders(-25);
+    set_status(&mut world, MarketStatus::Halted);
+    world.redeem(world.alice, alices / 2);
+    world.venue.set_mark(world.market, Ticks(2_900));
+    set_status(&mut world, MarketStatus::Open);
+    let shown = world.worth(world.bob);
+    world.run(world.alice, Command::Collect);
+    assert!((world.worth(world.bob) - shown).abs() <= 1, "{shown}");
+}

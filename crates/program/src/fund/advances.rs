@@ -60,6 +60,7 @@ impl Fund<'_> {
         WAITING.update(&sender, |it| *it = (it.0 + shares, cohort.number));
         cohort.shares += shares;
         OPEN.set(&cohort);
+        state.ahead = cohort.shares.into();
         state.advanced += mul_div(cohort.owed_rate, shares, SOME_SHARES, Round::Up);
 
         self.count_losses(&mut state.budget, now, now.assets());
@@ -95,6 +96,14 @@ impl Fund<'_> {
     }
 }
 
+/// The price that settling the advances would leave. They count for no more than their shares are worth.
+pub(super) fn price(state: &State, assets: Num) -> Price {
+    let covered = Price::new(assets + state.advanced, state.shares);
+    let is_short = covered.value(state.ahead).below(state.advanced);
+    let shares = state.shares - is_short.select(state.ahead, 0);
+    Price::new(assets + is_short.select(0, state.advanced), shares)
+}
+
 /// Destroys the shares that the advances are worth, if the fund now has a price. That leaves it as it is.
 pub(super) fn settle(state: &mut State, now: Figures) {
     if rarely(state.advanced.above(0) & now.is_sure()) {
@@ -103,6 +112,7 @@ pub(super) fn settle(state: &mut State, now: Figures) {
         let destroyed = price.shares_worth(state.advanced, Round::Up).get().min(shares);
         SETTLED.set(&number, &(shares, shares - destroyed));
         OPEN.set(&Cohort { number: number + 1, ..Cohort::default() });
-        (state.shares, state.advanced) = (state.shares - destroyed, 0.into());
+        (state.shares, state.advanced, state.ahead) =
+            (state.shares - destroyed, 0.into(), 0.into());
     }
 }

@@ -22,6 +22,8 @@ crate::values! {
         pub(super) unclosed: Num,
         /// What leavers owe for money that they were paid ahead. Their shares still count.
         pub(super) advanced: Num,
+        /// Those shares.
+        pub(super) ahead: Num,
     }
 
     /// What a redemption did.
@@ -74,7 +76,7 @@ impl State {
 impl Fund<'_> {
     /// What a share is worth at the marks of this moment. It is refused while they are in doubt.
     pub fn price(&self, state: &State) -> Price {
-        Price::new(risk::measure().assets() + state.advanced, state.shares)
+        super::advances::price(state, risk::measure().assets())
     }
 
     /// The account and its assets, once the losses since the last call are counted. It is refused
