@@ -7,7 +7,7 @@ that it already had. The official SDK never connects again. A stranger who subsc
 
 **Cause.** A subscription's first queries ran all at once, outside the limit on reads, and any failure of theirs closed the socket. Native subscriptions were refused once 50,000 reads waited, whoever's they were.
 
-**Fix.** A subscription that has not begun has missed nothing, so it tries again for as long as the venue is busy or away. Only 128 read their snapshots at once, and 64 have a coin or cursor checked.
+**Fix.** A subscription that has not begun has missed nothing, so it tries again for as long as the venue is busy or away. Only 128 read their snapshots at once, and 64 have a coin or cursor checked. A stranger can take only the latter places.
 A native connection's first stream is always taken: connections are limited anyway, and `Client` gives each stream its own, in every release.
 
 An independent test of that found that `userEvents`, which has no snapshot, then missed the removals of its wait: just those of the first blocks after an outage. It now begins its stream at the first of them.

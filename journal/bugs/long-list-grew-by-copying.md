@@ -20,6 +20,9 @@ Two replies that are equal are also no longer copied to find what they share. Wi
 
 A query also kept every reply of every round, and a crowded machine needs more rounds. Of those with over 5,000 rows it now keeps only the last when a round ends.
 
+Ten more runs on a crowded machine took 52 to 56 MB, and one 98. With every replica paused at random, to force rounds, six took 54 to 102 MB. Eight reads in a row then reached 197 MB, after some had used up their
+time and failed. The allocator gives nothing back, and has up to a third of the process's size ready in advance, so the peak counts more than the query holds. The test's 144 MB is therefore no proven bound.
+
 ## Test
 
 The one that found it, unchanged, and `large_replies_do_not_pile_up_with_the_rounds`.

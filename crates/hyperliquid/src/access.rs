@@ -144,6 +144,10 @@ impl Caller {
         }
     }
 
+    pub fn reads_accounts(&self) -> bool {
+        self.reach() != Scope::Named
+    }
+
     /// The accounts among which it may look for an address.
     fn reach(&self) -> Scope {
         match &self.sight {

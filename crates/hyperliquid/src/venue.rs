@@ -207,13 +207,6 @@ impl Venue {
         }
     }
 
-    /// The last block in which an action could run without naming its account, once none can.
-    pub fn names_needed_after(&self) -> Result<BlockNumber> {
-        let pulses = self.handle.status().replicas.into_iter().filter_map(|it| Some(it.1?.pulse));
-        let since = pulses.filter(|it| it.rules.shares_addresses()).map(|it| it.rules_since).min();
-        Ok(since.ok_or(ClientError::Read(QueryError::Unavailable.into()))?.block())
-    }
-
     /// A turn at the gateway's memory.
     pub async fn long_list_turn(&self) -> Result<OwnedSemaphorePermit> {
         turn_at(&self.long_lists).await

@@ -68,10 +68,20 @@ impl Ids {
     }
 
     fn appear_in(self, answer: &Update) -> bool {
+        self.appear_from(0, answer)
+    }
+
+    fn mark_is_in(self, answer: &Update) -> bool {
+        self.appear_from(Self::RUN - 1, answer)
+    }
+
+    fn appear_from(self, index: u64, answer: &Update) -> bool {
         answer.events.iter().any(|event| match *event {
             Event::Placed { order: Order { client_id: id, .. }, .. }
             | Event::Rejected { client_id: Some(id), .. }
-            | Event::Gone(OrderRef::Id(id)) => (self.first..self.first + Self::RUN).contains(&id.0),
+            | Event::Gone(OrderRef::Id(id)) => {
+                (self.first + index..self.first + Self::RUN).contains(&id.0)
+            }
             _ => false,
         })
     }
@@ -100,6 +110,10 @@ pub async fn answer(
         Err(ApiError::Invalid(message)) => Ok(json!({"status": "err", "response": message})),
         Err(error) => Err(error),
     }
+}
+
+fn has_orders(ops: &[Op]) -> bool {
+    ops.iter().any(|op| matches!(op, Op::Place { .. }))
 }
 
 type Submitted = std::result::Result<Ack, ClientError>;
@@ -164,8 +178,10 @@ impl Checked {
         let hashes = signed.hashes();
         // Parsed JSON can be many times its text, and the signer is not known yet.
         signed.action = Value::Null;
+        // Read first, so that no action is numbered that was not asked for its name.
+        let rules = venue.rules().await?;
         let signer = Signer::of(venue, scope, &signed, &hashes).await?;
-        let ids = Ids::of(&signer.hash, venue.rules().await?);
+        let ids = Ids::of(&signer.hash, rules);
         let batch = Batch::of(venue, signer.key.account, action, ids).await?;
         // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
         // still finds that answer.
@@ -177,7 +193,7 @@ impl Checked {
 
     fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
         let mut ops = self.batch.ops();
-        if self.ids.are_numbered || !ops.iter().any(|op| matches!(op, Op::Place { .. })) {
+        if self.ids.are_numbered || !has_orders(&ops) {
             ops.push(self.ids.mark());
         }
         venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
@@ -187,11 +203,10 @@ impl Checked {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
         let is_another = submitted.as_ref().is_ok_and(|it| !self.ids.appear_in(&it.update));
-        if self.is_recalled && (never_ran(&submitted) || is_another) {
-            return invalid(UNNAMED);
-        }
-        if let (true, Ok(ack)) = (self.is_recalled, &submitted)
-            && ack.head.id.number > venue.names_needed_after()?
+        // Orders have a mark only if their gateway asked for a name, whichever block they ran in.
+        let had_name = |it: &Ack| has_orders(&self.batch.ops()) && self.ids.mark_is_in(&it.update);
+        if self.is_recalled
+            && (never_ran(&submitted) || is_another || submitted.as_ref().is_ok_and(had_name))
         {
             return invalid(UNNAMED);
         }

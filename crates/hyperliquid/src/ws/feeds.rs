@@ -62,6 +62,17 @@ impl Feed {
         }
     }
 
+    fn is_of_user(&self) -> bool {
+        matches!(
+            self,
+            Self::UserEvents { .. }
+                | Self::UserFills { .. }
+                | Self::UserFundings { .. }
+                | Self::UserNonFundingLedgerUpdates { .. }
+                | Self::OrderUpdates { .. }
+        )
+    }
+
     /// Confirms the subscription once nothing later can be missed, then sends until it fails.
     pub async fn run(
         self,
@@ -74,7 +85,7 @@ impl Feed {
         let venue = &caller.api.venue;
         crate::info::check_dex(&subscription)?;
         let mut echo = json!({"method": "subscribe", "subscription": subscription});
-        let has_snapshot = subscription.get("user").is_some();
+        let has_snapshot = self.is_of_user() && caller.reads_accounts();
         let turn = if has_snapshot { Some(caller.api.snapshots.acquire().await) } else { None };
         let confirm = async move |since: Option<Millis>| {
             drop(turn);
