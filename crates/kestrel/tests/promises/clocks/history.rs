@@ -11,6 +11,10 @@ use serde_json::{Value, json};
 const DAY: i64 = 86_400_000;
 
 async fn info(venue: &Venue, body: Value) -> Value {
+    info_with(200, venue, body).await
+}
+
+async fn info_with(status: u16, venue: &Venue, body: Value) -> Value {
     let url = format!("http://{}/info", venue.cluster.config().gateways[0].http);
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let ask = async || {
@@ -18,7 +22,7 @@ async fn info(venue: &Venue, body: Value) -> Value {
         Some(reply).filter(|it| it.status() != 503)
     };
     let reply = until("an answer", ask).await;
-    assert_eq!(reply.status(), 200, "{body}");
+    assert_eq!(reply.status(), status, "{body}");
     reply.json().await.unwrap()
 }
 
@@ -122,7 +126,9 @@ async fn an_old_orders_first_size_has_its_fills_from_after_a_step_back() {
     sell(4).await;
     age_out_fills(&maker, &noisy).await;
     for left in ["0.006", "0.005"] {
-        let open = info(&venue, json!({"type": "openOrders", "user": wallet.address()})).await;
+        // A replace would have left the same records, so the answer cannot claim to be whole.
+        let read = json!({"type": "openOrders", "user": wallet.address()});
+        let open = info_with(206, &venue, read).await;
         assert_eq!([&open[0]["origSz"], &open[0]["sz"]], ["0.01", left]);
         sell(1).await;
     }
