@@ -19,6 +19,9 @@ Files were held against the archive and the notes, and neither knew these blocks
 The state remembers every reference, with its block and its money, and the sum of all movements. So each line of the feed that has a reference is looked up before it is printed, and a feed that
 is read from the venue's beginning must add up to the net deposits. A statement must now lead on to the account's next balance, or to what the state says that it holds.
 
+The first version of the sum failed for ever on a venue of rules 1 that was activated with nothing but a fund, as a further test found. Such a feed opens with the activation's `Lineup`, and is now not summed
+(`money_from_before_the_feed_began_does_not_pass_for_another_runs`). If 0.3.0 activated it there is none, and only `--after` or `--day` reads it.
+
 What lost:
 
 - Setting aside all that a store has when a folder of 0.2.0 is upgraded. That folder may be a replaced disk's or a restore's, whose store is right.

@@ -22,6 +22,8 @@ pub struct Abandoned {
     read: HashSet<Part>,
     /// The markets that only held a number, each with the history that listed it.
     placeholders: HashSet<(HistoryId, MarketId)>,
+    /// The key that was last seen added, and where.
+    last_added: Option<(Moment, AccountId, KeyId)>,
     /// What they tell.
     pub amends: Amends,
     /// If set, only histories before this one count.
@@ -35,8 +37,19 @@ pub struct Abandoned {
 impl Abandoned {
     /// Nothing yet.
     pub fn new(lineage: Lineage, after: BlockId, now: Millis) -> Self {
-        let (read, placeholders, amends, before, settings, blocks) = Default::default();
-        Self { lineage, after, now, read, placeholders, amends, before, settings, blocks }
+        let (read, placeholders, last_added, amends, before, settings, blocks) = Default::default();
+        Self {
+            lineage,
+            after,
+            now,
+            read,
+            placeholders,
+            last_added,
+            amends,
+            before,
+            settings,
+            blocks,
+        }
     }
 
     /// Reads every such file of a store and its cheaper one, in sight or put away. One that is damaged leaves a gap.
@@ -106,7 +119,7 @@ impl Abandoned {
         }
         if matches!(cells.kind()?, RecordKind::Key | RecordKind::Action | RecordKind::Receipt) {
             let event = cells.record()?.event;
-            if !self.is_of_a_placeholder(&event, at.0) {
+            if !self.is_of_a_placeholder(&event, account, at) {
                 self.amends.note_event((account, at), &event, self.now);
                 self.settings.extend(setting(&event));
             }
@@ -114,9 +127,23 @@ impl Abandoned {
         Ok(())
     }
 
-    /// A later backup has the real market of that number, which nobody has settled.
-    fn is_of_a_placeholder(&mut self, event: &Event, history: HistoryId) -> bool {
-        let Event::Administered(admin) = event else { return false };
+    /// An earlier restore used numbers up. A later backup has the real market or key of such a number,
+    /// which nobody has settled or revoked.
+    fn is_of_a_placeholder(&mut self, event: &Event, account: AccountId, at: Moment) -> bool {
+        let history = at.0;
+        let admin = match *event {
+            Event::Administered(ref admin) => admin,
+            // Rules 1 to 3 do it by adding a key and revoking it at once.
+            Event::KeyAdded(key) => {
+                self.last_added = Some((at, account, key));
+                return false;
+            }
+            Event::KeyRevoked(key) => {
+                return history != self.lineage.history()
+                    && self.last_added == Some((at, account, key));
+            }
+            _ => return false,
+        };
         match **admin {
             Admin::ListMarket { ref spec, .. } => {
                 let id = spec.name.strip_prefix(Amends::PLACEHOLDER).and_then(|it| it.parse().ok());

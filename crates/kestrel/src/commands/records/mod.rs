@@ -164,9 +164,12 @@ async fn check_custody_is_whole(
         return Ok(None);
     }
     let has_customers = ask!(client, Query::Venue, Reply::Venue(it) => it).accounts > 1;
+    let mut opens_with_lineup = false;
     let mut first_of = async |kinds| {
         let all = RecordsQuery::new(Subject::Account(AccountId::VENUE), RecordKinds::of(kinds));
         let page = patient_page(client, &RecordsQuery { limit: 1, ..all }, range.follow).await?;
+        opens_with_lineup |=
+            matches!(page.records.first(), Some(Recorded { event: Event::Lineup(_), .. }));
         anyhow::Ok(page.records.first().map(|it| (it.place.block, it.time)))
     };
     let first = first_of(&[RecordKind::Action, RecordKind::Balance]).await?;
@@ -176,7 +179,7 @@ async fn check_custody_is_whole(
             if first != first_of(&[RecordKind::Balance]).await? {
                 // A venue that was activated with nothing but a fund has no balance either.
                 let kinds = [RecordKind::Action, RecordKind::Reference, RecordKind::Insurance];
-                if range.day.is_some() || first != first_of(&kinds).await? {
+                if range.day.is_some() || first != first_of(&kinds).await? || opens_with_lineup {
                     return Ok(None);
                 }
                 return custody::Total::ask(client, range.follow).await.map(Some);

@@ -37,6 +37,16 @@ impl Site {
         self.replace_key(&self.keys[1], Role::Owner).await;
     }
 
+    async fn await_a_restored_historys_records(&self) {
+        let store = self.venue.cluster.records_dir(NodeId(1));
+        let store = store.join(hex::encode(self.venue.cluster.config().id));
+        let has_recorded = |folder: PathBuf| {
+            !folder.ends_with("history-0") && folder.is_dir() && amends::has_tables(&folder)
+        };
+        let folders = || store.read_dir().unwrap().map(|it| it.unwrap().path());
+        until("the amends' records", async || folders().any(has_recorded).then_some(())).await;
+    }
+
     async fn assert_rights_are_gone(&self) {
         assert_eq!(self.viewers().await, Reply::Accounts(Vec::new()));
         assert!(!self.is_let_in(&self.keys[1], Op::Withdraw(Atoms(1).into())).await);
@@ -162,13 +172,7 @@ async fn neither_an_older_folder_nor_an_earlier_backups_history_takes_away_what_
     site.shelve(&[1, 2, 3, 4], "old");
     site.restore(&ALL, "early", &[]).await;
     site.serving(&ALL).await;
-    let store = site.venue.cluster.records_dir(NodeId(1));
-    let store = store.join(hex::encode(site.venue.cluster.config().id));
-    let has_recorded = |folder: PathBuf| {
-        !folder.ends_with("history-0") && folder.is_dir() && amends::has_tables(&folder)
-    };
-    let folders = || store.read_dir().unwrap().map(|it| it.unwrap().path());
-    until("the amends' records", async || folders().any(has_recorded).then_some(())).await;
+    site.await_a_restored_historys_records().await;
     site.shelve(&ALL, "sibling");
 
     let [older, sibling] = ["older-5", "sibling-4"].map(|name| site.path(name));
@@ -195,4 +199,23 @@ async fn a_viewer_that_the_abandoned_folder_has_again_stays_though_the_records_e
     site.restore(&[1, 3, 4, 5], "backup", &[]).await;
     site.serving(&ALL).await;
     assert_eq!(site.viewers().await, Reply::Accounts(vec![AccountId(2)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_whose_number_an_earlier_restore_used_up_works_after_a_later_backups() {
+    let mut site = Site::under(3).await;
+    site.back_up_running(1, "early").await;
+    let bot = KeyFile::generate(AccountId(1));
+    let add = Op::AddKey(KeyGrant { key: bot.public(), role: Role::Owner }.into());
+    site.user(&site.keys[0]).await.run(vec![add]).await;
+    site.back_up_running(1, "late").await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "early", &[]).await;
+    site.serving(&ALL).await;
+    site.await_a_restored_historys_records().await;
+    site.shelve(&ALL, "sibling");
+    site.restore(&ALL, "late", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&bot, Op::Withdraw(Atoms(1).into())).await);
 }

@@ -36,3 +36,25 @@ async fn custody_and_statements_fail_on_a_file_of_another_run_that_no_replica_no
         assert!(said.contains(words), "{said}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_from_before_the_feed_began_does_not_pass_for_another_runs() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.push("--rules=1".into());
+    let mut cluster = kestrel_local::LocalCluster::start(options).unwrap();
+    let file = cluster.config().path().display().to_string();
+    let command = async |line: &str| {
+        kestrel(&Vec::from_iter(line.split(' ').chain(["--cluster", &file]))).await.unwrap()
+    };
+    command("cluster wait").await;
+    command("admin insure 50").await;
+    for id in (1..=5).map(NodeId) {
+        cluster
+            .start_with(NodeName::Replica(id), &[&format!("--rules={}", Rules::NEWEST.0)])
+            .unwrap();
+    }
+    command("cluster wait").await;
+    command("cluster activate").await;
+    command("admin insure 7 --reference later").await;
+    assert!(command("records custody").await.contains("later"));
+}
