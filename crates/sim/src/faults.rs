@@ -16,6 +16,8 @@ use kestrel_types::{
 };
 use std::time::Duration;
 
+pub(crate) const SPOILT_LOG: &str = "fault: damaged log beyond the budget";
+
 #[derive(Clone, Debug)]
 pub(crate) enum Fault {
     /// Each comes back at a time of its own.
@@ -36,6 +38,8 @@ pub(crate) enum Fault {
     Backup,
     Harm(NodeId, Loss, Death),
     FlipBit(NodeId, &'static str),
+    /// Flips a bit in the log whatever the budget says, so the run may end waiting for an operator.
+    SpoilLog(NodeId),
     /// Flips a bit in the archive.
     Rot(NodeId),
     /// Runs a copy of the folder from another path or machine, and leaves the old one there.
@@ -98,6 +102,7 @@ impl Fault {
             Self::Harm(_, Loss::Rollback, _) => "fault: rolled-back disk",
             Self::Harm(_, Loss::OldFolder, _) => "fault: old folder brought back",
             Self::FlipBit(..) => "fault: flipped bit",
+            Self::SpoilLog(_) => SPOILT_LOG,
             Self::Rot(_) => "fault: damaged archive",
             Self::Move(..) => "fault: moved folder",
             Self::ClearMemory(_) => "fault: cleared /dev/shm",
@@ -138,8 +143,6 @@ impl Simulation {
             {
                 return;
             }
-            // A replica sets its data aside three times, and then wants an operator.
-            Fault::Err(..) if self.env.counted("wrong results") >= 3 => return,
             Fault::FillDisk(id, _) if self.hosts[&id].may_drop_history() => return,
             Fault::Rot(id) if !self.rot(id) => return,
             Fault::Harm(id, Loss::OldFolder, death) if self.hosts[&id].left_behind.is_empty() => {
@@ -186,11 +189,11 @@ impl Simulation {
             Fault::MendRestore => self.mend_restore(),
             Fault::Err(id, wrong) => {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
-                env.count("wrong results");
                 (host.errs, host.harm) = (true, Harm::Lasting);
                 self.auditor.command_at(id, Control::Fault(wrong), env);
             }
             Fault::DrainGateway(number) => self.gateways[number].drain(),
+            Fault::SpoilLog(id) => self.strike(id, &Fault::FlipBit(id, "log")),
             Fault::Rot(_) => {}
             Fault::Kill(ref ids, _) | Fault::Stall(ref ids, ..) => {
                 ids.iter().for_each(|id| self.strike(*id, &fault));

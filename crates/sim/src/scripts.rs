@@ -26,6 +26,8 @@ pub enum Script {
     RetiredFounders,
     /// Right after a restore, a bit flips in the part of a log that begins the new history.
     LostBranch,
+    /// All are killed, and a bit flips in every log. Two are then started alone, and stopped again.
+    DamagedLogs,
 }
 
 impl Script {
@@ -76,6 +78,13 @@ impl Script {
                 (4_100, Fault::FlipBit(first, "log/000000000002")),
                 (4_100, Fault::Away(first, down(false, 10))),
             ],
+            Self::DamagedLogs => {
+                let away =
+                    |id: NodeId| Fault::Away(id, down(false, if id.0 > 2 { 1_500 } else { 10 }));
+                let all = (1..=5).map(NodeId).flat_map(|id| [away(id), Fault::SpoilLog(id)]);
+                let again = [first, second].map(|id| (5_400, Fault::Away(id, down(false, 500))));
+                all.map(|fault| (4_900, fault)).chain(again).collect()
+            }
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![

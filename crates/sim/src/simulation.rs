@@ -6,7 +6,7 @@ use crate::{
     client::Client,
     closing::Closing,
     env::{Env, Event, Place, ms},
-    faults::Fault,
+    faults::{Fault, SPOILT_LOG},
     gateway::{GATEWAYS, GatewayHost},
     host::Host,
     marks,
@@ -220,6 +220,10 @@ impl Simulation {
                 let statuses =
                     self.auditor.watches.values().filter_map(|watch| watch.status.as_ref());
                 let waits = statuses.filter_map(|it| Some((it.id.0, it.waiting_for.as_ref()?)));
+                let is_hopeless = waits.clone().any(|(_, what)| what.starts_with("an operator"));
+                if is_hopeless && env.counted(SPOILT_LOG) > 0 {
+                    return env.cut_short("a majority of the logs could not be mended");
+                }
                 env.violation(format!(
                     "no recovery: {problem}; before that: {}; waits: {:?}",
                     self.last_problem,

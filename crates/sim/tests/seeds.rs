@@ -155,3 +155,8 @@ fn a_fetched_checkpoint_waits_until_the_archive_is_durable() {
 fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
     assert!(run_script(Script::LostBranch, 24, "path: opened the log: Damaged") > 0);
 }
+
+#[test]
+fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
+    assert!(run_script(Script::DamagedLogs, 50, "path: mended its damaged log from its peers") > 0);
+}
