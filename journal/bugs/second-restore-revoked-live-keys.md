@@ -18,6 +18,8 @@ In another history than the backup's, a revocation does not count if it directly
 
 Passing over every key that an abandoned block added would be simpler. But a backup's last entries run again in such blocks, so a real revocation could be lost.
 
+A key that the earlier history itself gave out under the same number, as `grant-owner` does, and then revoked, still revokes the backup's. The records do not say which key it was, and it may well be the same.
+
 ## Test
 
 `a_key_whose_number_an_earlier_restore_used_up_works_after_a_later_backups`.

@@ -16,9 +16,11 @@ Two logs of five were enough to leave out a voter that had not been heard for 6 
 
 No timer can show that a disk is gone. Only a majority of sound logs is sure to have all that was committed, so only that leaves a voter out unasked. Otherwise the operator names it, with `--without`.
 
+The first version still counted a copy, and a log that its witness showed to be old, unless it had once been started without the flag. A further test lost the trade that way.
+
 ## Test
 
-`two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade` and `only_a_majority_of_sound_logs_leaves_out_a_voter_that_was_never_heard`.
+`old_copies_make_no_majority_that_leaves_a_survivor_out`, `two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade` and `only_a_majority_of_sound_logs_leaves_out_a_voter_that_was_never_heard`.
 
 ## Cost
 

@@ -254,8 +254,11 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     tracing::info!(id = %args.id, %address, build = build_name(), "started");
     let result = end.recv()?.context("the replica has stopped");
     if result.is_err() {
+        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
+        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
         history::observer::restart_if_abandoned(&args.data, &owner);
+    } else {
+        runtime.shutdown_background();
     }
-    runtime.shutdown_background();
     result
 }

@@ -26,7 +26,8 @@ pub(super) fn is_copy(data: &Path) -> bool {
     noted.zip(found).is_some_and(|([noted], found)| noted != found)
 }
 
-/// Makes the file anew, so that a copy shows even if it is written over the folder's own files.
+/// Makes the file anew, so that a copy from before this start shows even if it is written over the
+/// folder's own files.
 pub(super) fn renew(data: &Path) -> io::Result<()> {
     let draft = data.join(FILE).with_extension("tmp");
     _ = fs::remove_file(&draft);

@@ -2,7 +2,7 @@
 
 use super::{Standing, lobby::Lobby};
 use crate::folder::{self, Kind, Owner};
-use crate::{amending, wiring::now};
+use crate::{amending, currency, wiring::now};
 use anyhow::{Result, anyhow, bail};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Options, Witness};
@@ -51,6 +51,14 @@ impl Settler<'_> {
             ),
             None => Some(Begun::default()),
         };
+        if let Some(begun) = joined.clone().filter(|_| self.trust_disk) {
+            // No voter would stand for election on a fork that only an observer has logged.
+            let voters = Outline::read(self.disk()?)?.members().voters;
+            if !voters.is_empty() && !voters.contains(&self.owner.replica) {
+                tracing::warn!("ignoring --trust-disk, as it is no voter");
+                return Ok(Running { is_trusted: false, ..self.running(begun)? });
+            }
+        }
         match self.trust_disk {
             true if joined.is_none() => self.disk()?.replace(WAS_EMPTY, &[])?,
             true => {}
@@ -147,8 +155,10 @@ impl Settler<'_> {
     /// For `--trust-disk`. Gives nothing if the cluster turns out to have a leader.
     async fn trust(&self, joined: &Begun) -> Result<Option<Running>> {
         let (id, own, outline) = (self.owner.replica, self.ticket()?, Outline::read(self.disk()?)?);
-        let was_empty = self.disk()?.read(WAS_EMPTY)?.is_some();
-        let mut trusted = Trusted::new(own, joined, &outline, was_empty);
+        let may_lack = self.disk()?.read(WAS_EMPTY)?.is_some()
+            || Witness::is_copy(self.data)
+            || currency::lack_at_end(self.data, self.owner, &None)?.is_some();
+        let mut trusted = Trusted::new(own, joined, &outline, may_lack);
         trusted.time = self.time();
         trusted.cofounders = Tickets::founding(&*self.disk()?, joined.id).0;
         let lobby = self.lobby(Claim::Trusted(trusted.clone().into()))?;

@@ -63,9 +63,9 @@ pub enum Step {
 }
 
 impl Trusted {
-    /// `joined` is what its folder says of its history. `was_empty` says that the folder was empty at
-    /// an earlier try, so that it may lack the archive yet.
-    pub fn new(ticket: Ticket, joined: &Begun, outline: &Outline, was_empty: bool) -> Self {
+    /// `joined` is what its folder says of its history. `may_lack` says that the folder is a copy, ends
+    /// too early, or was empty at an earlier try.
+    pub fn new(ticket: Ticket, joined: &Begun, outline: &Outline, may_lack: bool) -> Self {
         let mut log = vec![(outline.base.term, outline.base.index)];
         let terms = outline.entries.chunk_by(|one, next| one.term == next.term);
         log.extend(terms.filter_map(<[_]>::last).map(|it| (it.term, it.index)));
@@ -86,7 +86,7 @@ impl Trusted {
             term: outline.term,
             log,
             commit,
-            is_survivor: has_log && outline.has_state && !outline.is_lost && !was_empty,
+            is_survivor: has_log && outline.has_state && !outline.is_lost && !may_lack,
             time: ticket.time,
             amends: None,
             cofounders: Vec::new(),

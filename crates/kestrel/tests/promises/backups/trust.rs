@@ -70,16 +70,26 @@ async fn empty_replicas_wait_for_the_survivor_that_starts_last_and_date_the_hist
     assert!(HistoryId(id) >= HistoryId::at(last_start - Millis(1_500)));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade() {
+async fn a_slow_survivor_is_awaited(beside_copies: bool) {
     let mut site = Site::open().await;
     site.trade(&[1]).await;
     site.next_boundary(4).await;
     site.next_boundary(5).await;
+    if beside_copies {
+        site.kill(&[1, 2]);
+        for id in [1, 2] {
+            crate::disks::copy_folder(&site.data(id), &site.path(&format!("copy-{id}")));
+        }
+        site.start(&[1, 2]);
+        site.serving(&ALL).await;
+    }
     site.kill(&[4, 5]);
     site.trade(&[2]).await;
     site.kill(&[3]);
     site.shelve(&[1, 2], "lost");
+    for id in [1, 2].into_iter().filter(|_| beside_copies) {
+        std::fs::rename(site.path(&format!("copy-{id}")), site.data(id)).unwrap();
+    }
 
     site.start_with(&[1, 2, 4, 5], TRUST);
     // Longer than the founders wait for latecomers.
@@ -87,6 +97,38 @@ async fn two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade() {
     site.start_with(&[3], TRUST);
     site.serving(&[1, 2, 4, 5]).await;
     assert_eq!(site.sizes_after(0).await, [1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_survivors_wait_for_a_third_that_alone_has_an_acknowledged_trade() {
+    a_slow_survivor_is_awaited(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_copies_make_no_majority_that_leaves_a_survivor_out() {
+    a_slow_survivor_is_awaited(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_with_the_flag_and_the_longest_log_decides_nothing() {
+    let mut site = Site::with_observers(1).await;
+    site.command("cluster add-observer 6").await.unwrap();
+    site.serving(&[6]).await;
+    site.trade(&[1]).await;
+    site.next_boundary(4).await;
+    site.kill(&[4, 5]);
+    site.next_boundary(6).await;
+    site.kill(&[6]);
+    site.shelve(&[1, 2, 3], "lost");
+    site.start_with(&[6], TRUST);
+    until("the observer", async || {
+        site.venue.cluster.statuses().await.iter().any(|it| it.id == NodeId(6)).then_some(())
+    })
+    .await;
+    site.start_with(&ALL, TRUST);
+    site.serving(&ALL).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 3]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
