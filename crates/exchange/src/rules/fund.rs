@@ -116,7 +116,7 @@ impl Engine {
     /// Works the fund's positions off in the book.
     pub(super) fn sell_for_fund(&mut self, out: &mut Output) {
         let Some(pool) = self.fund_pool() else { return };
-        let [mut equity, _] = self.insurance_span();
+        let mut equity = self.insurance_span()[0] - self.venue.fund.in_doubt;
         for stake in self.stakes_in(pool) {
             if self.block.work.is_spent(Phase::FundSales) || !self.is_closable(stake) {
                 continue;
@@ -136,7 +136,7 @@ impl Engine {
 
 /// The least cushion, in ticks, that a pool has after a step of half the backstop. A short's is a
 /// little less than a long's, as its value has grown.
-fn sale_width(market: &Market, side: Side) -> i128 {
+pub(super) fn sale_width(market: &Market, side: Side) -> i128 {
     let (mark, backstop) = (i128::from(market.mark.0), i64::from(market.terms().backstop.0));
     let grown = if side == Side::Buy { backstop } else { 0 };
     let half = math::floor(mark * i128::from(backstop), 2 * MILLION + grown);

@@ -3,10 +3,11 @@
 //! Closing a part of a pool never costs more than that part's share of its equity, and a bankrupt's
 //! positions never meet the book. So nobody can take money from the fund by bidding for them.
 
+use super::fund::sale_width;
 use super::matching::{Matched, Taker};
 use super::trade::Deal;
 use crate::math;
-use crate::state::{Judged, Pool, StakeId, Standing};
+use crate::state::{Judged, Market, Pool, StakeId, Standing};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -68,7 +69,7 @@ impl Engine {
         for &stake in &stakes {
             if self.is_closable(stake) {
                 let held = self.position(stake).lots;
-                let value = self.take_over(stake, self.cushion_price(stake, &judged.at_marks), out);
+                let value = self.take_over_failing(stake, &judged, out);
                 let fee = self.charge_fee(stake, &mut judged.at_marks, held, value, out);
                 self.venue.insurance += fee;
             }
@@ -116,8 +117,23 @@ impl Engine {
     /// The worst price at which a whole position stays within its cushion.
     fn cushion_price(&self, stake: StakeId, pool: &Standing) -> Ticks {
         let (market, position) = (self.market_row(self.stakes.key(stake).1), self.position(stake));
-        let cushion = pool.cushion(market, position.size(), position.size());
-        market.through_mark(position.closing_side(), market.ticks_in(cushion, position.size()))
+        market.through_mark(position.closing_side(), cushion_ticks(pool, market, position.size()))
+    }
+
+    /// A doubted price that has kept a pool from failing also pays for the fund's sale, and for
+    /// nothing else. If it is wrong, the fund gets that much back as a deficit, at most.
+    fn take_over_failing(&mut self, stake: StakeId, pool: &Judged, out: &mut Output) -> Atoms {
+        let (id, position) = (self.stakes.key(stake).1, *self.position(stake));
+        let (market, side) = (self.market_row(id), position.closing_side());
+        let [sure, at_best] =
+            [pool.at_marks, pool.at_best()].map(|it| cushion_ticks(&it, market, position.size()));
+        let ticks = sure.max(at_best.min(sale_width(market, side)));
+        let [sure, price] = [sure, ticks].map(|it| market.through_mark(side, it));
+        let value = self.take_over(stake, price, out);
+        let taken = (position.lots - self.position(stake).lots).abs();
+        let beyond = self.market_row(id).value(taken, Ticks(price.0.abs_diff(sure.0)));
+        self.venue.fund.in_doubt += beyond;
+        value
     }
 
     /// Takes the fee for what a position of `held` lots has just closed, for this value.
@@ -156,4 +172,9 @@ impl Engine {
         self.offset([(own, FillKind::Takeover), (stake, FillKind::Liquidated)], &deal, out);
         self.market_row(market).value(lots.0 as i64, price)
     }
+}
+
+/// A whole position's cushion, in ticks.
+fn cushion_ticks(pool: &Standing, market: &Market, size: Lots) -> i128 {
+    market.ticks_in(pool.cushion(market, size, size), size)
 }

@@ -132,9 +132,7 @@ impl Engine {
         // Or an account could reopen again and again what it gives away by closing.
         let is_spared = shrinks
             || doubt <= Atoms::ZERO
-            || self.predates_doubt(party, pool)
-                && (self.doubted_positions(pool).all(|it| self.trust(it.1) == Trust::Jumping)
-                    || self.keeps_backstop(party, deal, loss + fee + doubt));
+            || self.predates_doubt(party, pool) && self.keeps_backstop(party, deal, loss + fee);
         let doubt = if is_near && is_spared { doubt.min(Atoms::ZERO) } else { doubt };
         if party.is_resting() {
             let cost = loss + fee + doubt;
@@ -168,14 +166,19 @@ impl Engine {
         party.is_resting() && party.order_id.is_some_and(is_before)
     }
 
-    /// Whether a pool has its backstop margin after a fill that costs so much. A close may give
-    /// that away, so only a doubt that is over within seconds can do without it.
+    /// Whether a fill that costs so much leaves a pool its backstop margin, and all that closing the
+    /// position may give away, even at the worst of its halted and stale marks.
     fn keeps_backstop(&mut self, party: &Party, deal: &Deal, cost: Atoms) -> bool {
-        let before = self.solvency(self.pool_of(party.stake));
-        let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
-        let margin =
-            |lots: i64| math::share(market.value(lots.abs(), market.mark), market.terms().backstop);
-        before.equity - cost >= before.backstop - margin(held) + margin(held + party.bought(deal))
+        let pool = self.pool_of(party.stake);
+        let doubt = self.lasting_loss_in_doubt(pool);
+        doubt == Atoms::ZERO || {
+            let before = self.solvency(pool);
+            let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
+            let share = |lots: i64, rate| math::share(market.value(lots.abs(), market.mark), rate);
+            let backstop = market.terms().backstop;
+            let own = share(held + party.bought(deal), backstop.max(NEAR_THE_MARK));
+            before.equity - cost - doubt >= before.backstop - share(held, backstop) + own
+        }
     }
 
     /// A resting order's fill takes nothing from the cross pool, so maintenance margin is enough.

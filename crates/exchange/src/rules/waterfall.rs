@@ -44,6 +44,9 @@ impl Engine {
         self.examine_suspects();
         self.each_fresh_market(|market| market.risk.last_fresh = market.mark);
         self.date_doubts();
+        if self.market_ids().all(|it| self.is_trusted(it)) {
+            self.venue.fund.in_doubt = Atoms::ZERO;
+        }
 
         let is_paid_for = loop {
             let took_all = self.go_round(Round::Bankrupts, out);

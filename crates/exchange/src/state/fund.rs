@@ -12,6 +12,8 @@ pub struct Fund {
     pub account: Option<AccountId>,
     /// What earlier moves have left unpaid. Nobody is deleveraged for it.
     pub old_debt: Atoms,
+    /// What takeovers have had from doubted prices, since every mark was last fresh. No sale spends it.
+    pub in_doubt: Atoms,
     /// Whether the last run left work for want of budget.
     pub is_behind: bool,
 }

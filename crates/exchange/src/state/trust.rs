@@ -59,7 +59,13 @@ impl Judged {
     }
 
     pub fn is_failing(&self) -> bool {
-        self.at_marks.equity + self.gain < self.at_marks.backstop - self.relief[1]
+        self.at_best().is_failing()
+    }
+
+    /// The equity and the backstop margin by which it fails.
+    pub fn at_best(&self) -> Standing {
+        let backstop = self.at_marks.backstop - self.relief[1];
+        Standing { backstop, ..Standing::of_collateral(self.at_marks.equity + self.gain) }
     }
 
     pub fn is_bankrupt(&self) -> bool {
@@ -255,6 +261,15 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn loss_in_doubt(&mut self, pool: Pool) -> Atoms {
         if self.doubted.is_empty() { Atoms::ZERO } else { self.recall_loss_in_doubt(pool) }
+    }
+
+    /// The part of it that is not over within seconds, as a jump from a recent mark is.
+    pub(crate) fn lasting_loss_in_doubt(&self, pool: Pool) -> Atoms {
+        let rule = self.trust_rule();
+        let lasts =
+            |market: &Market| market.status == MarketStatus::Halted || rule.is_stale(market);
+        let lasting = self.doubted_positions(pool).filter(|it| lasts(it.1));
+        lasting.map(|(id, market)| self.doubt_of_position(id, market).loss).sum()
     }
 
     /// Keeps a known loss in doubt up to date, as a fill must not walk the other positions.

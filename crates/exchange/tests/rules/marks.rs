@@ -289,3 +289,72 @@ fn doubt_grows_with_each_hour_of_a_marks_age_up_to_the_whole_position() {
         assert_eq!(withdrawable(Rules(3), 72 * HOUR, is_halted), [70_000, 961_000]);
     }
 }
+
+/// The pool outlasts its equity at the last fresh marks, or at the halted one, by 60,000.
+#[test]
+fn small_steps_cost_the_fund_nothing_while_a_doubted_price_keeps_a_pool_alive() {
+    for (way, [opens, closes]) in [(1, ["buy", "sell"]), (-1, ["sell", "buy"])] {
+        for halted_at in [10_600, 9_400] {
+            let mut desk = Desk::guarded(Rules::NEWEST, &[10_000; 2], &[105_000, RICH, RICH]);
+            desk.admin(Admin::FundInsurance(Atoms(500_000)));
+            for market in ["m0", "m1"] {
+                desk.script(&format!("2 {closes} 100@10000 {market}"));
+                desk.script(&format!("1 {opens} 100@10000 {market}"));
+            }
+            halt(&mut desk, 1);
+            desk.script(&format!("mark 1 {halted_at}"));
+            let mut mark = 10_000;
+            while desk.held(1) != 0 {
+                mark -= way * 75;
+                desk.script(&format!("mark 0 {mark}"));
+            }
+            desk.script(&format!("3 {opens} 100@{}\n close", mark - way * (mark * 98 / 10_000)));
+            let gained = desk.exchange.venue().insurance.0 - 500_000;
+            assert_eq!(desk.held(3), way * 100);
+            assert!(gained >= 0, "{opens}, {halted_at}: {gained}");
+        }
+    }
+}
+
+#[test]
+fn a_doubted_gain_pays_a_takeover_no_more_than_the_funds_sale_may_cost() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000; 2], &[100_000, RICH]);
+    let terms = MarketTerms { liquidation_fee: Ppm(10_000), ..FREE };
+    desk.admin(Admin::SetTerms { market: MarketId(0), terms });
+    desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n 2 sell 1000@1000 m1\n 1 buy 1000@1000 m1");
+    halt(&mut desk, 1);
+    desk.script("mark 0 900 1 1030");
+    assert_eq!((desk.held(1), desk.exchange.venue().insurance), (0, Atoms(9_000)));
+}
+
+#[test]
+fn dust_in_a_halted_market_lets_no_mistyped_price_take_an_order() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000; 3], &[100_000, RICH]);
+    desk.script("2 buy 100@1000\n 1 sell 100@1000\n 2 buy 1@1000 m2\n 1 sell 1@1000 m2");
+    halt(&mut desk, 2);
+    desk.script("close\n 1 buy 100@999 m1\n mark 0 10000\n 2 sell 100@999 m1 ioc");
+    assert_eq!(desk.positions(1), [-100, 100, -1]);
+}
+
+#[test]
+fn a_wild_price_on_a_stale_mark_frees_nothing_for_old_quotes() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000; 2], &[100_000, RICH]);
+    desk.script("2 sell 400@1000 m1\n 1 buy 400@1000 m1\n 1 buy 1500@999 #1");
+    desk.close(5_001);
+    desk.script("mark 0 1000 1 700\n 2 sell 1500@999 ioc");
+    assert_eq!(desk.held(1), 0);
+}
+
+/// The halt's worst price leaves 12,000. A close may give 1% away, which is more than the backstop.
+#[test]
+fn old_quotes_trade_no_halted_loss_out_where_the_backstop_is_small() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000; 2], &[112_000, RICH]);
+    let terms =
+        MarketTerms { leverage_max: 100, maintenance: Ppm(5_000), backstop: Ppm(2_000), ..FREE };
+    desk.admin(Admin::SetTerms { market: MarketId(0), terms });
+    desk.script("2 sell 400@1000 m1\n 1 buy 400@1000 m1\n 1 buy 1500@1000 #1\n close");
+    halt(&mut desk, 1);
+    desk.script("close\n 2 sell 1500@1000 ioc\n 2 buy 1500@990");
+    desk.apply(1, op("sell 1500@990 ioc"));
+    assert!(desk.account(1).equity >= Atoms(100_000));
+}

@@ -186,12 +186,28 @@ fn long_in_two(terms: MarketTerms, deposit: i128) -> Desk {
 
 #[test]
 fn a_price_in_a_halted_market_lets_no_liquidation_give_away_more() {
+    for bid in [890, 891, 899] {
+        let mut desk = long_in_two(FREE, 100_000);
+        desk.set_status(1, MarketStatus::Halted);
+        desk.script(&format!("3 buy 1000@{bid}\n mark 0 900 1 1030\n close"));
+        assert_eq!((desk.held(1), desk.held(3)), (0, 0));
+        desk.script("mark 1 1000");
+        assert_eq!(desk.account(1).equity + desk.exchange.venue().insurance, Atoms::ZERO);
+        desk.set_status(1, MarketStatus::Open);
+        desk.close(100);
+        assert_eq!(desk.worth(), [0, RICH + 100_000, RICH, 0]);
+    }
+}
+
+#[test]
+fn an_empty_fund_spends_what_a_halted_price_paid_it_once_that_has_proved_right() {
     let mut desk = long_in_two(FREE, 100_000);
     desk.set_status(1, MarketStatus::Halted);
-    desk.script("3 buy 1000@890\n mark 0 900 1 1030");
-    assert_eq!((desk.held(1), desk.held(3)), (0, 0));
-    desk.script("mark 1 1000");
-    assert_eq!(desk.account(1).equity, Atoms::ZERO);
+    desk.script("3 buy 1000@891\n mark 0 900 1 1030\n close");
+    assert_eq!(desk.held(3), 0);
+    desk.set_status(1, MarketStatus::Open);
+    desk.close(100);
+    assert_eq!((desk.held(3), desk.exchange.venue().debt()), (1_000, Atoms::ZERO));
 }
 
 #[test]

@@ -121,6 +121,23 @@ impl Exchange {
         fee
     }
 
+    /// The limit leaves room for the fund's sale, as far as the pool has a cushion as it is judged.
+    pub(super) fn take_over_failing(&mut self, all: Taker) -> i128 {
+        let Taker { who, market: id, .. } = all;
+        let (market, lots) = (self.market(id), self.stake(who, id).lots);
+        let judged = self.judged(who, self.account(who).wallet.pool_of(id));
+        let value = market.value(lots.abs(), market.mark);
+        let others = judged.backstop - share(value, market.spec.terms.backstop);
+        let ticks = judged.cushion(others, value) / market.value(lots.abs(), Ticks(1));
+        let least = self.closing(who, id, ticks.min(self.sale_ticks(id, lots))).limit;
+        let limit = if lots > 0 { all.limit.min(least) } else { all.limit.max(least) };
+        let traded = self.take_over(Taker { limit, ..all });
+        let taken = lots - self.stake(who, id).lots;
+        let value = |price| self.market(id).value(taken, price);
+        self.fund.in_doubt += value(all.limit) - value(limit);
+        traded
+    }
+
     /// The fund takes a position at its limit, as far as it has room. Returns the value traded.
     pub(super) fn take_over(&mut self, Taker { who, market, side, limit, .. }: Taker) -> i128 {
         let fund = self.fund.account.unwrap_or_else(|| self.open_account());

@@ -281,11 +281,15 @@ impl Exchange {
                 && order.is_some_and(|it| it.id <= market.doubted_after.unwrap_or(it.id))
         };
         let held = self.account(party.who).wallet.positions(pool);
-        let soon_ends =
-            held.iter().all(|id| matches!(self.trust(*id), Trust::Fresh | Trust::Jumping));
+        let lasts = |id: &MarketId| self.trust(*id) == Trust::Halted || !self.is_fresh(*id);
+        let lasting = held.iter().copied().filter(lasts).collect();
+        let lasting = self.doubt_in(&self.account(party.who).wallet, lasting).loss;
+        let value = market.1.value(wallet.stake(deal.market).lots.abs(), market.1.mark);
+        let beyond =
+            (share(value, Ppm(10_000)) - share(value, market.1.spec.terms.backstop)).max(0);
         let is_spared = only_shrinks
             || held.iter().any(is_older)
-                && (soon_ends || after.equity - doubt(pool) >= after.backstop);
+                && (lasting == 0 || after.equity - lasting >= after.backstop + beyond);
         let near_doubt = if is_near && is_spared { doubt(pool).min(0) } else { doubt(pool) };
         let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial

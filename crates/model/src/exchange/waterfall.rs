@@ -17,6 +17,8 @@ pub struct Fund {
     /// Its money that is not in that account yet.
     pub untold: i128,
     pub old_debt: i128,
+    /// What takeovers have taken beyond their cushions, since every mark was last fresh.
+    pub in_doubt: i128,
     /// Whether the last run left bankrupt pools, deleveraging or failing pools for want of work.
     pub is_behind: bool,
     /// Whether the waterfall runs after the open request, or else the next.
@@ -51,6 +53,9 @@ impl Exchange {
             if !self.is_trusted(id) && self.market(id).doubted_after.is_none() {
                 self.market_mut(id).doubted_after = Some(OrderId(self.last_order));
             }
+        }
+        if self.trusted_markets().len() == self.markets.len() {
+            self.fund.in_doubt = 0;
         }
         (self.fund.is_due, self.fund.is_behind) = (false, false);
         self.take_bankrupt_pools();
@@ -146,7 +151,7 @@ impl Exchange {
             }
             if it.is_failing(who, pool) {
                 for market in it.closable_positions(who, pool) {
-                    it.fund.untold += it.liquidate_by(who, market, Self::take_over);
+                    it.fund.untold += it.liquidate_by(who, market, Self::take_over_failing);
                 }
             }
         };
@@ -240,6 +245,14 @@ impl Exchange {
         self.fund.old_debt = self.fund.old_debt.min((-self.insurance_seen()[0]).max(0));
     }
 
+    /// How far through the mark the fund sells such a position, at most.
+    pub(super) fn sale_ticks(&self, id: MarketId, lots: i128) -> i128 {
+        let market = self.market(id);
+        let (mark, backstop) = (i128::from(market.mark.0), market.spec.terms.backstop.0.into());
+        let ticks = mark * backstop / (2 * MILLION + if lots < 0 { backstop } else { 0 });
+        ticks.min(mark * i128::from(CUSHION_MAX.0) / MILLION)
+    }
+
     fn sell_the_funds_positions(&mut self) {
         let Some(fund) = self.fund.account else { return };
         for id in self.closable_positions(fund, Pool::Cross) {
@@ -247,10 +260,9 @@ impl Exchange {
                 return;
             }
             let (market, lots) = (self.market(id), self.stake(fund, id).lots);
-            let (mark, backstop) = (i128::from(market.mark.0), market.spec.terms.backstop.0.into());
-            let ticks = mark * backstop / (2 * MILLION + if lots < 0 { backstop } else { 0 });
-            let affordable = self.insurance_seen()[0].max(0) / market.value(lots.abs(), Ticks(1));
-            let ticks = ticks.min(mark * i128::from(CUSHION_MAX.0) / MILLION).min(affordable);
+            let spare = self.insurance_seen()[0] - self.fund.in_doubt;
+            let affordable = spare.max(0) / market.value(lots.abs(), Ticks(1));
+            let ticks = self.sale_ticks(id, lots).min(affordable);
             self.steps = 0;
             self.sweep(self.closing(fund, id, ticks), SALE_STEPS);
             self.fund.spent.sales += self.steps;

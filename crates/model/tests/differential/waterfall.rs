@@ -216,3 +216,41 @@ fn a_deficit_that_is_open_at_the_activation_and_the_old_debt_that_follows() {
         assert!(seed == 4 || seen.contains_key("Debt"), "seed {seed}: {seen:?}");
     }
 }
+
+/// One market is halted and priced on, the other creeps against a pool, and the halt ends either way.
+#[test]
+fn takeovers_that_a_halted_price_has_delayed() {
+    for story in 0..32 {
+        let pick = |bit: u32, of: [i32; 2]| of[story >> bit & 1];
+        let (way, halted_at) = (pick(0, [1, -1]), pick(1, [940, 1_060]));
+        let [opens, closes] =
+            if way > 0 { [Side::Buy, Side::Sell] } else { [Side::Sell, Side::Buy] };
+        let mut log = venue(2);
+        log.list_up_to(2);
+        log.open_account(1_100_000);
+        log.admin(Admin::FundInsurance(Atoms(pick(2, [1, 5_000_000]).into())));
+        for market in 0..2 {
+            log.ops(1, [place_in(market, order(0, closes, 1_000, 100))]);
+            log.ops(3, [place_in(market, order(0, opens, 1_000, 100))]);
+        }
+        let status = |status| Admin::SetStatus { market: MarketId(1), status };
+        let prices = |log: &mut Writer, prices: [i32; 2]| {
+            let prices = (0..).zip(prices).map(|(at, it)| (MarketId(at), Ticks(it as u32)));
+            log.send(AccountId::VENUE, ORACLE, vec![Op::SetPrices(prices.collect())]);
+            log.close(100, 0);
+        };
+        log.admin(status(MarketStatus::Halted));
+        let mut mark = 1_000;
+        while matches!(log.model.query(&Query::Fund), Some(Reply::Fund(it)) if it.account.is_none())
+        {
+            mark -= way * 7;
+            prices(&mut log, [mark, halted_at]);
+        }
+        let bid = (mark - way * pick(3, [1, 8])) as u64;
+        log.ops(2, [place_in(0, order(1, opens, bid, 100))]);
+        prices(&mut log, [mark, pick(4, [halted_at, 1_000])]);
+        log.admin(status(MarketStatus::Open));
+        (0..10).for_each(|_| _ = log.close(100, 0));
+        assert!(log.agree()["Takeover"] >= 1, "story {story}");
+    }
+}
