@@ -14,11 +14,11 @@ use std::{cmp::Reverse, time::Duration};
 
 /// How long a feed may lack a block that another replica has closed.
 const BEHIND_MAX: Duration = Duration::from_millis(80);
-/// Each change makes that so many times longer for a feed that flows, up to a number of changes.
+/// Leaving a feed that flows makes that so many times longer for such feeds, up to a number of changes.
 const BEARING_GROWTH: u32 = 4;
 const CHANGES_MAX: u32 = 4;
-/// The changes are forgotten once no feed has been late for this long.
-const CALM: Duration = Duration::from_secs(10);
+/// Changes that have helped are forgotten: once no feed has been late for this long.
+const CALM: Duration = STAY;
 /// A feed flows if it was taken, or has brought something, within this time.
 const FLOWING: Duration = Duration::from_secs(1);
 /// How long a replica is passed over after it could not give the feed, or vouched for another.
@@ -46,6 +46,7 @@ pub(super) struct Source {
     chasing: Option<(BlockId, Duration)>,
     /// The block that it last could not give, and since when.
     lacks: Option<(Option<BlockId>, Duration)>,
+    brought_at: Duration,
     flows_until: Duration,
     shunned_until: Duration,
     /// When it last had a part in a block that came wrong.
@@ -86,7 +87,7 @@ impl Uplink {
 
     pub(super) fn chunk(&mut self, now: Duration, node: NodeId, chunk: Chunk) {
         let Some(Link { source, .. }) = self.links.get_mut(&node) else { return };
-        source.flows_until = now + FLOWING;
+        (source.brought_at, source.flows_until) = (now, now + FLOWING);
         let (Some(source), Some(merged)) = (&mut source.place, &mut self.merged) else { return };
         if chunk.block != source.block {
             return self.feed_failed(now, node);
@@ -238,16 +239,21 @@ impl Uplink {
                 let lags =
                     Duration::from_millis(link.pulse.lag_ms.into()) >= BEHIND_MAX.max(behind / 2);
                 let may_be_queued = now < link.source.flows_until && !lags;
-                late.extend((behind >= bearing || !may_be_queued).then_some((*node, executed)));
+                let was_queued = !lags && link.source.brought_at + behind / 2 >= now;
+                let is_due = behind >= bearing || !may_be_queued;
+                late.extend(is_due.then_some((*node, executed, was_queued)));
             }
             if !link.pulse.serves {
                 unfit.push(*node);
             }
         }
         unfit.into_iter().for_each(|node| self.unfollow(node));
-        for (node, executed) in late {
+        let changes = CHANGES_MAX.min(self.feed_changes + 1);
+        for (node, executed, was_queued) in late {
             if let Some((spare, _)) = self.spare_source(now).filter(|spare| spare.1 > executed) {
-                self.feed_changes = CHANGES_MAX.min(self.feed_changes + 1);
+                if was_queued {
+                    self.feed_changes = changes;
+                }
                 self.replace(now, node, spare);
             }
         }
@@ -390,7 +396,7 @@ mod tests {
     fn a_gateway_stops_changing_feeds_only_if_their_links_are_full() {
         assert!(feeds_taken(Some((400, 0))) < 10);
         assert!(feeds_taken(Some((400, 400))) > 100);
-        assert!(feeds_taken(None) > 50);
+        assert!(feeds_taken(None) > 100);
     }
 
     #[test]
