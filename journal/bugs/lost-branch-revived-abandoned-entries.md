@@ -28,3 +28,5 @@ A new term for the moved entries would have told them apart, but not undone the 
 ## Cost
 
 None.
+
+The first version missed a log whose disk was then trusted: see [that bug](trust-revived-abandoned-entries.md).

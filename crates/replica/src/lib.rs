@@ -112,8 +112,8 @@ pub fn open(
     let archive = room::open_archive(&disk, &config)?;
     let checkpointer =
         checkpointer::Checkpointer::open(&config, &board, disk.clone(), log.reader())?;
-    if let Some(fork) = config.records.as_ref().and_then(|it| it.lineage.0.last()) {
-        history::drop_abandoned(&mut recovered, fork.after, config.consensus.first_entry);
+    if let Some(records) = &config.records {
+        history::drop_abandoned(&mut recovered, &records.lineage, config.consensus.first_entry);
     }
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
