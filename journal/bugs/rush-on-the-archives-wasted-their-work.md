@@ -25,7 +25,10 @@ and came back with all its resends.
 ## Fix
 
 The number of reads at the archives grows while answers take under 600 ms, and falls by half or more when they do not. Other reads, such as a logon's, do not
-wait behind them. A connection that waits for its turn in that queue is not dropped, as long as the queue moves.
+wait behind them, and one that fails slowly keeps its place. A connection that waits for its turn in that queue is not dropped, as long as the queue moves.
+
+The first version timed a read from when it was sent. An independent test of it found that syncs of 300 ms then shrank the number to one, and 600 streams took
+over 20 s. A read is now timed from when its block was published, and a timeout counts only if blocks came on time meanwhile.
 
 **This does not remove the cliff.** An archive reads a page for each item, so five give well under the 300,000 items a second of peak load, and a client goes
 on trading while it waits. If most clients are further behind than a gateway's memory, their backlog grows faster than it is read. Refusing their orders
@@ -33,7 +36,7 @@ would not do, as cancels must pass. Refilling a gateway's memory from whole bloc
 
 ## Test
 
-`a_rush_on_slow_archives_wastes_little_of_their_work_and_costs_nobody_its_connection`.
+`a_rush_on_slow_archives_wastes_little_of_their_work_and_costs_nobody_its_connection`, and `only_a_wait_for_the_archives_shrinks_the_window`.
 
 ## Cost
 

@@ -5,6 +5,7 @@
 //! grows while answers are quick, and falls when they are slow.
 
 use super::{ConnId, reads::Purpose};
+use kestrel_types::{BLOCK_MS, BlockId, QueryError};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{collections::VecDeque, time::Duration};
 
@@ -14,12 +15,16 @@ const WINDOW_FIRST: f32 = 64.0;
 const WINDOW_MAX: f32 = 1_024.0;
 /// An item can cost an archive a page, so a small window has short pages too.
 const ITEMS_PER_PLACE: f32 = 250.0;
+/// More than close while one read is under way.
+const BLOCKS_KEPT: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Lookups {
     pub waiting: VecDeque<(ConnId, Purpose)>,
     /// When each was sent, by its token. Never iterated.
     sent: FxHashMap<u64, Duration>,
+    /// The last blocks, each with when the shard published it.
+    published: VecDeque<(BlockId, Duration)>,
     window: f32,
     /// Those that were sent before this say nothing of the present window.
     shrunk_at: Duration,
@@ -28,8 +33,8 @@ pub(super) struct Lookups {
 
 impl Default for Lookups {
     fn default() -> Self {
-        let (waiting, sent, shrunk_at, has_moved) = Default::default();
-        Self { waiting, sent, window: WINDOW_FIRST, shrunk_at, has_moved }
+        let (waiting, sent, published, shrunk_at, has_moved) = Default::default();
+        Self { waiting, sent, published, window: WINDOW_FIRST, shrunk_at, has_moved }
     }
 }
 
@@ -52,17 +57,65 @@ impl Lookups {
         self.waiting.iter().filter(|_| has_moved).map(|(conn, _)| *conn).collect()
     }
 
-    /// Takes the end of any query, however it went.
-    pub fn finish(&mut self, token: u64, now: Duration, is_answered: bool) {
+    /// Whether a query is one of these reads, and has taken long.
+    pub fn is_slow(&self, token: u64, now: Duration) -> bool {
+        self.sent.get(&token).is_some_and(|at| now > *at + QUICK)
+    }
+
+    pub fn published(&mut self, block: BlockId, now: Duration) {
+        self.published.push_back((block, now));
+        self.published.drain(..self.published.len().saturating_sub(BLOCKS_KEPT));
+    }
+
+    /// Takes the end of any query, with the block that it was answered for.
+    pub fn finish(&mut self, token: u64, now: Duration, result: Result<BlockId, &QueryError>) {
         let sent_at = self.sent.remove(&token);
-        self.has_moved |= is_answered && sent_at.is_some();
+        self.has_moved |= result.is_ok() && sent_at.is_some();
         let Some(sent_at) = sent_at.filter(|at| *at >= self.shrunk_at) else { return };
-        let took = now.saturating_sub(sent_at);
+        let took = match result {
+            // The wait for that block is the log's or the executors', and says nothing of the archives.
+            Ok(block) => {
+                let reached_at = self.published.iter().find(|it| it.0 >= block).map(|it| it.1);
+                now.saturating_sub(reached_at.unwrap_or(now).max(sent_at))
+            }
+            Err(why) => {
+                let took = now.saturating_sub(sent_at);
+                let blocks = self.published.iter().filter(|it| it.1 >= sent_at).count() as u64;
+                let were_on_time = u128::from((blocks + 1) * BLOCK_MS) >= took.as_millis();
+                if *why != QueryError::Busy && !were_on_time {
+                    return;
+                }
+                took
+            }
+        };
         if took > QUICK {
             let divisor = if took > 2 * QUICK { 4.0 } else { 2.0 };
             (self.window, self.shrunk_at) = ((self.window / divisor).max(1.0), now);
         } else if !self.waiting.is_empty() || self.window < WINDOW_FIRST {
             self.window = (self.window + 0.5).min(WINDOW_MAX);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after a read that ended at 1.5 s, if the first block was published at this time.
+    fn window(published_ms: u64, result: Result<BlockId, &QueryError>) -> f32 {
+        let mut lookups = Lookups::default();
+        lookups.send(1, Duration::ZERO);
+        lookups.published(BlockId::FIRST, Duration::from_millis(published_ms));
+        lookups.finish(1, Duration::from_millis(1_500), result);
+        lookups.window
+    }
+
+    #[test]
+    fn only_a_wait_for_the_archives_shrinks_the_window() {
+        assert_eq!(window(1_400, Ok(BlockId::FIRST)), WINDOW_FIRST);
+        assert_eq!(window(100, Ok(BlockId::FIRST.next())), WINDOW_FIRST);
+        assert_eq!(window(100, Err(&QueryError::Unavailable)), WINDOW_FIRST);
+        assert_eq!(window(100, Ok(BlockId::FIRST)), WINDOW_FIRST / 4.0);
+        assert_eq!(window(1_400, Err(&QueryError::Busy)), WINDOW_FIRST / 4.0);
     }
 }

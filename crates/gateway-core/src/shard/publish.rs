@@ -183,6 +183,7 @@ impl Shard {
     fn publish(&mut self, head: BlockHead) {
         (self.closed, self.open) = (head.id, Some(head.id.next()));
         self.closed_at = head.time;
+        self.reads.lookups.published(head.id, self.now);
         let mut staged = std::mem::take(&mut self.staged);
         let mut revoked = Vec::new();
         for (stream, batch) in staged.streams.drain(..).zip(&mut staged.batches) {

@@ -234,8 +234,15 @@ impl Shard {
     }
 
     pub(super) fn replied(&mut self, token: u64, result: QueryResult) {
-        self.reads.lookups.finish(token, self.now, result.is_ok());
+        let was_slow = self.reads.lookups.is_slow(token, self.now);
+        self.reads.lookups.finish(token, self.now, result.as_ref().map(|it| it.0.id));
         match (self.reads.private.remove(&token), result) {
+            // It has waited its turn once already.
+            (_, Err(QueryError::Busy | QueryError::Unavailable)) if was_slow => {
+                self.stats.counters.reads_retried += 1;
+                let read = self.reads.own.remove(&token);
+                read.into_iter().for_each(|read| self.reads.lookups.waiting.push_front(read));
+            }
             (true, Ok(reply)) if reply.0.id > self.closed => {
                 self.reads.early.push((token, self.now, reply));
             }
