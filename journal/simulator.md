@@ -77,3 +77,16 @@ For the last, a longer deadline would weaken the check. Fetching a checkpoint fr
 the log still has. That is untried, and needs a long run of its own.
 
 With the fixes, at `2c390fdd`, 52,250 new seeds from 43,000,000 on had no failure. A whole run of 100,000 has not been made.
+
+## Beginning histories as the commands do
+
+The simulator's restores wrote a bare `Fork`, which no restore under rules 4 does, and it never trusted disks. It now runs the shipped branch, amends and
+`--trust-disk`, and the model follows them. The 427th seed found [a divergence](bugs/lost-branch-revived-abandoned-entries.md). Three other failures were the simulator's:
+
+| Seed | Cause | Now |
+|---|---|---|
+| 11003855 | A founder rightly refused a second history after its first had half begun | The run is cut short, like any with two sets of tickets |
+| 11021480 | The first founder published the seal that the restore itself adds, before a majority had begun | Blocks up to the amends are not looked for on the disks |
+| 11004700 | A replica dropped its unconfirmed copy of a block, as designed, while the only holder was down | It may, if another disk has the block. Waiting for every voter would keep a majority from serving |
+
+It still begins at most one history in a run, trusts no disks while members change, and makes no amends under earlier rules or from a latecomer.

@@ -30,3 +30,5 @@ The simulator's seeds.
 ## Cost
 
 None.
+
+A second reading found that this also spared the storm. Half of the runs now draw the short window again, and their calm ends the slow steps instead.
