@@ -74,8 +74,12 @@ fn replay(disk: Arc<SimDisk>) -> String {
 
 fn check(name: &str, read: impl Fn(Arc<SimDisk>) -> String) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved").join(name);
-    let expected = std::fs::read_to_string(folder.join("contents.txt")).unwrap_or_default();
     let found = read(saved::copy_of(&format!("tests/saved/{name}")));
+    let file = folder.join("contents.txt");
+    if std::env::var_os("SAVE_CONTENTS").is_some() && !file.exists() {
+        std::fs::write(&file, &found).unwrap();
+    }
+    let expected = std::fs::read_to_string(file).unwrap();
     assert!(found == expected, "{name}/contents.txt differs from what was found:\n{found}");
 }
 
@@ -122,4 +126,10 @@ fn every_operation_of_version_2_gives_the_same_records_and_updates_again() {
 #[test]
 fn every_operation_of_version_3_gives_the_same_records_and_updates_again() {
     check("3-every-operation", |disk| contents(disk.clone()) + &replay(disk));
+}
+
+/// Until it is released, `scripts/save-formats.sh` saves it again.
+#[test]
+fn every_operation_of_version_4_gives_the_same_records_and_updates_again() {
+    check("4-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }

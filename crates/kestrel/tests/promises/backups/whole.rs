@@ -331,7 +331,8 @@ async fn a_backup_of_the_first_release_restores_whole() {
 /// `saved-2` is what the second release made of `kestrel up`, after a trade of 0.04 BTC. Never change it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_the_second_release_restores_whole() {
-    restores_whole("saved-2", "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95", 4_000, &[]).await;
+    let site = restored("saved-2", "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95", &[]).await;
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 4_000)]);
 }
 
 /// `saved-3` is the same of the third release, after a trade of 0.05 BTC.
@@ -339,13 +340,42 @@ async fn a_backup_of_the_second_release_restores_whole() {
 async fn a_backup_of_the_third_release_restores_whole() {
     // It verifies as whole, but its seal shows that it has then been adopted.
     let last_hash = "boundary 13 94cb58173e66da7ca61e8955708c4921";
-    restores_whole("saved-3", last_hash, 5_000, &["--partial"]).await;
+    let site = restored("saved-3", last_hash, &["--partial"]).await;
+    assert_eq!(site.trades_after(0).await.unwrap(), [(1, 5_000)]);
 }
 
-async fn restores_whole(name: &str, last_hash: &str, lots: u64, flags: &[&str]) {
-    let mut site = Site::open().await;
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups").join(name);
-    assert_says(verify(&saved).await.unwrap(), last_hash);
+/// `save.sh` made `saved-4`. Until that version is released, `scripts/save-formats.sh` saves it again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_the_fourth_release_restores_whole_with_its_records() {
+    use kestrel_records::{Location, Records, Store};
+    use serde_json::{Value, json};
+    let said = |name: &str| fs::read_to_string(saved("saved-4/said").join(name)).unwrap();
+    let site = restored("saved-4", &said("hashes.txt"), &["--partial"]).await;
+    assert_eq!(site.sizes_after(0).await, [5_000, 7_000]);
+
+    let place = Location::Folder(site.path("backup/records"));
+    let store = Store::new(&place, &hex::encode(site.venue.cluster.config().id)).unwrap();
+    let records = Records::of_latest_history(store).unwrap();
+    let rows = records.rows_in(BlockId::FIRST..records.covered().last().unwrap().end).unwrap();
+    for account in 0..3 {
+        let lines = said(&format!("account-{account}.jsonl"));
+        let lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let own = rows.iter().filter(|row| row.subject == Subject::Account(AccountId(account)));
+        assert_eq!(
+            Vec::from_iter(own.map(|row| json!([row.record.time, row.record.event]))),
+            Vec::from_iter(lines.map(|it| json!([it["time"], it["event"]]))),
+        );
+    }
+}
+
+fn saved(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/backups").join(name)
+}
+
+/// A venue that serves again from a saved backup, of which `verify` prints `hashes`.
+async fn restored(name: &str, hashes: &str, flags: &[&str]) -> Site {
+    let (mut site, saved) = (Site::open().await, saved(name));
+    assert_says(verify(&saved).await.unwrap(), hashes);
     copy_folder(&saved, &site.path("backup"));
     // The saved cluster's keys are gone, so this one adopts the backup.
     let cluster = |folder: &Path| {
@@ -357,8 +387,14 @@ async fn restores_whole(name: &str, last_hash: &str, lots: u64, flags: &[&str]) 
     };
     let ((theirs, identity), (own, _)) = (cluster(&saved), cluster(&site.data(1)));
     fs::write(site.path("backup/identity.json"), identity.replace(&theirs, &own)).unwrap();
+    let [theirs, own] =
+        [theirs, own].map(|id| site.path("backup/records").join(id.trim_matches('"')));
+    if theirs.exists() {
+        fs::rename(theirs, own).unwrap();
+    }
     site.shelve(&ALL, "old");
+    ALL.iter().for_each(|id| _ = fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(*id))));
     site.restore(&ALL, "backup", flags).await;
     site.serving(&ALL).await;
-    assert_eq!(site.trades_after(0).await.unwrap(), [(1, lots)]);
+    site
 }
