@@ -4,16 +4,20 @@ Trigger: call a loop that pushes 3,000 locals, opens a block and drops them, wit
 Right: a bystander's orders wait under 3 s. With CONTROL=1 the venue runs rules 3.
 """
 
+import contextlib
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     caller, bystander = venue.trader(10_000), venue.trader(100_000)
     spin = LOOP + b"\x20\0" * 3_000 + b"\x02\x40" + END + DROP * 3_000 + b"\x0c\0" + END
     made = caller.deploy(module(spin))
     need(not made["refused"], made["refused"])
+    waits: list[float]
     link, waits = Native(venue, bystander.key), []
     link.socket.settimeout(100)
     need(caller.queue(made["program"], gas=9_000_000, late_gas=0), "the call was refused")

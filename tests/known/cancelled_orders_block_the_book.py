@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 20)
     venue.cli("admin", "limits", "--open-orders", 1_000_000)
     maker, other = venue.trader(10_000_000), venue.trader(10_000)

@@ -4,12 +4,15 @@ Trigger: gateways take shares, as three or more busy ones do. A client of gatewa
 Right: gateway 1's console lists that receipt too. With CONTROL=1 they take the whole feed.
 """
 
+import json
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
-    def receipts(gateway):
+def case(venue: Venue) -> str:
+    def receipts(gateway: int) -> list[int]:
         url = f"http://127.0.0.1:{venue.base + 15 + gateway}/console/overview"
         return [it["call"] for it in json.load(DIRECT.open(url, timeout=30))["receipts"]]
 

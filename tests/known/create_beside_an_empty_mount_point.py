@@ -4,11 +4,13 @@ Trigger: open an account. Stop the venue, leave empty folders in place of all da
 Right: no venue is founded. With CONTROL=1 the records are there.
 """
 
+from pathlib import Path
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.trader(1_000)
     wait_recorded(venue, 100)
     venue.kill(*list(venue.processes))

@@ -4,11 +4,13 @@ Trigger: stop two voters, and set two of the other three clocks 300 ms further a
 Right: the time stays within 2 s of the three right clocks. With CONTROL=1 all five run.
 """
 
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     leader, admin = venue.leader(), operator(venue)
     other, _, *down = (n for n in range(1, 6) if n != leader)
     venue.kill(*names([] if CONTROL else down))

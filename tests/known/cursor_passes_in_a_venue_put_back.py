@@ -5,22 +5,24 @@ An image keeps each file's time of birth, so this links the one file whose birth
 Right: the cursor that had read the 7 is refused. With CONTROL=1 the images start with --trust-disk.
 """
 
+import shutil
+
 from suspects_tools import *
 from venue import *
 
 ALL = range(1, 6)
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     owner = venue.trader(1_000)
 
-    def start(*flags):
+    def start(*flags: str) -> None:
         for n in ALL:
             venue.start_replica(n, *flags)
         venue.wait_level(seconds=60)
         need(until(lambda: owner.cli("account", must=False), 30), "the venue does not answer")
 
-    def deposit(amount):
+    def deposit(amount: int) -> None:
         line = ("admin", "deposit", owner.id, amount, "--reference", f"wire-{amount}")
         need(until(lambda: venue.cli(*line, must=False), 30), "a deposit failed")
 

@@ -8,12 +8,12 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     house, seller = venue.trader(10**7), venue.trader(10**6)
     house.cli("order", "buy", 6_000, "BTC", 100)
 
-    def rest_exits(short):
+    def rest_exits(short: Trader) -> tuple[Native, list[bytes]]:
         link, count = Native(venue, short.key), 1 if CONTROL else 256
         link.request([place(1, True, 100, 1, tif=1)])
         return link, [place(2 + n, False, 101, 1, reduce_only=True) for n in range(count)]

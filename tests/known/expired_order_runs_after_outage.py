@@ -17,6 +17,9 @@ from venue import (
     CONTROL,
     DOMAIN,
     ORDER,
+    Json,
+    Trader,
+    Venue,
     Wrong,
     batch,
     check,
@@ -29,7 +32,7 @@ from venue import (
 )
 
 
-def sign(trader, action, expires):
+def sign(trader: Trader, action: dict[str, Json], expires: int) -> dict[str, Json]:
     nonce = int(time.time() * 1000)
     digest = keccak(pack(action) + nonce.to_bytes(8, "big") + b"\0\0" + expires.to_bytes(8, "big"))
     z = int.from_bytes(keccak(b"\x19\x01" + DOMAIN + keccak(AGENT + keccak(b"b") + digest)), "big")
@@ -42,7 +45,7 @@ def sign(trader, action, expires):
     return {"action": action, "nonce": nonce, "expiresAfter": expires, "signature": signature}
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     market, trader = venue.market("BTC", 100), venue.trader(10_000)
     for attempt in range(1, 5):
         leader = venue.leader()

@@ -5,11 +5,14 @@ against a friend, and 100,000 of B. A falls 1.2%, which takes it just under main
 Right: B is backed as well as before, so a gap of 15% costs the fund nothing. With CONTROL=1 B's backstop is two thirds of its maintenance, as A's is.
 """
 
+import json
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("A", 100, tick=0.01, leverage_max=50, maintenance=0.015, backstop=0.01)
     backstop = 0.1333 if CONTROL else 0.02
     venue.market("B", 100, tick=0.01, leverage_max=3, maintenance=0.2, backstop=backstop)

@@ -4,11 +4,13 @@ Trigger: a vault of 100,000 holds 100,000 of one market and 5,000 of another, wh
 Right: it is paid, since nearly all of the vault has a price. With CONTROL=1 there is no halt.
 """
 
+import json
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     for name in "XY":
         venue.market(name, 100, tick=0.01)
     manager, holder, house = (venue.trader(money) for money in (1_000, 100_100, 10**6))

@@ -5,11 +5,13 @@ with 890 that is held. F falls 0.85 more, the operator withdraws the fees, and H
 Right: the venue has no debt that its fees do not back. With CONTROL=1 H's price stays at 100 during the halt.
 """
 
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     for name in "HF":
         venue.market(name, 100, tick=0.01)
     venue.market("G", 100, tick=0.01, taker_fee=0.005)

@@ -10,10 +10,10 @@ With CONTROL=1 the line has a `--reference`.
 import signal
 import subprocess
 
-from venue import CONTROL, UNIT, Wrong, check
+from venue import CONTROL, UNIT, Venue, Wrong, check
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     trader = venue.trader(10_000)
     for attempt in range(1, 41):
         line = ["withdraw", "7", *(["--reference", f"wire-{attempt}"] if CONTROL else [])]

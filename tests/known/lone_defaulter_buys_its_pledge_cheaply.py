@@ -9,7 +9,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("X", 100, tick=0.01)
     funds = (100, 10**6, 100_100, 10**7)
     manager, borrower, supplier, house = (venue.trader(money) for money in funds)

@@ -4,11 +4,16 @@ Trigger: give all five replicas one core between them. Queue three calls that ea
 Right: a bystander's orders wait under 0.7 s, as with CONTROL=1, where each call has 10,000,000 gas.
 """
 
+import contextlib
+import os
+import time
+from pathlib import Path
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     caller, bystander = venue.trader(10_000), venue.trader(100_000)
     made = caller.deploy(module(LOOP + b"\x0c\0" + END))
@@ -18,6 +23,7 @@ def case(venue):
         for thread in Path(f"/proc/{venue.processes[name].pid}/task").iterdir():
             with contextlib.suppress(OSError):
                 os.sched_setaffinity(int(thread.name), core)
+    waits: list[float]
     link, waits = Native(venue, bystander.key), []
     gas = 10_000_000 if CONTROL else 250_000_000
     for _ in range(3):

@@ -5,19 +5,25 @@ The clocks are set, and the venue steps back.
 Right: the bot can cancel at once. With CONTROL=1 all clocks stay right.
 """
 
+import time
+from collections.abc import Callable
+
 from suspects_tools import *
 from venue import *
 
 FAST_MS = 0 if CONTROL else 20_000
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     market, bot = venue.market("ETH", 100), venue.trader(100_000)
     oid = bot.orders(wire(market, True, 1, 90))[0]["resting"]["oid"]
-    ahead = lambda: head(venue)["time"] - time.time() * 1000
+    ahead: Callable[[], float] = lambda: head(venue)["time"] - time.time() * 1000
     set_clocks(venue, FAST_MS)
     need(until(lambda: ahead() > FAST_MS - 2_000, 30), "the time does not follow the clocks")
-    send = lambda nonce: venue.post("/exchange", bot.sign({"type": "noop"}, nonce))
+    send: Callable[[int], tuple[int, Json]] = lambda nonce: venue.post(
+        "/exchange", bot.sign({"type": "noop"}, nonce)
+    )
+    nonce: Callable[[], int]
     nonce, end = lambda: int(time.time() * 1000) + FAST_MS, time.monotonic() + 25
     while time.monotonic() < end:
         send(nonce())

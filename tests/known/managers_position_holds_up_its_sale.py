@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     for name in "XY":
         venue.market(name, 100, tick=0.01)
     manager, holder, supplier, house = (venue.trader(10**7) for _ in range(4))

@@ -5,13 +5,15 @@ both bids, and the maker then closes both to it 1% under the mark. H opens at th
 Right: the fund loses nothing. With CONTROL=1 the maker closes F before G is filled.
 """
 
+import time
+
 from suspects_tools import *
 from venue import *
 
 BIDS = {"F": 18_500, "G": 14_000}
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("H", 100, tick=0.01)
     maker, friend, house = at_once(venue.trader, [100_000, 10**6, 10**6])
     venue.cli("admin", "insure", 500_000)

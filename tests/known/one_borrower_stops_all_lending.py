@@ -4,11 +4,14 @@ Trigger: in a pool of 200,000 a credit line draws 100 and keeps 70 of it, so 30 
 Right: a sound borrower can still draw 1,000 of the 199,900 that lie idle. With CONTROL=1 the friend stays.
 """
 
+import json
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     supplier, friend, short, sound = at_once(venue.trader, [200_100, 100, 200, 100_000])
     terms = {"credit": {"accounts": [short.id, sound.id]}, "credit_limit": 50_000 * UNIT}
     pool = Example(supplier, "lender", terms)

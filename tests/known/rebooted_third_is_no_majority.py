@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     trader = venue.trader(100_000)
     venue.kill(*names((4, 5)))

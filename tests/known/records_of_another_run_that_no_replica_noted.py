@@ -5,13 +5,17 @@ archive has aged past it under a release before 0.4.0. Those keep no notes, so t
 Right: the account's records fail, or lack the trial's deposit. With CONTROL=1 the file is not there.
 """
 
+import shutil
+import time
+from pathlib import Path
+
 from suspects_tools import *
 from venue import *
 
 FIRST = "*/history-0/000000/000000000001-000000000100.parquet"
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.trader(777)
     stores = [Path(f"{venue.data(n)}.records") for n in range(1, 6)]
     trial = need(until(lambda: list(stores[0].glob(FIRST)), 120), "no records")[0].read_bytes()
@@ -23,7 +27,7 @@ def case(venue):
     venue.market("BTC", 100)
     noise = venue.trader(10_000)
 
-    def has_aged():
+    def has_aged() -> bool:
         churn(venue, noise, 40)
         time.sleep(1)
         return min(int(it.stem) // 2 for it in venue.dir.glob("data-?/archive/*.pages")) > 100

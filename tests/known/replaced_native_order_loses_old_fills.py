@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     bot = venue.trader(10_000)
     bot.cli("order", "buy", 10, "BTC", 99, "--id", 7)
@@ -17,7 +17,7 @@ def case(venue):
         bot.cli("replace", 7, 6, 98)
     age_out(venue, bot)
 
-    def ask(kind):
+    def ask(kind: str) -> tuple[int, Json]:
         return venue.post("/info", {"type": kind, "user": bot.address})
 
     need(until(lambda: ask("historicalOrders")[0] == 206), "the archives still have the order")

@@ -10,7 +10,7 @@ from venue import *
 SESSION = 7
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     market, trader = venue.market("BTC", 100), venue.trader(10_000)
     order = [place(1, False, 90, 1, market=market)]
     saved = backup(venue, venue.leader())

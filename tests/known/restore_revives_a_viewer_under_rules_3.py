@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     owner, viewer = venue.trader(1_000), venue.trader(1_000)
     owner.cli("viewer", "add", viewer.id)
     saved = backup(venue, venue.leader())

@@ -8,7 +8,7 @@ from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     size, price = (3_000, 900) if CONTROL else (3, 900_000)
     venue.market("X", price, tick=0.01)
     manager, borrower, supplier, house = (venue.trader(10**7) for _ in range(4))

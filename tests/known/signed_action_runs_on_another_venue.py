@@ -5,11 +5,14 @@ on the same machine posts that body to the second.
 Right: the second refuses it. With CONTROL=1 the body comes to the second through a proxy, as a stranger's would.
 """
 
+import json
+import urllib.request
+
 from suspects_tools import *
 from venue import *
 
 
-def case(staging):
+def case(staging: Venue) -> str:
     with Venue() as real:
         real.witnesses.update(witnesses(real.dir))
         for venue in (staging, real):

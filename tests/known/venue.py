@@ -24,8 +24,10 @@ import time
 import traceback
 import urllib.error
 import urllib.request
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import IO, Any, Literal, NoReturn, Self, TypedDict, TypeVar, Unpack, cast, overload
 
 KESTREL = os.path.abspath(os.environ.get("KESTREL", "target/release/kestrel"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -34,17 +36,41 @@ UNIT = 1_000_000  # atoms in one unit of money
 DAY_MS = 86_400_000
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
+T = TypeVar("T")
+R = TypeVar("R")
+Json = Any
+Point = tuple[int, int]
+
+
+class Options(TypedDict, total=False):
+    """The arguments of a Venue."""
+
+    replica_flags: Iterable[object]
+    archive_mib: int
+    price_age_ms: int | None
+    stock: bool
+    gateway_flags: Sequence[object]
+    binary: str
+
+
+class Outcome(TypedDict):
+    """What a call of the vault or the lender gives."""
+
+    shares: int
+    money: float
+    debt: float
+
 
 class Wrong(Exception):
     """The product gave another value than the right one."""
 
 
-def expect(what, got, right):
+def expect(what: str, got: object, right: object) -> None:
     if got != right:
         raise Wrong(f"{what}: expected {right!r}, got {got!r}")
 
 
-def until(probe, seconds=15):
+def until(probe: Callable[[], T], seconds: float = 15) -> T:
     """Polls until the probe gives something true, and returns its last answer."""
     end = time.monotonic() + seconds
     while not (seen := probe()) and time.monotonic() < end:
@@ -52,12 +78,12 @@ def until(probe, seconds=15):
     return seen
 
 
-def at_once(work, items, threads=16):
+def at_once(work: Callable[[T], R], items: Iterable[T], threads: int = 16) -> list[R]:
     with ThreadPoolExecutor(threads) as pool:
         return list(pool.map(work, items))
 
 
-def check(case, **options):
+def check(case: Callable[["Venue"], str], **options: Unpack[Options]) -> NoReturn:
     """Runs case(venue), which returns a line on what held, and exits."""
     name = Path(sys.argv[0]).stem
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -73,7 +99,7 @@ def check(case, **options):
     sys.exit(code)
 
 
-def claim_ports():
+def claim_ports() -> tuple[int, socket.socket]:
     """A block of free ports. The socket on its first keeps other checks away."""
     for base in range(PORTS, PORTS + 500, 20):
         held = []
@@ -96,15 +122,22 @@ class Venue:
     set, an oracle then repeats each of `marks` every second. Gateways show accounts locally, as `kestrel up` has them.
     """
 
+    processes: dict[str, subprocess.Popen[bytes]]
+    markets: dict[str, int]
+    witnesses: set[Path]
+    marks: dict[str, float]
+    pricing: "dict[str, threading.RLock]"
+    oracles: list[threading.Thread]
+
     def __init__(
         self,
-        replica_flags=(),
-        archive_mib=256,
-        price_age_ms=None,
-        stock=False,
-        gateway_flags=("--local-accounts",),
-        binary=KESTREL,
-    ):
+        replica_flags: Iterable[object] = (),
+        archive_mib: int = 256,
+        price_age_ms: int | None = None,
+        stock: bool = False,
+        gateway_flags: Sequence[object] = ("--local-accounts",),
+        binary: str = KESTREL,
+    ) -> None:
         self.replica_flags = [
             *replica_flags,
             *(() if stock else ("--planners", 2, "--archive-mib", archive_mib)),
@@ -115,7 +148,7 @@ class Venue:
         self.lock, self.closing = threading.Lock(), threading.Event()
         self.marks, self.pricing, self.oracles = {}, {}, []
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         self.dir = Path(tempfile.mkdtemp(prefix="kestrel-case-"))
         try:
             self.found()
@@ -124,7 +157,7 @@ class Venue:
             raise
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self.closing.set()
         for name in list(self.processes):
             self.kill(name)
@@ -134,7 +167,7 @@ class Venue:
             witness.unlink(missing_ok=True)
         shutil.rmtree(self.dir, ignore_errors=True)
 
-    def found(self):
+    def found(self) -> None:
         self.base, self.guard = claim_ports()
         self.file = self.dir / "cluster.toml"
         self.tool(
@@ -160,7 +193,7 @@ class Venue:
 
     # Processes
 
-    def spawn(self, name, *args, env=None):
+    def spawn(self, name: str, *args: object, env: Mapping[str, str] | None = None) -> None:
         with open(self.dir / f"{name}.log", "ab") as log:
             self.processes[name] = subprocess.Popen(
                 [self.binary, *map(str, args)],
@@ -169,7 +202,7 @@ class Venue:
                 env={**os.environ, **(env or {})},
             )
 
-    def feeder(self, source, *flags):
+    def feeder(self, source: str, *flags: object) -> Callable[[str], int]:
         """Starts `kestrel oracle`. Gives a function that writes a message to its standard input."""
         with open(self.dir / "feeder.log", "ab") as log:
             process = self.processes["feeder"] = subprocess.Popen(
@@ -179,12 +212,14 @@ class Venue:
                 stderr=log,
                 bufsize=0,
             )
-        return lambda text: process.stdin.write(text.encode() + b"\n")
+        return lambda text: cast(IO[bytes], process.stdin).write(text.encode() + b"\n")
 
-    def data(self, n):
+    def data(self, n: int) -> Path:
         return self.dir / f"data-{n}"
 
-    def start_replica(self, n, *flags, env=None, file=None):
+    def start_replica(
+        self, n: int, *flags: object, env: Mapping[str, str] | None = None, file: Path | None = None
+    ) -> None:
         self.spawn(
             f"replica-{n}",
             "replica",
@@ -199,7 +234,7 @@ class Venue:
             env=env,
         )
 
-    def start_gateway(self, n, file=None):
+    def start_gateway(self, n: int, file: Path | None = None) -> None:
         self.spawn(
             f"gateway-{n}",
             "gateway",
@@ -210,14 +245,14 @@ class Venue:
             *self.gateway_flags,
         )
 
-    def start_all(self, *flags):
+    def start_all(self, *flags: object) -> None:
         for n in range(1, 6):
             self.start_replica(n, *flags)
         for n in (1, 2):
             self.start_gateway(n)
         self.wait_level()
 
-    def kill(self, *names, how=signal.SIGKILL):
+    def kill(self, *names: str, how: signal.Signals = signal.SIGKILL) -> None:
         processes = [self.processes[name] for name in names]
         for process in processes:
             # A replica keeps a witness file outside its folder. Note which, so as to delete only our own.
@@ -234,7 +269,7 @@ class Venue:
             self.processes[name].wait(60)
             del self.processes[name]
 
-    def restore(self, backup):
+    def restore(self, backup: Path) -> None:
         """The runbook's restore, on a stopped venue."""
         for n in range(1, 6):
             shutil.rmtree(self.data(n))
@@ -251,35 +286,35 @@ class Venue:
             )
         self.start_all(*self.after_restore())
 
-    def is_first_release(self):
+    def is_first_release(self) -> bool:
         return "guards" not in self.tool("admin", "--help").stdout
 
-    def after_restore(self):
+    def after_restore(self) -> tuple[str, ...]:
         """The flags with which the runbook starts a restored replica."""
         return ("--trust-disk",) if self.is_first_release() else ()
 
-    def other_file(self, name, text):
+    def other_file(self, name: str, text: str) -> Path:
         """Another host's copy of the cluster file, with the keys beside it."""
         shutil.copytree(self.dir / "keys", self.dir / name / "keys")
         (self.dir / name / "cluster.toml").write_text(text)
         return self.dir / name / "cluster.toml"
 
-    def replicas(self):
+    def replicas(self) -> dict[int, Json]:
         """Each replica's row of `kestrel status`, by id."""
         rows = self.cli("status", "--timeout", 2, must=False)
         return {n: row for n, row in rows[0]["replicas"] if row} if rows else {}
 
-    def roles(self):
+    def roles(self) -> dict[int, str]:
         return {n: row["role"] for n, row in self.replicas().items()}
 
-    def leader(self):
+    def leader(self) -> int:
         found = until(lambda: [n for n, role in self.roles().items() if role == "leader"])
         if not found:
             raise Wrong(f"no leader: {self.roles()}")
         return found[0]
 
-    def wait_level(self, ids=range(1, 6), seconds=30):
-        def level():
+    def wait_level(self, ids: Sequence[int] = range(1, 6), seconds: float = 30) -> None:
+        def level() -> bool:
             roles = list(map(self.roles().get, ids))
             return roles.count("leader") == 1 and all(
                 role in ("leader", "follower") for role in roles
@@ -288,10 +323,10 @@ class Venue:
         if not until(level, seconds):
             raise Wrong(f"replicas {list(ids)} did not all come to vote: {self.roles()}")
 
-    def expect_same_hashes(self, ids=range(1, 6)):
+    def expect_same_hashes(self, ids: Sequence[int] = range(1, 6)) -> None:
         """The replicas agree at every boundary that they share, and they share one."""
 
-        def shared():
+        def shared() -> dict[int, set[Json]]:
             rows = self.replicas()
             hashes = [dict(rows[n]["hashes"]) if n in rows else {} for n in ids]
             return {at: {each[at] for each in hashes} for at in set.intersection(*map(set, hashes))}
@@ -304,7 +339,7 @@ class Venue:
 
     # The command line
 
-    def tool(self, *args, must=True):
+    def tool(self, *args: object, must: bool = True) -> subprocess.CompletedProcess[str]:
         done = subprocess.run(
             [self.binary, *map(str, args)], capture_output=True, text=True, timeout=90
         )
@@ -312,13 +347,15 @@ class Venue:
             raise RuntimeError(f"kestrel {' '.join(map(str, args))}: {done.stdout} {done.stderr}")
         return done
 
-    def cli(self, *args, must=True):
+    def cli(self, *args: object, must: bool = True) -> list[Json]:
         """The JSON lines that a command prints."""
         done = self.tool(*args, "--json", "--cluster", self.file, must=must)
         self.said = done.stderr.strip()
         return [json.loads(line) for line in done.stdout.splitlines()]
 
-    def market(self, name, mark, tick=1, lot_decimals=0, **terms):
+    def market(
+        self, name: str, mark: float, tick: float = 1, lot_decimals: int = 0, **terms: float
+    ) -> int:
         """Lists a market, without fees unless the terms say so or the venue is stock. Returns its number."""
         if not self.stock:
             terms = {
@@ -350,16 +387,16 @@ class Venue:
             self.oracles[-1].start()
         return self.markets.setdefault(name, len(self.markets))
 
-    def oracle(self, market):
+    def oracle(self, market: str) -> None:
         while not self.closing.wait(1):
             with self.pricing[market]:
                 if market in self.marks:
                     self.offer_price(market, self.marks[market])
 
-    def price(self, market, price):
+    def price(self, market: str, price: float) -> None:
         self.cli("admin", "price", market, price)
 
-    def offer_price(self, market, price):
+    def offer_price(self, market: str, price: float) -> None:
         """Sends a price that the venue may refuse. The oracle goes on repeating it."""
         with self.pricing[market]:
             self.marks[market] = price
@@ -367,10 +404,10 @@ class Venue:
                 "admin", "price", market, price, "--timeout", 2, "--cluster", self.file, must=False
             )
 
-    def mark(self, market):
+    def mark(self, market: str) -> float:
         return float(self.info("metaAndAssetCtxs")[1][self.markets[market]]["markPx"])
 
-    def move(self, market, price, seconds=25):
+    def move(self, market: str, price: float, seconds: float = 25) -> bool:
         """Takes the mark to a price: at once, or else in steps of 1%. Says whether it got there."""
         self.offer_price(market, price)
         end = time.monotonic() + seconds
@@ -378,13 +415,13 @@ class Venue:
             self.offer_price(market, round(min(max(price, mark * 0.99), mark * 1.01), 2))
         return mark == price
 
-    def trust(self, market):
+    def trust(self, market: str) -> Json:
         return self.info("kestrelMarks")["markets"][self.markets[market]]["trust"]
 
-    def trader(self, deposit):
+    def trader(self, deposit: float) -> "Trader":
         return Trader(self, deposit)
 
-    def book(self, market):
+    def book(self, market: str) -> tuple[list[tuple[int, int]], ...]:
         book = self.cli("book", market, "--depth", 100)[0]
         return tuple(
             [(level["price"], level["lots"]) for level in book[side]] for side in ("bids", "asks")
@@ -392,7 +429,7 @@ class Venue:
 
     # HTTP
 
-    def post(self, path, body, gateway=1):
+    def post(self, path: str, body: object, gateway: int = 1) -> tuple[int, Json]:
         """The status and the decoded answer."""
         url = f"http://127.0.0.1:{self.base + 15 + gateway}{path}"
         request = urllib.request.Request(
@@ -404,17 +441,17 @@ class Venue:
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
 
-    def post_at(self, *plan):
+    def post_at(self, *plan: tuple[float, Json]) -> list[tuple[float, Json]]:
         """Sends each (milliseconds from now, signed body). Gives each one's real time of sending, and its answer."""
         start = time.monotonic()
 
-        def send(item):
+        def send(item: tuple[float, Json]) -> tuple[float, Json]:
             time.sleep(max(0, start + item[0] / 1000 - time.monotonic()))
             return (time.monotonic() - start) * 1000, self.post("/exchange", item[1])[1]
 
         return at_once(send, plan)
 
-    def info(self, kind, gateway=1, **fields):
+    def info(self, kind: str, gateway: int = 1, **fields: object) -> Json:
         status, answer = self.post("/info", {"type": kind, **fields}, gateway)
         if status != 200:
             raise Wrong(f"/info {kind} gave {status}: {answer}")
@@ -424,7 +461,7 @@ class Venue:
 class Trader:
     """An account with a key for the command line and a wallet for HTTP."""
 
-    def __init__(self, venue, deposit):
+    def __init__(self, venue: Venue, deposit: float) -> None:
         self.venue, self.secret, self.nonce = venue, 1 + secrets.randbelow(ORDER - 1), 0
         with venue.lock:
             venue.keys_made += 1
@@ -443,29 +480,29 @@ class Trader:
         )
         self.id = int(self.key.read_text().split("account = ")[1].split()[0])
 
-    def cli(self, *args, must=True):
+    def cli(self, *args: object, must: bool = True) -> list[Json]:
         return self.venue.cli(*args, "--key", self.key, must=must)
 
-    def account(self):
+    def account(self) -> Json:
         return self.cli("account")[0]
 
-    def events(self, kind, *flags):
+    def events(self, kind: str, *flags: object) -> list[Json]:
         """The account's events of one kind, oldest first."""
         updates = [
             line["item"]["update"] for line in self.cli("events", *(flags or ("--after", 0)))
         ]
         return [event[kind] for update in updates for event in update["events"] if kind in event]
 
-    def info(self, kind, gateway=1, **fields):
+    def info(self, kind: str, gateway: int = 1, **fields: object) -> Json:
         return self.venue.info(kind, gateway, user=self.address, **fields)
 
-    def position(self, market):
+    def position(self, market: str) -> float:
         rows = self.info("clearinghouseState")["assetPositions"]
         return sum(
             float(row["position"]["szi"]) for row in rows if row["position"]["coin"] == market
         )
 
-    def sign(self, action, nonce=None):
+    def sign(self, action: dict[str, Json], nonce: int | None = None) -> dict[str, Json]:
         if nonce is None:
             with self.venue.lock:
                 nonce = self.nonce = max(self.nonce + 1, int(time.time() * 1000))
@@ -482,15 +519,15 @@ class Trader:
         signature = {"r": "0x" + word(r).hex(), "s": "0x" + word(s).hex(), "v": 27 + odd}
         return {"action": action, "nonce": nonce, "signature": signature}
 
-    def act(self, action, gateway=1):
+    def act(self, action: dict[str, Json], gateway: int = 1) -> Json:
         status, answer = self.venue.post("/exchange", self.sign(action), gateway)
         return answer if status == 200 else {"status": status, "response": answer}
 
-    def orders(self, *orders):
+    def orders(self, *orders: dict[str, Json]) -> Json:
         """Sends one batch, and returns each order's status."""
         return statuses(self.act(batch(*orders)))
 
-    def flood(self, order, count):
+    def flood(self, order: dict[str, Json], count: int) -> int:
         """Places up to this many copies of an order, and stops once the venue refuses them. Returns how many rest."""
         placed = 0
         while placed < count:
@@ -506,7 +543,7 @@ class Trader:
                 break
         return placed
 
-    def program(self, *args):
+    def program(self, *args: object) -> dict[str, Json]:
         """The receipt of a `kestrel program` command. Its `refused` is why it had no effect, or None."""
         done = self.venue.tool(
             "program", *args, "--json", "--cluster", self.venue.file, "--key", self.key, must=False
@@ -519,12 +556,19 @@ class Trader:
             raise RuntimeError(f"kestrel program {args[:2]}: {said}")
         return {**receipt, "refused": said if done.returncode else None}
 
-    def deploy(self, code):
+    def deploy(self, code: bytes) -> dict[str, Json]:
         path = self.venue.dir / f"{secrets.token_hex(4)}.wasm"
         path.write_bytes(code)
         return self.program("deploy", "--code", path)
 
-    def queue(self, program, data=b"", gas=200_000, late_gas=100_000, spend=0):
+    def queue(
+        self,
+        program: int,
+        data: bytes = b"",
+        gas: int = 200_000,
+        late_gas: int = 100_000,
+        spend: float = 0,
+    ) -> int | None:
         """Queues a call over HTTP. Returns its number, or None if the venue refuses it."""
         answer = self.act(
             {
@@ -540,10 +584,10 @@ class Trader:
             raise Wrong(f"a call got {answer}")
         return answer["response"]["data"]["call"] if answer["status"] == "ok" else None
 
-    def receipt(self, call, seconds):
+    def receipt(self, call: int, seconds: float) -> Json:
         """The call's receipt, or None if it has none within that time."""
 
-        def settled():
+        def settled() -> Json:
             status, answer = self.venue.post(
                 "/info", {"type": "kestrelReceipt", "user": self.address, "call": call}
             )
@@ -557,13 +601,41 @@ class Trader:
 class Example:
     """A deployed copy of the vault or the lender that the binary ships."""
 
-    def __init__(self, deployer, name, terms):
+    def __init__(self, deployer: Trader, name: str, terms: dict[str, Json]) -> None:
         receipt = deployer.program("deploy", "--example", name, json.dumps(terms))
         if receipt["refused"]:
             raise RuntimeError(f"cannot deploy the {name}: {receipt['refused']}")
         self.name, self.terms, self.id = name, terms, receipt["program"]
 
-    def call(self, sender, command, spend=0, must=True, verb="call", **fields):
+    @overload
+    def call(
+        self,
+        sender: Trader,
+        command: str,
+        spend: float = ...,
+        must: Literal[True] = ...,
+        verb: str = ...,
+        **fields: object,
+    ) -> Outcome: ...
+    @overload
+    def call(
+        self,
+        sender: Trader,
+        command: str,
+        spend: float = ...,
+        must: bool = ...,
+        verb: str = ...,
+        **fields: object,
+    ) -> Outcome | None: ...
+    def call(
+        self,
+        sender: Trader,
+        command: str,
+        spend: float = 0,
+        must: bool = True,
+        verb: str = "call",
+        **fields: object,
+    ) -> Outcome | None:
         """Gives the outcome's shares, money and debt; or None if it was refused, and `must` is off."""
         text = json.dumps({command: fields.get("items", fields)})
         receipt = sender.program(verb, self.id, "--example", self.name, text, "--spend", spend)
@@ -575,16 +647,17 @@ class Example:
                 int.from_bytes(output[at : at + 16], "little", signed=True) for at in (0, 16, 32)
             )
             return {"shares": shares, "money": amount / UNIT, "debt": debt / UNIT}
+        return None
 
-    def balance(self, holder):
+    def balance(self, holder: Trader) -> Outcome:
         return self.call(holder, "balance", verb="dry-run", account=holder.id)
 
 
 class Vault(Example):
     """The example vault, on the terms that the checkout's guide shows, and any `limits`. The first release has none."""
 
-    def __init__(self, manager, **limits):
-        terms = {"band_ppm": 50_000, "anyone_may_trade": False}
+    def __init__(self, manager: Trader, **limits: int) -> None:
+        terms: dict[str, Json] = {"band_ppm": 50_000, "anyone_may_trade": False}
         for checkout in (Path(), *Path(KESTREL).parents[2:3]):
             guide = checkout / "docs" / "program-guide.md"
             if guide.exists() and (
@@ -596,13 +669,17 @@ class Vault(Example):
         super().__init__(manager, "vault", {**terms, "manager": manager.id})
         self.manager = manager
 
-    def deposit(self, holder, money, must=True):
+    @overload
+    def deposit(self, holder: Trader, money: int, must: Literal[True] = ...) -> Outcome: ...
+    @overload
+    def deposit(self, holder: Trader, money: int, must: bool) -> Outcome | None: ...
+    def deposit(self, holder: Trader, money: int, must: bool = True) -> Outcome | None:
         return self.call(holder, "deposit", money, must, amount=money * UNIT, min_shares=0)
 
-    def redeem(self, holder, shares):
+    def redeem(self, holder: Trader, shares: int) -> Outcome | None:
         return self.call(holder, "redeem", must=False, shares=shares, min_amount=0)
 
-    def trade(self, market, *orders, must=True):
+    def trade(self, market: str, *orders: tuple[int, float], must: bool = True) -> Outcome | None:
         """One call of immediate orders, each (signed lots, price), in a market whose tick is 0.01."""
         items = [
             dict(
@@ -621,7 +698,9 @@ class Vault(Example):
 class Socket:
     """A WebSocket with one subscription. A thread adds each message's data to `seen`, until it is `closed`."""
 
-    def __init__(self, venue, kind, **fields):
+    seen: list[Json]
+
+    def __init__(self, venue: Venue, kind: str, **fields: object) -> None:
         self.seen, self.closed, self.kind = [], False, kind
         self.socket = socket.create_connection(("127.0.0.1", venue.base + 16))
         self.socket.sendall(
@@ -631,7 +710,7 @@ class Socket:
         )
         self.stream = self.socket.makefile("rb")
         if b" 101 " not in (line := self.stream.readline()):
-            raise RuntimeError(f"no WebSocket: {line}")
+            raise RuntimeError(f"no WebSocket: {line!r}")
         while self.stream.readline().strip():
             pass
         text = json.dumps(
@@ -641,7 +720,7 @@ class Socket:
         self.socket.sendall(b"\x81" + size + bytes(4) + text)
         threading.Thread(target=self.listen, daemon=True).start()
 
-    def listen(self):
+    def listen(self) -> None:
         with contextlib.suppress(OSError):
             text = b""
             while len(head := self.stream.read(2)) == 2 and head[0] & 15 != 8:
@@ -660,19 +739,28 @@ class Socket:
         self.closed = True
 
 
-def batch(*orders):
+def batch(*orders: dict[str, Json]) -> dict[str, Json]:
     return {"type": "order", "orders": list(orders), "grouping": "na"}
 
 
-def statuses(answer):
+def statuses(answer: Json) -> Json:
     if answer["status"] != "ok":
         raise Wrong(f"the action was refused: {answer}")
     return answer["response"]["data"]["statuses"]
 
 
-def wire(market, buy, size, price, tif="Gtc", reduce_only=False, trigger=None, cloid=None):
+def wire(
+    market: int,
+    buy: bool,
+    size: float,
+    price: float,
+    tif: str = "Gtc",
+    reduce_only: bool = False,
+    trigger: tuple[float, str, bool] | None = None,
+    cloid: int | None = None,
+) -> dict[str, Json]:
     """An order as /exchange takes it. A trigger is (level, "tp" or "sl", whether it is a market order)."""
-    kind = {"limit": {"tif": tif}}
+    kind: dict[str, Json] = {"limit": {"tif": tif}}
     if trigger:
         kind = {
             "trigger": {"isMarket": trigger[2], "triggerPx": str(trigger[0]), "tpsl": trigger[1]}
@@ -681,7 +769,7 @@ def wire(market, buy, size, price, tif="Gtc", reduce_only=False, trigger=None, c
     return order if cloid is None else {**order, "c": f"0x{cloid:032x}"}
 
 
-def trade(market, buyer, seller, size, price):
+def trade(market: str, buyer: Trader, seller: Trader, size: float, price: float) -> None:
     """The seller rests and the buyer takes."""
     seller.cli("order", "sell", size, market, price)
     buyer.cli("order", "buy", size, market, price, "--fok")
@@ -692,24 +780,29 @@ def trade(market, buyer, seller, size, price):
 LOOP, IF, END, DROP = b"\x03\x40", b"\x04\x40", b"\x0b", b"\x1a"
 
 
-def leb(number):
+def leb(number: int) -> bytes:
     """Signed LEB128, which also spells a size or an index."""
     low, rest = number & 127, number >> 7
     return bytes([low]) if rest == -(low >> 6) else bytes([low | 128]) + leb(rest)
 
 
-def i32(number):
+def i32(number: int) -> bytes:
     return b"\x41" + leb(number)
 
 
-def host(op, head=(0, 0), tail=(0, 0), out=(0, 0)):
+def host(
+    op: int,
+    head: tuple[int, int] = (0, 0),
+    tail: tuple[int, int] = (0, 0),
+    out: tuple[int, int] = (0, 0),
+) -> bytes:
     """A host call, numbered as in crates/abi, whose status is dropped. Each part is (address, length)."""
     return b"".join(map(i32, (op, *head, *tail, *out))) + b"\x10\0" + DROP
 
 
-def module(body):
+def module(body: bytes) -> bytes:
     """A program whose `call` is this code. It has a page of memory, locals 0 and 1 of i32, and local 2 of i64."""
-    sized = lambda data: leb(len(data)) + data
+    sized: Callable[[bytes], bytes] = lambda data: leb(len(data)) + data
     sections = {
         1: b"\2\x60\7" + b"\x7f" * 7 + b"\1\x7f\x60\0\0",
         2: b"\1\7kestrel\7host_v1\0\0",
@@ -726,7 +819,7 @@ def module(body):
 # Signing, for throw-away test keys only: MessagePack, Keccak-256 and secp256k1.
 
 
-def pack(value):
+def pack(value: Json) -> bytes:
     if value is None or isinstance(value, bool):
         return {None: b"\xc0", False: b"\xc2", True: b"\xc3"}[value]
     if isinstance(value, int):
@@ -754,7 +847,7 @@ def pack(value):
     return bytes([0x80 + size]) + b"".join(pack(key) + pack(item) for key, item in value.items())
 
 
-def keccak_tables():
+def keccak_tables() -> tuple[list[tuple[int, int, int]], list[int], list[tuple[int, int, int]]]:
     moves, x, y = [(0, 0, 0)], 1, 0
     for step in range(24):
         moves.append((x + 5 * y, y + 5 * ((2 * x + 3 * y) % 5), (step + 1) * (step + 2) // 2 % 64))
@@ -774,7 +867,7 @@ MOVES, CONSTANTS, ROWS = keccak_tables()
 MASK = 2**64 - 1
 
 
-def keccak(data):
+def keccak(data: bytes | bytearray) -> bytes:
     data = bytearray(data + b"\x01" + bytes(-(len(data) + 1) % 136))
     data[-1] |= 0x80
     cut = max(0, len(data) - 272)  # a large action that is signed again differs only in its end
@@ -783,11 +876,11 @@ def keccak(data):
 
 
 @functools.lru_cache(8)
-def absorb_once(data):
+def absorb_once(data: bytes) -> list[int]:
     return absorb(data, [0] * 25)
 
 
-def absorb(data, state):
+def absorb(data: bytes | bytearray, state: list[int]) -> list[int]:
     a, b = list(state), [0] * 25
     for start in range(0, len(data), 136):
         for at, lane in enumerate(struct.unpack_from("<17Q", data, start)):
@@ -813,7 +906,7 @@ DOUBLES = [
 ]
 
 
-def add(p, q):
+def add(p: Point, q: Point) -> Point:
     rise, run = (3 * p[0] ** 2, 2 * p[1]) if p == q else (q[1] - p[1], q[0] - p[0])
     slope = rise * pow(run, -1, PRIME) % PRIME
     x = (slope * slope - p[0] - q[0]) % PRIME
@@ -824,15 +917,15 @@ while len(DOUBLES) < 256:
     DOUBLES.append(add(DOUBLES[-1], DOUBLES[-1]))
 
 
-def multiply(scalar):
-    total = None
+def multiply(scalar: int) -> Point:
+    total: Point | None = None
     for bit, point in enumerate(DOUBLES):
         if scalar >> bit & 1:
             total = add(total, point) if total else point
-    return total
+    return cast(Point, total)
 
 
-def word(number):
+def word(number: int) -> bytes:
     return number.to_bytes(32, "big")
 
 

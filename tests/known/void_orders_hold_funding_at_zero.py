@@ -4,11 +4,13 @@ Trigger: a deep bid stands 2% over the mark. Ahead of it rest 52,000 bids of a m
 Right: the long pays funding. With CONTROL=1 there are 2,000 of those.
 """
 
+import time
+
 from suspects_tools import *
 from venue import *
 
 
-def case(venue):
+def case(venue: Venue) -> str:
     venue.market("BTC", 100)
     long, short, bidder, maker = (venue.trader(10**7) for _ in range(4))
     trade("BTC", long, short, 10_000, 100)
