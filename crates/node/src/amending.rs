@@ -56,7 +56,7 @@ pub(crate) fn for_restore(
 ) -> Result<Option<Box<Amends>>> {
     let mut known_to = after;
     for state in later {
-        let end = BlockId { number: state.end.cursor.block, lane: Lane::Fast };
+        let end = BlockId { number: state.committed_block, lane: Lane::Fast };
         let (own, history) = (&restored.roster, state.lineage.history());
         found.amends.merge(own.learn_numbers_from(&state.roster, now().wall));
         if comes_from(state, (restored, after)) {

@@ -51,9 +51,13 @@ impl Tail {
     }
 
     pub fn end(&self) -> Position {
-        let mut end = self.start.clone();
-        self.outline.iter().for_each(|entry| end.advance(entry));
-        end
+        self.position_after(self.last())
+    }
+
+    pub fn position_after(&self, index: u64) -> Position {
+        let mut at = self.start.clone();
+        self.outline.iter().take_while(|it| it.index <= index).for_each(|entry| at.advance(entry));
+        at
     }
 
     fn last(&self) -> u64 {

@@ -219,3 +219,30 @@ async fn a_key_whose_number_an_earlier_restore_used_up_works_after_a_later_backu
     site.serving(&ALL).await;
     assert!(site.is_let_in(&bot, Op::Withdraw(Atoms(1).into())).await);
 }
+
+/// The old leader closes blocks that reach nobody, and the halt gets the number of one of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    let leader = site.venue.cluster.leader().await.unwrap().0;
+    let others = Vec::from_iter(ALL.into_iter().filter(|id| *id != leader));
+    for id in &others {
+        site.venue.cluster.pause(NodeName::Replica(NodeId(*id))).unwrap();
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(1_500)).await;
+    site.shelve(&[leader], "old");
+    site.kill(&others);
+    site.start(&others);
+    let halt = admin(Admin::SetStatus { market: MARKET, status: MarketStatus::Halted });
+    let operator = &site.venue.operator.client;
+    until("a halt", async || operator.request(vec![halt.clone()]).await.ok()).await;
+    site.await_records(others[0]).await;
+    site.shelve(&others, "old");
+
+    let old = site.path(&format!("old-{leader}"));
+    site.restore(&[others[0]], "backup", &["--abandoned", text(&old)]).await;
+    site.restore(&[&others[1..], &[leader]].concat(), "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_eq!(site.guest().await.markets().await.unwrap()[0].status, MarketStatus::Halted);
+}
