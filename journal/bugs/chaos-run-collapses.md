@@ -1,0 +1,26 @@
+# Under 20 minutes of faults at peak load, throughput collapses
+
+Open: `scenarios/chaos.toml` shows it. It is too large for CI, so no test is expected to fail.
+
+## Found by
+
+That scenario with `tests/compat/beside.py`, once at 0.3.0 and once at `06c6a70b`. Two small venues and some builds shared the second run's 32 cores.
+
+## How it showed
+
+At 0.3.0 it collapsed after 160 s. At `06c6a70b` it acknowledged 220,000 operations a second over the first 735 s, outages included, and about 600 from 900 s on.
+Gateways dropped clients that replicas did not serve, and HTTP readers fell behind the archive. Each load process grew to about 20 GB, and the kernel killed one, so **the run has no verdict**.
+One replica's folder passed `kestrel verify` afterwards.
+
+## Cause
+
+Not traced. These were seen:
+
+- Loading a checkpoint took 1.8 s at boundary 148, 5.5 s at 392 and 8.7 s at 718. Faults come about every 7 s, so later restarts overlapped the next fault. One replica's checkpoint ended with 420 runs, of 416 MB in all.
+- The collapse began when all five were killed at 739 s, and one was wiped at 756 s. Outages then lasted long enough to put most clients [behind a gateway's memory](rush-on-the-archives-wasted-their-work.md).
+- Each replica held about 12 GB at the end, where a replay of its folder needs 3.1.
+- One gateway once ran out of its 20,000 files.
+
+## Fix
+
+None has been tried beyond the limit on reads of the archives.
