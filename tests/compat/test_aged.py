@@ -1,19 +1,23 @@
 """What has left a small archive still comes from the records, or is refused."""
 
 import json
+import os
+import signal
+import subprocess
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
 import pytest
 import requests
 import websocket
-from conftest import Venue, eventually, running
+from conftest import BINARY, Venue, eventually, hold_ports, running
 from hyperliquid.utils.types import Cloid
 from sockets import follow
 from test_guards import signed
-from test_records import s3_server, use_s3
+from test_permanent import files, restarted
+from test_records import has_block, s3_server, use_s3
 from trading import GTC, IOC, cancel, connect, now, paged, rest, status
 
 
@@ -212,3 +216,41 @@ def test_a_bot_hears_of_its_fills_while_the_records_are_away(
         assert [it["oid"] for it in maker.info.open_orders(user)] == [oid]
         unsure = venue.post("/info", {"type": "openOrders", "user": user})
         assert unsure.status_code == 206 or unsure.json()[0]["origSz"] == "2.0"
+
+
+def test_a_restore_copies_the_records_that_only_the_cheaper_bucket_has(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with (
+        s3_server(tmp_path, use_s3(monkeypatch)) as bucket,
+        running(tmp_path, "--archive-mib", "1") as venue,
+        ExitStack() as held,
+    ):
+        bucket.make_bucket("venue")
+        churner, data = venue.exchange(0), venue.dir / "replica-1"
+        store, file = data.with_suffix(".records"), venue.dir / "cluster.toml"
+
+        def has_aged() -> bool:
+            cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
+            return min(int(it.stem) // 2 for it in data.glob("archive/*.pages")) > 100
+
+        def is_in_bucket() -> bool:
+            objects = bucket.list_objects("venue", recursive=True)
+            return has_block([str(it.object_name) for it in objects], 100)
+
+        eventually(has_aged, 120)
+        eventually(lambda: len(files(store)) > 1, 120)
+        hold_ports(file, held)
+        os.kill(venue.up, signal.SIGINT)
+        os.waitid(os.P_PID, venue.up, os.WEXITED | os.WNOWAIT)
+        with restarted(venue.dir, "--cold-records", "s3://venue/cold"):
+            eventually(is_in_bucket, 120)
+        # As it would be a week later.
+        oldest = files(store)[0]
+        recorded = oldest.read_bytes()
+        oldest.unlink()
+
+        backup, restored = tmp_path / "backup", tmp_path / "restored"
+        subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
+        venue.command("restore", "--id", "1", "--from", backup, "--data", restored)
+        assert files(restored.with_suffix(".records"))[0].read_bytes() == recorded

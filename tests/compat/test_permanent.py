@@ -40,8 +40,8 @@ def blocks_in(store: Path) -> int:
 
 
 @contextmanager
-def restarted(data: Path) -> Iterator[None]:
-    command: list[str | Path] = [BINARY, "replica", "--cluster", data / "cluster.toml"]
+def restarted(data: Path, *flags: str) -> Iterator[None]:
+    command: list[str | Path] = [BINARY, "replica", "--cluster", data / "cluster.toml", *flags]
     replicas = [
         subprocess.Popen([*command, "--id", str(it), "--data", data / f"replica-{it}"])
         for it in REPLICAS

@@ -127,25 +127,29 @@ impl SavedRecords {
         (data, restored): (&Path, &Verified),
     ) -> Result<Option<String>> {
         let own = own.map_or_else(|| beside(data), Ok)?;
+        let (to, mut buckets) = (Store::new(&own, venue)?, self.buckets.clone());
+        let mut lacks = Vec::new();
         if self.blocks.is_empty() {
-            // It left them all in a bucket, which this replica may not be going to use.
-            let Some(bucket) = place.or(self.buckets.first().cloned()).filter(|it| *it != own)
-            else {
-                return Ok(None);
-            };
-            let copy = || {
-                let extent = Extent { lineage: self.lineage.clone(), end: restored.extent().end };
-                extent.restore(&Store::new(&bucket, venue)?, &Store::new(&own, venue)?)
-            };
-            return Ok(match copy() {
-                Ok(has) => lack(&self.left, &has),
-                Err(error) => Some(format!("cannot copy its records from {bucket}: {error:#}")),
-            });
+            buckets = place.map_or(buckets, |moved| vec![moved]);
+        } else {
+            let from = Store::new(&place.unwrap_or(self.location(backup)), venue)?;
+            lacks.extend(lack(&self.blocks, &self.extent().restore(&from, &to)?));
+            kestrel_net::remark!("its records are in {own}");
+            buckets.retain(|_| !self.left.is_empty());
         }
-        let place = place.unwrap_or(self.location(backup));
-        let has = self.extent().restore(&Store::new(&place, venue)?, &Store::new(&own, venue)?)?;
-        kestrel_net::remark!("its records are in {own}");
-        Ok(lack(&self.blocks, &has))
+        // It left the rest in buckets, which this replica may not be going to use.
+        let extent = Extent { lineage: self.lineage.clone(), end: restored.extent().end };
+        let mut has = None;
+        for bucket in buckets.iter().filter(|it| **it != own) {
+            match Store::new(bucket, venue).and_then(|from| extent.restore(&from, &to)) {
+                Ok(blocks) => has = Some(blocks),
+                Err(error) => {
+                    lacks.push(format!("cannot copy its records from {bucket}: {error:#}"))
+                }
+            }
+        }
+        lacks.extend(has.and_then(|has| lack(&self.left, &has)));
+        Ok(Some(lacks.join("; ")).filter(|it| !it.is_empty()))
     }
 
     /// Says where a backup's records are.
