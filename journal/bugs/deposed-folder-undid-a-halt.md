@@ -18,7 +18,7 @@ A folder's rights are dated at the last block that it knows to be committed.
 
 ## Test
 
-`a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded`. Without the fix it failed in one run of three, as the halt must run within about five blocks of the election.
+`a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded`. At first it failed in only one run of three without the fix, as the halt had to run within about five blocks of the election. It now writes the old leader's last blocks itself.
 
 ## Cost
 

@@ -220,6 +220,27 @@ async fn a_key_whose_number_an_earlier_restore_used_up_works_after_a_later_backu
     assert!(site.is_let_in(&bot, Op::Withdraw(Atoms(1).into())).await);
 }
 
+/// Has a stopped leader's log go on up to a block, as if it had closed those for nobody.
+fn close_blocks_alone(folder: &Path, id: u64, last: BlockNumber) {
+    use kestrel_log::*;
+    let disk = std::sync::Arc::new(kestrel_disk::RealDisk::new(folder).unwrap());
+    let witness = Witness::on(std::sync::Arc::new(kestrel_disk::SimDisk::new(0)));
+    let (mut log, found) = Log::open(disk, witness, Options::new(NodeId(id), 1)).unwrap();
+    let (mut at, mut entries) = (found.base, Vec::new());
+    found.entries.iter().for_each(|it| at.advance(it));
+    while at.cursor.block < last {
+        let Cursor { block, time, settling, .. } = at.cursor;
+        let entry = match settling {
+            Some((boundary, calls)) => Entry::Seal { boundary, calls },
+            None => Entry::Close { block: BlockNumber(block.0 + 1), time: time + Millis(BLOCK_MS) },
+        };
+        let entry = LogEntry { index: at.index + 1, term: at.term, body: Body::Venue(entry) };
+        at.advance(&entry);
+        entries.push(entry);
+    }
+    log.write(&[Write { entries, state: found.state, ..Write::default() }]).unwrap();
+}
+
 /// The old leader closes blocks that reach nobody, and the halt gets the number of one of them.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
@@ -227,20 +248,16 @@ async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
     site.back_up_running(1, "backup").await;
     let leader = site.venue.cluster.leader().await.unwrap().0;
     let others = Vec::from_iter(ALL.into_iter().filter(|id| *id != leader));
-    for id in &others {
-        site.venue.cluster.pause(NodeName::Replica(NodeId(*id))).unwrap();
-    }
-    tokio::time::sleep(std::time::Duration::from_millis(1_500)).await;
     site.shelve(&[leader], "old");
-    site.kill(&others);
-    site.start(&others);
     let halt = admin(Admin::SetStatus { market: MARKET, status: MarketStatus::Halted });
     let operator = &site.venue.operator.client;
     until("a halt", async || operator.request(vec![halt.clone()]).await.ok()).await;
+    let after_the_halt = site.next_boundary(others[0]).await.block();
     site.await_records(others[0]).await;
     site.shelve(&others, "old");
 
     let old = site.path(&format!("old-{leader}"));
+    close_blocks_alone(&old, leader, after_the_halt);
     site.restore(&[others[0]], "backup", &["--abandoned", text(&old)]).await;
     site.restore(&[&others[1..], &[leader]].concat(), "backup", &[]).await;
     site.serving(&ALL).await;
