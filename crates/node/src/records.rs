@@ -49,6 +49,7 @@ impl RecordsArgs {
                 .with_context(|| format!("cannot keep records in {place}"))
         };
         let mut store = open(&places.stores[0])?;
+        store.goes_with_data = places.stores[0] == beside(data)?;
         store.has_own_volume =
             matches!(store.location(), Location::Folder(it) if volume(it) != volume(data));
         if let [own, cold] = &places.stores[..] {

@@ -28,6 +28,8 @@ pub struct Store {
     pub has_own_volume: bool,
     /// The replicas' addresses, which tell a venue from a drill that was restored elsewhere.
     pub hosts: Vec<String>,
+    /// Whether it is in the place that goes with its replica's data folder, and so is no other venue's.
+    pub goes_with_data: bool,
 }
 
 #[derive(Clone)]
@@ -73,6 +75,7 @@ impl Store {
             cold: None,
             has_own_volume: false,
             hosts: Vec::new(),
+            goes_with_data: false,
         })
     }
 
@@ -80,7 +83,14 @@ impl Store {
     pub fn on_disk(disk: Arc<dyn Disk>, folder: &str) -> Self {
         let location = Location::Folder(folder.into());
         let home = Home::Folder(Folder { disk, root: folder.into(), writer: None });
-        Self { home, location, cold: None, has_own_volume: false, hosts: Vec::new() }
+        Self {
+            home,
+            location,
+            cold: None,
+            has_own_volume: false,
+            hosts: Vec::new(),
+            goes_with_data: false,
+        }
     }
 
     /// The same store of a replica, with a cheaper one behind it.
@@ -118,6 +128,13 @@ impl Store {
 
     fn folder(&self) -> Option<&Folder> {
         if let Home::Folder(folder) = &self.home { Some(folder) } else { None }
+    }
+
+    /// When the file system made its folder, in nanoseconds. No tool that copies files keeps that.
+    pub(crate) fn birth(&self) -> Option<u128> {
+        let Location::Folder(place) = &self.location else { return None };
+        let made = place.join(&self.folder()?.root).metadata().ok()?.created().ok()?;
+        Some(made.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos())
     }
 
     /// The space left on its volume. A bucket has no limit.

@@ -51,14 +51,6 @@ impl Settler<'_> {
             ),
             None => Some(Begun::default()),
         };
-        if let Some(begun) = joined.clone().filter(|_| self.trust_disk) {
-            // No voter would stand for election on a fork that only an observer has logged.
-            let voters = Outline::read(self.disk()?)?.members().voters;
-            if !voters.is_empty() && !voters.contains(&self.owner.replica) {
-                tracing::warn!("ignoring --trust-disk, as it is no voter");
-                return Ok(Running { is_trusted: false, ..self.running(begun)? });
-            }
-        }
         match self.trust_disk {
             true if joined.is_none() => self.disk()?.replace(WAS_EMPTY, &[])?,
             true => {}

@@ -16,6 +16,8 @@ const OLD_OWNER: &str = "owner";
 const SHARED: &str = "_shared";
 /// Has the addresses of the replicas whose history a store shows, one a line.
 const HOSTS: &str = "_hosts";
+/// Begins a further line there, with the time at which their folder was made.
+const BORN: &str = "born ";
 /// Names the cheaper store that a folder's files have moved to.
 const MOVED_TO: &str = "_moved_to";
 
@@ -137,19 +139,25 @@ impl Recorder {
         Ok(())
     }
 
-    /// A history that was restored on other hosts may be a drill, beside a venue that still uses the store.
+    /// A history that was begun on other hosts may be a drill, beside a venue that still uses the store.
+    /// No venue uses a copy of its store, or the one that goes with this replica's data folder.
     fn claim_for_hosts(&self, store: &Store) -> Result<()> {
-        let own = &self.records.store.hosts;
+        let (own, birth) = (&self.records.store.hosts, store.birth());
         let noted = unless_lost(store.read_own(HOSTS))?.unwrap_or_default();
         let noted = String::from_utf8_lossy(&noted);
-        let is_theirs =
-            !noted.is_empty() && !noted.lines().any(|it| own.iter().any(|own| own == it));
+        let born = noted.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
+        let is_copy = born.zip(birth).is_some_and(|(born, birth)| born != birth);
+        let is_ours = noted.is_empty() || noted.lines().any(|it| own.iter().any(|own| own == it));
         ensure!(
-            !is_theirs || shown(store)?.is_none_or(|it| it == self.records.lineage),
+            is_ours
+                || is_copy
+                || store.goes_with_data
+                || shown(store)?.is_none_or(|it| it == self.records.lineage),
             "replicas at other addresses keep another history there. Give a drill a copy of it. In a \
-             copy, or once those replicas have stopped for good, delete the file `{HOSTS}`"
+             bucket's copy, or once those replicas have stopped for good, delete the file `{HOSTS}`"
         );
-        let own = own.join("\n");
+        let lines = own.iter().cloned().chain(birth.map(|it| format!("{BORN}{it}")));
+        let own = Vec::from_iter(lines).join("\n");
         if noted == own { Ok(()) } else { store.replace(HOSTS, own.into()) }
     }
 

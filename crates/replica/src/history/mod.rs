@@ -192,7 +192,9 @@ pub fn for_blank(
     let restored = claims.values().filter(is_restored).count();
     let first = standing.next();
     let leads = |claim: &Claim| claim.running().is_some_and(|it| it.leads);
-    if claims.values().any(|it| matches!(it, Claim::Trusted(_))) && !claims.values().any(leads) {
+    let may_begin =
+        |(id, it): (&NodeId, &Claim)| matches!(it, Claim::Trusted(it) if it.may_vote(*id));
+    if claims.iter().any(may_begin) && !claims.values().any(leads) {
         return Err(
             "the replicas with --trust-disk to begin a history, as its disk is empty".into()
         );

@@ -26,6 +26,8 @@ pub struct Trusted {
     /// The entry before its log's first, and then the last of each term.
     log: Vec<EntryId>,
     commit: EntryId,
+    /// The voters at the end of its log. An empty one knows none.
+    voters: BTreeSet<NodeId>,
     /// Whether it has, as far as it knows, all that it ever acknowledged.
     is_survivor: bool,
     /// What its clock says now. The ticket may be from an earlier try.
@@ -86,6 +88,7 @@ impl Trusted {
             term: outline.term,
             log,
             commit,
+            voters: outline.members().voters,
             is_survivor: has_log && outline.has_state && !outline.is_lost && !may_lack,
             time: ticket.time,
             amends: None,
@@ -93,8 +96,18 @@ impl Trusted {
         }
     }
 
+    /// Whether the replica with this id and this claim is a voter, as far as its own log says.
+    pub(super) fn may_vote(&self, id: NodeId) -> bool {
+        self.voters.is_empty() || self.voters.contains(&id)
+    }
+
     fn last(&self) -> EntryId {
         self.log.last().copied().unwrap_or_default()
+    }
+
+    /// Whether it is empty, or its log or its folder has got to the `latest` history that any has.
+    fn is_of(&self, latest: (HistoryId, HistoryId)) -> bool {
+        self.last().1 == 0 || self.keeps.0.history() == latest.0 || self.joined == latest.1
     }
 
     fn holds(&self, (term, index): EntryId) -> bool {
@@ -117,24 +130,33 @@ impl Trusted {
         }
         let trusted = || {
             claims.iter().filter_map(|(id, claim)| match claim {
-                Claim::Trusted(it) => Some((id, it.ticket)),
+                Claim::Trusted(it) => Some((*id, &**it)),
                 _ => None,
             })
         };
-        if trusted().any(|(_, ticket)| self.cofounders.contains(&ticket)) {
+        if trusted().any(|(_, it)| self.cofounders.contains(&it.ticket)) {
             return Step::Resume;
         }
-        let founders = founders(claims);
-        let earlier = list(trusted().map(|it| it.0).filter(|id| !founders.contains_key(id)));
+        // No voter would stand for election on a fork that only an observer has logged.
+        let (voting, observing): (BTreeMap<_, _>, _) =
+            trusted().partition(|(id, it)| it.may_vote(*id));
+        let latest = voting.values().map(|it| (it.keeps.0.history(), it.joined)).max();
+        let is_current = |(_, it): &(NodeId, &Self)| it.is_of(latest.unwrap_or_default());
+        let (mut founders, earlier): (BTreeMap<_, _>, _) = voting.into_iter().partition(is_current);
+        let earlier = list(earlier.keys());
         let holds_all = |it: &Self| founders.values().all(|other| it.holds(other.commit));
         let best = founders.iter().filter(|(_, it)| it.last().1 > 0 && holds_all(it));
-        let Some((&decider, best)) = best.max_by_key(|(id, it)| (it.last(), **id)) else {
+        let Some((&decider, &best)) = best.max_by_key(|(id, it)| (it.last(), **id)) else {
             return Step::Wait("a replica that has the log to start with --trust-disk".into());
         };
+        // The best log says who the voters are, and one of them may have missed its promotion.
+        let is_promoted =
+            |(id, it): &(NodeId, &Self)| best.voters.contains(id) && best.holds(it.commit);
+        founders.extend(observing.into_iter().filter(is_current).filter(is_promoted));
         let block = founders.values().map(|it| it.keeps.1).max().unwrap_or_default();
         let place = (best.keeps.0.clone(), block);
         let has_read = |it: &Self| it.amends.as_ref().is_some_and(|it| it.0 == place);
-        if !has_read(self) {
+        if !has_read(self) && founders.contains_key(&own) {
             return Step::ReadRecords(place);
         } else if decider != own {
             return Step::Wait(format!(
@@ -213,21 +235,6 @@ impl Trusted {
             Some((sequel, end.index)),
         )
     }
-}
-
-/// The trusted replicas that are empty, or of the latest history that any of their logs is of.
-fn founders(claims: &BTreeMap<NodeId, Claim>) -> BTreeMap<NodeId, &Trusted> {
-    let mut all = BTreeMap::new();
-    for (id, claim) in claims {
-        if let Claim::Trusted(trusted) = claim {
-            all.insert(*id, &**trusted);
-        }
-    }
-    let latest = all.values().map(|it| (it.keeps.0.history(), it.joined)).max().unwrap_or_default();
-    all.retain(|_, it| {
-        it.last().1 == 0 || it.keeps.0.history() == latest.0 || it.joined == latest.1
-    });
-    all
 }
 
 #[cfg(test)]

@@ -245,27 +245,64 @@ async fn a_majority_of_an_earlier_restores_folders_gives_way_to_a_restore_that_k
     assert_eq!(site.sizes_after(0).await, [2]);
 }
 
+impl Site {
+    /// Gives every replica another address.
+    fn readdress(&mut self) {
+        let mut config = self.venue.cluster.config().clone();
+        for replica in &mut config.replicas {
+            replica.address = format!("127.0.0.2:{}", replica.address.port).parse().unwrap();
+        }
+        config.save().unwrap();
+        self.venue.cluster.reload().unwrap();
+    }
+
+    /// The venue's folder in a store.
+    fn within(&self, store: &Path) -> PathBuf {
+        store.join(hex::encode(self.venue.cluster.config().id))
+    }
+}
+
+fn shows_a_restore(store: &Path) -> bool {
+    std::fs::read_to_string(store.join("_lineage.json")).unwrap() != "[]"
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
     site.await_records(1).await;
     site.shelve(&ALL, "live");
-    let mut config = site.venue.cluster.config().clone();
-    for replica in &mut config.replicas {
-        replica.address = format!("127.0.0.2:{}", replica.address.port).parse().unwrap();
-    }
-    config.save().unwrap();
-    site.venue.cluster.reload().unwrap();
-    let store = site.venue.cluster.records_dir(NodeId(1)).join(hex::encode(config.id));
-    let shown = || std::fs::read_to_string(store.join("_lineage.json")).unwrap();
+    let live = site.path("live-1.records");
+    std::fs::rename(site.venue.cluster.records_dir(NodeId(1)), &live).unwrap();
+    site.readdress();
 
-    site.restore(&ALL, "backup", &[]).await;
+    let flags = ["--records", text(&live)];
+    site.restore_to(1, &site.data(1), "backup", &flags).await.unwrap();
+    site.start_with(&[1], &flags);
+    site.restore(&ALL[1..], "backup", &[]).await;
     let is_refused = |it: &node_wire::ReplicaStatus| {
         it.alarms.iter().any(|it| it.detail.contains("replicas at other addresses"))
     };
     site.venue.status_when(NodeId(1), "the refusal", is_refused).await;
-    assert_eq!(shown(), "[]");
+    let store = site.within(&live);
+    assert!(!shows_a_restore(&store));
     std::fs::remove_file(store.join("_hosts")).unwrap();
-    until("the store to change hands", async || (shown() != "[]").then_some(())).await;
+    until("the store to change hands", async || shows_a_restore(&store).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_moves_goes_on_recording_beside_its_data_and_in_copies_of_its_stores() {
+    let mut site = Site::open().await;
+    site.await_records(1).await;
+    site.await_records(2).await;
+    site.kill(&ALL);
+    let copy = site.path("copy");
+    crate::disks::copy_folder(&site.venue.cluster.records_dir(NodeId(2)), &copy);
+    site.readdress();
+
+    site.start_with(&[2], &["--trust-disk", "--records", text(&copy)]);
+    site.start_with(&[1, 3, 4, 5], &["--trust-disk"]);
+    for store in [site.venue.cluster.records_dir(NodeId(1)), copy].map(|it| site.within(&it)) {
+        until("the store to follow", async || shows_a_restore(&store).then_some(())).await;
+    }
 }

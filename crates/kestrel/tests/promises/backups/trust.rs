@@ -132,6 +132,31 @@ async fn an_observer_with_the_flag_and_the_longest_log_decides_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_missed_its_promotion_helps_to_begin_the_history() {
+    let mut site = Site::with_observers(1).await;
+    site.command("cluster add-observer 6").await.unwrap();
+    site.serving(&[6]).await;
+    site.next_boundary(6).await;
+    site.kill(&[6]);
+    let unpromoted = site.path("unpromoted");
+    crate::disks::copy_folder(&site.data(6), &unpromoted);
+    site.start(&[6]);
+    site.serving(&[6]).await;
+    until("the promotion", async || site.command("cluster promote 6").await.ok()).await;
+    site.trade(&[1]).await;
+    site.next_boundary(3).await;
+    site.shelve(&[1, 2, 6], "lost");
+    site.kill(&[3, 4, 5]);
+    std::fs::rename(unpromoted, site.data(6)).unwrap();
+
+    // Three of the six voters are no majority without it.
+    site.start_with(&[6, 3, 4, 5], &["--trust-disk", "--without=1,2"]);
+    site.serving(&[3, 4, 5, 6]).await;
+    site.trade(&[3]).await;
+    assert_eq!(site.sizes_after(0).await, [1, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_history_begins_while_a_founder_cannot_read_its_records() {
     let mut site = Site::open().await;
     site.trade(&[1]).await;
