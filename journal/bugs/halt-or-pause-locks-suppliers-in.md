@@ -12,3 +12,5 @@ a paused program is a refusal that the caller can handle. Counting pledges at th
 **Test.** `a_halt_or_a_pause_keeps_no_supplier_from_its_cash_and_costs_it_nothing`.
 
 **Cost.** A leaver withdraws twice. Deployed pools keep the fault.
+
+**Since then.** [Stakes](one-borrower-stops-all-lending.md) have replaced the shares that came back, and the tests of that mechanism.

@@ -13,3 +13,5 @@ lowered the price while it was only in doubt too, so whoever withdrew then took 
 **Test.** `and_none_is_made_while_it_waits`, in `lending/leavers.rs`.
 
 **Cost.** Once anybody has withdrawn during a doubt, no loan is made until that ends, as no supply is taken.
+
+**Since then.** [Stakes](one-borrower-stops-all-lending.md) have replaced the shares that came back, and the tests of that mechanism.

@@ -13,3 +13,5 @@ the pool and its leavers as they were. Each repayment solves the price again for
 **Test.** `a_leaver_has_a_part_in_repayments_only_beyond_what_it_was_paid`.
 
 **Cost.** Repaying such a default visits its leavers, and the pool keeps up to 7 kB for each.
+
+**Since then.** [Stakes](one-borrower-stops-all-lending.md) have replaced the shares that came back, and the tests of that mechanism.

@@ -28,3 +28,5 @@ reverted, so the first one after that now succeeds. Letting every idle `Enforce`
 **Test.** `a_withdrawal_first_enforces_the_short_loans`, `a_leaver_gets_its_part_of_what_a_later_sale_brings`, `whenever_equal_suppliers_leave_they_end_with_the_same`, and the rest of `lending/leavers.rs`.
 
 **Cost.** A secured loan writes five tallies, not four. The lender is about 20 kB larger. Only 128 accounts can wait for shares at once. Deployed pools keep the fault.
+
+**Since then.** [Stakes](one-borrower-stops-all-lending.md) have replaced the shares that came back, and the tests of that mechanism.

@@ -21,3 +21,5 @@ The test of the worst case for gas now fills the groups' places too.
 
 **Cost.** A member gets 80 to 100% of the low price at once, and the rest when the doubt ends. Members share the interest that accrued between their withdrawals.
 The lender is about 10 kB larger.
+
+**Since then.** [Stakes](one-borrower-stops-all-lending.md) have replaced the shares that came back, and the tests of that mechanism.

@@ -17,10 +17,6 @@ pub const LISTED_ACCOUNTS: u32 = 512;
 pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
 /// The most credit lines of one pool.
 pub const CREDIT_LINES_MAX: usize = 64;
-/// The most suppliers who can each wait for shares back, having left while loans were short or in doubt.
-pub const LEAVERS_MAX: usize = 112;
-/// The most groups in which any number of further ones wait together.
-pub const GROUPS_MAX: usize = 16;
 
 messages! {
     /// The constructor's input. It never changes, so suppliers know whom they lend to.
@@ -66,8 +62,8 @@ messages! {
         /// Swaps the sender's margin for pool shares. Needs a grant to spend `amount`. Refused
         /// while loans are short or in doubt.
         Supply { amount: i128 },
-        /// Swaps pool shares for margin, if that much is not lent out. It also does `Claim`, and first
-        /// enforces a few short loans. If loans that are short or in doubt recover, shares come back.
+        /// Swaps pool shares for margin, if that much is not lent out. It first enforces a few short loans.
+        /// The sender keeps its part of those that are still short or in doubt, as stakes. It also does `Claim`.
         Withdraw { shares: i128 },
         /// Pays a loan into the sender's margin. One with a credit line must have the pool as a viewer.
         Borrow { amount: i128 },
@@ -80,21 +76,21 @@ messages! {
         /// Sells as much as it can of the collateral of a borrower who owes too much, and writes
         /// off what is left without any. Also closes a dead credit line, and counts a new pledge.
         Enforce { borrower: u32 },
-        /// Tells an account, or its viewer, its pool shares, what withdrawing them would pay, and its debt.
+        /// Tells an account, or its viewer, its pool shares, what they, its stakes and its claims count for, and its debt.
         Balance { account: u32 },
-        /// `Withdraw`, unless that would pay less than `min_amount`. With a positive one it joins no
-        /// group when [`LEAVERS_MAX`] others wait for shares back, and then gets none back itself.
+        /// `Withdraw`, which sells the sender's stakes for what they count for if it would otherwise pay less
+        /// than `min_amount`. It reverts if that is still too little. `shares` may be 0.
         WithdrawAtLeast { shares: i128, min_amount: i128 },
-        /// Pays the sender its part of what has been repaid on credit lines that were written off
-        /// while it held shares.
+        /// Pays the sender its part of what has been repaid on its stakes, and on credit lines that were written
+        /// off while it held shares. It also pays out stakes in loans that are no longer in doubt, from idle cash.
         Claim,
         /// Lists the [`Loans`] that `Enforce` would act on, among the [`LISTED_ACCOUNTS`] accounts around
         /// this one. Start at 0.
         Enforceable { from: u32 },
         /// Tells the [`Terms`].
         Terms,
-        /// `WithdrawAtLeast`, which asks the vault nothing and counts the loans that stand on it as
-        /// nothing for now. It is the way out if the vault's calls fail.
+        /// `WithdrawAtLeast`, which asks the vault nothing and so leaves the sender a stake in the loans
+        /// that stand on it. It is the way out if the vault's calls fail.
         Abandon { shares: i128, min_amount: i128 },
     }
 

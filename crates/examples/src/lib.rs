@@ -208,14 +208,13 @@ pub mod lender {
             Command::Withdraw { .. }
             | Command::WithdrawAtLeast { .. }
             | Command::Abandon { .. }
+            | Command::Claim
             | Command::Balance { .. } => (gas::LATE_MAX.0, 0),
             // For load tests, so with gas for a loan on credit only. An earlier loan may have been
             // larger, and has grown by its interest.
             Command::BorrowOrRepay { amount } => (PLAIN_GAS, amount.saturating_mul(10)),
             Command::Repay => (TRADING_GAS, kestrel_vm::limits::AMOUNT_MAX),
-            Command::Borrow { .. } | Command::Release | Command::Claim | Command::Terms => {
-                (TRADING_GAS, 0)
-            }
+            Command::Borrow { .. } | Command::Release | Command::Terms => (TRADING_GAS, 0),
             // The vault closes the seized shares' part of its positions.
             Command::Enforce { .. } | Command::Enforceable { .. } => (gas::LATE_MAX.0, 0),
         };

@@ -2,26 +2,23 @@
 
 use crate::Lender;
 use crate::collateral::NOT_ENOUGH;
-use crate::leavers::Leavers;
 use crate::pool::{Debt, Loan};
+use crate::stakes::{Asset, Split};
 use kestrel_example_messages::lender::{CREDIT_TERM_MS, Outcome};
 use kestrel_example_messages::vault;
 use kestrel_program::math::Round;
 use kestrel_program::{Atoms, act, require, require_owner};
 
+const DEFAULTED: &str = "this borrower has defaulted";
+
 impl Lender<'_> {
     pub fn borrow(&self, debt: &Debt, amount: Atoms) -> Outcome {
         require_owner();
         require(amount > 0, "a loan must be positive");
-        let mut debt = *debt;
-        // Leavers get their shares back first, or the money that they took out would bear this loan.
-        if Leavers::are_waiting() {
-            let have_all = self.value().leavers.all().is_empty();
-            require(have_all, "nothing is lent while suppliers who have left wait for shares");
-            debt = self.pool.debt(debt.account);
-        }
-        let debt = &debt;
-        require(!debt.loan.defaulted, "this borrower has defaulted");
+        require(!debt.loan.defaulted, DEFAULTED);
+        let on_line = self.watches_lines() && self.credit(debt) > 0;
+        let debt = &Debt { loan: Loan { on_line, ..debt.loan }, ..*debt };
+        self.buy_out(debt);
         let units = debt.loan.units + self.pool.units(amount, Round::Up);
         let (loan, cover) = match self.credit(debt) {
             0 => (
@@ -38,6 +35,24 @@ impl Lender<'_> {
             act::pay(debt.account, amount);
         });
         Outcome { shares: 0, amount, debt: debt.owed }
+    }
+
+    /// Ends any stakes in what a new loan would be part of, since leavers must not bear that.
+    fn buy_out(&self, debt: &Debt) {
+        let (asset, split) = (debt.asset(), Split::of(debt.asset()));
+        if split.staked == 0 {
+            return;
+        }
+        let (loan, refusal) = match asset {
+            Asset::Line(account) => (self.value_line(account), "this credit line is not covered"),
+            Asset::Secured => (
+                Some(self.value_secured(&self.pool.totals())),
+                "a loan on the vault's shares is short or has no price: enforce it first",
+            ),
+        };
+        require(!self.pool.debt(debt.account).loan.defaulted, DEFAULTED);
+        require(loan.as_ref().is_none_or(|it| it.is_sure), refusal);
+        self.pool.swap(-split.buy_out(asset, loan.map_or(0, |it| it.counted())), 0);
     }
 
     /// Gives when the credit falls due, and the free margin that the borrower must have.

@@ -49,7 +49,7 @@ impl Lender<'_> {
         let mut recovered = 0;
         if self.all_owed(&debt) > haircut.cover(pledge.value) + credit && pledge.shares > 0 {
             (debt, recovered) = self.foreclose(&debt, &pledge, haircut);
-        } else if debt.owed > 0 && credit == 0 && pledge.shares != debt.loan.pledged {
+        } else if debt.owed > 0 && self.is_on_ladder(&debt) && pledge.shares != debt.loan.pledged {
             // The vault does not tell a lender of a new pledge. The debt is covered, and so private.
             self.pool.book(&debt, Loan { pledged: pledge.shares, ..debt.loan }, 0, || ());
             return Some(Outcome::default());
@@ -57,6 +57,10 @@ impl Lender<'_> {
             return None;
         }
         Some(Outcome { shares: 0, amount: recovered, debt: self.all_owed(&debt) })
+    }
+
+    fn is_on_ladder(&self, debt: &Debt) -> bool {
+        !debt.loan.on_line && self.credit(debt) == 0
     }
 
     /// Sells what the vault can of a pledge. Gives the debt afterwards, and what suppliers got.
@@ -78,7 +82,8 @@ impl Lender<'_> {
 
         let (left, on_credit) = (pledge.shares - sold.shares, self.credit(debt) > 0);
         let units = self.pool.units_after(debt, booked);
-        let loan = Loan { units, pledged: if on_credit { 0 } else { left }, ..debt.loan };
+        let loan =
+            Loan { units, pledged: if self.is_on_ladder(debt) { left } else { 0 }, ..debt.loan };
         let debt = self.pool.book(debt, loan, booked, || {
             act::take(self.context.program, sold.amount);
             act::pay(self.context.sender, reward);
@@ -146,7 +151,7 @@ impl Lender<'_> {
     pub fn write_off(&self, debt: &Debt, loan: Loan, amount: Atoms) -> Debt {
         if amount > 0 {
             if loan.defaulted {
-                self.record_default(debt.account, amount);
+                self.record_default(debt, amount);
             }
             emit(&WrittenOff { borrower: debt.account, amount });
         }

@@ -16,10 +16,10 @@ mod defaults;
 mod enforcing;
 mod holdings;
 mod ladder;
-mod leavers;
 mod lines;
 mod listing;
 mod pool;
+mod stakes;
 mod suppliers;
 mod valuing;
 

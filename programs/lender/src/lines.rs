@@ -1,14 +1,15 @@
 //! Credit lines: who has one, and when it is dead.
 
 use crate::Lender;
+use crate::collateral::Haircut;
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::Credit;
 use kestrel_program::{Atoms, act};
 
 /// How a borrower's credit stands.
 pub enum Line {
-    /// With the debt that is not surely covered now. One that has no line is live too.
-    Live { uncovered: Atoms },
+    /// With the debt that is not surely covered now. That is also a borrower without a line, or whose line is closed.
+    Standing { uncovered: Atoms },
     /// With its pledged shares, and the debt that those do not cover.
     Dead { pledged: i128, bare: Atoms },
 }
@@ -29,19 +30,27 @@ impl Lender<'_> {
     }
 
     pub fn line(&self, debt: &Debt) -> Line {
+        if debt.loan.defaulted && debt.loan.on_line && debt.owed > 0 {
+            let worth = |it: Haircut| it.after_sale(self.pledge(debt.account).value);
+            return Line::Standing {
+                uncovered: (debt.owed - self.try_haircut().map_or(0, worth)).max(0),
+            };
+        }
         let (overdue, watches) = (self.context.time > debt.loan.due, self.watches_lines());
         let is_rich = || !watches || act::try_require_margin(debt.account, debt.owed).is_ok();
         if debt.owed == 0 || self.credit(debt) == 0 || (!overdue && is_rich()) {
-            return Line::Live { uncovered: 0 };
+            return Line::Standing { uncovered: 0 };
         }
         // One that hides from the pool has nothing, or its choice would keep the pool from being priced.
         let means = watches.then(|| act::appraise(debt.account).unwrap_or_default());
         let lacks = |debt: Atoms| means.map_or(0, |it| (debt - it.worst.max(0)).max(0));
         if !overdue && lacks(debt.owed) == 0 {
-            return Line::Live { uncovered: 0 };
+            return Line::Standing { uncovered: 0 };
         }
         let Some(haircut) = self.try_haircut() else {
-            return Line::Live { uncovered: if overdue { debt.owed } else { lacks(debt.owed) } };
+            return Line::Standing {
+                uncovered: if overdue { debt.owed } else { lacks(debt.owed) },
+            };
         };
         let pledge = self.pledge(debt.account);
         let bare = (debt.owed - haircut.after_sale(pledge.value)).max(0);
@@ -49,17 +58,18 @@ impl Lender<'_> {
         let is_gone = means.is_some_and(|it| 2 * (it.best + it.notional).max(0) < bare);
         match is_gone || overdue && debt.owed > haircut.cover(pledge.value) {
             true => Line::Dead { pledged: pledge.shares, bare },
-            false => Line::Live { uncovered: lacks(bare) },
+            false => Line::Standing { uncovered: lacks(bare) },
         }
     }
 
     /// Closes a credit line if it is dead. From then on the loan stands on its collateral alone.
-    /// Gives the debt afterwards, and what a live line leaves uncovered.
+    /// Gives the debt afterwards, and what a line leaves uncovered.
     pub fn review_credit(&self, debt: &Debt) -> (Debt, Atoms) {
         match self.line(debt) {
-            Line::Live { uncovered } => (*debt, uncovered),
+            Line::Standing { uncovered } => (*debt, uncovered),
             // At once, so that whatever is repaid of it belongs to those who bear it.
             Line::Dead { pledged, bare } => {
+                let pledged = if debt.loan.on_line { 0 } else { pledged };
                 (self.write_off(debt, Loan { pledged, defaulted: true, ..debt.loan }, bare), 0)
             }
         }

@@ -4,6 +4,7 @@
 //! loan by changing one number. Rounding favours the pool.
 
 use crate::ladder::{self, Secured};
+use crate::stakes::{Asset, Split};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::lender::Terms;
 use kestrel_program::math::{MILLION, Round, mul_div};
@@ -28,6 +29,7 @@ pub struct Pool {
     time: u64,
 }
 
+#[derive(Clone, Copy)]
 pub struct Totals {
     pub idle: Atoms,
     pub debt_units: i128,
@@ -39,9 +41,10 @@ pub struct Totals {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Loan {
     pub units: i128,
-    /// The vault shares that it stands on in the ladder. 0 while it has a credit line, since those
-    /// few are valued one by one.
+    /// The vault shares that it stands on in the ladder. 0 for a loan on credit.
     pub pledged: i128,
+    /// Whether it was drawn on a line that the pool watches. Those few are valued one by one, even once dead.
+    pub on_line: bool,
     /// When its credit must be repaid.
     pub due: u64,
     /// Whether its credit line was found dead. That is for good.
@@ -60,6 +63,12 @@ pub struct Debt {
     pub account: AccountId,
     pub loan: Loan,
     pub owed: Atoms,
+}
+
+impl Debt {
+    pub fn asset(&self) -> Asset {
+        if self.loan.on_line { Asset::Line(self.account) } else { Asset::Secured }
+    }
 }
 
 impl Pool {
@@ -108,8 +117,8 @@ impl Pool {
         self.units(debt.owed - paid, Round::Up).min(debt.loan.units)
     }
 
-    /// Replaces a debt's loan, while `actions` bring `cash_in` into the pool. A call is atomic, so
-    /// the order of its steps is free: the actions come last, as they make gas late.
+    /// Replaces a debt's loan, while `actions` bring in `cash_in`, of which leavers get their part. A call is atomic,
+    /// so the order of its steps is free: the actions come last, as they make gas late.
     pub fn book(self, debt: &Debt, loan: Loan, cash_in: Atoms, actions: impl FnOnce()) -> Debt {
         let (account, old) = (debt.account, debt.loan);
         let loan = if loan.units == 0 { Loan { pledged: 0, ..loan } } else { loan };
@@ -119,6 +128,7 @@ impl Pool {
             LOANS.set(&account, &loan);
         }
         let new = self.debt_of(account, loan);
+        let cash_in = if cash_in > 0 { Split::of(debt.asset()).receive(cash_in) } else { cash_in };
         let [was, is] = [old, loan].map(Loan::secured);
         let amounts =
             [cash_in, loan.units - old.units, 0, is.units - was.units, is.shares - was.shares];

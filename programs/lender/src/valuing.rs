@@ -1,39 +1,59 @@
 //! What the pool is worth. Each loan counts for what surely stands behind it now.
 
+use crate::Lender;
 use crate::collateral::Haircut;
 use crate::enforcing::FORESTALLED;
 use crate::ladder::{self, Secured};
-use crate::leavers::Leavers;
 use crate::pool::Totals;
-use crate::{Lender, defaults, holdings};
+use crate::stakes::{Asset, Split};
+use alloc::vec::Vec;
 use kestrel_example_messages::lender::Credit;
-use kestrel_program::Atoms;
 use kestrel_program::math::{Round, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
+use kestrel_program::{AccountId, Atoms};
 
-/// Loans that are short or unpriced by up to this share of the pool stop nobody, so dust cannot.
+/// Loans that are short or unpriced by up to this share of the pool, or of one credit line, stop nobody, so dust cannot.
 const DUST_PPM: u32 = 100;
 /// How many short loans a withdrawal enforces.
 const SALES_MAX: usize = 4;
 
+/// One asset, with the leavers' parts.
+pub struct Valued {
+    pub asset: Asset,
+    pub split: Split,
+    owed: Atoms,
+    /// What it may yet bring beyond what it counts for.
+    doubt: Atoms,
+    /// Whether that is dust.
+    pub is_sure: bool,
+}
+
+impl Valued {
+    pub fn counted(&self) -> Atoms {
+        (self.owed - self.doubt).max(0)
+    }
+}
+
+/// The amounts are the pool's own, without the leavers' parts.
+#[derive(Default)]
 pub struct Valuation {
+    pub idle: Atoms,
     /// With every loan counted in full.
     pub assets: Atoms,
     pub shares: i128,
-    /// Those that groups of leavers would get back now.
-    due_to_groups: i128,
     /// What secured loans owe beyond their collateral.
     pub shortfall: Atoms,
     /// Their debts, if the vault gives no price.
     pub unpriced: Atoms,
-    /// What live credit lines owe beyond what their borrowers surely have.
+    /// What credit lines owe beyond what surely stands behind them.
     pub uncovered: Atoms,
-    pub leavers: Leavers,
+    /// The assets that are in doubt or have stakes.
+    pub loans: Vec<Valued>,
 }
 
 impl Valuation {
     pub fn is_dust(&self, amount: Atoms) -> bool {
-        amount <= ppm(self.assets - self.shortfall, DUST_PPM, Round::Down)
+        is_dust(amount, self.assets - self.shortfall)
     }
 
     /// What the loans may yet bring beyond what they count for.
@@ -43,51 +63,73 @@ impl Valuation {
 
     /// Dust goes against whoever moves: unpriced loans count in full here, and as nothing below.
     pub fn entry_price(&self) -> SharePrice {
-        SharePrice::of_ledger(self.assets - self.shortfall, self.shares + self.due_to_groups)
+        SharePrice::of_ledger(self.assets - self.shortfall, self.shares)
     }
 
     pub fn exit_price(&self) -> SharePrice {
-        SharePrice::of_ledger(self.assets - self.doubt(), self.shares + self.due_to_groups)
+        SharePrice::of_ledger(self.assets - self.doubt(), self.shares)
     }
 
-    /// With every loan counted in full, and the write-offs that are open.
-    pub fn full_price(&self) -> SharePrice {
-        self.leavers.price(self.assets + defaults::open().unwrap_or(0), self.shares)
+    /// Takes the leavers' part of an asset off the pool's, and gives the pool's part of its doubt.
+    fn note(&mut self, loan: Valued) -> Atoms {
+        let (owed, counted) = (loan.split.own(loan.owed), loan.split.own(loan.counted()));
+        self.assets -= loan.owed - owed;
+        if loan.doubt > 0 || loan.split.staked > 0 {
+            self.loans.push(loan);
+        }
+        owed - counted
     }
 }
 
+fn is_dust(amount: Atoms, of: Atoms) -> bool {
+    amount == 0 || amount <= ppm(of, DUST_PPM, Round::Down)
+}
+
 impl Lender<'_> {
-    /// Closes the credit lines that are dead, values the pool, and gives earlier leavers their part of
-    /// any recovery.
+    /// Closes the credit lines that are dead, and values the pool.
     pub fn value(&self) -> Valuation {
-        let uncovered = self.review_lines();
-        let Totals { idle, debt_units, shares, secured } = self.pool.totals();
-        let (shortfall, unpriced) = match (secured.shares > 0).then(|| self.try_haircut()) {
-            None => (0, 0),
-            Some(Some(haircut)) => (self.shortfall(secured, haircut), 0),
-            Some(None) => (0, self.pool.atoms(secured.units, Round::Up)),
+        let lines: Vec<Valued> = match &self.terms.credit {
+            Credit::Accounts(all) => all.iter().filter_map(|&it| self.value_line(it)).collect(),
+            Credit::Everyone => Vec::new(),
         };
-        let (assets, leavers) = (idle + self.pool.atoms(debt_units, Round::Down), Leavers::load());
-        let mut pool =
-            Valuation { assets, shares, due_to_groups: 0, shortfall, unpriced, uncovered, leavers };
-        let price = pool.leavers.price(assets - pool.doubt(), shares);
-        let is_final = pool.is_dust(pool.doubt());
-        let returned = holdings::give_back(&pool.leavers.settle(price, is_final));
-        if returned > 0 {
-            self.pool.swap(0, returned);
-            pool.shares += returned;
+        let totals @ Totals { idle, debt_units, shares, .. } = self.pool.totals();
+        let assets = idle + self.pool.atoms(debt_units, Round::Down);
+        let mut pool = Valuation { idle, assets, shares, ..Valuation::default() };
+        pool.uncovered = lines.into_iter().map(|line| pool.note(line)).sum();
+        match pool.note(self.value_secured(&totals)) {
+            0 => {}
+            doubt if self.try_haircut().is_some() => pool.shortfall = doubt,
+            doubt => pool.unpriced = doubt,
         }
-        if is_final {
-            defaults::close_open(assets - pool.doubt(), pool.shares, pool.leavers.take());
-        }
-        pool.due_to_groups = pool.leavers.due_to_groups(price);
         pool
+    }
+
+    /// None if nothing is owed on it. It is closed first if it is dead.
+    pub fn value_line(&self, account: AccountId) -> Option<Valued> {
+        let (debt, doubt) = self.review_credit(&self.pool.debt(account));
+        (debt.loan.on_line && debt.owed > 0).then(|| {
+            let (asset, owed) = (debt.asset(), self.pool.atoms(debt.loan.units, Round::Down));
+            Valued { asset, split: Split::of(asset), owed, doubt, is_sure: is_dust(doubt, owed) }
+        })
+    }
+
+    pub fn value_secured(&self, &Totals { idle, debt_units, secured, .. }: &Totals) -> Valued {
+        let doubt = match (secured.shares > 0).then(|| self.try_haircut()) {
+            None => 0,
+            Some(Some(haircut)) => self.shortfall(secured, haircut),
+            Some(None) => self.pool.atoms(secured.units, Round::Up),
+        };
+        let units = if self.watches_lines() { secured.units } else { debt_units };
+        let (asset, owed) = (Asset::Secured, self.pool.atoms(units, Round::Down));
+        let is_sure = is_dust(doubt, idle + self.pool.atoms(debt_units, Round::Down));
+        Valued { asset, split: Split::of(asset), owed, doubt, is_sure }
     }
 
     /// The same, once the shortest loans are sold as far as the books take them now.
     pub fn enforce_and_value(&self) -> Valuation {
         let pool = self.value();
-        if pool.is_dust(pool.shortfall) {
+        let is_short = pool.loans.iter().any(|it| it.asset == Asset::Secured && !it.is_sure);
+        if !is_short || self.try_haircut().is_none() {
             return pool;
         }
         let (just_covered, _) = self.just_covered(self.pool.totals().secured, self.haircut());
@@ -100,12 +142,6 @@ impl Lender<'_> {
             }
         }
         self.value()
-    }
-
-    /// Gives what the live ones leave uncovered.
-    fn review_lines(&self) -> Atoms {
-        let Credit::Accounts(accounts) = &self.terms.credit else { return 0 };
-        accounts.iter().map(|&account| self.review_credit(&self.pool.debt(account)).1).sum()
     }
 
     /// The debt that all the pledges would just cover, and their sale value.

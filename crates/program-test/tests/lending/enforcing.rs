@@ -55,8 +55,9 @@ fn no_supplier_leaves_at_par_ahead_of_a_loss_that_nobody_has_enforced() {
     // The pledge is worth 29,600. Leaving at par would put 21,743 of loss and reward on one supplier.
     world.move_mark(648);
     let paid = world.withdraw_all(leaver);
-    assert_about(paid, 1_000_000 - (49_932 - (29_600 - 200 * 648 / 20)) / 2);
-    assert_about(world.value(world.supplier), paid);
+    let counted = paid + world.value(leaver);
+    assert_about(counted, 1_000_000 - (49_932 - (29_600 - 200 * 648 / 20)) / 2);
+    assert_about(world.value(world.supplier), counted);
 
     world.bid(200, 648);
     assert_eq!(world.enforce(leaver, world.alice).0.debt, 0);

@@ -104,7 +104,8 @@ fn with_prices_unchanged_nothing_that_others_do_lowers_a_suppliers_value() {
 fn whoever_leaves_first_gets_no_more_than_whoever_stays() {
     for seed in 0..SEEDS {
         let mut crash = Crash::new(seed);
-        let first = crash.world.withdraw_all(crash.suppliers[1]);
+        let leaver = crash.suppliers[1];
+        let first = crash.world.withdraw_all(leaver) + crash.world.value(leaver);
         crash.enforce_all();
         let last = crash.world.value(crash.world.supplier);
         assert!(last >= first - 3, "seed {seed}: {first}, then {last}");

@@ -1,14 +1,11 @@
 //! Suppliers who leave while loans are short or in doubt.
 
 use crate::world::*;
-use kestrel_examples::Load;
-use kestrel_examples::lender::{
-    self, CREDIT_LINES_MAX, Command, GROUPS_MAX, LEAVERS_MAX, Loans, Outcome,
-};
+use kestrel_examples::lender::{CREDIT_LINES_MAX, Command, Loans};
 use kestrel_program_test::*;
 use rand::{Rng, SeedableRng};
 
-const WAITING: &str = "nothing is lent while suppliers who have left wait for shares";
+const SHORT: &str = "a loan on the vault's shares is short or has no price: enforce it first";
 
 /// Two suppliers of 1,000,000, and a loan of 50,000 on a pledge of 100,000 that is long 200 lots.
 fn secured() -> (World, AccountId) {
@@ -37,7 +34,7 @@ impl World {
         self.venue.admin(Admin::SetStatus { market: self.market, status });
     }
 
-    fn pause(&mut self, paused: bool) {
+    pub fn pause(&mut self, paused: bool) {
         self.venue.admin(Admin::PauseProgram { program: self.vault, paused });
         self.venue.next_boundary();
     }
@@ -77,24 +74,42 @@ fn a_withdrawal_first_enforces_the_short_loans() {
 fn a_leaver_gets_its_part_of_what_a_later_sale_brings() {
     let (mut world, leaver) = secured();
     world.move_mark(700);
-    assert_about(world.withdraw_all(leaver), 1_000_000 - 17_000 / 2);
+    assert_about(world.withdraw_all(leaver), 1_000_000 - 50_000 / 2);
+    assert_about(world.value(leaver), 33_000 / 2);
     world.bid(200, 700);
     world.enforce(world.maker, world.alice);
     let newcomer = world.new_supplier(1_000_000);
-    assert_about(world.withdraw_all(leaver), 7_000 / 2);
+    assert_about(world.withdraw_all(leaver), 40_000 / 2);
     assert_about(world.withdraw_all(world.supplier), 1_000_000 - 10_000 / 2);
     assert_about(world.withdraw_all(newcomer), 1_000_000);
 }
 
 #[test]
-fn money_that_has_left_earns_no_interest() {
+fn a_leaver_earns_the_interest_of_its_stake_and_no_other() {
     let (mut world, leaver) = secured();
     world.pause(true);
     world.withdraw_all(leaver);
     world.venue.skip_time(YEAR);
-    world.run(world.alice, Command::Repay);
-    let kept = world.value(leaver);
-    assert!((25_000..25_200).contains(&kept), "{kept}");
+    let repaid = world.run(world.alice, Command::Repay).amount;
+    assert_about(world.value(leaver), repaid / 2);
+}
+
+#[test]
+fn interest_on_other_loans_wins_no_leaver_its_loss_back() {
+    let mut world = World::new();
+    let lines @ [lost, friend, sound] = [(); 3].map(|()| world.venue.open_account(RICH));
+    world.open_secured_pool(&lines);
+    let leaver = world.new_supplier(1_000_000);
+    for (line, amount) in lines.into_iter().zip([8_000, 1_000, 600_000]) {
+        world.run(line, Command::Borrow { amount });
+    }
+    world.drain(lost, 4_500);
+    world.drain(friend, 600);
+    let paid = world.withdraw_all(leaver);
+    world.venue.skip_time(Millis(29 * DAY.0));
+    let interest = world.run(sound, Command::Repay).amount - 600_000;
+    assert_about(paid + world.value(leaver), 1_000_000 - 3_900 / 2);
+    assert_about(world.value(world.supplier), 1_000_000 - 3_900 / 2 + interest);
 }
 
 /// Each leaves at some point of a fall, in a pause or not. Prices then come back part of the way, or all.
@@ -127,7 +142,8 @@ fn a_dip_counts_a_line_at_its_borrowers_equity_and_writes_nothing_off() {
         let supply = world.abort_message(world.maker, Command::Supply { amount: 1_000 });
         assert_eq!(supply, "a borrower's equity may not cover its credit line");
         let paid = world.withdraw_all(leaver);
-        assert_about(paid, 1_000_000 - short / 2);
+        assert_about(paid, 750_000);
+        assert_about(paid + world.value(leaver), 1_000_000 - short / 2);
         world.move_mark(1_000);
         assert_about(world.value(world.supplier), 1_000_000);
         assert_about(paid + world.value(leaver), 1_000_000);
@@ -138,12 +154,12 @@ fn a_dip_counts_a_line_at_its_borrowers_equity_and_writes_nothing_off() {
 fn a_leaver_shares_in_what_is_repaid_of_a_line_that_died_after_it_left() {
     let (mut world, leaver) = on_credit();
     world.move_mark(900);
-    assert_about(world.withdraw_all(leaver), 900_000);
+    assert_about(world.withdraw_all(leaver), 750_000);
     world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
-    assert_about(world.value(world.supplier), 600_000);
+    assert_about(world.value(world.supplier), 750_000);
     world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
     world.run(world.alice, Command::Repay);
-    assert_about(world.value(leaver), 100_000);
+    assert_about(world.value(leaver), 250_000);
     assert_about(world.value(world.supplier), 1_000_000);
 }
 
@@ -159,48 +175,26 @@ fn a_paused_vault_takes_nothing_from_a_line_that_equity_covers() {
 }
 
 #[test]
-fn the_most_leavers_get_their_shares_back_in_one_call_after_every_line_has_died() {
+fn a_leaver_takes_and_sells_a_stake_in_every_line_in_one_call() {
     let mut world = World::new();
     let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
     world.open_secured_pool(&lines);
-    world.pledge(world.alice, 2_200_000);
-    world.vault_buys(4_400);
-    let leavers = Vec::from_iter((0..LEAVERS_MAX).map(|_| world.new_supplier(100)));
-    let late = Vec::from_iter((0..=GROUPS_MAX).map(|_| world.new_supplier(10_000)));
-    world.run(world.alice, Command::Borrow { amount: 1_080_000 });
-    lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 100 }));
-    let mut mark = 780;
-    world.move_mark(mark);
-    let paid = Vec::from_iter(leavers.iter().map(|&leaver| world.withdraw_all(leaver)));
-    // Each fall of the price by over a tenth takes another group.
-    let (mut worth, mut paid_late) = (i128::MAX / 1_000, Vec::new());
-    for &leaver in &late {
-        while world.value(world.supplier) > worth * 895 / 1_000 {
-            mark -= 1;
-            world.move_mark(mark);
-        }
-        worth = world.value(world.supplier);
-        let shares = world.balance(leaver).shares;
-        paid_late.push(world.try_run(leaver, Command::Withdraw { shares }));
+    let leaver = world.new_supplier(1_000_000);
+    for &line in &lines {
+        world.pledge(line, 1_000);
+        world.run(line, Command::Borrow { amount: 10_000 });
     }
-    let refusal = Revert::Aborted("too many have left while loans are in doubt".into());
-    assert_eq!(paid_late[GROUPS_MAX].outcome, Err(refusal));
-    world.run(world.supplier, Command::WithdrawAtLeast { shares: 10_000_000, min_amount: 1 });
-
+    lines.iter().for_each(|&line| world.drain(line, 7_000));
+    assert_about(world.withdraw_all(leaver), 1_000_000 - 640_000 / 2);
     lines.iter().for_each(|&line| world.drain(line, 0));
-    world.move_mark(1_000);
-    let stayed = world.value(world.supplier);
-    assert!((994_000..995_000).contains(&stayed), "{stayed}");
-    for place in [0, LEAVERS_MAX - 1] {
-        assert_about(paid[place] + world.value(leavers[place]), stayed / 10_000);
-    }
-    for place in [0, GROUPS_MAX - 1] {
-        let paid = output::<Outcome>(&paid_late[place]).amount;
-        assert_about(paid + world.value(late[place]), stayed / 100);
-    }
+    let (own, stayed) = (world.value(leaver), world.value(world.supplier));
+    // Each stake is rounded down.
+    assert!((0..=128).contains(&(stayed - 680_000 - own)), "{own} beside {stayed}");
+    let sale = Command::WithdrawAtLeast { shares: 0, min_amount: own - 128 };
+    assert!(world.run(leaver, sale).amount <= own);
 }
 
-/// Fills every leaver's place with a crumb, once `doubt` has made a loan short.
+/// Has a crowd leave with crumbs, once `doubt` has made a loan short.
 fn crowd_out(world: &mut World, doubt: impl FnOnce(&mut World)) {
     let crumbs = Vec::from_iter((0..128).map(|_| world.new_supplier(10)));
     doubt(world);
@@ -212,7 +206,7 @@ fn crowd_out(world: &mut World, doubt: impl FnOnce(&mut World)) {
 
 /// Loans are half of the pool, so its price falls and rises by up to a third.
 #[test]
-fn those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay() {
+fn those_who_leave_after_a_crowd_end_with_the_same_as_those_who_stay() {
     for seed in 0..6 {
         let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut world = World::new();
@@ -226,15 +220,11 @@ fn those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay() {
             world.move_mark(random.random_range(600..750));
             let (own, others) = (world.value(leaver), world.value(stayer));
             let paid = world.withdraw_all(leaver);
-            assert!((own * 8 / 10 - 1..=own).contains(&paid), "seed {seed}: {paid} of {own}");
+            assert_about(paid + world.value(leaver), own);
             assert_about(world.value(stayer), others);
             paid
         });
-        let borrow = lender::call(world.pool, Command::Borrow { amount: 1 }, Load::default());
-        let gas = Gas(10_000_000);
-        let refused =
-            world.venue.run(world.alice, Call { gas_limit: gas, late_gas_limit: gas, ..borrow });
-        assert_eq!(refused.outcome, Err(Revert::Aborted(WAITING.into())));
+        assert_eq!(world.abort_message(world.alice, Command::Borrow { amount: 1 }), SHORT);
         let mark = random.random_range(750..850);
         world.move_mark(mark);
         world.bid(4_000, mark);
@@ -248,7 +238,7 @@ fn those_who_find_no_place_are_paid_and_end_with_the_same_as_those_who_stay() {
 }
 
 #[test]
-fn a_group_shares_in_what_is_repaid_as_far_as_it_bore_the_default() {
+fn each_leaver_shares_in_what_is_repaid_as_far_as_it_bore_the_default() {
     let mut world = World::new();
     let lines = [(); 2].map(|()| world.venue.open_account(RICH));
     world.open_secured_pool(&lines);
@@ -262,12 +252,8 @@ fn a_group_shares_in_what_is_repaid_as_far_as_it_bore_the_default() {
         world.venue.admin(Admin::Deposit { account: line, amount: RICH });
         world.run(line, Command::Repay);
     }
-    let totals = [(early, paid[0]), (other, paid[1]), (late, paid_late), (world.supplier, 0)].map(
-        |(supplier, paid)| match world.balance(supplier).shares {
-            0 => paid + world.run(supplier, Command::Claim).amount,
-            _ => paid + world.withdraw_all(supplier),
-        },
-    );
+    let totals = [(early, paid[0]), (other, paid[1]), (late, paid_late), (world.supplier, 0)]
+        .map(|(supplier, paid)| paid + world.withdraw_all(supplier));
     for (total, supplied) in totals.into_iter().zip([200_000, 300_000, 500_000, 1_000_000]) {
         // Each crumb has left up to an atom behind.
         assert!((0..128).contains(&(total - supplied)), "{totals:?}");
@@ -284,7 +270,7 @@ fn a_leaver_has_its_claim_only_once_however_many_lines_die() {
         world.run(line, Command::Borrow { amount: 500_000 });
         world.drain(line, 300_000);
     }
-    assert_about(world.withdraw_all(leaver), 800_000);
+    assert_about(world.withdraw_all(leaver), 500_000);
     for line in lines {
         world.drain(line, 0);
         world.run(world.supplier, Command::Balance { account: world.supplier.0 });
@@ -293,7 +279,7 @@ fn a_leaver_has_its_claim_only_once_however_many_lines_die() {
         world.venue.admin(Admin::Deposit { account: line, amount: RICH });
         world.run(line, Command::Repay);
     }
-    assert_about(world.value(leaver), 200_000);
+    assert_about(world.value(leaver), 500_000);
     assert_about(world.value(world.supplier), 1_000_000);
 }
 
@@ -311,12 +297,12 @@ fn money_that_has_left_bears_no_loan_that_is_made_after_the_doubt() {
     world.run(world.alice, Command::Repay);
     world.run(runner, Command::Borrow { amount: 410_000 });
     world.drain(runner, 0);
-    assert_about(world.value(leaver), 15_000);
-    assert_about(world.value(world.supplier), 600_000);
+    assert_about(world.value(leaver), 25_000);
+    assert_about(world.value(world.supplier), 590_000);
 }
 
 #[test]
-fn and_none_is_made_while_it_waits() {
+fn lending_goes_on_while_a_line_is_short_and_its_leaver_bears_none_of_it() {
     let mut world = World::new();
     let [short, runner] = [(); 2].map(|()| world.venue.open_account(RICH));
     world.open_secured_pool(&[short, runner]);
@@ -324,70 +310,47 @@ fn and_none_is_made_while_it_waits() {
     world.pledge(world.alice, 100_000);
     world.run(short, Command::Borrow { amount: 500_000 });
     world.drain(short, 300_000);
-    assert_about(world.withdraw_all(leaver), 900_000);
+    let paid = world.withdraw_all(leaver);
     for borrower in [runner, world.alice] {
-        assert_eq!(world.abort_message(borrower, Command::Borrow { amount: 40_000 }), WAITING);
+        world.run(borrower, Command::Borrow { amount: 40_000 });
     }
+    world.drain(runner, 0);
     world.venue.admin(Admin::Deposit { account: short, amount: RICH });
     world.run(short, Command::Repay);
-    world.run(world.alice, Command::Borrow { amount: 40_000 });
-    assert_about(world.value(leaver), 100_000);
-    assert_about(world.value(world.supplier), 1_000_000);
+    assert_about(paid + world.withdraw_all(leaver), 1_000_000);
+    assert_about(world.value(world.supplier), 960_000);
 }
 
-/// Lines dip, die and repay any part, in any order, while suppliers leave. Whoever was paid more than a
-/// share comes to keeps that, and any shares that came back. All others end with the same.
 #[test]
-fn a_leaver_has_a_part_in_repayments_only_beyond_what_it_was_paid() {
-    for seed in 0..60 {
-        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-        let mut world = World::new();
-        let lines = [(); 3].map(|()| world.venue.open_account(RICH));
-        world.open_secured_pool(&lines);
-        let leavers = [(); 4].map(|()| world.new_supplier(1_000_000));
-        lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 300_000 }));
-        let leave_with = |world: &mut World, line, left| {
-            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
-            world.drain(line, left);
-        };
-        let repay = |world: &mut World, line, most| {
-            world.venue.admin(Admin::Deposit { account: line, amount: RICH });
-            let call = lender::call(world.pool, Command::Repay, Load::default());
-            let grant = Grant { spend: Atoms(most), ..call.grant };
-            output::<Outcome>(&world.venue.run(line, Call { grant, ..call })).amount
-        };
-        match seed % 3 {
-            0 => crowd_out(&mut world, |it| it.drain(lines[0], 160_000)),
-            _ => world.drain(lines[0], 160_000),
-        }
-        let (mut repaid, mut floors) = (0, vec![world.withdraw_all(leavers[0])]);
-        for &leaver in &leavers[1..] {
-            let line = lines[random.random_range(1..3)];
-            if random.random() {
-                repaid += repay(&mut world, line, random.random_range(1..70_000));
-            }
-            leave_with(&mut world, line, [0, 160_000, 250_000, 400_000][random.random_range(0..4)]);
-            floors.push(world.withdraw_all(leaver));
-        }
-        lines.iter().for_each(|&line| leave_with(&mut world, line, 0));
-        world.value(world.supplier);
-        for line in lines {
-            repaid +=
-                repay(&mut world, line, [1, 100_000, 250_000, 300_000][random.random_range(0..4)]);
-        }
-        let stayed = world.value(world.supplier);
-        let ends =
-            Vec::from_iter(leavers.iter().zip(&floors).map(|(it, paid)| paid + world.value(*it)));
-        let case = format!("seed {seed}: {floors:?} came to {ends:?}, beside {stayed}");
-        for (at, (end, &paid)) in ends.iter().zip(&floors).enumerate() {
-            // A group has no shares back before the end.
-            let best = if seed % 3 == 0 { paid } else { *floors[at..].iter().max().unwrap() };
-            let right = stayed.max(paid + (best - paid) * stayed / best);
-            assert!((end - right).abs() <= 10, "{case}");
-        }
-        let (all, right) = (stayed + ends.iter().sum::<i128>(), 5_000_000 - 900_000 + repaid);
-        assert!((all - right).abs() <= 300, "{case}: {all} of {right}");
-    }
+fn a_line_that_draws_again_first_has_its_leavers_paid_out() {
+    let (mut world, leaver) = on_credit();
+    world.move_mark(900);
+    let paid = world.withdraw_all(leaver);
+    let more = Command::Borrow { amount: 100 };
+    assert_eq!(world.abort_message(world.alice, more.clone()), "this credit line is not covered");
+    world.venue.admin(Admin::Deposit { account: world.alice, amount: RICH });
+    world.run(world.alice, more);
+    world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    assert_about(world.value(world.supplier), 499_900);
+    assert_about(paid + world.withdraw_all(leaver), 1_000_000);
+}
+
+#[test]
+fn a_stake_is_paid_out_as_far_as_the_idle_cash_goes_or_sold_while_in_doubt() {
+    let (mut world, leaver) = on_credit();
+    world.move_mark(900);
+    world.withdraw_all(leaver);
+    assert_eq!(world.abort_message(leaver, Command::Claim), "there is nothing to claim");
+    world.move_mark(1_000);
+    let shares = world.balance(world.supplier).shares / 100 * 65;
+    world.run(world.supplier, Command::Withdraw { shares });
+    assert_about(world.withdraw_all(leaver), 100_000);
+    world.new_supplier(1_000_000);
+    world.move_mark(900);
+    let sale = Command::WithdrawAtLeast { shares: 0, min_amount: 1 };
+    assert_about(world.run(leaver, sale).amount, 150_000 * 3 / 5);
+    world.move_mark(1_000);
+    assert_eq!(world.value(leaver), 0);
 }
 
 #[test]
@@ -401,9 +364,9 @@ fn an_enforcement_that_a_withdrawal_has_forestalled_is_no_failure() {
     assert_eq!(world.abort_message(world.maker, again), COVERED);
 }
 
-/// Lines dip, recover and die while suppliers leave in groups. In the end all is repaid.
+/// Lines dip, recover and die while suppliers leave behind a crowd. In the end all is repaid.
 #[test]
-fn whatever_happens_to_lines_a_group_takes_nothing_from_those_who_stay() {
+fn whatever_happens_to_lines_a_leaver_takes_nothing_from_those_who_stay() {
     for seed in 0..20 {
         let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut world = World::new();

@@ -8,4 +8,5 @@ mod liquidator;
 mod loans;
 mod obstacles;
 mod privacy;
+mod stakes;
 mod world;

@@ -96,10 +96,12 @@ impl World {
         supplier
     }
 
+    /// One that has no shares left claims.
     #[track_caller]
     pub fn withdraw_all(&mut self, supplier: AccountId) -> i128 {
         let shares = self.balance(supplier).shares;
-        self.run(supplier, Command::Withdraw { shares }).amount
+        let command = if shares > 0 { Command::Withdraw { shares } } else { Command::Claim };
+        self.run(supplier, command).amount
     }
 
     /// Gives what `Enforce` did, and what its sender's margin gained apart from gas.
