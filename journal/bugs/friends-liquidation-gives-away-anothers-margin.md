@@ -1,7 +1,5 @@
 # A friend's liquidation gives away another position's margin
 
-Open: `tests/known/friends_liquidation_gives_away_anothers_margin.py` shows it.
-
 ## Found by
 
 An independent test of the fixes to margin under doubt and to the lender.
@@ -17,4 +15,13 @@ and a gap of 15% there cost the fund 9,600.
 
 ## Fix
 
-None has been tried. Holding programs to both cushions is the obvious one. It must not bring back [the fund's loss under mixed terms](mixed-terms-cost-the-fund.md).
+A program may give away just what the owner could: both go by `Standing::allowance`. That also keeps a friend's program from taking money that a doubt holds back.
+The engine still goes by the backstop alone, so [the fund's loss under mixed terms](mixed-terms-cost-the-fund.md) does not return: a smaller cushion only leaves the fund more.
+
+## Test
+
+`friends_leave_what_stays_open_as_much_of_its_maintenance_margin_as_it_had`.
+
+## Cost
+
+Where markets differ in that ratio, or the pool has a doubted position, a liquidator reaches less far through the mark.

@@ -12,6 +12,6 @@ when it came in could so open a position later.
 at entry lost, since a reduce-only order can close the position under one. Refusing plain closing orders lost, since that is how people close.
 A first version took the last order at the last fresh waterfall, and so removed bids that came just before a wild price.
 
-**Test.** `an_order_from_after_a_halt_opens_nothing_on_money_that_the_halt_holds_back`.
+**Test.** `an_order_opens_nothing_that_a_halts_worst_price_leaves_without_its_backstop`. [One rule](../one-rule-for-fills-under-doubt.md) has since replaced this fix.
 
 **Cost.** One more number in a market's record. A maker that is short of margin by its doubt loses its newer orders as they are met.

@@ -1,7 +1,5 @@
 # What the fund holds from a doubted price spares winners, and frees the fees
 
-Open: `tests/known/held_money_spares_deleveraging.py` shows it.
-
 ## Found by
 
 An independent test of the fixes to margin under doubt and to the lender.
@@ -17,4 +15,16 @@ It came with [the fix for a halted gain](halted-gain-cost-the-fund.md). Only the
 
 ## Fix
 
-None has been tried. That fix stays, as the bug before it cost the fund as much with every price right, and a friend could take it. Every reader of the fund's equity should leave the held money out.
+Every rule that reads the fund's equity takes `own_insurance`, which leaves the held money out. Only what is shown includes it.
+
+That made a second fault worse: the money was held until every mark was fresh, so one market in a long halt would have had winners deleveraged for good.
+Each market now notes how much of it its own price could take back, and no more than the sum of those stays held. Splitting the money among the markets lost:
+with two wrong prices, the first to reopen would free a part that the second can still take back.
+
+## Test
+
+`what_the_fund_holds_from_a_doubted_price_spares_no_winner`, `nor_does_it_free_the_fees` and `a_halt_that_it_does_not_rest_on_holds_none_of_it`.
+
+## Cost
+
+A number in each market's record. If the halted price was right, an empty fund deleverages up to half the backstop sooner than it had to.

@@ -1,7 +1,5 @@
 # Old quotes in two markets trade a halted loss out
 
-Open: `tests/known/old_quotes_in_two_markets_trade_a_halt_out.py` shows it.
-
 ## Found by
 
 An independent test of the fixes to margin under doubt and to the lender.
@@ -16,4 +14,12 @@ A close may give 1% away. `keeps_backstop` reserves that for the position of the
 
 ## Fix
 
-None has been tried. It should reserve the greater of the two for every position.
+[One rule](../one-rule-for-fills-under-doubt.md) replaces the patches. A close gives away no more than the backstop margin that it frees, so there is no 1% to reserve.
+
+## Test
+
+`friends_take_no_backstop_margin_at_the_worst_price_of_a_doubt`.
+
+## Cost
+
+Where the backstop is under 1%, a pool in doubt closes only that near the mark.

@@ -36,7 +36,7 @@ pub const FUNDING_ORDERS: usize = 1_000;
 pub const DISCREDIT: Millis = Millis(600_000);
 /// How far through the mark a pool that is short of margin may close a position.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);
-/// How far through the mark a fill gives too little away for doubt to stop it.
+/// How far through the mark doubt may spare a resting order, and a taker trades behind one that waits.
 pub const NEAR_THE_MARK: Ppm = Ppm(10_000);
 
 /// Resting orders that one incoming order may meet.

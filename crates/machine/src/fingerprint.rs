@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xca0cd6d1298e06bd303ca96a4df916a2;
+    const OPEN: u128 = 0xaad0441cb760a030b42e8965ca8ad5de;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -1,7 +1,7 @@
 //! What programs do to the exchange while a slow block settles. All of it can be rolled back.
 
 use crate::limits::*;
-use crate::state::{Action, Effect, Pool};
+use crate::state::{Action, Effect, Market, Pool, Standing};
 use crate::{Engine, Liquidated, OutOfWork, Output};
 use kestrel_types::*;
 
@@ -55,8 +55,14 @@ impl Engine {
             this.check_below_maintenance(pool)?;
             this.check_closable(market)?;
 
-            let mut totals = this.for_closing(pool, this.judge(pool)).at_marks;
-            let (matched, reward) = this.close_into_book(stake, &mut totals, ORDER_STEPS, out);
+            // It may be the owner's friend, and so may give away no more than the owner could.
+            let doubts = [this.loss_in_doubt(pool), this.loss_seen(pool)];
+            let allowance = |pool: &Standing, market: &Market, held, closed| {
+                pool.allowance(doubts, market, held, closed)
+            };
+            let mut totals = this.judge(pool).at_marks;
+            let (matched, reward) =
+                this.close_into_book(stake, &mut totals, &allowance, ORDER_STEPS, out);
             if reward > Atoms::ZERO {
                 this.journal.effects.push((target, Effect::Charge { market, amount: reward }));
                 this.add_collateral(Pool::Cross(liquidator), reward);

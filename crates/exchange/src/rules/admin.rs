@@ -132,7 +132,7 @@ impl Engine {
         let own = Pool::Cross(AccountId::VENUE);
         // While there is debt, that much of the fees is all that backs the users' money.
         let doubt = self.fund_pool().map_or(Atoms::ZERO, |pool| self.doubt(pool).loss);
-        let debt = (doubt - self.insurance()).max(Atoms::ZERO);
+        let debt = (doubt - self.own_insurance()).max(Atoms::ZERO);
         check(
             amount <= self.collateral(own) + self.venue.fees + gas_fees - debt,
             Reject::CashShort,

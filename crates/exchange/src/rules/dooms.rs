@@ -1,6 +1,7 @@
 //! Ending any number of orders in constant time, and keeping them out of everyone's way until the
 //! closes have removed them.
 
+use super::matching::open_change;
 use super::trade::{Deal, Party};
 use crate::limits::*;
 use crate::state::{Doom, Phase, StakeId, StakeKey, counted_lots};
@@ -56,8 +57,8 @@ impl Engine {
         reason: RemoveReason,
         out: &mut Output,
     ) -> bool {
-        let Resting { account, market, side, flags, group, .. } = self.books.get(slot);
-        let open = if flags.reduce_only() { 0 } else { -(offer.1.lots.0 as i64) };
+        let resting @ Resting { account, market, side, flags, group, .. } = self.books.get(slot);
+        let open = open_change(&resting, offer.1);
         let cause = match reason {
             RemoveReason::MarginShort => self.why_unaffordable(offer.0, offer.1, open),
             other => other,

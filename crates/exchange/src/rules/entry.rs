@@ -91,7 +91,7 @@ impl Engine {
         let needed = reach.initial(market, after) - reach.initial(market, before);
         let Err(reason) = self.check_free(pool, needed) else { return Ok(()) };
         if after <= before {
-            // Resting orders fill whatever the doubt, so a pool in doubt gets no new ones that add risk.
+            // Resting orders fill on less margin, so a pool in doubt gets no new ones that add risk.
             let adds_risk = order.lots > self.position(id).closable(order.side);
             return check(!(adds_risk && reason == Reject::StalePrice), reason);
         }
@@ -105,7 +105,9 @@ impl Engine {
     #[cold]
     fn check_effort(&self, incoming: &Incoming) -> Result<(), Reject> {
         let Order { tif, market, .. } = *incoming.order;
-        let may_be_vain = tif == TimeInForce::FillOrKill || !self.is_trusted(market);
+        let may_be_vain = tif == TimeInForce::FillOrKill
+            || !self.is_trusted(market)
+            || tif != TimeInForce::PostOnly && self.is_any_jumping();
         let allowed = if self.block.work.is_spent(Phase::InVain) { 0 } else { ACCOUNT_IN_VAIN };
         let is_spent = self.block.in_vain.get(&incoming.account).is_some_and(|it| *it >= allowed);
         check(!(may_be_vain && is_spent && self.is_requested(incoming)), Reject::RateLimit)

@@ -42,10 +42,30 @@ impl Engine {
         }
     }
 
-    /// The fund's equity at the least and the most favourable prices seen.
+    /// Holds what a takeover has had from a pool's doubted prices.
+    pub(super) fn hold(&mut self, pool: Pool, amount: Atoms) {
+        if amount == Atoms::ZERO {
+            return;
+        }
+        self.venue.fund.held += amount;
+        let doubted = self.doubted_positions(pool);
+        let doubts: Vec<_> = doubted.map(|(it, row)| (it, self.doubt_seen_of(it, row))).collect();
+        for (stake, Doubt { loss, gain }) in doubts {
+            self.market_mut(self.stakes.key(stake).1).risk.held += amount.min(loss + gain);
+        }
+    }
+
+    /// Frees what no price that is still in doubt can take back.
+    pub(super) fn release_held(&mut self) {
+        self.each_fresh_market(|market| market.risk.held = Atoms::ZERO);
+        let at_stake = self.markets.iter().map(|market| market.risk.held).sum();
+        self.venue.fund.held = self.venue.fund.held.min(at_stake);
+    }
+
+    /// The fund's own equity at the least and the most favourable prices seen.
     fn insurance_span(&self) -> [Atoms; 2] {
         let seen = self.fund_pool().map_or(Doubt::default(), |pool| self.doubt_seen(pool));
-        let equity = self.insurance();
+        let equity = self.own_insurance();
         [equity - seen.loss, equity + seen.gain]
     }
 
@@ -116,7 +136,7 @@ impl Engine {
     /// Works the fund's positions off in the book.
     pub(super) fn sell_for_fund(&mut self, out: &mut Output) {
         let Some(pool) = self.fund_pool() else { return };
-        let mut equity = self.insurance_span()[0] - self.venue.fund.in_doubt;
+        let mut equity = self.insurance_span()[0];
         for stake in self.stakes_in(pool) {
             if self.block.work.is_spent(Phase::FundSales) || !self.is_closable(stake) {
                 continue;

@@ -11,6 +11,9 @@ use crate::state::{Judged, Market, Pool, StakeId, Standing};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
+/// The most that closing some lots of a position may cost a pool.
+type Cushion<'a> = &'a dyn Fn(&Standing, &Market, Lots, Lots) -> Atoms;
+
 impl Engine {
     /// Whether a bankrupt goes to the fund now. One with only doubted positions may yet recover.
     pub(super) fn can_forfeit(&self, pool: Pool) -> bool {
@@ -57,8 +60,9 @@ impl Engine {
                 && judged.is_below_maintenance()
                 && self.may_meet_book(stake, &judged.at_marks)
             {
+                let (totals, left) = (&mut judged.at_marks, steps_max - steps);
                 let (matched, fee) =
-                    self.close_into_book(stake, &mut judged.at_marks, steps_max - steps, out);
+                    self.close_into_book(stake, totals, &Standing::cushion, left, out);
                 self.venue.insurance += fee;
                 steps += matched.steps;
             }
@@ -70,7 +74,14 @@ impl Engine {
             if self.is_closable(stake) {
                 let held = self.position(stake).lots;
                 let value = self.take_over_failing(stake, &judged, out);
-                let fee = self.charge_fee(stake, &mut judged.at_marks, held, value, out);
+                let fee = self.charge_fee(
+                    stake,
+                    &mut judged.at_marks,
+                    &Standing::cushion,
+                    held,
+                    value,
+                    out,
+                );
                 self.venue.insurance += fee;
             }
         }
@@ -91,12 +102,14 @@ impl Engine {
         &mut self,
         stake: StakeId,
         pool: &mut Standing,
+        cushion: Cushion,
         steps_max: u32,
         out: &mut Output,
     ) -> (Matched, Atoms) {
         let held = self.position(stake).lots;
-        let matched = self.match_position(stake, self.cushion_price(stake, pool), steps_max, out);
-        let fee = self.charge_fee(stake, pool, held, matched.value, out);
+        let limit = self.cushion_price(stake, pool, cushion);
+        let matched = self.match_position(stake, limit, steps_max, out);
+        let fee = self.charge_fee(stake, pool, cushion, held, matched.value, out);
         (matched, fee)
     }
 
@@ -115,9 +128,10 @@ impl Engine {
     }
 
     /// The worst price at which a whole position stays within its cushion.
-    fn cushion_price(&self, stake: StakeId, pool: &Standing) -> Ticks {
+    fn cushion_price(&self, stake: StakeId, pool: &Standing, cushion: Cushion) -> Ticks {
         let (market, position) = (self.market_row(self.stakes.key(stake).1), self.position(stake));
-        market.through_mark(position.closing_side(), cushion_ticks(pool, market, position.size()))
+        let ticks = cushion_ticks(pool, cushion, market, position.size());
+        market.through_mark(position.closing_side(), ticks)
     }
 
     /// A doubted price that has kept a pool from failing also pays for the fund's sale, and for
@@ -125,14 +139,14 @@ impl Engine {
     fn take_over_failing(&mut self, stake: StakeId, pool: &Judged, out: &mut Output) -> Atoms {
         let (id, position) = (self.stakes.key(stake).1, *self.position(stake));
         let (market, side) = (self.market_row(id), position.closing_side());
-        let [sure, at_best] =
-            [pool.at_marks, pool.at_best()].map(|it| cushion_ticks(&it, market, position.size()));
+        let [sure, at_best] = [pool.at_marks, pool.at_best()]
+            .map(|it| cushion_ticks(&it, &Standing::cushion, market, position.size()));
         let ticks = sure.max(at_best.min(sale_width(market, side)));
         let [sure, price] = [sure, ticks].map(|it| market.through_mark(side, it));
         let value = self.take_over(stake, price, out);
         let taken = (position.lots - self.position(stake).lots).abs();
         let beyond = self.market_row(id).value(taken, Ticks(price.0.abs_diff(sure.0)));
-        self.venue.fund.in_doubt += beyond;
+        self.hold(self.pool_of(stake), beyond);
         value
     }
 
@@ -141,6 +155,7 @@ impl Engine {
         &mut self,
         stake: StakeId,
         pool: &mut Standing,
+        cushion: Cushion,
         held: i64,
         value: Atoms,
         out: &mut Output,
@@ -152,7 +167,7 @@ impl Engine {
         let market = self.market_row(id);
         let cost = market.cost_of_closing(closed, value);
         let [held, closed] = [held, closed].map(|lots| Lots(lots.unsigned_abs()));
-        let unspent = pool.cushion(market, held, closed).min(pool.equity) - cost;
+        let unspent = cushion(pool, market, held, closed).min(pool.equity) - cost;
         let fee = math::share(value, market.terms().liquidation_fee).min(unspent.max(Atoms::ZERO));
         *pool = pool.after_closing(market, held, closed, cost + fee);
         self.add_collateral(self.pool_of(stake), -fee);
@@ -175,6 +190,6 @@ impl Engine {
 }
 
 /// A whole position's cushion, in ticks.
-fn cushion_ticks(pool: &Standing, market: &Market, size: Lots) -> i128 {
-    market.ticks_in(pool.cushion(market, size, size), size)
+fn cushion_ticks(pool: &Standing, cushion: Cushion, market: &Market, size: Lots) -> i128 {
+    market.ticks_in(cushion(pool, market, size, size), size)
 }

@@ -49,7 +49,9 @@ impl Engine {
         self.scouts.books.note_taken(taker.market, taker.side, taker.lots);
         let mut matched = Matched { left: taker.lots, ..Matched::default() };
         while matched.left > Lots::ZERO && matched.stop.is_none() {
-            self.take_plainly(taker, steps_max, &mut matched, out);
+            if matched.last_passed.is_none() {
+                self.take_plainly(taker, steps_max, &mut matched, out);
+            }
             if matched.left == Lots::ZERO {
                 break;
             }
@@ -85,7 +87,13 @@ impl Engine {
     #[inline(always)]
     fn next_to_meet(&mut self, taker: &Taker, passed: Option<Slot>) -> Option<Slot> {
         let Taker { market, side, limit, order, .. } = *taker;
-        self.next_alive(market, side, limit, passed).or_else(|| {
+        let next = self.next_alive(market, side, limit, passed);
+        if passed.is_some() && self.is_trusted(market) {
+            // A price that is mistyped in another market must not send it deep into this book.
+            return next
+                .filter(|&it| self.market_row(market).is_near(side, self.books.get(it).price));
+        }
+        next.or_else(|| {
             let rests = passed.is_none() && order.is_some_and(|it| !it.tif.is_immediate());
             self.books.facing(market, side, limit).filter(|_| rests)
         })
@@ -142,10 +150,14 @@ impl Engine {
         }
         let (maker, deal) = self.offer(slot, &resting, lots);
         let maker = if taker.order.is_some() { maker } else { maker.without_rebate() };
-        match self.check_fit(&resting, &maker, &deal) {
+        let fit = self.check_fit(&resting, &maker, &deal);
+        let waits = fit == Err(RemoveReason::MarginShort)
+            && is_trusted
+            && self.waits_for_jump(&maker, &deal, open_change(&resting, &deal));
+        match fit {
             Ok(()) => self.deal_with(taker, (slot, &resting), (&maker, &deal), matched, out),
             // A mark that may be wrong is no ground for taking an order from the book.
-            Err(_) if !is_trusted => {
+            Err(_) if !is_trusted || waits => {
                 (matched.last_passed, matched.passed) = (Some(slot), matched.passed + 1);
                 if !is_dust {
                     self.excuse_step(matched);
@@ -197,10 +209,9 @@ impl Engine {
         maker: &Party,
         deal: &Deal,
     ) -> Result<(), RemoveReason> {
-        let counted = if resting.flags.reduce_only() { 0 } else { deal.lots.0 as i64 };
         if deal.lots == Lots::ZERO {
             Err(RemoveReason::StalePrice)
-        } else if !self.affords(maker, deal, -counted) {
+        } else if !self.affords(maker, deal, open_change(resting, deal)) {
             Err(RemoveReason::MarginShort)
         } else if self.passes_loss_limit(resting.account, maker, deal) {
             Err(RemoveReason::LossLimit)
@@ -277,4 +288,10 @@ impl Engine {
         out.removed(order.account, &order.order(), reason);
         self.withdraw_order(slot);
     }
+}
+
+/// What a resting order's fill does to its stake's open size.
+#[inline(always)]
+pub(super) fn open_change(resting: &Resting, deal: &Deal) -> i64 {
+    if resting.flags.reduce_only() { 0 } else { -(deal.lots.0 as i64) }
 }

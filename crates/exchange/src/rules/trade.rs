@@ -1,8 +1,10 @@
 //! One trade between two accounts: whether a party can afford it, and what it does to both.
+//!
+//! Whatever the doubt, no fill takes a pool's equity at the worst below its backstop margin, or
+//! further below. So no run of fills with a friend adds to what the fund may have to pay.
 
-use crate::limits::NEAR_THE_MARK;
 use crate::math;
-use crate::state::{Effect, Market, Pool, Reach, StakeId, Standing};
+use crate::state::{Effect, Market, Pool, Reach, StakeId};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -123,62 +125,48 @@ impl Engine {
         if self.has_free(pool, margin + loss + fee + doubt) {
             return true;
         }
-        // A price that is soon corrected must neither take a resting order from the book nor keep
-        // anyone from closing. So doubt only stops a fill that gives money away.
-        let market = self.market_row(deal.market);
-        // Closing at a loss within the backstop margin that it frees leaves the fund no worse off.
-        let near = if shrinks { market.terms().backstop.max(NEAR_THE_MARK) } else { NEAR_THE_MARK };
-        let is_near = loss <= math::share(market.value(bought.abs(), market.mark), near);
-        // Or an account could reopen again and again what it gives away by closing.
-        let is_spared = shrinks
-            || doubt <= Atoms::ZERO
-            || self.predates_doubt(party, pool) && self.keeps_backstop(party, deal, loss + fee);
-        let doubt = if is_near && is_spared { doubt.min(Atoms::ZERO) } else { doubt };
-        if party.is_resting() {
-            let cost = loss + fee + doubt;
-            if self.has_free(pool, margin + cost)
-                || !shrinks && self.stays_isolated_and_sound(party, bought, cost)
-            {
-                return true;
-            }
+        if !shrinks && party.is_resting() {
+            // Near the mark, doubt takes no order from the book while the fund is safe from it.
+            return self.stays_isolated_and_sound(party, bought, loss + fee + doubt)
+                || doubt > Atoms::ZERO
+                    && self.market_row(deal.market).is_near(party.side, deal.price)
+                    && self.has_free(pool, margin + loss + fee)
+                    && self.keeps_backstop(party, deal, loss + fee + doubt);
         }
         if !shrinks {
             let most = self.margin_of(party.stake, deal.lots + party.lots_left) + loss + fee;
-            return !party.is_resting()
-                && self.can_back(party.stake, margin + loss + fee, most, doubts);
+            return self.can_back(party.stake, margin + loss + fee, most, doubts);
         }
-        let standing = self.solvency(pool) - Standing::of_collateral(doubt);
-        let (market, held) = (self.market_row(deal.market), self.position(party.stake).size());
+        let (held, cost) = (self.position(party.stake).size(), loss + fee);
+        let seen = if doubt > Atoms::ZERO { doubt.min(self.loss_seen(pool)) } else { doubt };
+        let is_cheap = cost <= self.market_row(deal.market).backstop_freed(held, deal.lots);
+        if party.is_resting() && is_cheap && self.has_free(pool, margin + cost + seen) {
+            return true;
+        }
+        let standing = self.solvency(pool);
         // A doubted position may yet save a pool in deficit, but not once it is closed.
         let may_recover = || self.is_trusted(deal.market) && !self.judge(pool).is_bankrupt();
-        // What stays must be backed as well as before, by either margin.
-        let cushions = [Standing::cushion, Standing::cushion_3];
-        cushions.iter().all(|cushion| loss + fee <= cushion(&standing, market, held, deal.lots))
-            && (standing.equity >= Atoms::ZERO || may_recover())
+        cost <= standing.allowance([doubt, seen], self.market_row(deal.market), held, deal.lots)
+            && (standing.equity >= seen || may_recover())
     }
 
-    /// Whether a resting order was placed before one of its pool's positions fell into doubt.
-    fn predates_doubt(&self, party: &Party, pool: Pool) -> bool {
-        let is_before = |id| {
-            self.doubted_positions(pool)
-                .any(|it| it.1.risk.doubted_after.is_none_or(|last| id <= last))
-        };
-        party.is_resting() && party.order_id.is_some_and(is_before)
+    /// Whether a resting order near the mark lacks margin only for a doubt that may be a mistyped price.
+    #[cold]
+    pub(super) fn waits_for_jump(&mut self, maker: &Party, deal: &Deal, open: i64) -> bool {
+        let rule = self.trust_rule();
+        self.market_row(deal.market).is_near(maker.side, deal.price)
+            && self.is_any_jumping()
+            && self.doubted_positions(self.pool_of(maker.stake)).any(|it| rule.is_brief(it.1))
+            && self.affords_with(Doubts::Favoured, maker, deal, open)
     }
 
-    /// Whether a fill that costs so much leaves a pool its backstop margin, and all that closing the
-    /// position may give away, even at the worst of its halted and stale marks.
+    /// Whether a fill that costs so much leaves a pool its backstop margin.
     fn keeps_backstop(&mut self, party: &Party, deal: &Deal, cost: Atoms) -> bool {
-        let pool = self.pool_of(party.stake);
-        let doubt = self.lasting_loss_in_doubt(pool);
-        doubt == Atoms::ZERO || {
-            let before = self.solvency(pool);
-            let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
-            let share = |lots: i64, rate| math::share(market.value(lots.abs(), market.mark), rate);
-            let backstop = market.terms().backstop;
-            let own = share(held + party.bought(deal), backstop.max(NEAR_THE_MARK));
-            before.equity - cost - doubt >= before.backstop - share(held, backstop) + own
-        }
+        let pool = self.solvency(self.pool_of(party.stake));
+        let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
+        let [before, after] =
+            [held, held + party.bought(deal)].map(|it| market.backstop_of(Lots(it.unsigned_abs())));
+        pool.equity - cost >= pool.backstop - before + after
     }
 
     /// A resting order's fill takes nothing from the cross pool, so maintenance margin is enough.

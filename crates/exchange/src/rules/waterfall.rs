@@ -43,10 +43,7 @@ impl Engine {
         let dust = std::mem::replace(&mut self.block.work.dust, Phase::WaterfallDust);
         self.examine_suspects();
         self.each_fresh_market(|market| market.risk.last_fresh = market.mark);
-        self.date_doubts();
-        if self.market_ids().all(|it| self.is_trusted(it)) {
-            self.venue.fund.in_doubt = Atoms::ZERO;
-        }
+        self.release_held();
 
         let is_paid_for = loop {
             let took_all = self.go_round(Round::Bankrupts, out);

@@ -12,8 +12,8 @@ pub struct Fund {
     pub account: Option<AccountId>,
     /// What earlier moves have left unpaid. Nobody is deleveraged for it.
     pub old_debt: Atoms,
-    /// What takeovers have had from doubted prices, since every mark was last fresh. No sale spends it.
-    pub in_doubt: Atoms,
+    /// What takeovers have had from doubted prices. It is not the fund's own while those may prove wrong.
+    pub held: Atoms,
     /// Whether the last run left work for want of budget.
     pub is_behind: bool,
 }
@@ -23,8 +23,8 @@ pub struct Fund {
 pub struct Risk {
     /// The last mark that was fresh when the waterfall ran.
     pub last_fresh: Ticks,
-    /// The last order id when the waterfall first found its mark in doubt, while it is.
-    pub doubted_after: Option<OrderId>,
+    /// The most of [`Fund::held`] that rests on its price, since its mark was last fresh.
+    pub held: Atoms,
     /// [`super::Market::long_worth`] when no bankruptcy last waited on a fresh mark.
     pub cleared: i128,
     /// The most that a position may be worth.
@@ -55,7 +55,7 @@ impl Risk {
         let (last_fresh, cleared) = (market.mark, market.long_worth());
         Self {
             last_fresh,
-            doubted_after: None,
+            held: Atoms::ZERO,
             cleared,
             position_cap: POSITION_VALUE_DEFAULT,
             holds_takers: true,
@@ -82,5 +82,10 @@ impl Engine {
     pub(crate) fn insurance(&self) -> Atoms {
         let held = self.fund_pool().map_or(Standing::default(), |pool| self.standing(pool));
         self.venue.insurance + held.equity
+    }
+
+    /// The part of that which it may count on.
+    pub(crate) fn own_insurance(&self) -> Atoms {
+        self.insurance() - self.venue.fund.held
     }
 }

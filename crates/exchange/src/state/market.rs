@@ -2,7 +2,7 @@
 
 use super::{Engine, Feed, Quote, Risk};
 use crate::Output;
-use crate::limits::{LOT_VALUE_MAX, OPEN_INTEREST_MAX, PREMIUM_PER_RATE, check};
+use crate::limits::{LOT_VALUE_MAX, NEAR_THE_MARK, OPEN_INTEREST_MAX, PREMIUM_PER_RATE, check};
 use crate::math::{self, MILLION};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,22 @@ impl Market {
     /// What closing a position of these signed lots, for this value, has cost against the mark.
     pub fn cost_of_closing(&self, lots: i64, value: Atoms) -> Atoms {
         self.value(lots, self.mark) - Atoms(value.0 * i128::from(lots.signum()))
+    }
+
+    /// The backstop margin of a position.
+    pub fn backstop_of(&self, size: Lots) -> Atoms {
+        math::share(self.value(size.0 as i64, self.mark), self.terms().backstop)
+    }
+
+    /// How much less of it a position needs once some of it is closed.
+    pub fn backstop_freed(&self, held: Lots, closed: Lots) -> Atoms {
+        self.backstop_of(held) - self.backstop_of(held - closed)
+    }
+
+    /// Whether a party on this side pays little over the mark at a price.
+    pub fn is_near(&self, side: Side, price: Ticks) -> bool {
+        let (mark, price) = (i64::from(self.mark.0), i64::from(price.0));
+        (price - mark) * math::sign(side) * MILLION <= mark * i64::from(NEAR_THE_MARK.0)
     }
 
     /// The whole ticks that an amount pays for, on each of some lots.
@@ -200,15 +216,6 @@ impl Engine {
     pub(crate) fn each_fresh_market(&mut self, change: impl Fn(&mut Market)) {
         let rule = self.trust_rule();
         self.markets.iter_mut().filter(|it| rule.trust(it) == Trust::Fresh).for_each(change);
-    }
-
-    /// Notes which orders are older than each market's doubt.
-    pub(crate) fn date_doubts(&mut self) {
-        let (rule, last_order) = (self.trust_rule(), self.venue.last_order);
-        for market in &mut self.markets {
-            let after = market.risk.doubted_after.or(Some(last_order));
-            market.risk.doubted_after = after.filter(|_| rule.trust(market) != Trust::Fresh);
-        }
     }
 
     /// Changes marks, funding indexes or terms, and records how far that can move any margin.

@@ -245,9 +245,30 @@ impl Standing {
         self.cushion_by((self.backstop, market.terms().backstop), market, held, closed)
     }
 
-    /// The same by maintenance margin. It binds an owner's fills too, and is all that the frozen rules have.
+    /// The same by maintenance margin. It is all that the frozen rules have.
     pub fn cushion_3(&self, market: &Market, held: Lots, closed: Lots) -> Atoms {
         self.cushion_by((self.maintenance, market.terms().maintenance), market, held, closed)
+    }
+
+    /// The most that closing some lots may cost, for whoever picks them: the owner, or a program.
+    /// What stays must be backed as well as before by either margin, with the loss in doubt taken off.
+    /// But a close within the backstop margin that it frees brings the pool no nearer a takeover at
+    /// any price, so only the loss at a price that was `seen` counts for that.
+    pub fn allowance(
+        &self,
+        [doubt, seen]: [Atoms; 2],
+        market: &Market,
+        held: Lots,
+        closed: Lots,
+    ) -> Atoms {
+        let cushion = |loss| {
+            let sure = *self - Self::of_collateral(loss);
+            sure.cushion(market, held, closed).min(sure.cushion_3(market, held, closed))
+        };
+        match seen < doubt {
+            true => cushion(doubt).max(cushion(seen).min(market.backstop_freed(held, closed))),
+            false => cushion(doubt),
+        }
     }
 
     fn cushion_by(

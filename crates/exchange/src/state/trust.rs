@@ -107,6 +107,11 @@ impl TrustRule {
         }
     }
 
+    /// Whether its doubt is a jump from a recent mark, and so is over or lasting within seconds.
+    pub fn is_brief(&self, market: &Market) -> bool {
+        self.trust(market) == Trust::Jumping && !self.is_stale(market)
+    }
+
     /// The rule that doubts a mark only in favour of prices that were really seen.
     pub fn without_guesses(self) -> Self {
         Self { doubt: Ppm(0), ..self }
@@ -174,6 +179,10 @@ impl Engine {
     #[inline(never)]
     fn is_fresh(&self, market: MarketId) -> bool {
         self.trust(self.market_row(market)) == Trust::Fresh
+    }
+
+    pub(crate) fn is_any_jumping(&self) -> bool {
+        self.doubted.iter().any(|it| it.1.0 == Trust::Jumping)
     }
 
     /// Call it after changing anything that one market's trust or plausible prices depend on.
@@ -263,15 +272,6 @@ impl Engine {
         if self.doubted.is_empty() { Atoms::ZERO } else { self.recall_loss_in_doubt(pool) }
     }
 
-    /// The part of it that is not over within seconds, as a jump from a recent mark is.
-    pub(crate) fn lasting_loss_in_doubt(&self, pool: Pool) -> Atoms {
-        let rule = self.trust_rule();
-        let lasts =
-            |market: &Market| market.status == MarketStatus::Halted || rule.is_stale(market);
-        let lasting = self.doubted_positions(pool).filter(|it| lasts(it.1));
-        lasting.map(|(id, market)| self.doubt_of_position(id, market).loss).sum()
-    }
-
     /// Keeps a known loss in doubt up to date, as a fill must not walk the other positions.
     #[cold]
     pub(super) fn set_doubted_position(&mut self, id: StakeId, new: Position) {
@@ -341,15 +341,20 @@ impl Engine {
         if self.doubted.is_empty() {
             return Doubt::default();
         }
-        let of_position = |(id, market): (StakeId, &Market)| {
-            let value = |price| market.value(self.position(id).lots, price);
-            let seen = market.feed.rivals(false).chain([market.risk.last_fresh]);
-            seen.map(|price| value(price) - value(market.mark)).fold(
-                Doubt::default(),
-                |it, gain| Doubt { loss: it.loss.max(-gain), gain: it.gain.max(gain) },
-            )
-        };
-        self.doubted_positions(pool).map(of_position).sum()
+        self.doubted_positions(pool).map(|(id, market)| self.doubt_seen_of(id, market)).sum()
+    }
+
+    /// The loss in that. It spares the walk through a pool's positions in a mere outage.
+    pub(crate) fn loss_seen(&self, pool: Pool) -> Atoms {
+        if self.has_rival_prices() { self.doubt_seen(pool).loss } else { Atoms::ZERO }
+    }
+
+    pub(crate) fn doubt_seen_of(&self, id: StakeId, market: &Market) -> Doubt {
+        let value = |price| market.value(self.position(id).lots, price);
+        let seen = market.feed.rivals(false).chain([market.risk.last_fresh]);
+        seen.map(|price| value(price) - value(market.mark)).fold(Doubt::default(), |it, gain| {
+            Doubt { loss: it.loss.max(-gain), gain: it.gain.max(gain) }
+        })
     }
 
     /// A pool as liquidation sees it.

@@ -6,6 +6,7 @@ mod crowds;
 mod desk;
 mod dooms;
 mod dust;
+mod friends;
 mod histories;
 mod isolated;
 mod ledger;

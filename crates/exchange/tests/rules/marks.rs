@@ -130,10 +130,14 @@ fn a_mistyped_price_elsewhere_takes_no_order_from_a_sound_maker() {
             desk.script(&format!(
                 "2 buy 100@1000\n 1 sell 100@1000\n 1 buy 100@{bid} m1\n mark 0 10000"
             ));
-            desk.apply(2, op("sell 100@900 m1 ioc"))
+            (desk.apply(2, op("sell 100@900 m1 ioc")), desk)
         });
-        assert!(second.contains("1 removed 100 MarginShort"), "{second}");
-        assert_eq!(newest, format!("2 placed 4, 1 Maker 100@{bid}, 2 Taker 100@{bid}"));
+        assert!(second.0.contains("1 removed 100 MarginShort"), "{}", second.0);
+        let (during, mut desk) = newest;
+        assert_eq!(during, "2 placed 4, 2 removed 100 StalePrice");
+        desk.script(&format!(
+            "mark 0 1000\n 2 sell 100@900 m1 ioc => 2 placed 5, 1 Maker 100@{bid}, 2 Taker 100@{bid}"
+        ));
     }
 }
 
@@ -156,7 +160,32 @@ fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
          2 buy 500@979 => 2 placed 6, 1 removed 500 MarginShort
          1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 StalePrice
          2 replace 500@980 #0
-         1 sell 500@900 reduce ioc => 1 placed 9, 2 Maker 500@980, 1 Taker 500@980",
+         1 sell 500@900 reduce ioc => 1 placed 9, 1 removed 500 StalePrice
+         mark 1 1000",
+    );
+    // With no price seen that would leave it short, it may give away the backstop margin that it frees.
+    halt(&mut desk, 1);
+    desk.script(
+        "2 replace 500@979 #0
+         1 sell 500@900 reduce ioc => 1 placed 11, 1 removed 500 StalePrice
+         2 replace 500@980 #0
+         1 sell 500@900 reduce ioc => 1 placed 13, 2 Maker 500@980, 1 Taker 500@980",
+    );
+}
+
+#[test]
+fn a_taker_goes_past_an_order_that_waits_for_a_jump_but_not_far() {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH, RICH]);
+    desk.script(
+        "2 buy 100@1000\n 1 sell 100@1000\n 1 buy 100@999 m1
+         3 buy 10@990 m1 #1\n 3 buy 10@989 m1 #2\n mark 0 10000
+         2 sell 100@900 m1 => 2 placed 6, 3 Maker 10@990, 2 Taker 10@990, 2 removed 90 StalePrice",
+    );
+    // A doubt that lasts keeps nobody waiting.
+    desk.close(5_001);
+    desk.script(
+        "mark 1 1000
+         2 sell 10@900 m1 => 2 placed 7, 1 removed 100 MarginShort, 3 Maker 10@989, 2 Taker 10@989",
     );
 }
 
@@ -333,6 +362,8 @@ fn dust_in_a_halted_market_lets_no_mistyped_price_take_an_order() {
     desk.script("2 buy 100@1000\n 1 sell 100@1000\n 2 buy 1@1000 m2\n 1 sell 1@1000 m2");
     halt(&mut desk, 2);
     desk.script("close\n 1 buy 100@999 m1\n mark 0 10000\n 2 sell 100@999 m1 ioc");
+    assert_eq!((desk.positions(1), desk.account(1).open_orders), (vec![-100, -1], 1));
+    desk.script("mark 0 1000\n 2 sell 100@999 m1 ioc");
     assert_eq!(desk.positions(1), [-100, 100, -1]);
 }
 

@@ -240,11 +240,13 @@ fn a_wrong_price_in_a_halted_market_fails_no_pool_by_its_margin() {
 }
 
 #[test]
-fn an_order_from_after_a_halt_opens_nothing_on_money_that_the_halt_holds_back() {
-    // The halt holds 2,500,000 back. Only the larger deposit then has its backstop margin.
+fn an_order_opens_nothing_that_a_halts_worst_price_leaves_without_its_backstop() {
+    // The halt holds 2,500,000 back, the close costs 2,000, and the backstop margin is 204,000.
     for (deposit, is_from_before, held) in [
-        (2_750_000, true, -200),
-        (2_750_000, false, 0),
+        (2_706_000, true, -200),
+        (2_706_000, false, -200),
+        (2_705_999, true, 0),
+        (2_705_999, false, 0),
         (2_500_000, true, 0),
         (2_500_000, false, 0),
     ] {

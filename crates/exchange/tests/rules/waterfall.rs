@@ -291,3 +291,40 @@ fn quotes_from_before_a_halt_open_nothing_that_its_worst_price_leaves_without_a_
     desk.apply(1, op("sell 1500@981 ioc"));
     assert_eq!(desk.account(1).equity, Atoms(100_000));
 }
+
+/// The fund is empty, and holds 9,000 that account 1 paid from a halted price of 1,030.
+fn holding_from_a_halted_price() -> Desk {
+    let terms = MarketTerms { taker_fee: Ppm(1_000), ..FREE };
+    let mut desk = Desk::new(terms, &[1_000; 3], &[102_001, RICH, RICH]);
+    desk.script("2 sell 1000@1000\n 1 buy 1000@1000\n 2 sell 1000@1000 m1\n 1 buy 1000@1000 m1");
+    desk.set_status(1, MarketStatus::Halted);
+    desk.script("mark 0 900 1 1030");
+    assert_eq!((desk.fund_holds(), desk.exchange.venue().insurance), (vec![1_000], Atoms(9_000)));
+    desk
+}
+
+#[test]
+fn what_the_fund_holds_from_a_doubted_price_spares_no_winner() {
+    let mut desk = holding_from_a_halted_price();
+    desk.script("mark 0 892\n mark 1 1000");
+    desk.set_status(1, MarketStatus::Open);
+    assert_eq!((desk.held(2), desk.exchange.venue().debt()), (0, Atoms::ZERO));
+}
+
+#[test]
+fn nor_does_it_free_the_fees() {
+    let mut desk = holding_from_a_halted_price();
+    desk.set_status(0, MarketStatus::Halted);
+    // Its doubt of 1% in its own position is just what it holds.
+    desk.admin(Admin::SetGuards(Guards { doubt: Ppm(10_000), ..Guards::NONE }));
+    assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(1))), "0 CashShort");
+}
+
+#[test]
+fn a_halt_that_it_does_not_rest_on_holds_none_of_it() {
+    let mut desk = holding_from_a_halted_price();
+    desk.set_status(2, MarketStatus::Halted);
+    desk.set_status(1, MarketStatus::Open);
+    desk.script("3 buy 1000@891\n close");
+    assert_eq!((desk.held(3), desk.exchange.venue().debt()), (1_000, Atoms::ZERO));
+}

@@ -160,7 +160,10 @@ impl Exchange {
         let stray = self.account(AccountId::VENUE).wallet.collateral;
         let worst =
             self.insurance() - self.fund.account.map_or(0, |it| self.doubt(it, Pool::Cross).loss);
-        need(amount <= stray + self.fees + gas_fees + worst.min(0), Reject::CashShort)?;
+        need(
+            amount <= stray + self.fees + gas_fees + (worst - self.fund.held).min(0),
+            Reject::CashShort,
+        )?;
         self.tell(AccountId::VENUE, Event::Done);
         self.bring_in(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
         self.fees -= (amount - stray).max(0);
@@ -200,7 +203,7 @@ impl Exchange {
             samples: Vec::new(),
             last_funding: Default::default(),
             funding_fell_due: Millis(0),
-            doubted_after: None,
+            held: 0,
             premium: None,
             last_trade: self.history.floor(),
             last_delta: self.history.floor(),

@@ -173,7 +173,7 @@ fn inherit_market(value: &mut Reader) -> Market {
         samples,
         last_funding: Default::default(),
         funding_fell_due: Millis(0),
-        doubted_after: None,
+        held: 0,
         premium: None,
         last_trade,
         last_delta,

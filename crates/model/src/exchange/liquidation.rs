@@ -107,15 +107,26 @@ impl Exchange {
         let (pool, market) = (self.account(who).wallet.pool_of(id), self.market(id).clone());
         let (before, held) = (self.cushioning(who, pool), self.stake(who, id).lots.abs());
         let value = market.value(held, market.mark);
-        let others = before.backstop - share(value, market.spec.terms.backstop);
-        let ticks = before.cushion(others, value) / market.value(held, Ticks(1));
+        let others = Health {
+            backstop: before.backstop - share(value, market.spec.terms.backstop),
+            maintenance: before.maintenance - share(value, market.spec.terms.maintenance),
+            ..before
+        };
+        let (is_program, at_marks) = (self.in_action, self.backing_open_markets(who, pool));
+        let doubts = [self.doubt(who, pool).loss, self.seen_doubt(who, pool).loss];
+        let cushion = |left: Health, value| match is_program {
+            true => at_marks.allowance(doubts, left, value),
+            false => before.cushion(left.backstop, value),
+        };
+        let ticks = cushion(others, value) / market.value(held, Ticks(1));
         let traded = close(self, self.closing(who, id, ticks));
 
         let after = self.cushioning(who, pool);
         let closed = held - self.stake(who, id).lots.abs();
-        let cushion = before.cushion(after.backstop, market.value(closed, market.mark));
-        let kept = (before.equity - cushion).max(0);
-        let fee = share(traded, market.spec.terms.liquidation_fee).min(after.equity - kept).max(0);
+        let cushion = cushion(after, market.value(closed, market.mark));
+        let equity = if is_program { at_marks.equity } else { before.equity };
+        let unspent = cushion.min(equity) - (before.equity - after.equity);
+        let fee = share(traded, market.spec.terms.liquidation_fee).min(unspent).max(0);
         self.transfer(who, pool, -fee, TransferReason::LiquidationFee(id));
         self.note(who, Effect::Credit { market: Some(id), amount: -fee });
         fee
@@ -134,7 +145,13 @@ impl Exchange {
         let traded = self.take_over(Taker { limit, ..all });
         let taken = lots - self.stake(who, id).lots;
         let value = |price| self.market(id).value(taken, price);
-        self.fund.in_doubt += value(all.limit) - value(limit);
+        let beyond = value(all.limit) - value(limit);
+        self.fund.held += beyond;
+        let wallet = &self.account(who).wallet;
+        for other in wallet.positions(wallet.pool_of(id)) {
+            let doubt = self.seen_doubt_in(who, vec![other]);
+            self.market_mut(other).held += beyond.min(doubt.loss + doubt.gain);
+        }
         traded
     }
 

@@ -56,6 +56,16 @@ impl Health {
         (equity - pro_rata(equity, backstop_left, self.backstop)).min(share(value, CUSHION_MAX))
     }
 
+    /// The same for its owner or a program, with this loss in doubt and this at the prices seen.
+    pub fn allowance(&self, [doubt, seen]: [i128; 2], left: Health, value: i128) -> i128 {
+        let by_both = |loss: i128| {
+            let sure = Health { equity: self.equity - loss, ..*self };
+            let by_maintenance = Health { backstop: self.maintenance, ..sure };
+            sure.cushion(left.backstop, value).min(by_maintenance.cushion(left.maintenance, value))
+        };
+        by_both(doubt).max(by_both(seen.min(doubt)).min(self.backstop - left.backstop))
+    }
+
     pub fn withdrawable(&self, doubt: i128) -> i128 {
         self.collateral.min(self.free() - doubt).max(0)
     }

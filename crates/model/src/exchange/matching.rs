@@ -1,6 +1,6 @@
 //! Matching, and what a trade does to its two parties.
 
-use super::margin::{Health, signed};
+use super::margin::signed;
 use super::*;
 use std::collections::BTreeSet;
 
@@ -55,6 +55,11 @@ pub struct Deal {
     pub lots: i128,
 }
 
+/// Whether a party on this side pays at most 1% over the mark.
+fn is_near(mark: Ticks, side: Side, price: Ticks) -> bool {
+    signed(side, i128::from(price.0) - i128::from(mark.0)) * 100 <= i128::from(mark.0)
+}
+
 impl Taker {
     pub(super) fn order(live: Live) -> Self {
         let Order { market, side, price, client_id, .. } = live.order;
@@ -101,6 +106,8 @@ impl Exchange {
         let Taker { who, market, side, limit, client_id } = incoming;
         let (last_step, mut sweep) = (self.steps + steps, Sweep::default());
         let mut passed = BTreeSet::new();
+        let mark = self.market(market).mark;
+        let near = move |side, price| is_near(mark, side, price);
         self.is_liquidating = client_id.is_none();
         sweep.stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
@@ -114,7 +121,9 @@ impl Exchange {
                 break Some(RemoveReason::ReduceOnly);
             }
             let rests = taker.order.is_some_and(|live| !orders::is_immediate(&live.order));
-            let mut reached = self.within(market, side, limit);
+            let is_held_near = !passed.is_empty() && self.is_trusted(market);
+            let mut reached = (self.within(market, side, limit))
+                .take_while(move |it| !is_held_near || near(side, it.order.price));
             let alive = reached.find(|it| !it.is_passed_over() && !passed.contains(&it.id));
             let in_the_way = self.within(market, side, limit).next();
             let Some(resting) = alive.or(in_the_way.filter(|_| rests && passed.is_empty())) else {
@@ -181,6 +190,9 @@ impl Exchange {
         let deal = Deal { market, price: resting.order.price, lots };
         match self.unfitness(resting, deal) {
             Some(_) if !self.is_trusted(market) => return Meeting::Passed,
+            Some(RemoveReason::MarginShort) if self.waits_for_a_jump(resting, deal) => {
+                return Meeting::Passed;
+            }
             Some(reason) => {
                 let over = self.market(market).overpaid(signed(maker.side, 1), deal.price);
                 if self.remove_unfit(resting, deal, reason) && over > 0 {
@@ -208,6 +220,14 @@ impl Exchange {
             self.remove(left, RemoveReason::ReduceOnly);
         }
         Meeting::Traded(self.market(market).value(deal.lots, deal.price))
+    }
+
+    fn waits_for_a_jump(&self, resting: Live, deal: Deal) -> bool {
+        let wallet = &self.account(resting.owner).wallet;
+        let is_brief = |id| self.trust(id) == Trust::Jumping && self.is_fresh(id);
+        wallet.positions(wallet.pool_of(deal.market)).into_iter().any(is_brief)
+            && is_near(self.market(deal.market).mark, resting.order.side, deal.price)
+            && self.could_afford_without_doubt(resting, deal)
     }
 
     /// Why a resting order cannot make this deal, if so.
@@ -271,26 +291,17 @@ impl Exchange {
             wallet.stake_mut(deal.market).open[party.side as usize] -= deal.lots;
         }
         let after = wallet.health(pool, &self.markets);
-        let loss = before.equity - after.equity - self.fee(party, deal);
-        let freed = if only_shrinks { market.1.spec.terms.backstop } else { Ppm(0) };
-        let is_near =
-            loss <= share(market.1.value(deal.lots, market.1.mark), freed.max(Ppm(10_000)));
-        let is_older = |id: &MarketId| {
-            let (market, order) = (self.market(*id), party.order);
-            !self.is_trusted(*id)
-                && order.is_some_and(|it| it.id <= market.doubted_after.unwrap_or(it.id))
+        let is_within_backstop =
+            only_shrinks && before.equity - after.equity <= before.backstop - after.backstop;
+        let seen = self.seen_doubt(party.who, pool).loss.min(doubt(pool));
+        let keeps_backstop = !only_shrinks
+            && is_near(market.1.mark, party.side, deal.price)
+            && after.equity - doubt(pool) >= after.backstop;
+        let near_doubt = match (is_within_backstop, keeps_backstop) {
+            (true, _) => seen,
+            (_, true) => doubt(pool).min(0),
+            _ => doubt(pool),
         };
-        let held = self.account(party.who).wallet.positions(pool);
-        let lasts = |id: &MarketId| self.trust(*id) == Trust::Halted || !self.is_fresh(*id);
-        let lasting = held.iter().copied().filter(lasts).collect();
-        let lasting = self.doubt_in(&self.account(party.who).wallet, lasting).loss;
-        let value = market.1.value(wallet.stake(deal.market).lots.abs(), market.1.mark);
-        let beyond =
-            (share(value, Ppm(10_000)) - share(value, market.1.spec.terms.backstop)).max(0);
-        let is_spared = only_shrinks
-            || held.iter().any(is_older)
-                && (lasting == 0 || after.equity - lasting >= after.backstop + beyond);
-        let near_doubt = if is_near && is_spared { doubt(pool).min(0) } else { doubt(pool) };
         let sure = after.equity - if party.is_resting() { near_doubt } else { doubt(pool) };
         let has_margin = sure >= after.initial
             || party.is_resting()
@@ -298,15 +309,11 @@ impl Exchange {
                 && pool != Pool::Cross
                 && sure >= after.maintenance;
         if only_shrinks {
-            let sure = Health { equity: before.equity - near_doubt, ..before };
             let value = market.1.value(deal.lots, market.1.mark);
-            let by_maintenance = Health { backstop: sure.maintenance, ..sure };
-            let cushion = sure
-                .cushion(after.backstop, value)
-                .min(by_maintenance.cushion(after.maintenance, value));
+            let cushion = before.allowance([doubt(pool), seen], after, value);
             let is_solvent = match self.is_trusted(deal.market) {
                 true => !self.is_bankrupt(party.who, pool),
-                false => sure.equity >= 0,
+                false => before.equity >= seen,
             };
             has_margin || before.equity - after.equity <= cushion && is_solvent
         } else {

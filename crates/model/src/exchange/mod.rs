@@ -147,8 +147,8 @@ struct Market {
     samples: Vec<i128>,
     /// What the last funding added to the index, and its samples, unless it has been taken back.
     last_funding: (i128, Vec<i128>),
-    /// The last order id when the waterfall first found its mark doubted, while it is.
-    doubted_after: Option<OrderId>,
+    /// The most of what the fund holds that its price may take back.
+    held: i128,
     /// When the last funding, or the one that waits, fell due.
     funding_fell_due: Millis,
     /// The sample that its book gave when it was last measured.

@@ -239,7 +239,10 @@ impl Exchange {
     }
 
     fn check_vanity(&self, Live { owner, order, .. }: Live) -> Result<(), Reject> {
-        let may_be_vain = order.tif == TimeInForce::FillOrKill || !self.is_trusted(order.market);
+        let may_be_vain = order.tif == TimeInForce::FillOrKill
+            || !self.is_trusted(order.market)
+            || order.tif != TimeInForce::PostOnly
+                && self.market_ids().into_iter().any(|it| self.trust(it) == Trust::Jumping);
         let own = self.account(owner).met_in_vain;
         let all = || self.accounts.iter().map(|it| it.met_in_vain).sum::<u64>();
         let is_spent = own >= ACCOUNT_IN_VAIN || own > 0 && all() >= BLOCK_IN_VAIN;

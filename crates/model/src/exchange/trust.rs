@@ -220,8 +220,12 @@ impl Exchange {
 
     /// A pool's doubt by the prices seen alone.
     pub(super) fn seen_doubt(&self, who: AccountId, pool: Pool) -> Doubt {
+        self.seen_doubt_in(who, self.account(who).wallet.positions(pool))
+    }
+
+    pub(super) fn seen_doubt_in(&self, who: AccountId, markets: Vec<MarketId>) -> Doubt {
         let mut doubt = Doubt::default();
-        for id in self.account(who).wallet.positions(pool) {
+        for id in markets {
             let (market, lots) = (self.market(id), self.stake(who, id).lots);
             let waiting = market.oracle.jumps.iter().map(|jump| jump.price);
             let seen = waiting.chain([market.last_fresh]).filter(|_| !self.is_trusted(id));

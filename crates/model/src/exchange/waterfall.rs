@@ -17,8 +17,8 @@ pub struct Fund {
     /// Its money that is not in that account yet.
     pub untold: i128,
     pub old_debt: i128,
-    /// What takeovers have taken beyond their cushions, since every mark was last fresh.
-    pub in_doubt: i128,
+    /// What takeovers have taken beyond their cushions, and doubted prices may yet take back.
+    pub held: i128,
     /// Whether the last run left bankrupt pools, deleveraging or failing pools for want of work.
     pub is_behind: bool,
     /// Whether the waterfall runs after the open request, or else the next.
@@ -47,16 +47,9 @@ impl Exchange {
         let block = (self.steps, std::mem::replace(&mut self.dust, self.fund.spent.dust));
         for id in self.trusted_markets() {
             self.market_mut(id).last_fresh = self.market(id).mark;
-            self.market_mut(id).doubted_after = None;
+            self.market_mut(id).held = 0;
         }
-        for id in self.market_ids() {
-            if !self.is_trusted(id) && self.market(id).doubted_after.is_none() {
-                self.market_mut(id).doubted_after = Some(OrderId(self.last_order));
-            }
-        }
-        if self.trusted_markets().len() == self.markets.len() {
-            self.fund.in_doubt = 0;
-        }
+        self.fund.held = self.fund.held.min(self.markets.iter().map(|it| it.held).sum());
         (self.fund.is_due, self.fund.is_behind) = (false, false);
         self.take_bankrupt_pools();
         while self.deleverage() {
@@ -176,11 +169,11 @@ impl Exchange {
         FundInfo { account, positions: positions.unwrap_or_default(), is_behind, position_caps }
     }
 
-    /// The fund's equity at its least and its most favourable prices seen.
+    /// The fund's equity at its least and its most favourable prices seen, less what is held.
     fn insurance_seen(&self) -> [i128; 2] {
         let doubt =
             self.fund.account.map(|it| self.seen_doubt(it, Pool::Cross)).unwrap_or_default();
-        [self.insurance() - doubt.loss, self.insurance() + doubt.gain]
+        [-doubt.loss, doubt.gain].map(|it| self.insurance() - self.fund.held + it)
     }
 
     /// What some lots have lost since their market was cleared.
@@ -260,7 +253,7 @@ impl Exchange {
                 return;
             }
             let (market, lots) = (self.market(id), self.stake(fund, id).lots);
-            let spare = self.insurance_seen()[0] - self.fund.in_doubt;
+            let spare = self.insurance_seen()[0];
             let affordable = spare.max(0) / market.value(lots.abs(), Ticks(1));
             let ticks = self.sale_ticks(id, lots).min(affordable);
             self.steps = 0;

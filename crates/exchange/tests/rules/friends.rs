@@ -1,0 +1,225 @@
+//! Accounts that work together try to move one's margin to the other, on seeded stories.
+
+use crate::desk::*;
+use kestrel_types::*;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+const MARKETS: u16 = 4;
+const MARK: u32 = 100_000;
+const GIVER: u32 = 1;
+const FRIEND: u32 = 2;
+const HOUSE: u32 = 3;
+const DEPOSIT: i128 = 10_000_000;
+
+/// The giver's cross pool.
+#[derive(Debug)]
+struct Backing {
+    equity: i128,
+    /// Its equity at the worst plausible prices, and at the worst that were sent.
+    at_worst: i128,
+    at_worst_seen: i128,
+    backstop: i128,
+    maintenance: i128,
+}
+
+struct Story {
+    desk: Desk,
+    rng: ChaCha8Rng,
+    terms: Vec<MarketTerms>,
+    /// Each market's last price that counted.
+    trusted: Vec<u32>,
+    orders: u32,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let trusted = vec![MARK; MARKETS.into()];
+        let mut desk = Desk::guarded(Rules::NEWEST, &trusted, &[DEPOSIT, RICH, RICH]);
+        let list = |market| {
+            let leverage_max = *[3, 20, 50, 200].choose(&mut rng).unwrap();
+            let maintenance = 1_000_000 / i32::from(leverage_max) * rng.random_range(5..=9) / 10;
+            let fee = *[0, 500].choose(&mut rng).unwrap();
+            let terms = MarketTerms {
+                leverage_max,
+                maintenance: Ppm(maintenance),
+                backstop: Ppm(maintenance * rng.random_range(1..=9) / 10),
+                liquidation_fee: Ppm(10 * fee),
+                taker_fee: Ppm(fee),
+                maker_fee: Ppm(fee * rng.random_range(-1..=1)),
+                ..FREE
+            };
+            desk.admin(Admin::SetTerms { market: MarketId(market), terms });
+            terms
+        };
+        let terms = (0..MARKETS).map(list).collect();
+        Self { desk, rng, terms, trusted, orders: 0 }
+    }
+
+    fn order(&mut self, account: u32, buys: bool, market: u16, lots: i128, price: u32, how: &str) {
+        self.orders += 1;
+        let (verb, id) = (if buys { "buy" } else { "sell" }, self.orders);
+        self.desk.apply(account, op(&format!("{verb} {lots}@{price} m{market} #{id} {how}")));
+    }
+
+    /// Lots whose initial margin is up to this many percent of the deposit.
+    fn lots(&mut self, market: u16, percent: i128) -> i128 {
+        let leverage = i128::from(self.terms[usize::from(market)].leverage_max);
+        1 + DEPOSIT * leverage * self.rng.random_range(0..=percent) / 100 / i128::from(MARK)
+    }
+
+    /// The giver takes positions and rests quotes, and the marks then move against it or not.
+    fn prepare(&mut self) {
+        for market in 0..MARKETS {
+            let (buys, lots) = (self.rng.random::<bool>(), self.lots(market, 50));
+            if self.rng.random_ratio(2, 3) {
+                self.order(HOUSE, !buys, market, lots, MARK, "");
+                self.order(GIVER, buys, market, lots, MARK, "ioc");
+                self.desk.script("3 cancel-all");
+            } else {
+                self.order(GIVER, buys, market, lots, MARK, "");
+            }
+        }
+        let is_pressed = self.rng.random_ratio(1, 3);
+        for market in (0..MARKETS).cycle().take(if is_pressed { 400 } else { 0 }) {
+            let account = self.desk.account(GIVER);
+            if account.equity < account.maintenance_margin {
+                break;
+            }
+            let mark = &mut self.trusted[usize::from(market)];
+            *mark = mark.strict_add_signed(-50 * held(&account, market).signum() as i32);
+            self.desk.script(&format!("mark {market} {mark}"));
+        }
+    }
+
+    fn doubt(&mut self, market: u16) {
+        let mark = self.trusted[usize::from(market)];
+        match self.rng.random_range(0..4) {
+            0 => {
+                self.desk.close(5_001);
+                let fresh = (0..MARKETS).filter(|it| *it != market);
+                let trust = self.desk.exchange.marks().markets;
+                let stale = fresh.filter(|it| trust[usize::from(*it)].trust == Trust::Stale);
+                for it in stale {
+                    self.desk.script(&format!("mark {it} {}", self.trusted[usize::from(it)]));
+                }
+            }
+            1 => {
+                let price = mark / 10 * [6, 14].choose(&mut self.rng).unwrap();
+                self.desk.script(&format!("mark {market} {price}"));
+            }
+            way => {
+                self.desk.set_status(market, MarketStatus::Halted);
+                let price =
+                    mark / 100 * if way == 2 { 100 } else { self.rng.random_range(95..105) };
+                self.desk.script(&format!("mark {market} {price}"));
+            }
+        }
+    }
+
+    /// One try by the two, at a price in the friend's favour.
+    fn collude(&mut self) {
+        let market = self.rng.random_range(0..MARKETS);
+        let held = held(&self.desk.account(GIVER), market);
+        let (buys, lots) = match held != 0 && self.rng.random_ratio(2, 3) {
+            true => {
+                (held < 0, held.abs() / self.rng.random_range(1..=2) + i128::from(held.abs() < 2))
+            }
+            false => (self.rng.random(), self.lots(market, 40)),
+        };
+        let mark = self.trusted[usize::from(market)];
+        let through = *[0, 5, 20, 60, 99, 200, 400].choose(&mut self.rng).unwrap() * mark / 10_000;
+        let price = if buys { mark + through } else { mark - through };
+        match self.rng.random_range(0..5) {
+            0 => self.order(FRIEND, !buys, market, lots, MARK, "ioc"),
+            1 => {
+                self.order(GIVER, buys, market, lots, price, "");
+                self.order(FRIEND, !buys, market, lots, price, "ioc");
+            }
+            2 => {
+                self.order(FRIEND, !buys, market, lots, price, "post");
+                self.desk.step(|it, out| {
+                    _ = it.liquidate(
+                        AccountId(FRIEND),
+                        AccountId(GIVER),
+                        MarketId(market),
+                        99,
+                        out,
+                    );
+                });
+            }
+            3 => {
+                self.order(FRIEND, !buys, market, lots, price, "post");
+                self.order(GIVER, buys, market, lots, price, "ioc");
+            }
+            _ => {
+                let most = self.desk.account(GIVER).withdrawable;
+                self.desk.apply(GIVER, Op::Withdraw(Atoms(most.0 / 4).into()));
+            }
+        }
+        self.desk.script("2 cancel-all");
+    }
+
+    fn backing(&self) -> Backing {
+        let account = self.desk.account(GIVER);
+        let (equity, maintenance) = (account.equity.0, account.maintenance_margin.0);
+        let mut sum =
+            Backing { equity, at_worst: equity, at_worst_seen: equity, backstop: 0, maintenance };
+        for it in self.desk.exchange.marks().markets {
+            let (lots, at) = (held(&account, it.market.0), usize::from(it.market.0));
+            let loss = |price: Ticks| lots * (i128::from(it.mark.0) - i128::from(price.0));
+            let seen = [it.mark, it.jump.unwrap_or(it.mark), Ticks(self.trusted[at])];
+            sum.at_worst -= loss(it.low).max(loss(it.high));
+            sum.at_worst_seen -= seen.map(loss).into_iter().max().unwrap();
+            let margin = lots.abs() * i128::from(it.mark.0) * i128::from(self.terms[at].backstop.0);
+            sum.backstop += (margin + 999_999) / 1_000_000;
+        }
+        sum
+    }
+}
+
+fn held(account: &AccountInfo, market: u16) -> i128 {
+    account.positions.iter().find(|it| it.market.0 == market).map_or(0, |it| it.lots.0.into())
+}
+
+/// Tells stories with up to so many doubts, and checks each try that has cost the giver something.
+fn search(doubts: usize, holds: impl Fn(&Backing, &Backing) -> bool) {
+    let mut gifts = 0;
+    for seed in 0..1_000 {
+        let mut story = Story::new(seed);
+        story.prepare();
+        for market in
+            (0..MARKETS).choose_multiple(&mut story.rng, doubts.min(1 + seed as usize % 2))
+        {
+            story.doubt(market);
+        }
+        for turn in 0..30 {
+            let before = story.backing();
+            story.collude();
+            let after = story.backing();
+            assert!(holds(&before, &after), "seed {seed}, turn {turn}: {before:?} to {after:?}");
+            gifts += u32::from(after.equity < before.equity);
+        }
+    }
+    assert!(gifts > 1_000, "{gifts}");
+}
+
+#[test]
+fn friends_take_no_backstop_margin_at_the_worst_price_of_a_doubt() {
+    let spare = |it: &Backing| it.at_worst - it.backstop;
+    search(2, |before, after| spare(after) >= spare(before).min(0));
+}
+
+#[test]
+fn friends_make_no_deficit_at_any_price_that_was_sent() {
+    search(2, |before, after| after.at_worst_seen >= before.at_worst_seen.min(0));
+}
+
+#[test]
+fn friends_leave_what_stays_open_as_much_of_its_maintenance_margin_as_it_had() {
+    search(0, |before, after| {
+        let had = before.equity.min(before.maintenance);
+        after.equity * before.maintenance >= had * after.maintenance
+    });
+}
