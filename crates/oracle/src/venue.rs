@@ -7,7 +7,7 @@ use kestrel_client::{Client, ClientError, ConnectArgs};
 use kestrel_net::ClusterConfig;
 use kestrel_types::{BLOCK_MS, Event, MarketInfo, Millis, Op, Query, REQUEST_OPS_MAX, Reply, Role};
 use parking_lot::Mutex;
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, pin::pin, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 /// How often waiting quotes are sent: once a block.
@@ -55,9 +55,8 @@ impl<'a> Venue<'a> {
     /// Sends prices until the source has ended. Fails if the venue turns the feeder away.
     pub async fn feed(mut self, ledger: &Mutex<Ledger>, has_ended: &Cell<bool>) -> Result<()> {
         loop {
-            let error = tokio::select! {
-                () = self.send_each_block(ledger, has_ended) => return Ok(()),
-                error = self.follow_markets(ledger) => error,
+            let Err(error) = self.feed_while_logged_on(ledger, has_ended).await else {
+                return Ok(());
             };
             // A restore ends a session for good, and the feeder has nothing to lose with it.
             tracing::warn!(%error, "logging on to the venue again");
@@ -73,6 +72,23 @@ impl<'a> Venue<'a> {
         }
     }
 
+    /// Every price that it takes from the ledger has its outcome by the time that it returns.
+    async fn feed_while_logged_on(
+        &self,
+        ledger: &Mutex<Ledger>,
+        has_ended: &Cell<bool>,
+    ) -> Result<(), ClientError> {
+        let is_lost = Cell::new(false);
+        let mut sending = pin!(self.send_each_block(ledger, has_ended, &is_lost));
+        let error = tokio::select! {
+            () = &mut sending => return Ok(()),
+            error = self.follow_markets(ledger) => error,
+        };
+        is_lost.set(true);
+        sending.await;
+        Err(error)
+    }
+
     async fn follow_markets(&self, ledger: &Mutex<Ledger>) -> ClientError {
         loop {
             sleep(MARKETS_EVERY).await;
@@ -83,11 +99,19 @@ impl<'a> Venue<'a> {
         }
     }
 
-    async fn send_each_block(&self, ledger: &Mutex<Ledger>, has_ended: &Cell<bool>) {
+    async fn send_each_block(
+        &self,
+        ledger: &Mutex<Ledger>,
+        has_ended: &Cell<bool>,
+        is_lost: &Cell<bool>,
+    ) {
         let mut blocks = interval(SEND_EVERY);
         blocks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             blocks.tick().await;
+            if is_lost.get() {
+                return;
+            }
             let (is_last, now) = (has_ended.get(), Instant::now());
             let mut due = ledger.lock().take_due(now);
             join_all(requests(&mut due, now).map(|due| self.send(ledger, due))).await;

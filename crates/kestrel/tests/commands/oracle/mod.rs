@@ -341,3 +341,39 @@ fn a_number_is_not_taken_for_the_market_of_a_market_order() {
         order buy 1 2 100 => SOL",
     );
 }
+
+#[test]
+fn a_quote_that_is_under_way_when_the_feeder_logs_on_again_counts_for_its_exit() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.dir = Some(dir.path().join("kestrel-data"));
+    let mut cluster = kestrel_local::LocalCluster::start(options).unwrap();
+    let run = |line: &str| outcome(kestrel(dir.path(), line).output().unwrap());
+    until("a venue", || run("cluster wait").0);
+    assert!(run("admin list BTC --lot-decimals 0 --tick 1 --mark 100").0);
+    let has_mark = |mark: i64| {
+        let markets = serde_json::from_str::<Value>(&run("markets --json").1);
+        markets.ok().map(|it| number(&it[0]["mark"]) == mark)
+    };
+    let mut feeder = kestrel(dir.path(), "oracle - --timeout 6");
+    let mut feeder = feeder.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = feeder.stdin.take().unwrap();
+    until("the first mark", || {
+        writeln!(input, "BTC 101").unwrap();
+        has_mark(101) == Some(true)
+    });
+
+    let gateways = [1, 2].map(kestrel_net::NodeName::Gateway);
+    gateways.into_iter().for_each(|it| cluster.kill(it));
+    // Its question about the markets, which comes every 2 s, then fails before the quote does.
+    sleep(Duration::from_secs(3));
+    writeln!(input, "BTC 110").unwrap();
+    let mut log = BufReader::new(feeder.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.contains("logging on to the venue again")));
+    gateways.into_iter().for_each(|it| cluster.restart(it).unwrap());
+    until("the gateways", || has_mark(101).is_some());
+    drop(input);
+    log.for_each(|line| eprintln!("{line}"));
+    let has_succeeded = feeder.wait().unwrap().success();
+    until("the mark", || has_mark(110).inspect(|it| assert!(*it || !has_succeeded)).is_some());
+}
