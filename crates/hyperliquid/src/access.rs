@@ -114,7 +114,7 @@ impl FromRequestParts<Arc<Api>> for Sender {
                     live => live.map(|_| Scope::Any)?,
                 }
             }
-            Some(token) if api.venue.rules().await?.shares_addresses() => {
+            Some(token) if api.venue.present_rules().await?.shares_addresses() => {
                 let is_new =
                     api.venue.directory.known(Some(token.account), token.public()).is_none();
                 let _permit = is_new.then(|| api.strangers.take(stranger(parts))).transpose()?;

@@ -207,6 +207,24 @@ impl Venue {
         }
     }
 
+    /// The rules in force now, for deciding whether an action has to name its account. A gateway that
+    /// was paused or cut off has yet to hear of an activation, so until there is one the replicas are asked.
+    pub async fn present_rules(&self) -> Result<Rules> {
+        let heard = self.rules().await?;
+        if heard.shares_addresses() {
+            return Ok(heard);
+        }
+        let (_turn, start) = (self.look_up_turn().await?, Instant::now());
+        let (_, rules) = ask!(self, Query::Rules, Reply::Rules(it) => it)?;
+        while self.rules().await? < rules {
+            if start.elapsed() > PATIENCE {
+                return Err(ClientError::Read(QueryError::Unavailable.into()).into());
+            }
+            tokio::time::sleep(RETRY_GAP).await;
+        }
+        Ok(rules)
+    }
+
     /// A turn at the gateway's memory.
     pub async fn long_list_turn(&self) -> Result<OwnedSemaphorePermit> {
         turn_at(&self.long_lists).await

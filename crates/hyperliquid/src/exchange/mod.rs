@@ -68,20 +68,10 @@ impl Ids {
     }
 
     fn appear_in(self, answer: &Update) -> bool {
-        self.appear_from(0, answer)
-    }
-
-    fn mark_is_in(self, answer: &Update) -> bool {
-        self.appear_from(Self::RUN - 1, answer)
-    }
-
-    fn appear_from(self, index: u64, answer: &Update) -> bool {
         answer.events.iter().any(|event| match *event {
             Event::Placed { order: Order { client_id: id, .. }, .. }
             | Event::Rejected { client_id: Some(id), .. }
-            | Event::Gone(OrderRef::Id(id)) => {
-                (self.first + index..self.first + Self::RUN).contains(&id.0)
-            }
+            | Event::Gone(OrderRef::Id(id)) => (self.first..self.first + Self::RUN).contains(&id.0),
             _ => false,
         })
     }
@@ -137,10 +127,15 @@ impl Checked {
     /// One that names no account may have run before rules 4 asked for that. It is sent only if it
     /// cannot run now, and all its refusals are alike, so that none shows who is a customer.
     async fn of(venue: &Venue, scope: Scope, signed: Signed) -> Result<Self> {
-        if !scope.lacks_name(venue, &signed).await? {
-            return Self::within(venue, scope, signed).await;
+        // They are read once, so that no action is numbered that was not asked for its name.
+        let rules = match (scope, signed.vault_address) {
+            (Scope::Any, _) | (_, Some(_)) => venue.rules().await?,
+            _ => venue.present_rules().await?,
+        };
+        if !scope.lacks_name(&signed, rules) {
+            return Self::within(venue, (scope, rules), signed).await;
         }
-        match Self::within(venue, Scope::Any, signed).await {
+        match Self::within(venue, (Scope::Any, rules), signed).await {
             Ok(it) if it.signer.has_spent(venue, it.nonce).await? => {
                 Ok(Self { is_recalled: true, ..it })
             }
@@ -149,7 +144,11 @@ impl Checked {
         }
     }
 
-    async fn within(venue: &Venue, scope: Scope, mut signed: Signed) -> Result<Self> {
+    async fn within(
+        venue: &Venue,
+        (scope, rules): (Scope, Rules),
+        mut signed: Signed,
+    ) -> Result<Self> {
         let mut action = Action::deserialize(&signed.action)?;
         if let Action::ScheduleCancel { time } = &mut action {
             // That is how ccxt says that the timer is to be cancelled.
@@ -178,9 +177,7 @@ impl Checked {
         let hashes = signed.hashes();
         // Parsed JSON can be many times its text, and the signer is not known yet.
         signed.action = Value::Null;
-        // Read first, so that no action is numbered that was not asked for its name.
-        let rules = venue.rules().await?;
-        let signer = Signer::of(venue, scope, &signed, &hashes).await?;
+        let signer = Signer::of(venue, (scope, rules), &signed, &hashes).await?;
         let ids = Ids::of(&signer.hash, rules);
         let batch = Batch::of(venue, signer.key.account, action, ids).await?;
         // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
@@ -203,8 +200,10 @@ impl Checked {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
         let is_another = submitted.as_ref().is_ok_and(|it| !self.ids.appear_in(&it.update));
-        // Orders have a mark only if their gateway asked for a name, whichever block they ran in.
-        let had_name = |it: &Ack| has_orders(&self.batch.ops()) && self.ids.mark_is_in(&it.update);
+        // A mark follows orders only if their gateway asked for a name, whichever block they ran in.
+        let had_name = |it: &Ack| {
+            has_orders(&self.batch.ops()) && it.update.per_op().count() > self.batch.items.len()
+        };
         if self.is_recalled
             && (never_ran(&submitted) || is_another || submitted.as_ref().is_ok_and(had_name))
         {

@@ -29,9 +29,8 @@ impl Scope {
     }
 
     /// Whether an action has to name its account, and does not.
-    pub async fn lacks_name(self, venue: &Venue, signed: &Signed) -> Result<bool> {
-        let is_unnamed = self == Self::Named && signed.vault_address.is_none();
-        Ok(is_unnamed && venue.rules().await?.shares_addresses())
+    pub fn lacks_name(self, signed: &Signed, rules: Rules) -> bool {
+        self == Self::Named && signed.vault_address.is_none() && rules.shares_addresses()
     }
 }
 
@@ -48,11 +47,11 @@ impl Signer {
     /// `hashes` are what it may have signed, the likeliest first.
     pub async fn of(
         venue: &Venue,
-        scope: Scope,
+        (scope, rules): (Scope, Rules),
         signed: &Signed,
         hashes: &[[u8; 32]],
     ) -> Result<Self> {
-        let account = named_account(venue, scope, signed.vault_address).await?;
+        let account = named_account(venue, (scope, rules), signed.vault_address)?;
         let signer =
             |key, (hash, address)| Self { key, hash, address, is_named: account.is_some() };
         let mut strangers = Vec::new();
@@ -109,16 +108,16 @@ impl Signer {
     }
 }
 
-async fn named_account(
+fn named_account(
     venue: &Venue,
-    scope: Scope,
+    (scope, rules): (Scope, Rules),
     vault: Option<Hex<20>>,
 ) -> Result<Option<AccountId>> {
     match (vault.map(|address| venue.account_at(address)), scope) {
         (Some(None), _) => invalid("vaultAddress is not the address of an account of this venue."),
         (Some(account), _) => Ok(account),
         (None, Scope::Any) => Ok(None),
-        _ if !venue.rules().await?.shares_addresses() => Ok(None),
+        _ if !rules.shares_addresses() => Ok(None),
         (None, Scope::Account(account)) => Ok(Some(account)),
         (None, Scope::Named) => invalid(UNNAMED),
     }

@@ -55,6 +55,7 @@ fn status(batch: &Batch, item: &Item, events: &[Event]) -> Result<Value> {
         Event::Gone(_) => invalid(match (&item.fault, &item.op) {
             (Some(fault), _) => fault,
             (None, Op::Cancel(_)) => CANCEL_MISSING,
+            (None, Op::Place { .. }) => "Order was invalid when it was first sent.",
             (None, _) => MODIFY_MISSING,
         }),
         _ => Ok(json!("success")),

@@ -4,6 +4,7 @@
 use crate::traffic::*;
 use crate::user::{now, until};
 use crate::venue::*;
+use futures_util::future::join_all;
 use kestrel_check::Record;
 use kestrel_examples::probe;
 use kestrel_hyperliquid::Wallet;
@@ -118,7 +119,7 @@ async fn an_action_without_a_token_keeps_its_answer_across_the_activation() {
     options.replica_args.push("--rules=3".into());
     options.local_accounts = false;
     let mut venue = Venue::open_with(&[RICH], options).await;
-    let (trader, wallet, nonce) = (venue.traders[0].clone(), Wallet::generate(), now().0);
+    let (trader, wallet, nonce) = (venue.traders[0].clone(), Wallet::generate(), now().0 & !1);
     let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
     trader.run(vec![Op::AddKey(grant.into())]).await;
     let gateways = venue.cluster.config().gateways.clone();
@@ -126,7 +127,10 @@ async fn an_action_without_a_token_keeps_its_answer_across_the_activation() {
     let bid = async |gateway: usize, price: u32, nonce| {
         let (price, kind) = (price.to_string(), json!({"limit": {"tif": "Gtc"}}));
         let item = json!({"a": MARKET, "b": true, "p": price, "s": "0.002", "r": false, "t": kind});
-        let body = wallet.sign(json!({"type": "order", "orders": [item], "grouping": "na"}), nonce);
+        let mut faulty = item.clone();
+        faulty["s"] = json!("0.00001");
+        let orders = if nonce % 2 == 0 { vec![item] } else { vec![item, faulty] };
+        let body = wallet.sign(json!({"type": "order", "orders": orders, "grouping": "na"}), nonce);
         let url = format!("http://{}/exchange", gateways[gateway].http);
         let post = async || {
             Some(http.post(&url).json(&body).send().await.unwrap()).filter(|it| it.status() == 200)
@@ -135,6 +139,8 @@ async fn an_action_without_a_token_keeps_its_answer_across_the_activation() {
     };
     let first = bid(0, MARK, nonce).await;
     assert!(first.contains("resting"), "{first}");
+    let partly = bid(0, MARK, nonce - 1).await;
+    assert!(partly.contains("resting") && partly.contains("error"), "{partly}");
     for id in 1..=5 {
         venue.upgrade(id).await;
     }
@@ -144,9 +150,10 @@ async fn an_action_without_a_token_keeps_its_answer_across_the_activation() {
             async |nonce| bid(gateway, MARK - 1, nonce).await.contains("another venue");
         until("the new rules", async || is_refused(nonce).await.then_some(())).await;
         assert_eq!(bid(gateway, MARK, nonce).await, first);
+        assert_eq!(bid(gateway, MARK, nonce - 1).await, partly);
         assert!(is_refused(nonce + 1).await && is_refused(0).await);
     }
-    assert_eq!(trader.orders(trader.account).await.len(), 1);
+    assert_eq!(trader.orders(trader.account).await.len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -184,4 +191,44 @@ async fn the_custody_feed_says_that_it_lacks_the_movements_from_before_its_rules
     venue.activate().await;
     let (passes, said) = notes(&venue).await;
     assert!(passes && said.contains("may lack the movements before"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_was_paused_across_an_activation_runs_nothing_that_another_has_refused() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    (options.local_accounts, options.replica_args) = (false, vec!["--rules=3".into()]);
+    let mut venue = Venue::open_with(&[RICH], options).await;
+    for id in 1..=5 {
+        venue.upgrade(id).await;
+    }
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    venue.traders[0].run(vec![Op::AddKey(grant.into())]).await;
+    let gateways = venue.cluster.config().gateways.clone();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status = async |gateway: usize, body: &serde_json::Value| {
+        let url = format!("http://{}/exchange", gateways[gateway].http);
+        until("an answer", async || {
+            let reply = http.post(&url).json(body).send().await.ok()?;
+            let reply: serde_json::Value = reply.json().await.unwrap();
+            reply["status"].as_str().map(str::to_owned)
+        })
+        .await
+    };
+    let bodies = (now().0..).map(|nonce| wallet.sign(json!({"type": "noop"}), nonce));
+    let bodies = Vec::from_iter(bodies.take(21));
+    // Each leaves a connection open.
+    assert_eq!(join_all([&bodies[0]; 20].map(|it| status(1, it))).await, ["ok"; 20]);
+
+    venue.cluster.pause(NodeName::Gateway(2)).unwrap();
+    let late = join_all(bodies[1..].iter().map(|it| status(1, it)));
+    let meanwhile = async {
+        venue.activate().await;
+        for body in &bodies[1..] {
+            assert_eq!(status(0, body).await, "err");
+        }
+        venue.cluster.resume(NodeName::Gateway(2)).unwrap();
+    };
+    assert_eq!(tokio::join!(late, meanwhile).0, ["err"; 20]);
+    assert_eq!(status(1, &bodies[0]).await, "ok");
 }
