@@ -3,6 +3,7 @@
 import json
 import re
 import resource
+import shlex
 import socket
 import struct
 from contextlib import ExitStack, closing, suppress
@@ -10,6 +11,7 @@ from pathlib import Path
 from time import sleep
 from urllib.parse import urlparse
 
+import conftest
 import pytest
 import websocket
 from conftest import Venue, running
@@ -75,19 +77,29 @@ def test_slow_senders_give_way_to_new_callers_and_sockets_stay(venue: Venue) -> 
         assert json.loads(listener.recv())["channel"] == "pong"
 
 
-def test_a_stranger_with_all_its_sockets_keeps_no_other_out(venue: Venue) -> None:
-    files, _ = resource.prlimit(venue.pid("gateway-1"), resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
-    if files // 4 < 4_096:
-        pytest.skip("the gateway runs out of files before a stranger does of places")
-    url = urlparse(venue.url)
-    with ExitStack() as stack:
+@pytest.mark.parametrize("files", ["1024", "$(ulimit -Hn)"], ids=["few_files", "all_files"])
+def test_a_stranger_with_all_its_sockets_keeps_no_other_out(
+    files: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    (limited := tmp_path / "kestrel").write_text(
+        f'#!/bin/sh\nulimit -n {files} && exec {shlex.quote(conftest.BINARY)} "$@"\n'
+    )
+    limited.chmod(0o755)
+    monkeypatch.setattr(conftest, "BINARY", str(limited))
+    with running(tmp_path) as venue, ExitStack() as stack:
+        url = urlparse(venue.url)
+
+        def listen() -> websocket.WebSocket:
+            raw = socket.create_connection((url.hostname, url.port), 30, ("127.0.0.2", 0))
+            made = websocket.create_connection(f"ws://{url.netloc}/ws", origin=STRANGER, socket=raw)
+            return stack.enter_context(closing(made))
+
+        earlier = listen()
         with pytest.raises(websocket.WebSocketBadStatusException, match="429"):
-            for _ in range(4_097):
+            for _ in range(min(4_097, most // 2)):
                 stack.callback(open_socket(venue, ExitStack()).shutdown)
-        other = socket.create_connection((url.hostname, url.port), 30, ("127.0.0.2", 0))
-        with closing(
-            websocket.create_connection(f"ws://{url.netloc}/ws", origin=STRANGER, socket=other)
-        ) as listener:
+        for listener in (earlier, listen()):
             listener.send(json.dumps({"method": "ping"}))
             assert json.loads(listener.recv())["channel"] == "pong"

@@ -18,6 +18,15 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const FILES_DIVISOR: u64 = 4;
 const CONNECTIONS_MAX: u64 = 16_384;
 
+fn seats_max() -> usize {
+    CONNECTIONS_MAX.min(*FILES_MAX / FILES_DIVISOR) as usize
+}
+
+/// How many HTTP connections may be sockets. With more, a newcomer would take another's socket's seat.
+pub fn socket_seats() -> usize {
+    seats_max() / 8 * 7
+}
+
 /// Starts serving on the current runtime. After `stop` it takes no new request, and the task ends
 /// once the others have their answers.
 pub fn spawn(
@@ -72,8 +81,7 @@ impl Listener for PlainListener {
         loop {
             let (tcp, peer) = Listener::accept(&mut self.tcp).await;
             if has_room_for(&tcp) {
-                let seats_max = CONNECTIONS_MAX.min(*FILES_MAX / FILES_DIVISOR) as usize;
-                return (self.seats.seat(tcp, peer.ip(), seats_max), peer);
+                return (self.seats.seat(tcp, peer.ip(), seats_max()), peer);
             }
         }
     }

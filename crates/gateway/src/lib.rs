@@ -22,7 +22,7 @@ mod socket;
 mod uplink_task;
 
 pub use handle::{Handle, KeyWatch, Subscription};
-pub use http::spawn as spawn_http;
+pub use http::{socket_seats, spawn as spawn_http};
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
 pub use seats::Place as HttpConnection;

@@ -81,7 +81,7 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         strangers: Shares::new(ACTIONS_MAX),
         reads: Shares::new(READS_MAX),
         actions: Shares::new(ACTIONS_MAX),
-        sockets: Shares::new(SOCKETS_MAX),
+        sockets: Shares::new(SOCKETS_MAX.min(kestrel_gateway::socket_seats() / 2)),
         feeds: Shares::new(FEEDS_MAX),
         snapshots: Semaphore::new(SNAPSHOTS_MAX),
         checks: Semaphore::new(CHECKS_MAX),
