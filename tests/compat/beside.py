@@ -82,12 +82,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--record", type=Path, help="also save the record here, as a pickle")
     parser.add_argument("--told", type=Path, help="also save the streams, for chaos_permanent.py")
+    parser.add_argument("--ready", type=Path, help="make this file once set up: --beside-ready")
     parser.add_argument("--seed", type=int, default=1, help="fixes the choice of actions")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         record = Record(set_up(Path(scratch)))
         try:
             with recording(record, Random(args.seed), READ_BACK_S):
+                if args.ready:
+                    args.ready.touch()
                 for line in sys.stdin:
                     start, end = line.split()
                     record.outages.append(((int(start) + 1) / 1000, int(end) / 1000))

@@ -129,9 +129,10 @@ def record_on_up(scratch: Path) -> Record:
 
 
 def record_beside_load(scratch: Path) -> Record:
-    saved, here = scratch / "record", Path(__file__).parent
-    command = shlex.join([sys.executable, str(here / "beside.py"), "--record", str(saved)])
-    subprocess.run([BINARY, "bench", here / "beside.toml", "--beside", command], check=True)
+    saved, ready, here = scratch / "record", str(scratch / "ready"), Path(__file__).parent
+    words = [sys.executable, str(here / "beside.py"), "--record", str(saved), "--ready", ready]
+    beside = ["--beside", shlex.join(words), "--beside-ready", ready]
+    subprocess.run([BINARY, "bench", here / "beside.toml", *beside], check=True)
     return cast(Record, pickle.loads(saved.read_bytes()))
 
 

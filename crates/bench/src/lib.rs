@@ -55,6 +55,9 @@ pub struct BenchArgs {
     /// Run this command's clients through the timed run too. The run fails if the command does.
     #[arg(long, value_name = "COMMAND")]
     pub beside: Option<String>,
+    /// Begin the timed run only once that command has made this file.
+    #[arg(long, value_name = "FILE", requires = "beside")]
+    pub beside_ready: Option<std::path::PathBuf>,
     /// Load threads on this machine [default: as the scenario needs].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub load_threads: Option<u32>,

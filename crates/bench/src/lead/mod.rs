@@ -154,6 +154,10 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     lead.say(format!("{replicas} replicas, {gateways} gateways, {threads} load threads here"));
     let programs = lead.set_up(Programs::at_speed(spins_per_us))?;
     lead.guest = args.beside.as_ref().map(|it| Guest::start(it, &lead.config)).transpose()?;
+    if let Some(file) = &args.beside_ready {
+        let is_ready = lead.wait_up_to(GUEST_PATIENCE, |_| file.exists())?;
+        ensure!(is_ready, "the command beside the load did not make {}", file.display());
+    }
     let mut observed = lead.run_timed(programs.clone(), !args.no_replica_faults && !args.null)?;
     lead.await_guest()?;
     observed.vault_position_left = lead.finish(&programs);
