@@ -1,7 +1,7 @@
 //! The task behind a [`crate::Client`]: it matches answers to those who wait for them.
 
 use crate::{Ack, ClientError, Notice, Session, SessionError};
-use crate::{link::Link, venue_clock::SharedClock};
+use crate::{link::Link, renewal::Renewal, venue_clock::SharedClock};
 use kestrel_types::{client_wire::*, node_wire::Control, *};
 use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -94,8 +94,7 @@ pub(crate) struct Driver {
     ended: Option<SessionError>,
     /// Those who wait for the end.
     mourners: Vec<oneshot::Sender<ClientError>>,
-    /// With when it is next due, and the request that last renewed it.
-    lease: Option<(Lease, Instant, u64)>,
+    lease: Option<Renewal>,
 }
 
 impl Driver {
@@ -147,6 +146,7 @@ impl Driver {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Submit { ops, expires, waiter } => {
+                self.link.must_stay |= waiter.sets_lease.is_some();
                 self.link.session.submit(&ops, expires, waiter);
             }
             Command::PinFirst => self.link.session.carry_from(2),
@@ -180,8 +180,13 @@ impl Driver {
             Notice::Ready(key) => {
                 self.session_floor = key.map_or(self.session_floor, |key| key.session_floor);
                 self.repeat_questions();
-                self.lease.iter_mut().for_each(|it| (it.1, it.2) = (Instant::now(), 0));
+                self.lease = self.lease.take().map(|it| Renewal::new(it.lease, Instant::now()));
+                if key.is_some() {
+                    self.clock.see(self.link.session.marker().time, self.link.connected_at);
+                }
             }
+            // It watches no blocks, so the venue's time has stepped back.
+            Notice::Closed(head) => self.clock.see(head.time, Instant::now()),
             Notice::Item { head, item: StreamItem::Update(update), answers } => {
                 for event in &update.events {
                     if let Event::Receipt(receipt) = event
@@ -221,7 +226,8 @@ impl Driver {
     fn acknowledge(&mut self, waiter: Waiter, ack: Ack) {
         self.clock.see(ack.head.time, waiter.made);
         if let (Some(lease), Some(Event::Done)) = (waiter.sets_lease, ack.update.events.first()) {
-            self.lease = lease.map(|it| (it, Instant::now(), 0));
+            self.lease = lease.map(|it| Renewal::new(it, Instant::now()));
+            self.link.has_lease = self.lease.is_some();
         }
         if let (Some(receipt), Some(Event::Queued { call, .. })) =
             (waiter.receipt, ack.update.events.first())
@@ -282,15 +288,14 @@ impl Driver {
             }));
         }
         self.send_questions();
+        self.lease.iter_mut().for_each(Renewal::hear);
         let session = &self.link.session;
-        let is_renewed = |last| last > 0 && !session.unanswered().any(|(seq, _)| seq == last);
-        if over || self.lease.as_ref().is_none_or(|it| session.is_ready() && is_renewed(it.2)) {
+        if over || self.lease.as_ref().is_none_or(|it| session.is_ready() && it.is_held()) {
             self.link.close_retired();
         }
         self.renew_lease(now);
-        // A move to another gateway would look like the end of the session.
-        self.link.must_stay =
-            self.lease.is_some() || self.questions.values().any(|it| is_control(&it.message));
+        self.link.must_stay = self.questions.values().any(|it| is_control(&it.message))
+            || self.link.session.unanswered().any(|(_, it)| it.sets_lease.is_some());
         if let Some(error) = &self.ended {
             self.mourners.drain(..).for_each(|it| _ = it.send(error.clone().into()));
             self.receipts
@@ -301,18 +306,16 @@ impl Driver {
 
     fn renew_lease(&mut self, now: Instant) {
         let session = &mut self.link.session;
-        if let Some((lease, due, last)) = &mut self.lease
-            && *due <= now
+        if let Some(renewal) = &mut self.lease
             && session.is_ready()
             // A renewal would undo a change that is under way.
-            && !session.unanswered().any(|(seq, it)| seq == *last || it.sets_lease.is_some())
+            && !session.unanswered().any(|(_, it)| it.sets_lease.is_some())
+            && let Some(outcomes) = renewal.begin(now)
         {
-            let outcomes = mpsc::unbounded_channel().0;
             let (receipt, sets_lease, deadline) = Default::default();
             let waiter = Waiter { outcomes, receipt, sets_lease, made: now, deadline };
-            *due = now + Duration::from_millis(lease.within.0 / 4);
-            *last =
-                session.submit(&[Op::CancelOnDisconnect(Some(lease.clone().into()))], None, waiter);
+            let lease = Some(renewal.lease.clone().into());
+            session.submit(&[Op::CancelOnDisconnect(lease)], None, waiter);
         }
     }
 

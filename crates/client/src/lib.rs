@@ -25,6 +25,7 @@ mod error;
 mod gateways;
 mod itinerary;
 mod link;
+mod renewal;
 mod scout;
 mod session;
 mod socket;

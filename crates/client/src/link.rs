@@ -56,11 +56,15 @@ pub(crate) struct Link<T> {
     pub notices: VecDeque<Notice<T>>,
     /// Why the last connection ended.
     pub last_failure: String,
+    /// When the last one was made.
+    pub connected_at: Instant,
     gateways: Gateways,
     itinerary: Itinerary,
     state: State,
-    /// Set while a move would lose the answer to a control.
+    /// Set while a move would lose the answer to a control, or end a lease that is being taken.
     pub must_stay: bool,
+    /// Set while the session has a lease, which the end of a connection would end.
+    pub has_lease: bool,
     /// Connections that were given up. They are not used, but closing one before the session's
     /// lease is renewed elsewhere would end that.
     retired: VecDeque<State>,
@@ -76,10 +80,12 @@ impl<T> Link<T> {
             session,
             notices: VecDeque::new(),
             last_failure: "no gateway has answered".into(),
+            connected_at: Instant::now(),
             state: State::Dialling(gateways.dial(current, Duration::ZERO)),
             gateways,
             itinerary: Itinerary::new(current),
             must_stay: false,
+            has_lease: false,
             retired: VecDeque::new(),
             leaderless: false,
         }
@@ -97,6 +103,7 @@ impl<T> Link<T> {
             State::Dialling(dial) => match dial.await {
                 Ok((socket, reached)) => {
                     self.state = State::Connected(Box::new(Connection::new(socket, reached)));
+                    self.connected_at = Instant::now();
                     Ok(())
                 }
                 Err(error) => Err(error.into()),
@@ -114,6 +121,7 @@ impl<T> Link<T> {
                 match connection.exchange(&mut self.session, &mut self.notices, wake_at).await {
                     Ok(true) if !self.must_stay => {
                         self.itinerary.go_home(now());
+                        self.retire_connection();
                         self.dial(Duration::ZERO);
                         Ok(())
                     }
@@ -146,10 +154,8 @@ impl<T> Link<T> {
             self.dial(Duration::ZERO);
             return Ok(());
         }
-        if was_ready && self.must_stay {
-            let nowhere = State::Dialling(Box::pin(std::future::pending()));
-            self.retired.push_front(std::mem::replace(&mut self.state, nowhere));
-            self.retired.truncate(RETIRED_MAX);
+        if was_ready {
+            self.retire_connection();
         }
         self.reconnect(matches!(failure, Failure::Session(SessionError::Bye(Goodbye::Stopping))));
         match failure {
@@ -159,6 +165,14 @@ impl<T> Link<T> {
                 Ok(())
             }
             Failure::Session(error) => Err(error),
+        }
+    }
+
+    fn retire_connection(&mut self) {
+        if self.has_lease {
+            let nowhere = State::Dialling(Box::pin(std::future::pending()));
+            self.retired.push_front(std::mem::replace(&mut self.state, nowhere));
+            self.retired.truncate(RETIRED_MAX);
         }
     }
 

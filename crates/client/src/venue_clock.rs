@@ -21,7 +21,7 @@ impl SharedClock {
         clock.map_or_else(wall_clock, |clock| clock.read(Instant::now()))
     }
 
-    /// Takes the time of a block that has just answered what was sent at `sent`.
+    /// Takes the time of a block that was the newest at `sent` or later.
     pub fn see(&self, time: Millis, sent: Instant) {
         let (mut clock, now) = (self.0.lock().expect("no holder panics"), Instant::now());
         clock.get_or_insert(VenueClock::new(time, now)).see(time, sent, now);

@@ -121,7 +121,8 @@ pub enum FromGateway {
     Snapshot(BookLevels),
     /// The stream is not followed, or no longer.
     Ended { stream: Stream, why: ReadError },
-    /// This block has closed. Streams that are level have had all their items of it.
+    /// This block has closed. Streams that are level have had all their items of it. From version 4
+    /// of the protocol, a block at which the time steps back is told unasked.
     Closed(BlockHead),
     /// Answers a query.
     Reply { id: u64, result: Box<Result<(BlockHead, Reply), ReadError>> },

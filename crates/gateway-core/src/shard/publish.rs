@@ -182,7 +182,7 @@ impl Shard {
 
     fn publish(&mut self, head: BlockHead) {
         (self.closed, self.open) = (head.id, Some(head.id.next()));
-        self.closed_at = head.time;
+        let steps_back = head.time < std::mem::replace(&mut self.closed_at, head.time);
         self.reads.lookups.published(head.id, self.now);
         let mut staged = std::mem::take(&mut self.staged);
         let mut revoked = Vec::new();
@@ -209,6 +209,20 @@ impl Shard {
         self.watch();
         for conn in &self.block_watchers {
             self.connections.send(*conn, &FromGateway::Closed(head));
+        }
+        if steps_back {
+            self.tell_step_back(head);
+        }
+    }
+
+    /// A client that hears of no block would go on with the old time.
+    fn tell_step_back(&mut self, head: BlockHead) {
+        let unaware = self.connections.all.iter().filter(|(conn, it)| {
+            let is_client = !it.trusted && matches!(it.phase, Phase::Guest | Phase::Keyed(_));
+            is_client && it.protocol >= 4 && !self.block_watchers.contains(conn)
+        });
+        for conn in Vec::from_iter(unaware.map(|(conn, _)| conn)) {
+            self.connections.send(conn, &FromGateway::Closed(head));
         }
     }
 

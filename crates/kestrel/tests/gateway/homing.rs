@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use kestrel_client::Client;
 use kestrel_net::{KeyFile, NodeName};
-use kestrel_types::{AccountId, KeyGrant, Op, Role, Side};
+use kestrel_types::{AccountId, ClientOrderId, KeyGrant, Lease, Millis, Op, Role, Side};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::task::block_in_place;
 
@@ -21,6 +21,16 @@ impl Venue {
             lines.next().unwrap().rsplit(' ').next().unwrap().parse().unwrap()
         };
         Ok(value("connections_opened") - value("connections_closed"))
+    }
+
+    async fn await_connections(&self, id: u32, is_right: fn(usize) -> bool) -> Result<()> {
+        let wait = async {
+            while !is_right(self.connections(id).await? as usize) {
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(PATIENCE, wait).await?
     }
 
     async fn start_and_wait(&mut self, id: u32) -> Result<()> {
@@ -80,4 +90,27 @@ async fn oracle_keys_that_were_added_in_turn_use_different_gateways() -> Result<
         Ok(())
     };
     tokio::time::timeout(PATIENCE, spread).await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_with_leases_go_home_too_and_keep_their_quotes() -> Result<()> {
+    const EACH: usize = 10;
+    let mut venue = Venue::start(&[]).await?;
+    let keys = try_join_all((0..2 * EACH).map(|_| venue.open_account())).await?;
+    let makers = try_join_all(keys.iter().map(|key| venue.client(Some(key), None))).await?;
+    let quote = async |maker: &Client| {
+        maker.cancel_on_disconnect(Some(Lease { within: Millis(60_000), markets: vec![] })).await?;
+        maker.run(order(1, Side::Buy, 990)).await
+    };
+    try_join_all(makers.iter().map(quote)).await?;
+    block_in_place(|| venue.cluster.stop(NodeName::Gateway(1)))?;
+    venue.await_connections(2, |count| count >= 2 * EACH).await?;
+    venue.cluster.restart(NodeName::Gateway(1))?;
+    // Scouts count at home, so it is the other gateway that tells.
+    venue.await_connections(2, |count| count < 2 * EACH - 5).await?;
+    for (maker, key) in makers.iter().zip(&keys) {
+        maker.request(vec![Op::cancel(ClientOrderId(0))]).await?;
+        assert_eq!(maker.account(key.account).await?.open_orders, 1);
+    }
+    Ok(())
 }

@@ -149,3 +149,27 @@ async fn a_new_clients_time_is_the_venues_before_it_has_asked_anything() {
         assert!(told.0 + behind as u64 <= own.0 + BLOCK_MS, "{told} at {own}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_clients_time_steps_back_with_the_venues_also_while_its_gateway_is_down() {
+    let mut venue = ahead_by(HOURS_8).await;
+    let config = venue.cluster.config().clone();
+    let key = KeyFile::load(&config.oracle_key()).unwrap();
+    let mut clients = Vec::new();
+    for gateway in [1, 2] {
+        let options = kestrel_client::Options { gateway: Some(gateway), ..Default::default() };
+        clients.push(Client::connect_with(&config, Some(&key), options).await.unwrap());
+    }
+    let steps_back = async |client: &Client| {
+        let is_right = async || (client.venue_time() < now() + Millis(60_000)).then_some(());
+        until("the client's time to step back", is_right).await
+    };
+    assert!(clients.iter().all(|it| it.venue_time() > now() + Millis(3_600_000)));
+    venue.cluster.kill(NodeName::Gateway(2));
+    for id in 1..=5 {
+        venue.set_clock(NodeId(id), 0).await;
+    }
+    steps_back(&clients[0]).await;
+    venue.cluster.restart(NodeName::Gateway(2)).unwrap();
+    steps_back(&clients[1]).await;
+}

@@ -1,6 +1,6 @@
 //! A maker that is cut off loses its quotes, on real processes.
 
-use crate::user::PATIENCE;
+use crate::user::{PATIENCE, until};
 use crate::venue::*;
 use kestrel_client::Client;
 use kestrel_net::KeyFile;
@@ -33,4 +33,35 @@ async fn quotes_stay_while_their_client_lives_and_go_when_it_does() {
         assert!(dropped.elapsed() < PATIENCE / 2);
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_that_fails_is_tried_again_without_waiting_for_the_next() {
+    let venue = Venue::open(&[RICH]).await;
+    let (account, client) = (venue.traders[0].account, &venue.traders[0].client);
+    let lease = |within| Some(Lease { within: Millis(within), markets: Vec::new() });
+    let mut sessions = Vec::new();
+    for _ in 0..63 {
+        let other = client.sibling().await.unwrap();
+        other.cancel_on_disconnect(lease(60_000)).await.unwrap();
+        sessions.push(other);
+    }
+    let (maker, last) = (client.sibling().await.unwrap(), client.sibling().await.unwrap());
+    maker.cancel_on_disconnect(lease(20_000)).await.unwrap();
+    // Its lease ends, as when its connection is reset, and another takes the account's last place.
+    until("the last place", async || {
+        maker.run(Op::CancelOnDisconnect(None)).await.unwrap();
+        last.cancel_on_disconnect(lease(60_000)).await.ok()
+    })
+    .await;
+    // At four in each `within`, so many would outlast the patience.
+    until("fifteen tries", async || {
+        let is_try = |item: &StreamItem| {
+            matches!(item, StreamItem::Update(it)
+                if matches!(it.events[..], [Event::Rejected { reason: Reject::TableFull, .. }]))
+        };
+        let items = venue.items(Stream::Account(account));
+        (items.values().filter(|it| is_try(&it.1)).count() >= 15).then_some(())
+    })
+    .await;
 }
