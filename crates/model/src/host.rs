@@ -125,7 +125,19 @@ impl<'a> Host<'a> {
             match step {
                 Step::Host(asked) => {
                     self.work_left = run.work_left();
-                    let reply = match subject(&asked).filter(|who| self.is_closed(&run, *who)) {
+                    let mut about = subject(&asked);
+                    if let HostCall::Account(who) = asked {
+                        let is_heavy = !run.meter().is_late() && run.meter().used() > gas::LATE_MAX;
+                        if self.boundary.exchange.check_account(who).is_err() {
+                            about = None;
+                        } else if !self.is_open_in(self.boundary, &run, who) {
+                            run.mark_late();
+                        } else if is_heavy && self.is_closed(&run, who) {
+                            self.meter = *run.meter();
+                            return Err(Revert::Refused(Reject::NotPermitted));
+                        }
+                    }
+                    let reply = match about.filter(|who| self.is_closed(&run, *who)) {
                         Some(who) => {
                             run.charge_for_closed_account(self.now.exchange.market_ids().len());
                             self.answer_about_closed(run.program(), who, asked)
@@ -156,10 +168,12 @@ impl<'a> Host<'a> {
     }
 
     fn is_closed(&self, run: &Run, who: AccountId) -> bool {
+        self.now.exchange.check_account(who).is_ok() && !self.is_open_in(self.now, run, who)
+    }
+
+    fn is_open_in(&self, lanes: &Lanes, run: &Run, who: AccountId) -> bool {
         let deployer = self.boundary.programs.get(&run.program()).map(|it| it.deployer);
-        let viewers = deployer.into_iter().chain([run.program()]);
-        let exists = self.now.exchange.check_account(who).is_ok();
-        exists && who != run.sender() && !self.now.is_open(who, viewers)
+        who == run.sender() || lanes.is_open(who, deployer.into_iter().chain([run.program()]))
     }
 
     fn answer_about_closed(&mut self, id: AccountId, who: AccountId, asked: HostCall) -> Reply {

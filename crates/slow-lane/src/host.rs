@@ -137,7 +137,7 @@ impl<'a> Host<'a> {
             Stop::CashUnmoved(program) => {
                 self.block.cash.get(program).is_none_or(|it| it.value.is_none() && !it.late)
             }
-            Stop::Open { account, program } => self.snapshot.is_open(*account, Some(*program)),
+            Stop::Open { account, program, .. } => !self.is_closed_to(*account, *program),
             Stop::Untouched(account) => !self.is_touched(*account),
             Stop::Take { program, from, amount } => self.take(*program, *from, *amount).is_ok(),
             Stop::Pay { program, to, amount } => self.pay(*program, *to, *amount).is_ok(),

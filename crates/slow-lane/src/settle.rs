@@ -6,6 +6,7 @@ use kestrel_vm::{Code, Meter, Output, Run, Step};
 
 /// About what it costs to confirm one planned host call.
 const GAS_PER_STOP: u64 = 200;
+const CLOSED: Revert = Revert::Refused(Reject::NotPermitted);
 
 /// How far settling may go for a call that planning has not finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +68,10 @@ impl<'a> Attempt<'a> {
         }
         let Some(standing) = trace.standing.take() else { return self.run_afresh() };
         self.missed = trace.stops.iter_mut().position(|stop| !self.host.confirm(stop));
-        if self.missed.is_some() {
+        if let Some(missed) = self.missed {
+            if let Stop::Open { ends: Some(meter), .. } = &trace.stops[missed] {
+                return Some(self.end(Err(CLOSED), **meter));
+            }
             self.host.rollback();
             return self.run_afresh();
         }
@@ -132,6 +136,11 @@ impl<'a> Attempt<'a> {
         loop {
             match step {
                 Step::Host(call) => {
+                    if let Some(meter) = self.host.snapshot.ends_if_closed(&run, &call)
+                        && call.reveals().is_some_and(|it| self.host.is_closed(&run, it))
+                    {
+                        return Some(self.end(Err(CLOSED), meter));
+                    }
                     let answer = self.host.answer_if_shown(&mut run, call)?;
                     step = answer.give_to(&mut run);
                 }

@@ -20,6 +20,8 @@ pub trait ViewSource: Send + Sync {
 pub(crate) struct Snapshot {
     pub boundary: Boundary,
     pub time: Millis,
+    /// How many accounts it has.
+    pub accounts: u32,
     /// What its calls run under, whenever they were queued.
     pub rules: Rules,
     pub programs: Arc<RwLock<Programs>>,

@@ -58,10 +58,11 @@ pub(crate) enum Stop {
     CashUnmoved(AccountId),
     /// It read this account as at the boundary.
     Untouched(AccountId),
-    /// It took this account to be open to it.
+    /// It took this account not to be closed to it. If it is, the call runs again, unless it `ends` there.
     Open {
         account: AccountId,
         program: AccountId,
+        ends: Option<Box<Meter>>,
     },
     // Actions, assumed to succeed.
     Take {

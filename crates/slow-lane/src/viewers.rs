@@ -1,14 +1,14 @@
 //! Who may see an account's margin and positions. See `docs/privacy.md`.
 //!
-//! Viewers change in fast blocks and count at once. So what a planner finds here is only a guess,
-//! which settling confirms.
+//! Viewers change in fast blocks and count at once. So a planner guesses that they are as at the boundary,
+//! which settling confirms. A wrong guess must not leave the matching thread much to compute.
 
 use crate::{host::Host, snapshot::Snapshot, trace::Response};
 use kestrel_types::{
     table::{Edits, Row},
     *,
 };
-use kestrel_vm::{Appraisal, HostCall, OpResult, Reply, Run, gas};
+use kestrel_vm::{Appraisal, HostCall, Meter, OpResult, Reply, Run, gas};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -42,6 +42,13 @@ pub(crate) struct Viewers {
 impl Viewers {
     pub fn of(&self, account: AccountId) -> &[AccountId] {
         self.rows.get(account.0 as usize).map_or(&[], |row| &row.0)
+    }
+
+    fn at_boundary(&self, account: AccountId) -> &[AccountId] {
+        match self.before.get(&account) {
+            Some(row) => row.as_ref().map_or(&[], |row| &row.0),
+            None => self.of(account),
+        }
     }
 
     pub fn set(&mut self, account: AccountId, viewer: AccountId, sees: bool) -> Result<(), Reject> {
@@ -90,9 +97,39 @@ impl Snapshot {
 
     /// Whether an account is a program's, or has opened itself to `viewer` or to its deployer.
     pub fn is_open(&self, account: AccountId, viewer: Option<AccountId>) -> bool {
+        self.is_open_by(Viewers::of, account, viewer)
+    }
+
+    /// The same at the boundary.
+    pub fn was_open(&self, account: AccountId, viewer: AccountId) -> bool {
+        self.is_open_by(Viewers::at_boundary, account, Some(viewer))
+    }
+
+    fn is_open_by(
+        &self,
+        viewers: impl Fn(&Viewers, AccountId) -> &[AccountId],
+        account: AccountId,
+        viewer: Option<AccountId>,
+    ) -> bool {
         let deployer = viewer.and_then(|viewer| self.programs.read().deployer(viewer));
-        let is_viewer = |it: &AccountId| self.viewers.read().of(account).contains(it);
+        let is_viewer = |it: &AccountId| viewers(&self.viewers.read(), account).contains(it);
         [deployer, viewer].iter().flatten().any(is_viewer) || self.programs.read().exists(account)
+    }
+
+    /// Whether this reads an account that the boundary lacks, which gives none whatever has happened since.
+    pub fn reads_nothing(&self, call: &HostCall) -> bool {
+        self.rules.plans_reads_of_strangers()
+            && matches!(call, HostCall::Account(account) if account.0 >= self.accounts)
+    }
+
+    /// The gas with which a call ends if this host call finds that an account has closed since the
+    /// boundary. To go on, it would have to do more computing again than matching may wait for.
+    pub fn ends_if_closed(&self, run: &Run, call: &HostCall) -> Option<Meter> {
+        let meter = run.meter();
+        let is_heavy = !meter.is_late() && meter.used() > gas::LATE_MAX;
+        let was_open =
+            matches!(*call, HostCall::Account(it) if is_heavy && self.was_open(it, run.program()));
+        (was_open && self.rules.plans_reads_of_strangers()).then_some(*meter)
     }
 }
 
@@ -105,10 +142,17 @@ impl Host<'_> {
         let (program, work_left) = (run.program(), run.work_left());
         let target =
             if let HostCall::Liquidate { account, .. } = call { Some(account) } else { None };
-        let Some(account) = target.or(call.reveals()).filter(|it| self.is_closed(run, *it)) else {
+        let subject = target.or(call.reveals()).filter(|_| !self.snapshot.reads_nothing(&call));
+        let Some(account) = subject.filter(|it| self.is_closed(run, *it)) else {
+            let is_newly_open = subject.is_some_and(|it| {
+                self.snapshot.is_stranger(run, it) && !self.snapshot.was_open(it, program)
+            });
             let stakes = target.map_or(0, |account| self.exchange.stake_count(account));
             let Response { reply, late } = self.answer(program, call, work_left)?;
-            return Some(Response { reply: reply.after_walking(stakes), late });
+            return Some(Response {
+                reply: reply.after_walking(stakes),
+                late: late || is_newly_open,
+            });
         };
         run.charge_for_closed_account(self.exchange.market_count());
         if target.is_none() {
@@ -174,12 +218,15 @@ impl Host<'_> {
         }
     }
 
+    pub fn is_closed(&self, run: &Run, account: AccountId) -> bool {
+        self.snapshot.is_stranger(run, account) && self.is_closed_to(account, run.program())
+    }
+
     /// Beyond [`Snapshot::is_open`], it knows this block's new programs, and who does not exist.
-    fn is_closed(&self, run: &Run, account: AccountId) -> bool {
+    pub fn is_closed_to(&self, account: AccountId, program: AccountId) -> bool {
         let first_new = self.block.deployed.first().map(|it| it.program.0);
-        self.snapshot.is_stranger(run, account)
-            && account.0 < first_new.unwrap_or(self.exchange.account_count())
-            && !self.snapshot.is_open(account, Some(run.program()))
+        account.0 < first_new.unwrap_or(self.exchange.account_count())
+            && !self.snapshot.is_open(account, Some(program))
     }
 }
 

@@ -152,6 +152,12 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// No change of viewers or accounts after its boundary gives a call long computing that could not be planned.
+    /// Before, a read of another's account went only by the moment of settling.
+    pub fn plans_reads_of_strangers(self) -> bool {
+        self >= Self(4)
+    }
+
     /// Any number of accounts can have an address. Before, the first to name one kept it for good.
     pub fn shares_addresses(self) -> bool {
         self >= Self(4)

@@ -215,3 +215,57 @@ fn an_owed_call_that_is_being_planned_in_haste_is_waited_for_and_not_run_again()
     let cost = venue.machine.last_slow_block();
     assert!(cost.cpu_us > cost.settle_us, "the planner's result is used: {cost:?}");
 }
+
+#[test]
+fn a_read_of_an_account_that_does_not_exist_is_planned_past() {
+    for rules in [Rules(3), Rules::NEWEST] {
+        let mut venue = Venue::under(rules, 2);
+        let program = venue.deploy(deploy(&[]));
+        venue.queue_script(BOB, program, &[account(AccountId(1_000)), spin(HEAVY)]);
+        plan_next_block_then(&mut venue, |_| ());
+        assert_eq!(try_all(&mut venue), 1);
+        let receipt = &venue.seal(1)[0];
+        assert!(receipt.outcome.is_ok() && receipt.late_gas == Gas::ZERO, "{receipt:?}");
+    }
+}
+
+/// Each call computes much before its read and after it. Only one replica has planned it.
+#[test]
+fn no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_compute() {
+    let viewer = |sees| {
+        move |venue: &mut Venue| _ = venue.send(CAROL, [Op::SetViewer { viewer: ALICE, sees }])
+    };
+    let open = admin(Admin::OpenAccount { owners: vec![key(9)], deposit: FUNDS });
+    let newcomer = |venue: &mut Venue| _ = venue.send(AccountId::VENUE, [open.clone()]);
+    let closed = Revert::Refused(Reject::NotPermitted);
+    let cases: [(_, _, &dyn Fn(&mut Venue), _); 4] = [
+        (CAROL, true, &viewer(true), None),
+        (CAROL, true, &viewer(false), Some(closed)),
+        (CAROL, false, &viewer(true), Some(Revert::OutOfLateGas)),
+        (AccountId(5), false, &newcomer, None),
+    ];
+    for (case, (whose, was_open, meanwhile, revert)) in cases.into_iter().enumerate() {
+        let [planned, unplanned] = [true, false].map(|is_planned| {
+            let mut venue = Venue::new(3);
+            let program = venue.deploy(deploy(&[]));
+            viewer(was_open)(&mut venue);
+            let script = [spin(HEAVY), account(whose).handled(), spin(HEAVY)];
+            let call = call(program, &script, Grant::default());
+            venue.queue(
+                BOB,
+                Call { gas_limit: Gas(60_000_000), late_gas_limit: Gas(9_000), ..call },
+            );
+            if is_planned {
+                plan_next_block_then(&mut venue, meanwhile);
+                assert_eq!(try_all(&mut venue), 1, "case {case}");
+            } else {
+                venue.seal_all();
+                meanwhile(&mut venue);
+                venue.reach_boundary();
+            }
+            venue.seal(1).remove(0)
+        });
+        assert_eq!(planned.outcome.as_ref().err(), revert.as_ref(), "case {case}");
+        assert_eq!(planned, unplanned, "case {case}");
+    }
+}

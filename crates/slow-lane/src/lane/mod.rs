@@ -68,6 +68,7 @@ impl SlowLane {
             rules: Rules::FIRST,
             programs: Arc::default(),
             memory: Arc::default(),
+            accounts: 1,
             viewers: Arc::default(),
             paused: Arc::default(),
             storage: Storage::default(),
@@ -287,6 +288,7 @@ impl SlowLane {
     pub fn open(&mut self, boundary: Boundary, exchange: &Exchange) {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, exchange.program_time());
+        self.snapshot.accounts = exchange.account_count();
         self.snapshot.paused = self.stays.paused.clone();
         self.snapshot.rules = self.row.rules;
         let mut calls = self.queue.first(BLOCK_CALLS_MAX);

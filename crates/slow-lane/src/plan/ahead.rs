@@ -122,8 +122,10 @@ impl Ahead<'_> {
     /// The answer to go on with, or `None` to park.
     fn assume(&mut self, run: &Run, call: &HostCall) -> Option<Response> {
         let (program, meter, snapshot) = (run.program(), run.meter(), self.basis.snapshot);
-        let stranger = call.reveals().filter(|account| snapshot.is_stranger(run, *account));
-        if stranger.is_some_and(|account| !snapshot.is_open(account, Some(program))) {
+        let is_doubtful =
+            |it: &AccountId| snapshot.is_stranger(run, *it) && !snapshot.reads_nothing(call);
+        let stranger = call.reveals().filter(is_doubtful);
+        if stranger.is_some_and(|it| it.0 < snapshot.accounts && !snapshot.was_open(it, program)) {
             return None;
         }
         let (stop, response) = match *call {
@@ -170,7 +172,10 @@ impl Ahead<'_> {
             }
             _ => return None,
         };
-        self.planned.trace.stops.extend(stranger.map(|account| Stop::Open { account, program }));
+        if let Some(account) = stranger {
+            let ends = snapshot.ends_if_closed(run, call).map(Box::new);
+            self.planned.trace.stops.push(Stop::Open { account, program, ends });
+        }
         self.planned.trace.stops.push(stop);
         Some(response)
     }
