@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xaad0441cb760a030b42e8965ca8ad5de;
+    const OPEN: u128 = 0x3e3b4098608c6c6b186e2e5e2e496926;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
