@@ -238,7 +238,8 @@ fn no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_co
     let open = admin(Admin::OpenAccount { owners: vec![key(9)], deposit: FUNDS });
     let newcomer = |venue: &mut Venue| _ = venue.send(AccountId::VENUE, [open.clone()]);
     let closed = Revert::Refused(Reject::NotPermitted);
-    let cases: [(_, _, &dyn Fn(&mut Venue), _); 4] = [
+    type Change<'a> = &'a dyn Fn(&mut Venue);
+    let cases: [(_, _, Change, _); 4] = [
         (CAROL, true, &viewer(true), None),
         (CAROL, true, &viewer(false), Some(closed)),
         (CAROL, false, &viewer(true), Some(Revert::OutOfLateGas)),
