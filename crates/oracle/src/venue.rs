@@ -40,6 +40,7 @@ impl<'a> Venue<'a> {
     pub fn tell(&self, ledger: &mut Ledger, markets: Vec<MarketInfo>) {
         ledger.set_time(self.client.venue_time(), Instant::now());
         ledger.set_markets(markets);
+        ledger.hear_strangers(Instant::now());
     }
 
     /// Tells what an earlier feeder with this key has sent.
@@ -81,12 +82,11 @@ impl<'a> Venue<'a> {
         let is_lost = Cell::new(false);
         let mut sending = pin!(self.send_each_block(ledger, has_ended, &is_lost));
         let error = tokio::select! {
-            () = &mut sending => return Ok(()),
+            result = &mut sending => return result,
             error = self.follow_markets(ledger) => error,
         };
         is_lost.set(true);
-        sending.await;
-        Err(error)
+        sending.await.and(Err(error))
     }
 
     async fn follow_markets(&self, ledger: &Mutex<Ledger>) -> ClientError {
@@ -104,19 +104,24 @@ impl<'a> Venue<'a> {
         ledger: &Mutex<Ledger>,
         has_ended: &Cell<bool>,
         is_lost: &Cell<bool>,
-    ) {
+    ) -> Result<(), ClientError> {
         let mut blocks = interval(SEND_EVERY);
         blocks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             blocks.tick().await;
             if is_lost.get() {
-                return;
+                return Ok(());
             }
-            let (is_last, now) = (has_ended.get(), Instant::now());
+            let is_last = has_ended.get();
+            if is_last && ledger.lock().has_strangers() {
+                let markets = self.client.markets().await?;
+                self.tell(&mut ledger.lock(), markets);
+            }
+            let now = Instant::now();
             let mut due = ledger.lock().take_due(now);
             join_all(requests(&mut due, now).map(|due| self.send(ledger, due))).await;
             if is_last {
-                return;
+                return Ok(());
             }
         }
     }

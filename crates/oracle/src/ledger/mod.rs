@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
+const STRANGERS_MAX: usize = 1 << 16;
+
 /// A price to send now.
 pub(crate) struct Due {
     number: u64,
@@ -51,6 +53,9 @@ pub(crate) struct Ledger {
     feeds: BTreeMap<String, Feed>,
     /// The markets of each symbol in upper case.
     markets: HashMap<String, Vec<String>>,
+    /// The last quote of each symbol without a market, and since when it may have waited: those since
+    /// the markets were last read, and those from the reading before.
+    strangers: [HashMap<String, (Quote, Instant)>; 2],
     source_failure: Option<String>,
     skipped: BTreeMap<Reason, Skipped>,
     report: Report,
@@ -84,6 +89,7 @@ impl Ledger {
             clock,
             feeds,
             markets,
+            strangers: Default::default(),
             source_failure,
             skipped,
             report,
@@ -110,6 +116,23 @@ impl Ledger {
         }
     }
 
+    /// Whether a quote may be for a market that was listed since they were last read.
+    pub fn has_strangers(&self) -> bool {
+        self.strangers.iter().any(|it| !it.is_empty())
+    }
+
+    /// After new markets: hears the quotes again that came before their markets were known.
+    pub fn hear_strangers(&mut self, now: Instant) {
+        let [mut newer, mut listed] = std::mem::take(&mut self.strangers);
+        listed.retain(|symbol, _| self.markets.contains_key(symbol));
+        listed.extend(newer.extract_if(|symbol, _| self.markets.contains_key(symbol)));
+        // A reading that was under way when they came may be older than they are.
+        self.strangers[1] = newer;
+        for (quote, since) in listed.into_values() {
+            self.take(vec![Ok(quote)], since, now);
+        }
+    }
+
     /// Takes this key's votes where a jump waits, so that a restart does not confirm it with a copy.
     pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
         for mark in marks.iter().filter(|it| it.jump.is_some()) {
@@ -132,10 +155,14 @@ impl Ledger {
             self.feeds.values_mut().for_each(Feed::expect_repeat);
         }
         self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
+        self.take(quotes, of.since, now)
+    }
+
+    fn take(&mut self, quotes: Vec<Result<Quote, Skip>>, since: Instant, now: Instant) -> bool {
         let mut offers = Vec::new();
         for quote in quotes {
             match quote {
-                Ok(quote) => self.weigh(&quote, of.since, now, &mut offers),
+                Ok(quote) => self.weigh(&quote, since, now, &mut offers),
                 Err(skip) => self.skip(None, skip),
             }
         }
@@ -170,6 +197,9 @@ impl Ledger {
         to: &mut Vec<(String, Offer)>,
     ) {
         let Some(names) = self.markets.get(&quote.symbol.to_uppercase()).cloned() else {
+            if self.strangers[0].len() < STRANGERS_MAX {
+                self.strangers[0].insert(quote.symbol.to_uppercase(), (quote.clone(), since));
+            }
             let detail = format!("no market has the symbol {}", excerpt(&quote.symbol));
             return self.skip(None, Reason::OtherSymbol.because(detail));
         };

@@ -28,16 +28,17 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub async fn read(&self, hear: Hear<'_>) -> Result<()> {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut pings) = (Backoff::default(), Pings::default());
         loop {
-            let Err(error) = self.follow(hear, &mut backoff).await;
+            pings.unanswered.clear();
+            let Err(error) = self.follow(hear, &mut backoff, &mut pings).await;
             let pause = backoff.before_reopening(&error);
             hear(Err(error));
             sleep(pause).await;
         }
     }
 
-    async fn open(&self) -> Result<Socket> {
+    async fn open(&self, pings: &mut Pings) -> Result<Socket> {
         let mut request = self.url.as_str().into_client_request()?;
         request.headers_mut().extend(self.headers.clone());
         let limits = WebSocketConfig::default().max_message_size(Some(MESSAGE_BYTES_MAX));
@@ -45,17 +46,25 @@ impl Stream {
             Err(Error::Http(answer)) => bail!(Refusal::new(answer.status(), answer.headers())),
             opened => opened?.0,
         };
+        // No snapshot is in its pong's way yet, so that shows whether the source answers pings.
+        socket.send(pings.next(Instant::now())).await?;
         for text in &self.subscribe {
             socket.send(Frame::text(text)).await?;
         }
         Ok(socket)
     }
 
-    async fn follow(&self, hear: Hear<'_>, backoff: &mut Backoff) -> Result<Infallible> {
-        let mut socket = timeout(PATIENCE, self.open()).await.context("it does not answer")??;
+    async fn follow(
+        &self,
+        hear: Hear<'_>,
+        backoff: &mut Backoff,
+        pings: &mut Pings,
+    ) -> Result<Infallible> {
+        let mut socket =
+            timeout(PATIENCE, self.open(pings)).await.context("it does not answer")??;
         let opened = Instant::now();
         let (mut looked, mut quoted, mut ping_at) = (opened, opened, opened);
-        let (mut pings, mut is_first) = (Pings::default(), true);
+        let mut is_first = true;
         loop {
             if looked >= ping_at {
                 let ping = socket.send(pings.next(looked));

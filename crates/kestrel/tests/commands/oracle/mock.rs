@@ -1,6 +1,6 @@
 //! A source of prices on loopback, which can be polled or followed, with or without TLS.
 
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{SinkExt, StreamExt, TryStreamExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -23,6 +23,8 @@ pub struct Script {
     pub is_blocked: bool,
     /// Whether streams end at once, and if so whether with a closing frame.
     pub hangs_up: Option<bool>,
+    /// How many streams have been asked for.
+    pub subscriptions: usize,
     /// When each connection came, and what it asked.
     pub visits: Vec<(Instant, String)>,
 }
@@ -104,8 +106,15 @@ async fn serve(socket: impl AsyncRead + AsyncWrite + Unpin, script: Shared) -> a
 
 async fn stream(socket: impl AsyncRead + AsyncWrite + Unpin, script: Shared) -> anyhow::Result<()> {
     let mut socket = tokio_tungstenite::accept_async(socket).await?;
-    anyhow::ensure!(socket.next().await.transpose()? == Some(Message::text("tickers")));
+    let first = socket
+        .by_ref()
+        .try_skip_while(|it| std::future::ready(Ok(it.is_ping())))
+        .try_next()
+        .await?;
+    anyhow::ensure!(first == Some(Message::text("tickers")));
+    socket.flush().await?;
     let mut unsent = script.lock().unwrap().greeting.clone();
+    script.lock().unwrap().subscriptions += 1;
     loop {
         let Script { messages, is_blocked, hangs_up, .. } = script.lock().unwrap().clone();
         if let Some(is_polite) = hangs_up {

@@ -377,3 +377,35 @@ fn a_quote_that_is_under_way_when_the_feeder_logs_on_again_counts_for_its_exit()
     let has_succeeded = feeder.wait().unwrap().success();
     until("the mark", || has_mark(110).inspect(|it| assert!(*it || !has_succeeded)).is_some());
 }
+
+#[test]
+fn a_snapshot_that_was_held_up_from_the_start_is_not_fresh() {
+    let (dir, mock) = (tempfile::tempdir().unwrap(), Mock::start(None));
+    let up = Up::start(dir.path());
+    mock.script().greeting = vec!["BTC 65200".into()];
+    mock.script().is_blocked = true;
+    let _feeder = Feeder::start(&up, &mock, "ws://MOCK --lines --market BTC --age-max 500");
+    assert_nothing_is_sent(&up, || {
+        until("a subscription", || mock.script().subscriptions > 0);
+        mock.script().greeting.clear();
+        sleep(Duration::from_millis(2_500));
+        mock.script().is_blocked = false;
+        sleep(Duration::from_millis(500));
+    });
+}
+
+#[test]
+fn the_first_quote_of_a_market_that_has_just_been_listed_is_sent() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let mut feeder = kestrel(up.dir, "oracle - --age-max 60000");
+    let mut feeder = feeder.stdin(Stdio::piped()).spawn().unwrap();
+    let mut input = feeder.stdin.take().unwrap();
+    writeln!(input, "BTC 65100").unwrap();
+    until("a price", || mark(&up) == 65_100);
+    up.play("admin list NEW --lot-decimals 0 --tick 1 --mark 100 => listed");
+    writeln!(input, "NEW 110").unwrap();
+    drop(input);
+    assert!(feeder.wait().unwrap().success());
+    up.play("markets => NEW open 110");
+}
