@@ -94,6 +94,8 @@ pub struct Session<T = ()> {
     id: SessionId,
     /// The version of the protocol that the next logon asks for.
     protocol: u16,
+    /// The older one that the next connection alone is to ask for.
+    fallback: Option<u16>,
     /// Known once the logon on the current connection has succeeded.
     welcome: Option<Option<KeyId>>,
     next_seq: u64,
@@ -136,6 +138,7 @@ impl<T> Session<T> {
             identity: None,
             id: SessionId(0),
             protocol: CLIENT_PROTOCOL_NEWEST,
+            fallback: None,
             welcome: None,
             next_seq: 1,
             is_retiring: false,
@@ -194,21 +197,20 @@ impl<T> Session<T> {
     /// Forgets the connection. Requests made from now on wait for the next logon.
     pub fn disconnected(&mut self) {
         // The next gateway may be upgraded, and an older version leaves out the newer events.
-        if self.welcome.take().is_some() {
-            self.protocol = CLIENT_PROTOCOL_NEWEST;
-        }
+        self.protocol = self.fallback.take().unwrap_or(CLIENT_PROTOCOL_NEWEST);
+        self.welcome = None;
         self.input = PartialFrame::default();
         self.output.clear();
         self.unspoken.clear();
         self.pings.clear();
     }
 
-    /// Asks for an older version of the protocol, until a logon has succeeded. False if it cannot.
+    /// Asks for an older version of the protocol, on the next connection only. False if it cannot.
     /// Dial the same gateway again, since another may speak the newer one.
     pub fn fall_back_to(&mut self, version: u16) -> bool {
         let can = (CLIENT_PROTOCOL..self.protocol).contains(&version);
         if can {
-            self.protocol = version;
+            (self.protocol, self.fallback) = (version, Some(version));
         }
         can
     }
@@ -619,6 +621,17 @@ mod tests {
         assert_eq!(session.protocol(), 2);
         session.disconnected();
         assert_eq!(session.protocol(), CLIENT_PROTOCOL_NEWEST);
+    }
+
+    #[test]
+    fn an_older_protocol_is_not_asked_of_the_next_gateway_if_the_old_one_gives_no_welcome() {
+        let mut session = Session::<()>::guest();
+        assert!(session.fall_back_to(3));
+        let mut next = || {
+            session.disconnected();
+            session.protocol()
+        };
+        assert_eq!([next(), next()], [3, CLIENT_PROTOCOL_NEWEST]);
     }
 
     #[test]
