@@ -287,3 +287,25 @@ fn a_committed_entry_is_not_offered_from_a_disk_that_still_has_a_dead_leaders() 
     cluster.run_until(|cluster| cluster.process(old).consensus.commit_index() > shared + 1);
     assert!(cluster.process(old).consensus.stored_commit() <= shared + 1);
 }
+
+/// A trusted folder's commit goes back to the end of a block, and so may go back past changes of members.
+#[test]
+fn a_log_whose_commit_went_back_past_its_founding_or_two_changes_catches_up() {
+    for commit in [0, 1] {
+        let mut cluster = Cluster::new(8);
+        let [a, b, c, d, e] = cluster.roles();
+        for gone in [d, e] {
+            let now = cluster.now();
+            cluster.process(a).consensus.change(now, Change::Remove(NodeId(gone))).unwrap();
+            cluster.run(500);
+        }
+        cluster.edit_state(c, |state| state.commit = commit);
+        cluster.start(c, Start::Resume);
+        cluster.run(1_000);
+        cluster.kill(b);
+        cluster.forward(a, b"order");
+        cluster.run(1_000);
+        assert_eq!(cluster.committed_items(), [b"order"]);
+        cluster.assert_level([a, c]);
+    }
+}

@@ -34,9 +34,11 @@ impl Engine {
         for step in self.steps_to(committed) {
             self.apply(ConfChangeTransition::Auto, &[step]);
         }
-        if let Some(pending) = pending.as_ref().filter(|it| it.voters != committed.voters) {
-            let changed = pending.voters.symmetric_difference(&committed.voters);
-            assert_eq!(changed.count(), 1, "two changes are pending: {committed:?} to {pending:?}");
+        // One change is pending at most, unless a new history has moved the commit back. A majority of
+        // the newest voters is then enough by itself. Without any committed ones, it only follows.
+        let differs =
+            |it: &&Membership| it.voters != committed.voters && !committed.voters.is_empty();
+        if let Some(pending) = pending.as_ref().filter(differs) {
             self.apply(ConfChangeTransition::Explicit, &self.steps_to(pending));
         }
         if self.is_leader() && !self.is_voter() {

@@ -113,14 +113,21 @@ impl Cluster {
 
     /// Stops a replica, and has its log say that it is current.
     pub fn clear_doubt(&mut self, id: u64) {
+        self.edit_state(id, |state| {
+            state.doubt = kestrel_log::Doubt::None;
+            state.incarnations.renew(NodeId(id), u64::MAX);
+        });
+    }
+
+    /// Stops a replica, and changes what its log says beside the entries.
+    pub fn edit_state(&mut self, id: u64, edit: impl FnOnce(&mut kestrel_log::HardState)) {
         let node = self.node(id);
         node.process = None;
         let (witness, options) =
             (Witness::on(Arc::new(node.memory.clone())), Options::new(NodeId(id), id));
         let (mut log, mut found) =
             Log::open(Arc::new(node.disk.clone()), witness, options).unwrap();
-        found.state.doubt = kestrel_log::Doubt::None;
-        found.state.incarnations.renew(NodeId(id), u64::MAX);
+        edit(&mut found.state);
         log.write(&[Write { state: found.state, ..Write::default() }]).unwrap();
     }
 
