@@ -208,8 +208,14 @@ impl Archivist {
         let stored =
             self.records.as_ref().map_or_else(|| self.trust.doubtful.clone(), Recorded::stored);
         let useless = self.trust.useless((&self.board.notes.get(), now), log_start, &stored);
-        if let Some(block) = useless.first().map(|run| run.start.number) {
-            tracing::warn!(%block, "dropping a block that no peer can confirm any more");
+        if !useless.is_empty() {
+            for (first, before) in useless.iter().map(|run| (run.start, run.end)) {
+                tracing::warn!(
+                    ?first,
+                    ?before,
+                    "dropping a block that no peer can confirm any more"
+                );
+            }
             self.archive.drop_blocks(&useless)?;
         }
         let waits = self.trust.needs_replay(log_start) && self.board.is_level();

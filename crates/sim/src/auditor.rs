@@ -260,10 +260,9 @@ impl Auditor {
             env.cue("boundaries");
         }
         // Reading every disk is slow, so fast blocks are sampled.
-        let is_restored = env.begun.as_ref().is_some_and(|it| id <= it.last_block());
-        if !is_restored && (id.lane == Lane::Slow || env.chance(0.1)) {
+        if id.lane == Lane::Slow || env.chance(0.1) {
             env.count("blocks looked for on the disks");
-            if !is_durable(id, hosts, env.roster.smallest_majority()) {
+            if !is_durable(id, hosts, env) {
                 env.violation(format!("replica {node} published {id:?}, which too few disks have"));
             }
         }
@@ -295,15 +294,23 @@ impl Auditor {
 
 /// Whether one closing entry of a block is with a majority of the voters that it was logged under.
 /// A disk that was harmed may have had it. Once a log has trimmed that entry its voters are unknown,
-/// and `least` disks must have the block.
-fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>, least: usize) -> bool {
+/// and the smallest majority of disks must have the block.
+fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>, env: &Env) -> bool {
+    let least = env.roster.smallest_majority();
+    // A restored folder that still waits has the same entries, and can only number and seal them alike.
+    let is_restored = env.begun.iter().flat_map(|it| &it.amends).any(|it| block <= it.0);
+    let will_log = |host: &Host| {
+        let fast = BlockId { lane: Lane::Fast, ..block };
+        is_restored && host.awaits_founding() && host.closing(fast).is_some()
+    };
     let closings: BTreeMap<_, _> =
         hosts.iter().filter_map(|(id, host)| Some((*id, host.closing(block)?))).collect();
     let holders = hosts.iter().filter(|it| it.1.harm != Harm::None || closings.contains_key(it.0));
     let has_enough = holders.count() >= least;
     closings.values().any(|(entry, is_trimmed)| {
         let holds = |id: &&NodeId| {
-            hosts[*id].harm != Harm::None || closings.get(*id).is_some_and(|it| it.0 == *entry)
+            let has_it = closings.get(*id).is_some_and(|it| it.0 == *entry);
+            has_it || hosts[*id].harm != Harm::None || will_log(&hosts[*id])
         };
         *is_trimmed && has_enough
             || entry.membership.voters.iter().filter(holds).count() >= entry.membership.majority()

@@ -1,9 +1,10 @@
 //! What the start of a new history means for clients, and for the record that is judged.
 
-use crate::{host::Host, simulation::Simulation};
-use kestrel_log::Body;
+use crate::{host::Host, marks, simulation::Simulation};
+use kestrel_log::{Body, Log, Recovered};
 use kestrel_replica::history::Begun;
 use kestrel_types::*;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// How a history began, as its first founder logged it.
 #[derive(Clone, Debug)]
@@ -13,23 +14,23 @@ pub(crate) struct Beginning {
     pub branches: bool,
     /// With the last block that ends before them.
     pub amends: Option<(BlockId, Amends)>,
-}
-
-impl Beginning {
-    /// The last block that came with the history, and from no leader of it.
-    pub fn last_block(&self) -> BlockId {
-        self.amends.as_ref().map_or(self.fork.after, |it| it.0)
-    }
+    /// The requests in that founder's log.
+    pub logged: BTreeSet<(AccountId, RequestId)>,
 }
 
 impl Host {
     pub(crate) fn beginning(&self, begun: &Begun) -> Beginning {
         let fork = *begun.lineage().0.last().expect("it is no original");
-        let (log, mut found) = (self.log(), Beginning { fork, branches: false, amends: None });
-        let mut at = log.base;
-        for entry in log.entries {
+        let mut found = Beginning { fork, branches: false, amends: None, logged: BTreeSet::new() };
+        let inspect = || Log::inspect(Arc::new(self.disk.clone()));
+        let (Recovered { base: mut at, .. }, log) =
+            marks::unheard(inspect).expect("reads do not fail");
+        for entry in log.read(at.index + 1, u64::MAX, u64::MAX).expect("it was just written") {
             at.advance(&entry);
             match entry.body {
+                Body::Venue(Entry::Requests(run)) => {
+                    found.logged.extend(run.iter().flatten().map(|it| (it.account, it.id)));
+                }
                 Body::Venue(Entry::Branch(_)) => found.branches = true,
                 Body::Venue(Entry::Amend(amends)) => {
                     found.amends = Some((crate::host::last_closed(&at), *amends));
@@ -52,13 +53,17 @@ impl Simulation {
     pub(crate) fn follow(&mut self, beginning: Beginning) {
         let Fork { history, after } = beginning.fork;
         let abandons = self.env.restore.as_ref().is_some_and(|it| it.abandons);
-        tracing::info!(?beginning, abandons, "a history begins");
+        tracing::info!(?beginning.fork, ?beginning.amends, abandons, "a history begins");
         if abandons && self.opened_in() > Some(after) {
             return self.env.cut_short("the venue's opening was abandoned");
         }
         if abandons || beginning.amends.is_some() {
             self.env.take_back(after, abandons);
             self.clients.iter_mut().for_each(|client| client.start_afresh(history, &mut self.env));
+        }
+        // Clients need the rest of the run to find their answers again, and it may be cut short.
+        if let Some(request) = self.env.owed.difference(&beginning.logged).next() {
+            self.env.violation(format!("a new log lacks {request:?}, which was acknowledged"));
         }
         self.auditor.take_back(after);
         self.env.begun = Some(beginning);

@@ -79,13 +79,14 @@ impl Simulation {
     }
 
     /// A replica that has started must have kept its blocks. It may have dropped a copy that nobody
-    /// could confirm, but only if another disk has that block.
+    /// could confirm, but only if another disk has that block or its records.
     pub(crate) fn check_kept(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("all machines exist");
-        let may_drop = host.has_dropped_unconfirmed;
+        let dropped = std::mem::take(&mut host.dropped);
         for block in host.discarded(&self.env).unwrap_or_default() {
             let mut others = self.hosts.values().filter(|it| it.id != id && !it.errs);
-            if !(may_drop && others.any(|it| intact(&it.disk).contains(&block))) {
+            let has = |it: &Host| (&intact(&it.disk) | &it.stored(&self.env)).contains(&block);
+            if !(dropped.contains(&block) && others.any(has)) {
                 let what = format!("replica {id} has thrown away {block:?}, which was intact");
                 return self.env.violation(what);
             }
@@ -139,9 +140,6 @@ impl Host {
         let before = std::mem::replace(&mut self.intact, accounted_for.clone());
         let manifest = Manifest::read(&self.disk).ok()?.filter(|_| self.harm == Harm::None)?;
         if env.weather.has(Trouble::Ageing) {
-            if self.has_dropped_unconfirmed {
-                return None;
-            }
             accounted_for.extend(self.stored(env));
         }
         accounted_for.extend(self.rotten.iter().map(|block| *block..block.next()));

@@ -73,7 +73,7 @@ pub(crate) struct Env {
     pub beginning: Option<Beginning>,
     pub begun: Option<Beginning>,
     /// Requests that were acknowledged after its fork, and must run again.
-    owed: BTreeSet<(AccountId, RequestId)>,
+    pub owed: BTreeSet<(AccountId, RequestId)>,
     /// No new fault is drawn until then.
     pub lull_until: Duration,
     pub ledger: Ledger,
@@ -192,7 +192,9 @@ impl Env {
 
     pub fn cut_short(&mut self, why: &str) {
         self.add(format!("runs cut short, as {why}"), 1);
-        self.is_cut_short = true;
+        if !std::mem::replace(&mut self.is_cut_short, true) {
+            self.count("runs cut short");
+        }
     }
 
     pub fn has_violation(&self) -> bool {
@@ -237,7 +239,7 @@ impl Env {
         self.add("events", self.scheduled);
         self.add("simulated ms", self.now.as_millis() as u64);
         let (mut checker, mut replay) = (Checker::default(), Replay::default());
-        if let Some(Beginning { fork, branches, amends }) = self.begun.take() {
+        if let Some(Beginning { fork, branches, amends, .. }) = self.begun.take() {
             replay.observe(Record::Restored(fork));
             amends.into_iter().for_each(|it| replay.amend(fork.history, branches, it));
         }

@@ -16,8 +16,6 @@ use kestrel_types::{
 };
 use std::time::Duration;
 
-pub(crate) const SPOILT_LOG: &str = "fault: damaged log beyond the budget";
-
 #[derive(Clone, Debug)]
 pub(crate) enum Fault {
     /// Each comes back at a time of its own.
@@ -102,7 +100,7 @@ impl Fault {
             Self::Harm(_, Loss::Rollback, _) => "fault: rolled-back disk",
             Self::Harm(_, Loss::OldFolder, _) => "fault: old folder brought back",
             Self::FlipBit(..) => "fault: flipped bit",
-            Self::SpoilLog(_) => SPOILT_LOG,
+            Self::SpoilLog(_) => "fault: damaged log beyond the budget",
             Self::Rot(_) => "fault: damaged archive",
             Self::Move(..) => "fault: moved folder",
             Self::ClearMemory(_) => "fault: cleared /dev/shm",
@@ -193,7 +191,11 @@ impl Simulation {
                 self.auditor.command_at(id, Control::Fault(wrong), env);
             }
             Fault::DrainGateway(number) => self.gateways[number].drain(),
-            Fault::SpoilLog(id) => self.strike(id, &Fault::FlipBit(id, "log")),
+            Fault::SpoilLog(id) => {
+                self.strike(id, &Fault::FlipBit(id, "log"));
+                let host = self.hosts.get_mut(&id).expect("all machines exist");
+                host.spoilt = Some(host.log_at_a_start());
+            }
             Fault::Rot(_) => {}
             Fault::Kill(ref ids, _) | Fault::Stall(ref ids, ..) => {
                 ids.iter().for_each(|id| self.strike(*id, &fault));

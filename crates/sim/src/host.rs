@@ -65,8 +65,10 @@ pub(crate) struct Host {
     pub rotten: BTreeSet<BlockId>,
     /// The blocks that this disk was seen to hold.
     pub intact: Blocks,
-    /// Whether it has said that it drops a block which no peer can confirm.
-    pub has_dropped_unconfirmed: bool,
+    /// The blocks that it has said it drops, since its last start, as no peer can confirm them.
+    pub dropped: Blocks,
+    /// Its log just after that was damaged beyond the budget.
+    pub spoilt: Option<Recovered>,
     /// Set while the disk is full, which a restart does not cure.
     pub capacity: Option<u64>,
     /// Whether a failure to store is the simulator's doing.
@@ -91,6 +93,8 @@ pub(crate) struct Host {
     pub claim: Claim,
     /// The ticket that it last waited with, until it joins or its folder is replaced.
     pub ticket: Option<Ticket>,
+    /// Whether a fault has since taken the witness of that ticket.
+    pub has_lost_witness: bool,
     /// Set while it waits with `--trust-disk`.
     pub trusting: Option<Trusting>,
     /// Whether it has said that its folder must be restored again.
@@ -114,7 +118,8 @@ impl Host {
             harm: Harm::None,
             rotten: BTreeSet::new(),
             intact: Blocks::new(),
-            has_dropped_unconfirmed: false,
+            dropped: Blocks::new(),
+            spoilt: None,
             capacity: None,
             disk_may_fail: false,
             doom: None,
@@ -128,6 +133,7 @@ impl Host {
             founds,
             claim: Claim::Blank,
             ticket: None,
+            has_lost_witness: false,
             trusting: None,
             cannot_begin: false,
             starts_at: None,
@@ -224,6 +230,11 @@ impl Host {
         ))
     }
 
+    /// A copy of the memory that holds its witness.
+    pub fn witnessed(&self) -> SimDisk {
+        self.memory.get(&self.site).map_or_else(|| SimDisk::new(0), SimDisk::copy)
+    }
+
     /// What its wall clock would read if it started now.
     pub fn wall(&self, env: &Env) -> Millis {
         Millis(env.wall().0.saturating_add_signed(self.wild_error_ms.unwrap_or(0)))
@@ -286,6 +297,7 @@ impl Host {
 
     pub fn clear_memory(&mut self) {
         self.memory.retain(|site, _| site.machine != self.site.machine);
+        self.has_lost_witness = true;
     }
 
     /// Goes on with a copy of the folder at another site, in place of any that was there.
@@ -300,7 +312,7 @@ impl Host {
         tracing::info!(id = self.id.0, from = ?self.site, ?to, "moves");
         self.left_behind.remove(&to);
         self.left_behind.insert(self.site, std::mem::replace(&mut self.disk, folder));
-        self.site = to;
+        (self.site, self.has_lost_witness) = (to, true);
     }
 
     /// Copies the disk, for a later rollback.

@@ -22,6 +22,7 @@ mod host;
 mod ledger;
 mod lobby;
 mod marks;
+mod mending;
 mod network;
 mod plots;
 mod process;

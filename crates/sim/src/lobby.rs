@@ -101,7 +101,15 @@ impl Host {
     pub(crate) fn own_ticket(&mut self, env: &mut Env) -> io::Result<Ticket> {
         let fresh = Ticket { number: env.random.random(), time: self.wall(env) };
         let witness = self.witness();
-        Ok(*self.ticket.insert(Tickets::own(&self.disk, &witness, fresh)?))
+        let own = Tickets::own(&self.disk, &witness, fresh)?;
+        let may_be_new = std::mem::take(&mut self.has_lost_witness);
+        if self.ticket.replace(own).is_some_and(|earlier| earlier != own) && !may_be_new {
+            env.violation(format!(
+                "replica {} drew a new ticket, with no fault to cause it",
+                self.id
+            ));
+        }
+        Ok(own)
     }
 
     fn beginner(&mut self, env: &mut Env) -> Beginner {

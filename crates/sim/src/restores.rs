@@ -146,11 +146,17 @@ impl Simulation {
             (host, false) => !host.awaits_founding(),
         };
         let is_trust = restore.backup.is_none();
+        let may_join = |id: &&NodeId| {
+            let is_named = self.hosts[id].ticket.is_none_or(|it| restore.tickets.contains(&it));
+            restore.joined.contains(id) || is_named && self.hosts[id].awaits_founding()
+        };
+        let is_short_of_tickets =
+            restore.founders().iter().filter(may_join).count() <= restore.voters.len() / 2;
         for id in Vec::from_iter(restore.founders().into_iter().filter(is_stuck)) {
             if is_trust && !has_begun {
                 return;
             } else if is_trust && !could_commit {
-                if self.env.now > self.env.weather.storm + 4 * MEND_EVERY {
+                if is_short_of_tickets && self.env.now > self.env.weather.storm + 4 * MEND_EVERY {
                     self.env.cut_short("too few trusted replicas kept their tickets");
                 }
             } else if !has_begun {

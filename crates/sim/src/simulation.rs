@@ -6,7 +6,7 @@ use crate::{
     client::Client,
     closing::Closing,
     env::{Env, Event, Place, ms},
-    faults::{Fault, SPOILT_LOG},
+    faults::Fault,
     gateway::{GATEWAYS, GatewayHost},
     host::Host,
     marks,
@@ -126,8 +126,7 @@ impl Simulation {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
                 let was_down = host.process.is_none();
                 host.handle(event, env);
-                host.has_dropped_unconfirmed |=
-                    marks::has_heard("dropping a block that no peer can confirm any more");
+                host.dropped.extend(marks::take_dropped());
                 if host.process.is_none() {
                     self.auditor.forget_the_dead(&self.hosts);
                 } else if was_down {
@@ -217,14 +216,13 @@ impl Simulation {
                 self.over = true;
             }
             Err(problem) if env.now > env.weather.storm + RECOVERY_MAX => {
+                if self.needs_an_operator() {
+                    return self.env.cut_short("a majority of the logs could not be mended");
+                }
                 let statuses =
                     self.auditor.watches.values().filter_map(|watch| watch.status.as_ref());
                 let waits = statuses.filter_map(|it| Some((it.id.0, it.waiting_for.as_ref()?)));
-                let is_hopeless = waits.clone().any(|(_, what)| what.starts_with("an operator"));
-                if is_hopeless && env.counted(SPOILT_LOG) > 0 {
-                    return env.cut_short("a majority of the logs could not be mended");
-                }
-                env.violation(format!(
+                self.env.violation(format!(
                     "no recovery: {problem}; before that: {}; waits: {:?}",
                     self.last_problem,
                     Vec::from_iter(waits)

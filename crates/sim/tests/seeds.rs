@@ -19,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const BATCH: u64 = 400;
 /// Any change reshuffles all seeds, so the rarest path must be all but certain within this many.
 const BATCHES_MAX: u64 = 8;
+/// The runs of a batch that may go beyond what can be judged. About four do.
+const CUT_SHORT_MAX: u64 = 16;
 /// A run of many seeds stops after this many failures.
 const FAILURES_MAX: usize = 20;
 
@@ -78,6 +80,10 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send) -> Tally {
     total
 }
 
+fn cut_short(tally: &Tally) -> u64 {
+    tally.get("runs cut short").copied().unwrap_or(0)
+}
+
 #[test]
 fn the_promises_hold_through_every_storm() {
     if let Some(seeds) = chosen_seeds() {
@@ -89,6 +95,7 @@ fn the_promises_hold_through_every_storm() {
     for batch in 0..BATCHES_MAX {
         let total = run_all(batch * BATCH..(batch + 1) * BATCH);
         assert!(total.values().all(|times| *times > 0), "a check had nothing to work on");
+        assert!(cut_short(&total) <= CUT_SHORT_MAX, "too many runs were cut short");
         missed.retain(|what| !total.contains_key(*what));
         if missed.is_empty() {
             return;
@@ -116,12 +123,15 @@ fn ten_thousand_deposits_arrive_exactly_once_on_every_replica() {
 
 /// Asserts that a script breaks no promise, and returns how often `what` happened.
 fn run_script(script: Script, seeds: u64, what: &str) -> u64 {
-    let count = |seed| {
+    let (mut times, mut cut) = (0, 0);
+    for seed in 0..seeds {
         let Outcome { violations, tally } = kestrel_sim::run_script(seed, script);
         assert_eq!(violations, [""; 0], "seed {seed}");
-        tally.get(what).copied().unwrap_or(0)
-    };
-    (0..seeds).map(count).sum()
+        times += tally.get(what).copied().unwrap_or(0);
+        cut += cut_short(&tally);
+    }
+    assert!(cut <= seeds / 10, "{cut} runs were cut short");
+    times
 }
 
 /// Whoever takes a peer's recorded changes must first have the blocks that they skip.
