@@ -1,6 +1,7 @@
 //! The example lender, as its suppliers and borrowers drive it.
 
-use crate::Up;
+use crate::{Up, outcome};
+use std::{collections::BTreeMap, path::Path, process::Command};
 
 #[test]
 fn a_supplier_bears_only_its_own_share_of_a_dead_line_and_gets_back_what_is_repaid() {
@@ -51,4 +52,57 @@ fn a_loan_on_default_terms_is_enforced_in_parts_and_never_during_a_halt() {
         program call 14 --example lender {"enforce":{"borrower":1}} as2 => "debt":0
         program dry-run 14 --example lender {"balance":{"account":2}} as2 => "amount":20000000"#,
     );
+}
+
+/// The digits that follow these words.
+fn after(text: &str, words: &str) -> Option<String> {
+    Some(text.split_once(words)?.1.chars().take_while(char::is_ascii_digit).collect())
+}
+
+#[test]
+fn the_changelogs_steps_move_all_money_out_of_old_vaults_and_lenders() {
+    let page = include_str!("../../../../CHANGELOG.md");
+    let section = page.split_once("#### Moving to a new vault and lender").unwrap().1;
+    let steps = section.split("```").nth(1).unwrap().lines().filter(|it| it.starts_with("kestrel"));
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let releases = [
+        ["program-test/tests/vault/first-release", "program-test/tests/fairness/first-lender"],
+        ["examples/wasm/vault-0.3", "examples/wasm/lender-0.3"],
+    ];
+    for (codes, vault) in releases.into_iter().zip([13, 17]) {
+        for (code, name) in codes.into_iter().zip(["vault.wasm", "lender.wasm"]) {
+            std::fs::copy(crates.join(code).with_added_extension("wasm"), dir.path().join(name))
+                .unwrap();
+        }
+        let [lender, new_vault, new_lender] = [1, 2, 3].map(|it| vault + it);
+        up.play(&format!(
+            r#"program deploy --code vault.wasm --example vault {{"manager":1,"band_ppm":50000,"anyone_may_trade":false}} => program {vault}
+            program deploy --code lender.wasm --example lender {{"base_rate_ppm":0,"slope_ppm":0,"collateral":{{"vault":{vault}}}}} => program {lender}
+            program call {lender} --example lender --spend 2000 {{"supply":{{"amount":2000000000}}}} => committed
+            program call {vault} --example vault --spend 1000 {{"deposit":{{"amount":1000000000,"min_shares":0}}}} => committed
+            program call {vault} --example vault {{"pledge":{{"lender":{lender},"shares":1000000000000000}}}} => committed
+            program call {lender} --example lender {{"borrow":{{"amount":400000000}}}} => committed"#
+        ));
+        let names = ["OLD_VAULT", "OLD_LENDER", "NEW_VAULT", "NEW_LENDER", "ACCOUNT", "MONEY"];
+        let numbers = [vault, lender, new_vault, new_lender, 1, 5_000].map(|it| it.to_string());
+        let mut values = BTreeMap::from_iter(names.into_iter().zip(numbers));
+        for step in steps.clone() {
+            let line =
+                values.iter().fold(step.to_owned(), |line, (name, it)| line.replace(name, it));
+            let mut shell = Command::new("/bin/sh");
+            let folder = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap();
+            shell.args(["-c", &line]).current_dir(dir.path()).env_clear().env("PATH", folder);
+            let (succeeded, text) = outcome(shell.output().unwrap());
+            assert!(succeeded, "{line}\ngave: {text}");
+            for (name, words) in [("SHARES", r#""shares":"#), ("AMOUNT", r#""amount":"#)] {
+                values.extend(after(&text, words).map(|it| (name, it)));
+            }
+        }
+        up.play(&format!(
+            r#"program dry-run {new_vault} --example vault {{"balance":{{"account":1}}}} => "amount":1000000000,
+            program dry-run {new_lender} --example lender {{"balance":{{"account":1}}}} => "amount":2000000000,"#
+        ));
+    }
 }
