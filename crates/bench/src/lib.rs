@@ -61,6 +61,9 @@ pub struct BenchArgs {
     /// Load threads on this machine [default: as the scenario needs].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub load_threads: Option<u32>,
+    /// A load process whose unanswered requests take about this much offers no more, and the run fails.
+    #[arg(long, value_name = "MIB", default_value_t = 5 << 10)]
+    pub unanswered_mib: u32,
 
     /// Gateways to start [default: as the scenario needs].
     #[arg(long, value_name = "N", help_heading = LOCAL, conflicts_with = "cluster")]
@@ -145,7 +148,9 @@ pub fn run(args: BenchArgs) -> Result<()> {
         (Some(cluster), Some(lead), Some(process)) => {
             let shares: Vec<_> = args.layout(&workload.scenario).shares(part, process).collect();
             let config = ClusterConfig::load(cluster)?;
-            shard::run_process(&workload, &config, lead, &shares, args.history.as_deref())
+            let (history, bytes_max) =
+                (args.history.as_deref(), u64::from(args.unanswered_mib) << 20);
+            shard::run_process(&workload, &config, lead, &shares, history, bytes_max)
         }
         (Some(cluster), Some(lead), None) if part.number > 1 => {
             anyhow::ensure!(args.report.is_none(), "only part 1 writes the report");

@@ -30,6 +30,7 @@ impl Loaders {
             command.arg("bench").arg("--cluster").arg(cluster);
             command.args(["--part", &args.own_part().to_string(), "--lead", &lead.to_string()]);
             command.args(["--load-threads", &layout.threads().to_string()]);
+            command.args(["--unanswered-mib", &args.unanswered_mib.to_string()]);
             command.args(["--load-process", &number.to_string()]);
             if let Some(history) = &args.history {
                 command.arg("--history").arg(history);

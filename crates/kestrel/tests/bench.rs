@@ -101,6 +101,24 @@ fn a_command_that_fails_beside_the_load_fails_the_run() {
 }
 
 #[test]
+fn a_run_with_too_much_unanswered_offers_no_more_and_fails_with_its_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let away = "\n[[fault]]\nat_s = 0\ntarget = 'makers'\ncount = 31\nfor_s = 2";
+    std::fs::write(
+        dir.path().join("away.toml"),
+        SMALL.replace("= 500\ncalls", "= 4000\ncalls") + away,
+    )
+    .unwrap();
+    let bench = "bench away.toml --report report.json --unanswered-mib 1";
+    let output = kestrel(dir.path(), bench).output().unwrap();
+    assert!(!output.status.success(), "{}", text(&output));
+    let report = report(dir.path());
+    assert!(report["violations"][0].as_str().unwrap().contains("stopped offering"), "{report}");
+    assert!(report["ops"]["offered"].as_u64() < Some(3_000), "{report}");
+    assert_eq!(report["checked"]["order_lists_compared"], 31, "{report}");
+}
+
+#[test]
 fn the_null_venue_answers_the_load_of_a_real_one_at_its_closes() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("small.toml"), format!("watchers = 2\n{SMALL}")).unwrap();

@@ -6,6 +6,10 @@ use kestrel_types::*;
 use rustc_hash::FxHashMap;
 use std::time::{Duration, Instant};
 
+/// About what the session and the checker keep of an unanswered request, and of each of its operations.
+const REQUEST_BYTES: u64 = 300;
+const OP_BYTES: u64 = 100;
+
 /// What a request is, and when it fell due.
 #[derive(Clone, Copy, Debug)]
 pub enum Offer {
@@ -34,6 +38,7 @@ struct QueuedCall {
 pub struct Meter {
     zero: Instant,
     tally: Tally,
+    requests_waiting: u64,
     ops_waiting: u64,
     calls_waiting: u64,
     queued: FxHashMap<CallId, QueuedCall>,
@@ -49,6 +54,7 @@ impl Meter {
         Self {
             zero,
             tally: Tally::default(),
+            requests_waiting: 0,
             ops_waiting: 0,
             calls_waiting: 0,
             queued: FxHashMap::default(),
@@ -68,12 +74,18 @@ impl Meter {
         self.ops_waiting + self.calls_waiting
     }
 
+    /// About how much memory those take.
+    pub fn waiting_bytes(&self) -> u64 {
+        (self.requests_waiting + self.calls_waiting) * REQUEST_BYTES + self.waiting() * OP_BYTES
+    }
+
     pub fn offered(&mut self, offer: Offer) {
         match offer {
             Offer::Ops { due, count, .. } => {
                 if self.ops_waiting == 0 {
                     self.waiting_since = due;
                 }
+                self.requests_waiting += 1;
                 self.ops_waiting += u64::from(count);
                 self.tally.ops.offered += u64::from(count);
             }
@@ -161,6 +173,7 @@ impl Meter {
     }
 
     fn stop_waiting(&mut self, count: u64, at: Duration) {
+        self.requests_waiting -= 1;
         self.ops_waiting -= count;
         if self.ops_waiting == 0 {
             self.tally.waiting.add(self.waiting_since, at);

@@ -40,6 +40,8 @@ struct Shard<'a> {
     reported: Instant,
     /// Whether the venue is the null one.
     is_null: bool,
+    /// With more unanswered than this it offers no more, and the run has failed.
+    waiting_bytes_max: u64,
 }
 
 impl Shard<'_> {

@@ -30,6 +30,7 @@ struct Process<'a> {
     gateways: Vec<Gateway>,
     history: Option<&'a Path>,
     threads: usize,
+    waiting_bytes_max: u64,
     lead: &'a Address,
     linker: Linker,
     /// Carries the links, so that encoding a report never delays a load thread.
@@ -43,6 +44,7 @@ pub fn run_process(
     lead: &Address,
     shares: &[Share],
     history: Option<&Path>,
+    waiting_bytes_max: u64,
 ) -> Result<()> {
     let process = &Process {
         workload,
@@ -50,6 +52,7 @@ pub fn run_process(
         gateways: Gateway::all(config)?,
         history,
         threads: shares.len(),
+        waiting_bytes_max,
         lead,
         linker: Linker::new(config, NodeName::Tool)?,
         runtime: tokio::runtime::Builder::new_multi_thread()
@@ -125,6 +128,7 @@ impl Process<'_> {
             tally: Tally::default(),
             reported: Instant::now(),
             is_null: false,
+            waiting_bytes_max: self.waiting_bytes_max / self.threads as u64,
         })
     }
 }

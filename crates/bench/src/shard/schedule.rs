@@ -67,6 +67,13 @@ impl<'a> Schedule<'a> {
         }
     }
 
+    /// Drops every request that is yet to fall due.
+    pub fn give_up(&mut self) {
+        self.turns.clear();
+        self.calls = (Box::new(std::iter::empty()) as Box<dyn Iterator<Item = _>>).peekable();
+        self.withdrawals = (Box::new(std::iter::empty()) as Box<dyn Iterator<Item = _>>).peekable();
+    }
+
     /// When the next request falls due.
     pub fn next_at(&mut self) -> Option<Seconds> {
         let turn = self.turns.peek().map(|turn| Seconds::from_bits(turn.0.0));

@@ -82,6 +82,14 @@ impl Shard<'_> {
             while let Some((action, touched, faulted)) = faults.step(now) {
                 self.fault_makers(action, touched, faulted);
             }
+            if meter.waiting_bytes() > self.waiting_bytes_max && schedule.next_at().is_some() {
+                schedule.give_up();
+                let (thread, waiting) = (self.share.first(), meter.waiting());
+                self.desk.books.wrongs.push(format!(
+                    "load thread {thread} stopped offering at {now:.0} s, \
+                     with {waiting} operations and calls unanswered"
+                ));
+            }
             let mut ops = 0;
             while ops < OPS_PER_TURN
                 && let Some(mut due) = schedule.pop(now)
