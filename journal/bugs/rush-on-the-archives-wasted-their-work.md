@@ -30,9 +30,9 @@ wait behind them, and one that fails slowly keeps its place. A connection that w
 The first version timed a read from when it was sent. An independent test of it found that syncs of 300 ms then shrank the number to one, and 600 streams took
 over 20 s. A read is now timed from when its block was published, and a timeout counts only if blocks came on time meanwhile.
 
-**This does not remove the cliff.** An archive reads a page for each item, so five give well under the 300,000 items a second of peak load, and a client goes
+**This did not remove the cliff.** An archive reads a page for each item, so five give well under the 300,000 items a second of peak load, and a client goes
 on trading while it waits. If most clients are further behind than a gateway's memory, their backlog grows faster than it is read. Refusing their orders
-would not do, as cancels must pass. Refilling a gateway's memory from whole blocks would, and was not built.
+would not do, as cancels must pass. [Passes over whole blocks](lagging-streams-never-caught-up.md) do.
 
 ## Test
 

@@ -17,6 +17,7 @@ mod retention;
 mod segment;
 mod shelf;
 mod slice;
+mod sweep;
 mod topics;
 
 pub use account::Past;

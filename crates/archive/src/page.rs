@@ -9,7 +9,7 @@ use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Reading one account's item costs a page, while compression and the index favour large ones.
-const PAGE_BYTES: usize = 16 << 10;
+pub const PAGE_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 12;
 /// No byte of LZ4 stands for more than this many.
 const LZ4_RATIO_MAX: usize = 255;

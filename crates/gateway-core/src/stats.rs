@@ -51,6 +51,8 @@ counters! {
     stuck,
     /// The gateway's own queries that a replica failed, and that were tried again.
     reads_retried,
+    /// Items that lagging streams got from passes over whole blocks of the archives.
+    items_swept,
     /// Connections dropped for breaking the protocol or failing to log on.
     bad_clients,
 }

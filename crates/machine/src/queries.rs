@@ -12,6 +12,7 @@ impl Machine {
     pub fn query(&mut self, query: &Query) -> QueryResult {
         match query {
             Query::History { .. }
+            | Query::Sweep(_)
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
@@ -169,6 +170,7 @@ impl Machine {
             Query::DryRun { .. }
             | Query::TradersDryRun { .. }
             | Query::History { .. }
+            | Query::Sweep(_)
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }

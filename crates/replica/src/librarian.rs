@@ -41,6 +41,7 @@ pub(crate) enum Wanted {
         limit: u32,
         end: u64,
     },
+    Sweep(Sweep),
     FirstAnswer(NotRun),
     /// `first` is the account's first update, and `furthest` the latest time from which the venue
     /// has stepped back.
@@ -71,6 +72,9 @@ pub(crate) struct Librarian {
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,
+    /// Each serves a crowd, so they go first: once the others have had as long as the last one took.
+    sweeps: VecDeque<(Duration, Lookup)>,
+    sweep_at: Duration,
 }
 
 impl Librarian {
@@ -83,6 +87,8 @@ impl Librarian {
             for_records,
             rush: None,
             waiting: VecDeque::new(),
+            sweeps: VecDeque::new(),
+            sweep_at: Duration::ZERO,
         }
     }
 
@@ -109,6 +115,7 @@ impl Librarian {
             Wanted::History { stream, after, limit, end } => {
                 archive.history(stream, after, limit, end).map(Reply::History)
             }
+            Wanted::Sweep(sweep) => archive.sweep(&sweep).map(Reply::Sweep),
             Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
             Wanted::Activity { account, first, furthest, wanted } => {
                 past(account, first, furthest).activity(wanted).map(Reply::Activity)
@@ -129,10 +136,15 @@ impl Logic for Librarian {
 
     fn handle(&mut self, mail: ToLibrarian, world: &mut dyn World) -> Result<()> {
         match mail {
-            ToLibrarian::Lookup(lookup) if self.waiting.len() < WAITING_MAX => {
-                self.waiting.push_back((world.elapsed() + PATIENCE, *lookup));
+            ToLibrarian::Lookup(lookup) => {
+                let is_sweep = matches!(lookup.wanted, Wanted::Sweep(_));
+                match if is_sweep { &mut self.sweeps } else { &mut self.waiting } {
+                    queue if queue.len() < WAITING_MAX => {
+                        queue.push_back((world.elapsed() + PATIENCE, *lookup));
+                    }
+                    _ => lookup.caller.reply(world, Err(QueryError::Busy)),
+                }
             }
-            ToLibrarian::Lookup(lookup) => lookup.caller.reply(world, Err(QueryError::Busy)),
             ToLibrarian::Idle(reader) => self.idle_readers.push(reader),
         }
         Ok(())
@@ -146,10 +158,18 @@ impl Logic for Librarian {
             *until = now + RUSH_LASTS;
         }
         self.rush.take_if(|(_, until)| now >= *until);
-        let due = self.waiting.pop_front_if(|(deadline, it)| it.head.id < next || now > *deadline);
+        let mut queues = [&mut self.waiting, &mut self.sweeps];
+        queues.rotate_left(usize::from(now >= self.sweep_at));
+        let is_due = |(deadline, it): &mut (_, Lookup)| it.head.id < next || now > *deadline;
+        let due = queues.into_iter().find_map(|queue| queue.pop_front_if(is_due));
         let Some((deadline, Lookup { caller, head, wanted })) = due else {
             let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
-            return Ok(self.waiting.front().map(|_| now + POLL).or(rush_ends));
+            return Ok(self
+                .waiting
+                .front()
+                .or(self.sweeps.front())
+                .map(|_| now + POLL)
+                .or(rush_ends));
         };
         let reply = match wanted {
             _ if now > deadline => Err(QueryError::Busy),
@@ -159,6 +179,11 @@ impl Logic for Librarian {
             Wanted::Records(query) if self.has_records => {
                 self.for_records.push_back((deadline + PATIENCE, caller, head, query));
                 return Ok(AGAIN);
+            }
+            wanted @ Wanted::Sweep(_) => {
+                let reply = self.look_up(wanted, head.id);
+                self.sweep_at = world.elapsed() + world.elapsed().saturating_sub(now);
+                reply
             }
             wanted => self.look_up(wanted, head.id),
         };

@@ -93,6 +93,9 @@ pub enum Query {
     IsSpent { account: AccountId, id: RequestId },
     /// As `DryRun`, for a call that a trader's key would send. A gateway asks this for such a key.
     TradersDryRun { sender: AccountId, call: Call },
+    /// From the archive: many streams' items in some blocks. Only gateways ask it. Gives
+    /// [`Reply::Sweep`].
+    Sweep(crate::Sweep),
 }
 
 /// The accounts in which to look for a key.
@@ -133,7 +136,13 @@ impl Query {
         use Query::*;
         if matches!(
             self,
-            Holder { .. } | OrderTimes { .. } | Fund | Maker(_) | Memory(_) | IsSpent { .. }
+            Holder { .. }
+                | OrderTimes { .. }
+                | Fund
+                | Maker(_)
+                | Memory(_)
+                | IsSpent { .. }
+                | Sweep(_)
         ) {
             return crate::LinkVersion(4);
         }
@@ -187,6 +196,7 @@ pub enum Reply {
     Maker(crate::MakerInfo),
     Memory(MemoryInfo),
     IsSpent(bool),
+    Sweep(crate::Swept),
 }
 
 impl Reply {

@@ -3,6 +3,7 @@
 mod accounts;
 mod holes;
 mod sample;
+mod sweeps;
 
 use kestrel_archive::Archive;
 use kestrel_disk::{Disk, SimDisk};

@@ -7,14 +7,18 @@
 use super::{ConnId, reads::Purpose};
 use kestrel_types::{BLOCK_MS, BlockId, QueryError};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem::take, time::Duration};
 
 /// Well within the second that a replica lets a read wait.
 const QUICK: Duration = Duration::from_millis(600);
 const WINDOW_FIRST: f32 = 64.0;
 const WINDOW_MAX: f32 = 1_024.0;
 /// An item can cost an archive a page, so a small window has short pages too.
-const ITEMS_PER_PLACE: f32 = 250.0;
+pub(super) const ITEMS_PER_PLACE: u32 = 250;
+/// So many reads at once are a crowd, which a pass over whole blocks serves better.
+const CROWD: usize = 32;
+/// While a pass is under way, a crowd's reads need only show whom it misses.
+const ITEMS_BESIDE_A_PASS: u32 = 32;
 /// More than close while one read is under way.
 const BLOCKS_KEPT: usize = 64;
 
@@ -28,33 +32,60 @@ pub(super) struct Lookups {
     window: f32,
     /// Those that were sent before this say nothing of the present window.
     shrunk_at: Duration,
-    has_moved: bool,
+    /// Whether the archives have served anybody since the watchdog's last round.
+    pub has_moved: bool,
+    /// The connections whose turn has come since then.
+    called: FxHashSet<ConnId>,
+    pub is_beside_a_pass: bool,
 }
 
 impl Default for Lookups {
     fn default() -> Self {
-        let (waiting, sent, published, shrunk_at, has_moved) = Default::default();
-        Self { waiting, sent, published, window: WINDOW_FIRST, shrunk_at, has_moved }
+        let (waiting, sent, published, shrunk_at, has_moved, called, is_beside_a_pass) =
+            Default::default();
+        Self {
+            waiting,
+            sent,
+            published,
+            window: WINDOW_FIRST,
+            shrunk_at,
+            has_moved,
+            called,
+            is_beside_a_pass,
+        }
     }
 }
 
 impl Lookups {
     pub fn has_room(&self) -> bool {
         self.sent.len() < self.window as usize
+            && !(self.is_beside_a_pass && self.sent.len() >= CROWD)
+    }
+
+    pub fn is_crowd(&self) -> bool {
+        self.sent.len() + self.waiting.len() >= CROWD
+    }
+
+    /// Ends the wait of the first in the queue.
+    pub fn call(&mut self) -> Option<(ConnId, Purpose)> {
+        self.waiting.pop_front().inspect(|(conn, _)| _ = self.called.insert(*conn))
     }
 
     pub fn page_max(&self) -> u32 {
-        (self.window * ITEMS_PER_PLACE) as u32
+        if self.is_beside_a_pass && self.is_crowd() {
+            return ITEMS_BESIDE_A_PASS;
+        }
+        (self.window * ITEMS_PER_PLACE as f32) as u32
     }
 
     pub fn send(&mut self, token: u64, now: Duration) {
         self.sent.insert(token, now);
     }
 
-    /// The connections that wait for their turn, if any read has had its answer since the last call.
+    /// The connections that have waited for their turn since the last call, if the archives served any.
     pub fn take_hopeful(&mut self) -> FxHashSet<ConnId> {
-        let has_moved = std::mem::take(&mut self.has_moved);
-        self.waiting.iter().filter(|_| has_moved).map(|(conn, _)| *conn).collect()
+        let (has_moved, called) = (take(&mut self.has_moved), take(&mut self.called));
+        self.waiting.iter().map(|(conn, _)| *conn).chain(called).filter(|_| has_moved).collect()
     }
 
     /// Whether a query is one of these reads, and has taken long.
@@ -91,7 +122,7 @@ impl Lookups {
         if took > QUICK {
             let divisor = if took > 2 * QUICK { 4.0 } else { 2.0 };
             (self.window, self.shrunk_at) = ((self.window / divisor).max(1.0), now);
-        } else if !self.waiting.is_empty() || self.window < WINDOW_FIRST {
+        } else if !self.waiting.is_empty() && !self.is_beside_a_pass || self.window < WINDOW_FIRST {
             self.window = (self.window + 0.5).min(WINDOW_MAX);
         }
     }
@@ -108,6 +139,19 @@ mod tests {
         lookups.published(BlockId::FIRST, Duration::from_millis(published_ms));
         lookups.finish(1, Duration::from_millis(1_500), result);
         lookups.window
+    }
+
+    #[test]
+    fn a_connection_whose_turn_has_just_come_gets_a_whole_round() {
+        let (mut lookups, conn) = (Lookups::default(), ConnId::default());
+        let stream = kestrel_types::Stream::Trades(Default::default());
+        lookups.waiting.push_back((conn, Purpose::History { stream, round: 1 }));
+        lookups.call();
+        let is_hopeful = [(); 2].map(|()| {
+            lookups.has_moved = true;
+            lookups.take_hopeful().contains(&conn)
+        });
+        assert_eq!(is_hopeful, [true, false]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod recent;
 mod requests;
 mod rights;
 mod streams;
+mod sweeps;
 mod wants;
 mod watchdog;
 
@@ -62,12 +63,13 @@ pub struct Shard {
     /// The connections that speak for those that have been cut off.
     stand_ins: BTreeMap<ConnId, farewells::Farewell>,
     farewell_salt: Option<u64>,
-    blocks_published: u64,
+    watchdog: watchdog::Watchdog,
     streams: streams::Streams,
     wants: wants::Wants,
     staged: publish::Staged,
     recent: recent::Recent,
     reads: reads::Reads,
+    sweeps: sweeps::Sweeps,
     pages: pages::Pages,
     to_uplink: Vec<ToUplink>,
     scratch: Vec<u8>,
@@ -136,6 +138,7 @@ impl Shard {
             ToShard::Chunk(chunk) => self.stage(chunk),
             ToShard::Retract => self.retract(),
             ToShard::Share(share) => self.set_share(share),
+            ToShard::Reply { token, result } if self.sweeps.awaits(token) => self.swept(*result),
             ToShard::Reply { token, result } => self.replied(token, *result),
             ToShard::Controlled { token, result } => {
                 self.tell(token, |id| FromGateway::Controlled { id, result });
@@ -166,6 +169,7 @@ impl Shard {
             self.forward();
         }
         self.take_large_replies();
+        self.sweep();
         self.send_reads();
         self.send_pages();
         std::mem::take(&mut self.to_uplink)

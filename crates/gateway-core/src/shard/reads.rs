@@ -81,8 +81,18 @@ impl Reads {
 
     /// Those that wait for the archives go first, and hold up no other.
     fn next(&mut self) -> Option<(ConnId, Purpose)> {
-        let has_room = self.lookups.has_room();
-        self.lookups.waiting.pop_front_if(|_| has_room).or_else(|| self.waiting.pop_front())
+        let called = if self.lookups.has_room() { self.lookups.call() } else { None };
+        called.or_else(|| self.waiting.pop_front())
+    }
+
+    /// Those that wait for the archives may no longer need them.
+    pub fn look_in_memory_again(&mut self) {
+        self.waiting.extend(std::iter::from_fn(|| self.lookups.call()));
+    }
+
+    pub fn new_token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
     }
 
     pub fn is_full(&self) -> bool {
@@ -177,6 +187,7 @@ impl Shard {
 
     pub(super) fn send_reads(&mut self) {
         self.reads.budget = RECALL_BUDGET;
+        self.reads.lookups.is_beside_a_pass = self.sweeps.is_under_way();
         while self.reads.own.len() < OWN_SENT_MAX
             && self.reads.budget > 0
             && let Some((conn, purpose)) = self.reads.next()
@@ -194,8 +205,7 @@ impl Shard {
             {
                 self.shut(conn, Goodbye::Behind);
             } else if let Some((at_least, mut query)) = self.query_for(conn, purpose) {
-                self.reads.last_token += 1;
-                let (token, lookups) = (self.reads.last_token, &mut self.reads.lookups);
+                let (token, lookups) = (self.reads.new_token(), &mut self.reads.lookups);
                 if matches!(purpose, Purpose::History { .. } | Purpose::FirstAnswer { .. }) {
                     if !lookups.has_room() {
                         lookups.waiting.push_back((conn, purpose));
@@ -269,7 +279,7 @@ impl Shard {
 
     /// Whether it has work left for another [`Shard::poll`] at once.
     pub fn has_work(&self) -> bool {
-        !self.reads.large.is_empty()
+        !self.reads.large.is_empty() || self.sweeps.has_work()
     }
 
     /// Passes on the private replies that the feed has reached, and fails those that it is late for.

@@ -26,6 +26,7 @@ impl Connection {
     /// What to ask the replicas for a client's query.
     pub(super) fn vet(&self, query: Query, rules: Rules) -> Result<Query, ReadError> {
         match query {
+            Query::Sweep(_) => Err(ReadError::NotPermitted),
             _ if query.needs_privacy() && !rules.hides_accounts() => {
                 Err(QueryError::RulesNotActive.into())
             }
@@ -96,7 +97,9 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         },
         // A program keeps its users' figures there, and decides itself whom to tell.
         Query::Storage { .. } => Some(AccountId::VENUE),
-        Query::Key { account: None, .. } | Query::Holder { .. } => Some(AccountId::VENUE),
+        Query::Key { account: None, .. } | Query::Holder { .. } | Query::Sweep(_) => {
+            Some(AccountId::VENUE)
+        }
         Query::StreamEnd(stream)
         | Query::CursorBefore { stream, .. }
         | Query::History { stream, .. } => match stream {

@@ -3,7 +3,9 @@
 //! A follower is sent an item only if it is the one after its cursor, be it from history or from
 //! the feed. So the two can overlap freely, and any gap just leads back to history.
 
-use super::{ConnId, Shard, followed::Followed, reads::Purpose, recent::Recalled};
+use super::{
+    ConnId, Shard, followed::Followed, lookups::ITEMS_PER_PLACE, reads::Purpose, recent::Recalled,
+};
 use kestrel_types::{client_wire::*, *};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -29,6 +31,16 @@ pub(super) struct Follower {
     pub round: u64,
     /// The block that was open when it joined, whose first items it may have missed.
     joined: BlockId,
+}
+
+impl Follower {
+    /// Its cursor, if it is catching up.
+    fn lag(&self) -> Option<u64> {
+        match self.position {
+            Position::At { cursor, catching_up } => catching_up.then_some(cursor),
+            Position::Aside | Position::Starting => None,
+        }
+    }
 }
 
 /// A stream that somebody follows.
@@ -73,8 +85,35 @@ impl Streams {
     }
 
     pub fn is_catching_up(&mut self, stream: Stream, conn: ConnId) -> bool {
-        let position = self.follower(stream, conn).map(|follower| follower.position);
-        matches!(position, Some(Position::At { catching_up: true, .. }))
+        self.follower(stream, conn).is_some_and(|follower| follower.lag().is_some())
+    }
+
+    /// The connection, round and cursor of each follower that is catching up.
+    pub fn lagging(&self, stream: Stream) -> impl Iterator<Item = (ConnId, u64, u64)> {
+        let followers = self.channels.get(&stream).into_iter().flat_map(|it| &it.followers);
+        followers.filter_map(|it| Some((it.conn, it.round, it.lag()?)))
+    }
+
+    /// Each stream that has such followers, with their lowest and highest cursors.
+    pub fn lagging_cursors(&self) -> Vec<(Stream, u64, u64)> {
+        let spans = self.channels.iter().filter_map(|(stream, channel)| {
+            let cursors = channel.followers.iter().filter_map(Follower::lag);
+            Some((*stream, cursors.clone().min()?, cursors.max()?))
+        });
+        let mut spans = Vec::from_iter(spans);
+        spans.sort_unstable();
+        spans
+    }
+
+    pub fn cursor_if_lagging(&mut self, stream: Stream, conn: ConnId, round: u64) -> Option<u64> {
+        self.in_round(stream, conn, round)?.lag()
+    }
+
+    /// Moves the cursor of a follower whose read of history stays under way.
+    pub fn advance(&mut self, stream: Stream, conn: ConnId, cursor: u64) {
+        if let Some(follower) = self.follower(stream, conn) {
+            follower.position = Position::At { cursor, catching_up: true };
+        }
     }
 
     /// A follower's cursor, if it waits for a replica.
@@ -210,6 +249,11 @@ impl Shard {
         self.start_at(conn, stream, after, false);
     }
 
+    pub(super) fn has_much_unread(&self, conn: ConnId) -> bool {
+        let pace = PACE_BYTES.min(self.settings.backlog_bytes_max / 4);
+        self.connections.all.get(conn).is_some_and(|it| it.unwritten().len() > pace)
+    }
+
     /// Goes on with a follower's history from recent blocks, or returns the query for the archive.
     pub(super) fn next_page(
         &mut self,
@@ -219,9 +263,7 @@ impl Shard {
     ) -> Option<(BlockId, Query)> {
         let Follower { position, joined, .. } = *self.streams.in_round(stream, conn, round)?;
         let Position::At { cursor, .. } = position else { return None };
-        if self.connections.all[conn].unwritten().len()
-            > PACE_BYTES.min(self.settings.backlog_bytes_max / 4)
-        {
+        if self.has_much_unread(conn) {
             self.reads.rest(conn, Purpose::History { stream, round });
             return None;
         }
@@ -253,7 +295,18 @@ impl Shard {
         let position = self.streams.in_round(stream, conn, round).map(|follower| follower.position);
         let Some(Position::At { cursor, .. }) = position else { return };
         match result {
-            Ok((_, Reply::History(page))) => self.send_page(conn, stream, cursor, page),
+            Ok((_, Reply::History(page))) => {
+                let mut new = page.iter().filter(|(_, item)| item.place().1 > cursor);
+                // A crowd stands where this follower did. A busy stream by itself goes on from the end.
+                let place = if self.reads.lookups.is_crowd() {
+                    new.next()
+                } else {
+                    let long = ITEMS_PER_PLACE.min(self.settings.history_page) as usize;
+                    new.next_back().filter(|_| page.len() >= long)
+                };
+                place.inspect(|(head, _)| self.sweeps.sight(head.id));
+                self.send_page(conn, stream, cursor, page);
+            }
             other => self.end_stream(conn, stream, other),
         }
     }
@@ -262,12 +315,29 @@ impl Shard {
         &mut self,
         conn: ConnId,
         stream: Stream,
-        mut cursor: u64,
+        cursor: u64,
         page: Vec<(BlockHead, StreamItem)>,
     ) {
-        let (was_end, mut last) = (page.is_empty(), 0);
-        for (head, item) in page {
-            last = item.place().1;
+        let last = page.last().map(|(_, item)| item.place().1);
+        let Some(cursor) = self.send_items(conn, stream, cursor, page) else { return };
+        if last > Some(cursor) {
+            return self.end_stream(conn, stream, Err(QueryError::TooOld));
+        }
+        // Once the feed has shown one of a stream's items, it shows all later ones.
+        let end_is_known = last.is_none() || self.streams.channels[&stream].last > 0;
+        self.start_at(conn, stream, cursor, !end_is_known);
+    }
+
+    /// Sends the items that follow a cursor. Returns the new one, unless the connection has ended.
+    pub(super) fn send_items(
+        &mut self,
+        conn: ConnId,
+        stream: Stream,
+        mut cursor: u64,
+        items: Vec<(BlockHead, StreamItem)>,
+    ) -> Option<u64> {
+        for (head, item) in items {
+            let last = item.place().1;
             if !follows(cursor, last) {
                 continue;
             }
@@ -290,15 +360,11 @@ impl Shard {
                 self.acknowledged(conn, account, id);
             }
             if revoked {
-                return self.shut(conn, Goodbye::Revoked);
+                self.shut(conn, Goodbye::Revoked);
+                return None;
             }
         }
-        if last > cursor {
-            return self.end_stream(conn, stream, Err(QueryError::TooOld));
-        }
-        // Once the feed has shown one of a stream's items, it shows all later ones.
-        let end_is_known = was_end || self.streams.channels[&stream].last > 0;
-        self.start_at(conn, stream, cursor, !end_is_known);
+        Some(cursor)
     }
 
     fn end_stream(&mut self, conn: ConnId, stream: Stream, result: QueryResult) {

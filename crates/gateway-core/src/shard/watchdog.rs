@@ -1,14 +1,23 @@
 //! Ends connections that wait in vain, so that their clients resend and resume elsewhere.
 //!
 //! It looks only at outcomes, so it covers a replica that never answers as well as a fault here.
-//! Its time is counted in blocks, which stand still whenever the whole cluster does.
+//! Its time is counted in blocks, which stand still whenever the whole cluster does. Those that
+//! come in a burst count once, as nobody could have been served between them.
 //! One that queues for archives which do answer would only lose its place, and so stays.
 
 use super::{ConnId, Shard};
-use kestrel_types::client_wire::Goodbye;
+use kestrel_types::{BLOCK_MS, client_wire::Goodbye};
+use std::time::Duration;
 
 /// The blocks between rounds. A connection goes if it has not moved for a whole such period.
-const ROUND_BLOCKS: u64 = 110;
+const ROUND_BLOCKS: u64 = 100;
+const BURST: Duration = Duration::from_millis(BLOCK_MS / 2);
+
+#[derive(Debug, Default)]
+pub(super) struct Watchdog {
+    blocks: u64,
+    counted_at: Duration,
+}
 
 /// What a connection waits for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,8 +30,11 @@ pub(super) struct Awaited {
 impl Shard {
     /// Called once for each block.
     pub(super) fn watch(&mut self) {
-        self.blocks_published += 1;
-        if !self.blocks_published.is_multiple_of(ROUND_BLOCKS) {
+        if self.now < self.watchdog.counted_at + BURST {
+            return;
+        }
+        self.watchdog = Watchdog { blocks: self.watchdog.blocks + 1, counted_at: self.now };
+        if !self.watchdog.blocks.is_multiple_of(ROUND_BLOCKS) {
             return;
         }
         let (mut stuck, hopeful) = (Vec::<ConnId>::new(), self.reads.lookups.take_hopeful());

@@ -107,12 +107,13 @@ impl Inquiry {
 }
 
 /// What two replies both say, if they may differ and yet agree. Builds may end a page of history in different places,
-/// and archives reach back differently far.
+/// and archives reach back differently far. A sweep is the same at any block.
 fn common(one: &QueryResult, other: &QueryResult) -> Option<QueryResult> {
     let (Ok((head, reply)), Ok((other_head, other_reply))) = (one, other) else {
         return None;
     };
     let shared = match (reply, other_reply) {
+        (Reply::Sweep(_), _) => (reply == other_reply).then(|| reply.clone()),
         _ if head != other_head => None,
         (Reply::History(one), Reply::History(other)) => {
             let (short, long) = if one.len() < other.len() { (one, other) } else { (other, one) };
@@ -230,7 +231,11 @@ impl Uplink {
         let Ok((_, reply)) = agreed.1 else { return };
         if matches!(
             reply,
-            Reply::History(_) | Reply::Activity(_) | Reply::Stories(_) | Reply::Records(_)
+            Reply::History(_)
+                | Reply::Sweep(_)
+                | Reply::Activity(_)
+                | Reply::Stories(_)
+                | Reply::Records(_)
         ) {
             return;
         }

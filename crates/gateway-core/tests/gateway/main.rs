@@ -8,6 +8,7 @@ mod rig;
 mod rights;
 mod shares;
 mod streams;
+mod sweeps;
 mod venue;
 mod vouching;
 

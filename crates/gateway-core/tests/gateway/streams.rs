@@ -238,3 +238,17 @@ fn a_reader_of_many_pages_takes_turns_with_others_and_gets_them_all() {
     rig.run_ms(1_000);
     assert_eq!(pages(&rig, greedy), 100);
 }
+
+#[test]
+fn blocks_that_come_in_a_burst_make_nobody_stuck() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    rig.capacity = 0;
+    let seq = rig.submit(user, order());
+    rig.run_ms(100);
+    (0..300).for_each(|_| rig.venue.close());
+    rig.capacity = 1;
+    rig.run_ms(500);
+    assert_eq!(rig.users[user].error, None);
+    assert!(matches!(rig.users[user].fates()[&seq], Fate::Acknowledged(..)));
+}

@@ -147,6 +147,25 @@ impl Venue {
         closed.map(|(block, update)| (self.blocks[*block].head, update.clone())).collect()
     }
 
+    /// A step reads twenty blocks, of a page each.
+    fn sweep(&self, Sweep { from, until, cursors }: Sweep) -> Swept {
+        let start = self.blocks.partition_point(|block| block.head.id < from);
+        let end = self.blocks.partition_point(|block| block.head.id <= until).min(start + 20);
+        let run = |(stream, lowest, highest): (Stream, u64, u64)| {
+            let Stream::Account(account) = stream else { return None };
+            let unread = self.streams.get(&account)?.iter().skip(lowest as usize);
+            let found = unread.filter(|(block, _)| (start..end).contains(block));
+            let first = found.clone().next()?.1.head.seq.0;
+            let item = |(at, it): &(usize, Update)| {
+                (self.blocks[*at].head, StreamItem::Update(it.clone()))
+            };
+            let items = Vec::from_iter(found.map(item)).iter().collect();
+            (first <= highest + 1).then_some(SweptRun { stream, first, items })
+        };
+        let (next, pages) = (self.blocks[end].head.id, end.saturating_sub(start) as u32);
+        Swept { next, pages, runs: cursors.into_iter().filter_map(run).collect() }
+    }
+
     fn answer(&self, query: Query) -> Result<Reply, QueryError> {
         Ok(match query {
             Query::Key { account: Some(account), key } => {
@@ -171,6 +190,8 @@ impl Venue {
                 let page = self.history(of).into_iter().skip(after as usize).take(limit as usize);
                 Reply::History(page.map(|(head, it)| (head, StreamItem::Update(it))).collect())
             }
+            Query::Sweep(_) if self.archive_floor > 0 => Err(QueryError::TooOld)?,
+            Query::Sweep(sweep) => Reply::Sweep(self.sweep(sweep)),
             Query::FirstAnswer(lead) if lead.first.0 <= self.archive_floor => {
                 Err(QueryError::TooOld)?
             }
@@ -285,8 +306,11 @@ impl Replica {
         let head = venue.blocks[..open].last().map(|block| block.head).unwrap_or_default();
         let is_due = |(_, at_least, _): &mut (_, BlockId, _)| *at_least <= head.id;
         for (id, _, query) in self.queries.extract_if(.., is_due).collect::<Vec<_>>() {
-            if self.lookup_steps.is_some() && matches!(query, Query::History { .. }) {
-                self.lookups.push_back((self.steps, id, head, query));
+            if self.lookup_steps.is_some()
+                && matches!(query, Query::History { .. } | Query::Sweep(_))
+            {
+                let at = if matches!(query, Query::Sweep(_)) { 0 } else { self.lookups.len() };
+                self.lookups.insert(at, (self.steps, id, head, query));
                 continue;
             }
             let result = self.answer(venue, query).map(|reply| (head, reply));
@@ -340,6 +364,7 @@ impl Replica {
         match &mut query {
             _ if self.fails_queries => return Err(QueryError::Unavailable),
             Query::History { after, .. } if *after < self.archive_floor => Err(QueryError::TooOld)?,
+            Query::Sweep(_) if self.archive_floor > 0 => Err(QueryError::TooOld)?,
             Query::History { limit, .. } => *limit = self.page_max.unwrap_or(*limit),
             _ => {}
         }
@@ -351,6 +376,7 @@ impl Replica {
             match &mut reply {
                 Reply::Key(key) => key.id.0 ^= 1,
                 Reply::History(page) => page.iter_mut().for_each(|(head, _)| head.count += 1),
+                Reply::Sweep(swept) => swept.runs.iter_mut().for_each(|run| run.first += 1),
                 Reply::FirstAnswer(answer) => *answer = None,
                 _ => return Err(QueryError::Rejected(Reject::UnknownAccount)),
             }

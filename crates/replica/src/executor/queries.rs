@@ -161,6 +161,7 @@ impl Queries {
                 let span = machine.span_after(stream, after)?;
                 Wanted::History { stream, after: span.after, limit, end: span.last }
             }
+            Query::Sweep(sweep) => Wanted::Sweep(sweep),
             Query::Records(query) => Wanted::Records(query),
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             Query::Activity { account, wanted } => {
