@@ -2,13 +2,16 @@
 
 use crate::{Ack, ClientError, Notice, Session, SessionError};
 use crate::{link::Link, renewal::Renewal, venue_clock::SharedClock};
-use kestrel_types::{client_wire::*, node_wire::Control, *};
+use kestrel_types::{client_wire::*, node_wire::Control, node_wire::QUERY_TIMEOUT_MS, *};
 use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 /// How often deadlines are checked, and failed reads are tried again.
 const TICK: Duration = Duration::from_millis(50);
+
+/// How long a gateway may take to fail a read, and answer no other, before another is tried.
+const UNANSWERED_MAX: Duration = Duration::from_millis(QUERY_TIMEOUT_MS * 3 / 2);
 
 /// What a question gets that the gateway's release does not know.
 pub(crate) const TOO_NEW: ClientError =
@@ -89,6 +92,8 @@ pub(crate) struct Driver {
     clock: SharedClock,
     questions: HashMap<u64, Question>,
     next_question: u64,
+    /// When a read was last answered, or the connection logged on.
+    answered_at: Instant,
     receipts: HashMap<CallId, Answer<Receipt>>,
     session_floor: SessionId,
     ended: Option<SessionError>,
@@ -105,6 +110,7 @@ impl Driver {
             clock,
             questions: HashMap::new(),
             next_question: 0,
+            answered_at: Instant::now(),
             receipts: HashMap::new(),
             session_floor: SessionId(0),
             ended: None,
@@ -179,6 +185,7 @@ impl Driver {
         match notice {
             Notice::Ready(key) => {
                 self.session_floor = key.map_or(self.session_floor, |key| key.session_floor);
+                self.answered_at = Instant::now();
                 self.repeat_questions();
                 self.lease = self.lease.take().map(|it| Renewal::new(it.lease, Instant::now()));
                 if key.is_some() {
@@ -210,9 +217,16 @@ impl Driver {
                 (
                     Err(why @ ReadError::Query(QueryError::Busy | QueryError::Unavailable)),
                     Some(question),
-                ) => (question.sent, question.failure) = (false, Some(why.clone())),
+                ) => {
+                    (question.sent, question.failure) = (false, Some(why.clone()));
+                    let is_late = question.made.max(self.answered_at).elapsed() > UNANSWERED_MAX;
+                    if is_late && *why == QueryError::Unavailable.into() {
+                        self.link.leave();
+                    }
+                }
                 (Ok((head, _)), Some(question)) => {
                     self.clock.see(head.time, question.made);
+                    self.answered_at = Instant::now();
                     self.answer(id, Notice::Reply { id, result });
                 }
                 _ => self.answer(id, Notice::Reply { id, result }),

@@ -168,6 +168,14 @@ impl<T> Link<T> {
         }
     }
 
+    /// Tries another gateway, if there is one, although this one says that it serves.
+    pub fn leave(&mut self) {
+        if self.session.is_ready() && !self.must_stay && self.gateways.count() > 1 {
+            self.retire_connection();
+            self.reconnect(false);
+        }
+    }
+
     fn retire_connection(&mut self) {
         if self.has_lease {
             let nowhere = State::Dialling(Box::pin(std::future::pending()));

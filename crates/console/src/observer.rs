@@ -21,6 +21,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(3);
 /// How long an answer about the markets or another gateway stands without a newer one.
 const ANSWERS_LAST: Duration = Duration::from_secs(3);
+/// How long a gateway counts as ready while none of its reads is answered.
+const UNANSWERED_MAX: Duration = Duration::from_secs(10);
 /// Often enough to see any jump.
 const MARKETS_EVERY: Duration = Duration::from_millis(500);
 /// More than a block's time can be old or ahead without some other trouble.
@@ -47,6 +49,8 @@ pub struct Seen {
     /// When this gateway last refused a request for overload.
     refused_at: Option<Instant>,
     markets: Option<(Instant, Vec<Market>)>,
+    /// Since when it has asked for them in vain.
+    unanswered_since: Option<Instant>,
     /// The other gateways, each with the time when it was last found to serve.
     gateways: BTreeMap<u32, Option<Instant>>,
 }
@@ -90,6 +94,11 @@ impl Observer {
             markets: markets.map(|(_, markets)| markets.clone()),
             gateways_down: down.map(|(id, _)| *id).collect(),
         }
+    }
+
+    /// Whether its reads have long failed, as they do over slow links although blocks arrive.
+    pub fn gets_no_answers(&self) -> bool {
+        self.seen.lock().unanswered_since.is_some_and(|at| at.elapsed() > UNANSWERED_MAX)
     }
 
     /// What is wrong with the cluster, and with this gateway.
@@ -188,8 +197,11 @@ impl Observer {
         let observer = &*self;
         loop {
             let ask = |query| async move { observer.ask(query).await.ok() };
-            if let Some(markets) = Market::read(ask).await {
-                self.seen.lock().markets = Some((Instant::now(), markets));
+            match (Market::read(ask).await, &mut *self.seen.lock()) {
+                (Some(markets), seen) => {
+                    (seen.markets, seen.unanswered_since) = (Some((Instant::now(), markets)), None)
+                }
+                (None, seen) => _ = seen.unanswered_since.get_or_insert_with(Instant::now),
             }
             tokio::time::sleep(MARKETS_EVERY).await;
         }

@@ -67,10 +67,27 @@ impl<T: Clone> Recent<T> {
     }
 }
 
+/// How far a gateway has got with what subscriptions need.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    head: Option<BlockHead>,
+    /// The reads of books and prices so far.
+    answered: u64,
+    failed: u64,
+}
+
+impl Progress {
+    /// Whether no block has come since then, or all those reads have failed.
+    pub fn is_none_since(self, then: Self) -> bool {
+        self.head == then.head || (self.answered == then.answered && self.failed > then.failed)
+    }
+}
+
 pub struct Venue {
     pub handle: Handle,
     /// The block of the newest reply, so that reads never go back, whichever replica answers.
     newest: Mutex<BlockId>,
+    progress: Mutex<Progress>,
     markets: RwLock<Markets>,
     recent_markets: Recent<Markets>,
     recent_contexts: Recent<Arc<[MarketContext]>>,
@@ -86,6 +103,7 @@ impl Venue {
         Self {
             handle,
             newest: Mutex::default(),
+            progress: Mutex::default(),
             markets: RwLock::default(),
             recent_markets: Recent::default(),
             recent_contexts: Recent::default(),
@@ -100,7 +118,18 @@ impl Venue {
     /// Asks again for a moment if its replica has just failed, or if its cursor comes from a
     /// gateway that is ahead of this one. Third-party clients do not try again by themselves.
     pub async fn query(&self, query: Query) -> Result<(BlockHead, Reply)> {
-        self.query_from(BlockId::default(), query).await
+        let is_followed = matches!(query, Query::Depth { .. } | Query::Markets | Query::Contexts);
+        let result = self.query_from(BlockId::default(), query).await;
+        match &result {
+            Ok(_) if is_followed => self.progress.lock().answered += 1,
+            Err(error) if is_followed && error.may_pass() => self.progress.lock().failed += 1,
+            _ => {}
+        }
+        result
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress { head: self.handle.head(), ..*self.progress.lock() }
     }
 
     async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {

@@ -11,12 +11,11 @@ mod user;
 
 pub use book::Books;
 
-use crate::Caller;
 use crate::error::{ApiError, Result, invalid};
+use crate::{Caller, venue::Progress};
 use axum::extract::ws::{Message, WebSocket};
 use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};
-use kestrel_types::BlockHead;
 use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -37,8 +36,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_EVERY: Duration = Duration::from_secs(40);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const LOOK_FOR_BLOCKS_EVERY: Duration = Duration::from_secs(10);
-const NO_BLOCKS: &str =
-    "This gateway gets no blocks, so subscriptions are behind until it does. Another may be level.";
+const NO_BLOCKS: &str = "This gateway gets no blocks or no answers, so subscriptions are behind until it does. Another may be level.";
 
 #[derive(Deserialize)]
 #[serde(tag = "method", rename_all = "camelCase")]
@@ -86,8 +84,8 @@ struct Socket {
     feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
     places: Arc<parking_lot::Mutex<Places>>,
     posts: Posts,
-    /// The block at which the gateway was last found to stand still.
-    stuck_at: Arc<parking_lot::Mutex<Option<BlockHead>>>,
+    /// Where the gateway stood still, if it did at the last look.
+    stuck_at: Arc<parking_lot::Mutex<Option<Progress>>>,
 }
 
 pub async fn serve(caller: Caller, socket: WebSocket) {
@@ -107,10 +105,11 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
     // and the whole venue may be down, so it is told and not closed.
     let watch = async {
         loop {
-            let before = caller.api.venue.handle.head();
+            let before = caller.api.venue.progress();
             sleep(LOOK_FOR_BLOCKS_EVERY).await;
-            if caller.api.venue.handle.head() == before {
-                *stuck_at.lock() = before;
+            let is_stuck = caller.api.venue.progress().is_none_since(before);
+            *stuck_at.lock() = is_stuck.then_some(before);
+            if is_stuck {
                 outbox.send("error", NO_BLOCKS.into()).await;
             }
         }
@@ -144,7 +143,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
 
 impl Socket {
     fn is_stuck(&self) -> bool {
-        self.stuck_at.lock().is_some_and(|at| self.caller.api.venue.handle.head() == Some(at))
+        self.stuck_at.lock().is_some_and(|at| self.caller.api.venue.progress().is_none_since(at))
     }
 
     async fn handle(&mut self, text: &str) -> Result<()> {

@@ -7,5 +7,6 @@ mod marks;
 mod movements;
 mod requests;
 mod sessions;
+mod slow_links;
 mod streams;
 mod venue;

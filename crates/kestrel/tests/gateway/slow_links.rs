@@ -1,0 +1,104 @@
+//! A gateway that gets its blocks, but no answer to any read in time.
+
+use crate::venue::*;
+use anyhow::Result;
+use futures_util::{SinkExt, StreamExt, future::try_join_all};
+use kestrel_net::NodeName;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_tungstenite::{connect_async, tungstenite::Message};
+
+/// Passes a connection on, and holds back what its target sends.
+async fn relay(near: TcpStream, target: SocketAddr, delay_ms: Arc<AtomicU64>) -> Result<()> {
+    let (mut from_far, mut to_far) = TcpStream::connect(target).await?.into_split();
+    let ((mut from_near, mut to_near), (hold, mut held)) =
+        (near.into_split(), mpsc::unbounded_channel());
+    let take = async {
+        let mut bytes = [0; 1 << 14];
+        while let count @ 1.. = from_far.read(&mut bytes).await? {
+            let due = Instant::now() + Duration::from_millis(delay_ms.load(Relaxed));
+            hold.send((due, bytes[..count].to_vec()))?;
+        }
+        Ok(())
+    };
+    let give = async {
+        while let Some((due, bytes)) = held.recv().await {
+            sleep_until(due).await;
+            to_near.write_all(&bytes).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        end = take => end,
+        end = give => end,
+        end = tokio::io::copy(&mut from_near, &mut to_far) => Ok(end.map(drop)?),
+    }
+}
+
+impl Venue {
+    /// Starts gateway 1 again behind relays, and gives their delay.
+    async fn relay_links(&mut self) -> Result<Arc<AtomicU64>> {
+        let (config, delay_ms) = (self.cluster.config(), Arc::<AtomicU64>::default());
+        let mut text = std::fs::read_to_string(config.path())?;
+        for replica in &config.replicas {
+            let (target, listener) =
+                (replica.address.resolve()?, TcpListener::bind("127.0.0.1:0").await?);
+            text = text.replace(&format!("{target}\""), &format!("{}\"", listener.local_addr()?));
+            let delay_ms = delay_ms.clone();
+            tokio::spawn(async move {
+                while let Ok((near, _)) = listener.accept().await {
+                    tokio::spawn(relay(near, target, delay_ms.clone()));
+                }
+            });
+        }
+        let file = config.path().with_file_name("relayed.toml");
+        std::fs::write(&file, text)?;
+        let mut gateway = std::process::Command::new("sh");
+        gateway.args(["-c", r#"exec "$0" gateway --id 1 --cluster "$1""#]);
+        gateway.arg(env!("CARGO_BIN_EXE_kestrel")).arg(file);
+        self.cluster.run_as(NodeName::Gateway(1), gateway)?;
+        self.client(None, Some(1)).await?.markets().await?;
+        Ok(delay_ms)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    let delay_ms = venue.relay_links().await?;
+    let keys = [venue.open_account().await?, venue.open_account().await?];
+    let clients = try_join_all(keys.iter().map(|key| venue.client(Some(key), None))).await?;
+    let http = venue.cluster.config().gateway(1)?.http.clone();
+    let (mut socket, _) = connect_async(format!("ws://{http}/ws")).await?;
+    let book = r#"{"method":"subscribe","subscription":{"type":"l2Book","coin":"A"}}"#;
+    socket.send(Message::text(book)).await?;
+    let mut hear = async |channel: &str| {
+        let wanted = format!(r#""channel":"{channel}""#);
+        while let Some(Ok(message)) = socket.next().await {
+            if message.to_text().is_ok_and(|it| it.contains(&wanted)) {
+                break;
+            }
+        }
+    };
+    timeout(PATIENCE, hear("l2Book")).await?;
+    // In small steps, so that no link falls silent.
+    while delay_ms.fetch_add(50, Relaxed) < 1_150 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let is_not_ready = async {
+        while reqwest::get(format!("http://{http}/readyz")).await.unwrap().status() == 200 {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (read, told, unready) = tokio::join!(
+        try_join_all(clients.iter().map(|it| it.markets())),
+        timeout(PATIENCE, hear("error")),
+        timeout(PATIENCE, is_not_ready)
+    );
+    assert_eq!((read.err(), told.is_ok(), unready.is_ok()), (None, true, true));
+    Ok(())
+}
