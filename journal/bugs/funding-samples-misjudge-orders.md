@@ -18,7 +18,4 @@ lost, since such orders could then make a premium. An order that only doubt make
 `a_maker_that_could_not_pay_a_taker_moves_no_funding_for_ten_minutes`, `orders_that_add_no_depth_hide_none_behind_them`,
 `a_sample_removes_no_bid_that_only_doubt_makes_too_dear`.
 
-**Cost.** A close may pass 50,000 more orders, and there is one more table. Over 51,000 such orders through the mark
-still hide the depth behind them, as `tests/known/void_orders_hold_funding_at_zero.py` shows. Three more ways lost on paper. Taking no sample
-then would let their owner choose which samples count. Dooming them would remove honest exits whenever someone has used the budget up. Remembering how far
-the last sample got fails for protection, where an order's worth depends on those before it.
+**Cost.** A close may pass 50,000 more orders, and there is one more table. Over 51,000 such orders [still hid the depth](void-orders-held-funding-at-zero.md).

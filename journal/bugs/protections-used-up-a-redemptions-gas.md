@@ -12,5 +12,4 @@ Counting them for every order lost: one of 1,000 steps would stop at the fourth 
 
 **Test.** `protections_that_a_turn_sets_off_in_many_markets_do_not_use_up_its_gas`.
 
-**Cost.** With 250 markets, a `redeem` that would set off over about 30 such protections is refused, and must queue. A program's own order still
-runs out of gas at about 57.
+**Cost.** A program's own order still ran out of gas. [The fix for that](protections-used-up-an-orders-gas.md) has replaced this one.

@@ -5,7 +5,7 @@
 
 pub mod bulk;
 mod hints;
-mod passed;
+pub(crate) mod passed;
 mod scouts;
 
 pub use hints::{Arrival, Likely};
@@ -27,7 +27,7 @@ pub struct Books {
     len: usize,
     by_client_id: Index,
     levels: Levels,
-    /// By market and side. It is empty in calm times.
+    /// By market, side and search. It is empty in calm times.
     passed: Vec<passed::Passed>,
 }
 
@@ -87,7 +87,7 @@ impl Books {
         let queue = self.levels.add(level, order.lots);
         self.nodes.link(QUEUE, queue, slot, place.map(|place| place.in_queue));
         if !self.passed.is_empty() {
-            self.note_arrival(slot);
+            self.revive(slot);
         }
         slot
     }

@@ -14,6 +14,7 @@ mod order;
 mod pages;
 
 pub use arena::{Arena, prefetch, prefetch_all_of, prefetch_line};
+pub use books::passed::Search;
 pub use books::{Arrival, Books, Likely, ORDERS_MAX, Scouts, bulk};
 pub use index::{Hash, Index};
 pub use order::{Chain, Flags, Place, Resting, Slot};

@@ -32,7 +32,7 @@ pub const PREMIUM_MAX: Ppm = Ppm(40_000);
 pub const PREMIUM_PER_RATE: i64 = 8;
 /// The most orders of a side in which a funding sample looks for depth.
 pub const FUNDING_ORDERS: usize = 1_000;
-/// How long a stake's orders are no depth, once one of them has failed a taker.
+/// How long a stake's orders are no depth, once they have failed a taker or used up a sample's looks.
 pub const DISCREDIT: Millis = Millis(600_000);
 /// How far through the mark a pool that is short of margin may close a position.
 pub const LIQUIDATION_BAND: Ppm = Ppm(50_000);

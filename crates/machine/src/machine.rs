@@ -241,6 +241,7 @@ impl Machine {
                 .for_each(|program| self.exchange.pull_orders(program, &mut output.raw));
             output.keep_events();
         }
+        self.exchange.finish_pulls();
         self.exchange.anchor_loss_limits();
         self.exchange.publish_books(&mut output.raw);
         self.head = BlockHead { id: self.head.id.next(), count: calls, ..self.head };

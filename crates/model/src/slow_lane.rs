@@ -155,6 +155,7 @@ impl SlowLane {
         let receipts: Vec<_> = settled.iter().map(|call| self.run(now, &mut late, call)).collect();
         now.exchange.effects.clear();
         now.paused.iter().for_each(|program| now.exchange.pull_orders(*program));
+        now.exchange.finish_pulls();
         for (queued, receipt) in settled.iter().zip(receipts) {
             self.gas_fees += receipt.fee.0;
             let unused = queued.escrow() - receipt.fee.0;

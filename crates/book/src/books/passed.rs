@@ -1,4 +1,4 @@
-//! Finds the best order behind those that wait for their removal, and passes each of them only once.
+//! Finds the best order behind those that a search has no use for, and passes each of them only once.
 //!
 //! A side that has been searched keeps how far the search got, and the orders that have come in ahead
 //! of that since. That only saves time: the answer is always that of a walk from the best order.
@@ -9,10 +9,20 @@ use crate::nodes::QUEUE;
 use crate::order::*;
 use kestrel_types::*;
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 /// The levels that are walked side by side, so that their cache misses overlap.
 const LANES: usize = 16;
+const SEARCHES: usize = Search::Samples as usize + 1;
+
+/// Who looks for an order. Each has its own idea of which are dead, and its own memory.
+#[derive(Clone, Copy)]
+pub enum Search {
+    /// Those that wait for their removal are.
+    Takers,
+    /// So are those that count in no funding sample.
+    Samples,
+}
 
 #[derive(Default)]
 pub(super) struct Passed {
@@ -31,18 +41,20 @@ struct Lane {
 
 impl Books {
     /// As [`Self::facing`] or [`Self::behind`], among the orders that are not dead. One that has been
-    /// called dead must stay so until it is removed, or until [`Self::forget_passed`].
+    /// called dead must stay so until it is removed, [revived](Self::revive) or [forgotten](Self::forget_passed).
     pub fn facing_alive(
         &mut self,
-        market: MarketId,
-        incoming: Side,
+        search: Search,
+        (market, incoming): (MarketId, Side),
         limit: Ticks,
         after: Option<Slot>,
         mut is_dead: impl FnMut(AccountId, OrderId, Flags) -> bool,
     ) -> Option<Slot> {
         let (side, best) = (incoming.opposite(), self.crossed(market, incoming, limit)?);
-        let (at, limit) = (ladder_of(market, side), Key::new(market, side, limit));
-        self.passed.resize_with(self.passed.len().max(at + 1), Passed::default);
+        let (at, limit) =
+            (places_of(market, side).start + search as usize, Key::new(market, side, limit));
+        self.passed
+            .resize_with(self.passed.len().max(places_of(market, side).end), Passed::default);
         let (nodes, levels) = (&self.nodes, &self.levels);
         let mut is_dead =
             |slot| is_dead(nodes[slot].account(), nodes[slot].id, nodes[slot].flags());
@@ -70,9 +82,13 @@ impl Books {
         }
     }
 
-    /// Call it once no order is dead, as adding and removing are slower until then.
-    pub fn forget_passed(&mut self) {
-        self.passed.clear();
+    /// Call it once a search has no dead orders, as adding and removing are slower until then.
+    pub fn forget_passed(&mut self, search: Search) {
+        let own = self.passed.iter_mut().skip(search as usize).step_by(SEARCHES);
+        own.for_each(|it| *it = Passed::default());
+        if self.passed.iter().all(|it| it.reached == Passed::default().reached) {
+            self.passed.clear();
+        }
     }
 
     fn lane(&self, key: Key, last: Slot) -> Lane {
@@ -111,14 +127,17 @@ impl Books {
         }
     }
 
+    /// Makes every search look at an order again, if it has got past its place.
     #[cold]
-    pub(super) fn note_arrival(&mut self, slot: Slot) {
+    pub fn revive(&mut self, slot: Slot) {
         let Resting { market, side, id, .. } = self.get(slot);
         let key = self.levels[self.nodes[slot].level].key;
-        if let Some(Passed { reached, ahead }) = self.passed.get_mut(ladder_of(market, side))
-            && (key, id) <= (reached.0, self.nodes[reached.1].id)
+        for Passed { reached, ahead } in
+            self.passed.get_mut(places_of(market, side)).into_iter().flatten()
         {
-            ahead.insert((key, id), slot);
+            if (key, id) <= (reached.0, self.nodes[reached.1].id) {
+                ahead.insert((key, id), slot);
+            }
         }
     }
 
@@ -126,13 +145,21 @@ impl Books {
     #[cold]
     pub(super) fn note_departure(&mut self, slot: Slot) {
         let Resting { market, side, id, .. } = self.get(slot);
-        if let Some(Passed { reached, ahead }) = self.passed.get_mut(ladder_of(market, side)) {
+        for Passed { reached, ahead } in
+            self.passed.get_mut(places_of(market, side)).into_iter().flatten()
+        {
             ahead.remove(&(self.levels[self.nodes[slot].level].key, id));
             if reached.1 == slot {
                 reached.1 = self.nodes[slot].links[QUEUE].prev;
             }
         }
     }
+}
+
+/// Where a side's memories are.
+fn places_of(market: MarketId, side: Side) -> Range<usize> {
+    let first = SEARCHES * ladder_of(market, side);
+    first..first + SEARCHES
 }
 
 #[cfg(test)]
@@ -170,10 +197,13 @@ mod tests {
                     .orders(MARKET, side)
                     .find(|it| is_after(it) && !is_dead(it.account, it.id));
                 let after = after.and_then(|it| books.find(it.account, it.client_id));
-                let found =
-                    books.facing_alive(MARKET, side.opposite(), limit, after, |who, id, _| {
-                        is_dead(who, id)
-                    });
+                let found = books.facing_alive(
+                    Search::Takers,
+                    (MARKET, side.opposite()),
+                    limit,
+                    after,
+                    |who, id, _| is_dead(who, id),
+                );
                 assert_eq!(found.map(|it| books.get(it)), walked.filter(within), "seed {seed}");
                 match rng.random_range(0..100) {
                     0..8 => dead_through[usize::from(rng.random_ratio(1, 8))] = id,

@@ -98,7 +98,13 @@ impl Frozen {
             }
             Some(id) <= known.1
         };
-        let alive = self.0.books.facing_alive(market, taker.side, taker.limit, None, is_doomed);
+        let alive = self.0.books.facing_alive(
+            kestrel_book::Search::Takers,
+            (market, taker.side),
+            taker.limit,
+            None,
+            is_doomed,
+        );
         alive.or(taker.rests.then_some(first))
     }
 

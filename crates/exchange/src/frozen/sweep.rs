@@ -96,7 +96,7 @@ impl Frozen {
                 from = (key.0, MarketId(key.1.0 + 1));
             }
         }
-        self.books.forget_passed();
+        self.books.forget_passed(kestrel_book::Search::Takers);
     }
 
     pub(super) fn set_dead_man(

@@ -6,7 +6,7 @@ use super::trade::{Deal, Party};
 use crate::limits::*;
 use crate::state::{Doom, Phase, StakeId, StakeKey, counted_lots};
 use crate::{Engine, Output};
-use kestrel_book::{Flags, Resting, Slot};
+use kestrel_book::{Flags, Resting, Search, Slot};
 use kestrel_types::*;
 
 impl Engine {
@@ -145,7 +145,7 @@ impl Engine {
         if !is_doomed(account, id, flags) {
             return Some(next);
         }
-        self.books.facing_alive(market, side.opposite(), limit, after, is_doomed)
+        self.books.facing_alive(Search::Takers, (market, side.opposite()), limit, after, is_doomed)
     }
 
     /// Whether a stake has no order, or only those that a cancel-all has doomed.
@@ -283,7 +283,7 @@ impl Engine {
             left -= looks;
             from = (key.0, MarketId(key.1.0 + 1));
         }
-        self.books.forget_passed();
+        self.books.forget_passed(Search::Takers);
     }
 
     /// Gives how many orders it has looked at.

@@ -1,12 +1,10 @@
 //! Funding: a sample of each book's premium at every close, and a payment at each interval's end.
 
 use crate::limits::*;
-use crate::math::{self, MILLION};
-use crate::state::{LastFunding, Phase, counted_lots};
+use crate::math::MILLION;
+use crate::state::LastFunding;
 use crate::{Engine, Output};
-use kestrel_book::Resting;
 use kestrel_types::*;
-use std::collections::BTreeMap;
 
 impl Engine {
     /// A `crowded` book shows no premium, as the orders that make it may be unable to trade.
@@ -25,6 +23,7 @@ impl Engine {
     }
 
     pub(super) fn measure_premiums(&mut self, out: &mut Output) {
+        self.end_discredits();
         self.block.premiums = self.market_ids().map(|id| self.measure_premium(id, out)).collect();
     }
 
@@ -41,74 +40,6 @@ impl Engine {
         let through = |price: Option<Ticks>| i64::from(price.unwrap_or(mark).0) - i64::from(mark.0);
         let premium = (through(bid) + through(ask)) * MILLION / i64::from(mark.0);
         Some(premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into()))
-    }
-
-    /// The price at which one side has its depth, if that is through the mark.
-    fn depth_price(&mut self, id: MarketId, side: Side, out: &mut Output) -> Option<Ticks> {
-        let market = self.market_row(id);
-        let limit = Ticks(market.mark.0.checked_add_signed(math::sign(side) as i32)?);
-        // At the mark, so that a wild price does not make one lot look deep.
-        let lot_value = market.lot_value(market.mark) as i64;
-        let mut wanted = math::ceil(self.guards.funding_depth.0, lot_value);
-        let (mut last, mut added) = (None, BTreeMap::<AccountId, Lots>::new());
-        // A quote that comes just before a close and is cancelled in the next block beats all takers.
-        let exposed =
-            if market.risk.holds_takers { market.risk.exposed } else { OrderId(u64::MAX) };
-        let mut looks = 0;
-        while looks < FUNDING_ORDERS {
-            let slot = self.next_alive(id, side.opposite(), limit, last)?;
-            let (order, previous) = (self.books.get(slot), last.replace(slot));
-            if order.id > exposed {
-                continue;
-            }
-            // A reduce-only order needs no margin, and can be far larger than what it can trade.
-            let lots = Lots(wanted.min(counted_lots(&order).into()) as u64);
-            let before = added.get(&order.account).copied().unwrap_or_default();
-            if lots == Lots::ZERO
-                || self.is_discredited(&order)
-                || self.would_pull_after(&order, before)
-            {
-                // Or a thousand of them would hide the depth behind.
-                looks += usize::from(!self.block.work.take(Phase::Samples));
-                continue;
-            }
-            looks += 1;
-            // The same money must not back each of many orders.
-            let all = before + lots;
-            let (maker, deal) = self.offer(slot, &order, all);
-            match self.check_fit(&order, &maker, &deal) {
-                Ok(()) if wanted == i128::from(lots.0) => return Some(order.price),
-                Ok(()) => {
-                    wanted -= i128::from(lots.0);
-                    added.insert(order.account, all);
-                }
-                // A price that is soon corrected must take no order from the book.
-                Err(RemoveReason::MarginShort)
-                    if self.why_unaffordable(&maker, &deal, -(all.0 as i64))
-                        == RemoveReason::StalePrice => {}
-                Err(reason) => {
-                    self.remove_unfit(slot, (&maker, &deal), reason, out);
-                    last = previous;
-                }
-            }
-        }
-        None
-    }
-
-    /// A taker has found an order's owner short of money. If that is through the mark, the owner may
-    /// have arranged to have it at every sample and for no taker.
-    #[cold]
-    pub(super) fn discredit(&mut self, order: &Resting) {
-        let mark = self.market_row(order.market).mark;
-        if math::less_eager(order.side, order.price, mark) != order.price {
-            self.discredited
-                .set((order.account, order.market), Some(self.program_time() + DISCREDIT));
-        }
-    }
-
-    fn is_discredited(&self, order: &Resting) -> bool {
-        let until = self.discredited.get(&(order.account, order.market));
-        until.is_some_and(|until| self.program_time() < *until)
     }
 
     /// Call it at the end of a close.

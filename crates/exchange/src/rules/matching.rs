@@ -70,12 +70,7 @@ impl Engine {
             }
             (matched.steps, matched.met) = (matched.steps + 1, matched.met + 1);
             self.expect_fills();
-            let met = matched.met;
             self.meet(taker, slot, &mut matched, out);
-            // A program that bounds its steps counts on that to bound its gas.
-            if self.action.is_some_and(|it| it.steps.is_some()) {
-                matched.steps = steps_max.min(matched.steps + matched.met - met);
-            }
         }
         if let Some(action) = &mut self.action {
             action.steps = action.steps.map(|it| it - u64::from(matched.steps));
@@ -123,6 +118,7 @@ impl Engine {
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
         let resting = self.books.get(slot);
         let (offered, doom) = (self.maker_tradable(&resting), self.doom_of(&resting));
+        let doom = doom.or(self.is_pull_due(&resting).then_some(RemoveReason::Protection));
         let is_dust = doom.is_some() || self.is_dust(taker.market, offered, resting.price);
         if is_dust {
             self.excuse_step(matched);
@@ -264,9 +260,7 @@ impl Engine {
         matched.value += self.trade(deal, maker, &incoming, out);
         matched.left = incoming.lots_left;
         if self.is_protected(resting.account) {
-            let work = self.count_quote_fill(resting, deal, out);
-            (0..work).for_each(|_| _ = self.spend_work());
-            matched.met += work;
+            matched.met += self.count_quote_fill(resting, deal, out);
         }
         if maker.lots_left > Lots::ZERO && self.maker_tradable(resting) == Lots::ZERO {
             self.evict(slot, RemoveReason::ReduceOnly, out);

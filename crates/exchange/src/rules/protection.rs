@@ -50,7 +50,7 @@ impl Engine {
     }
 
     /// Counts the fill of a protected account's resting order. Gives the work of a pull in all markets,
-    /// which a taker that can undo it must pay for. That tells nothing of the maker's stakes.
+    /// which a fill-or-kill order that fails must pay for. That tells nothing of the maker's stakes.
     #[cold]
     pub(super) fn count_quote_fill(
         &mut self,
@@ -70,12 +70,39 @@ impl Engine {
             if guard.count(bought, self.venue.time) {
                 let until = guard.protection.freeze.map(|_| guard.frozen_until);
                 out.events.push((account, Event::Frozen { market, until }));
-                self.doom_quotes_in(account, market, RemoveReason::Protection);
-                work += market.map_or(self.markets.len() as u32, |_| 0);
+                // A call could be undone again and again, so it does only constant work here.
+                guard.is_pull_due = market.is_none() && self.action.is_some();
+                self.pulls_due.extend(guard.is_pull_due.then_some(account));
+                let at_once = if guard.is_pull_due { Some(deal.market) } else { market };
+                self.doom_quotes_in(account, at_once, RemoveReason::Protection);
+                work += at_once.map_or(self.markets.len() as u32, |_| 0);
             }
             self.protections.set(key, Some(guard));
         }
         work
+    }
+
+    /// Whether it is a quote that the running slow block has pulled, and has yet to doom.
+    #[inline]
+    pub(super) fn is_pull_due(&self, order: &Resting) -> bool {
+        let guard = || self.protections.get(&(order.account, ALL_MARKETS));
+        !self.pulls_due.is_empty()
+            && !order.flags.reduce_only()
+            && guard().is_some_and(|it| it.is_pull_due)
+    }
+
+    /// Dooms the quotes that a slow block has pulled. Call it when its seal commits.
+    pub fn finish_pulls(&mut self) {
+        for account in std::mem::take(&mut self.pulls_due) {
+            let key = (account, ALL_MARKETS);
+            if let Some(mut guard) = self.protections.get(&key).copied()
+                && std::mem::take(&mut guard.is_pull_due)
+            {
+                self.protections.set(key, Some(guard));
+                self.doom_quotes_in(account, None, RemoveReason::Protection);
+                self.return_vacated();
+            }
+        }
     }
 
     /// Whether fills of so many lots, on an order's side, would have it pulled before its turn.

@@ -53,7 +53,7 @@ use crate::limits::ACCOUNTS_MAX;
 use accounts::Account;
 use kestrel_book::{Arena, Books, Index, Slot};
 use kestrel_types::*;
-use notes::Table;
+pub(crate) use notes::Table;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -227,6 +227,9 @@ pub struct Engine {
     pub(crate) protections: Table<Guard>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
     pub(crate) discredited: Table<Millis>,
+    pub(crate) sampled: Sampled,
+    /// The accounts whose quotes the running slow block may have pulled.
+    pub(crate) pulls_due: BTreeSet<AccountId>,
     pub(crate) exit_dooms: Table<ExitDoom>,
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: Table<Atoms>,
@@ -292,6 +295,8 @@ impl Engine {
             absorbed: Table::new(Some(b'a')),
             borrowed: Table::new(Some(b'b')),
             discredited: Table::new(Some(b'd')),
+            sampled: Sampled::default(),
+            pulls_due: BTreeSet::new(),
             funded: Table::new(Some(b'f')),
             meters: BTreeMap::new(),
             payers: payers::Payers::default(),
@@ -392,4 +397,13 @@ impl Engine {
     pub fn program_time(&self) -> Millis {
         self.venue.program_time()
     }
+}
+
+/// What the book remembers having passed for funding samples. It is not replicated.
+#[derive(Default)]
+pub struct Sampled {
+    /// When it may forget, by programs' time.
+    pub remembered_until: Option<Millis>,
+    /// The discredited stakes among that, by when their orders count again.
+    pub discredits: BTreeSet<(Millis, StakeKey)>,
 }

@@ -17,6 +17,9 @@ pub struct Guard {
     /// When quotes were last frozen, and until when.
     frozen_at: Millis,
     pub frozen_until: Millis,
+    /// Whether a program has just frozen them all. The slow block's end then dooms them.
+    #[serde(skip)]
+    pub is_pull_due: bool,
 }
 
 impl Guard {
@@ -29,6 +32,7 @@ impl Guard {
             net: none,
             frozen_at: never,
             frozen_until: never,
+            is_pull_due: false,
         }
     }
 

@@ -30,7 +30,7 @@ pub enum Phase {
     /// Positions that are reviewed for a loss limit, and those closed to keep one.
     Reviews,
     Payers,
-    /// Orders that funding samples pass without a look, as they can add nothing.
+    /// Orders that funding samples pass without a look, as protection would pull them.
     Samples,
     Ledger,
     Unfinished,

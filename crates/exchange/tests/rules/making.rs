@@ -237,6 +237,70 @@ fn a_pull_in_all_markets_is_paid_for_by_whoever_can_undo_it() {
     desk.apply(1, protect(None, Some(1), None, None));
     let told = [(); 5].map(|()| desk.apply(2, op("buy 2@100 fok")));
     assert_eq!(told[3..], ["2 CannotFill", "2 RateLimit"]);
+    // A program's order reaches no other market, and so has nothing more to pay for.
     let buy = op("buy 1@100 ioc");
-    desk.step(|it, out| assert_eq!(it.act(AccountId(2), &buy, u64::MAX, out), Ok(2 + 250)));
+    desk.script("1 sell 100@100 m1 #1");
+    desk.step(|it, out| assert_eq!(it.act(AccountId(2), &buy, u64::MAX, out), Ok(2)));
+    assert_eq!(desk.account(1).initial_margin, Atoms(505));
+    desk.step(|it, _| it.finish_pulls());
+    assert_eq!(desk.account(1).initial_margin, Atoms(5));
+}
+
+#[test]
+fn a_programs_order_sets_off_any_number_of_protections_and_none_of_their_quotes_fills_after() {
+    let mut desk = Desk::new(FREE, &[100; 250], &[RICH; 201]);
+    for maker in 2..=201 {
+        desk.apply(maker, protect(None, Some(1), None, None));
+        desk.script(&format!(
+            "{maker} sell 1@100\n {maker} sell 1@100 m1 #1\n {maker} sell 1@100 m2 #2"
+        ));
+    }
+    for order in ["buy 200@100 ioc", "buy 200@100 m1 ioc"] {
+        desk.step(|it, out| assert_eq!(it.act(AccountId(1), &op(order), 1_000, out), Ok(201)));
+    }
+    desk.step(|it, _| it.finish_pulls());
+    desk.script("1 buy 200@100 m2 ioc");
+    assert_eq!(desk.positions(1), [200]);
+}
+
+#[test]
+fn a_stake_whose_orders_use_up_a_sample_hides_no_depth_from_the_next() {
+    let mut desk = sampled(&[RICH; 2]);
+    desk.apply(1, protect(Some(0), Some(1), None, None));
+    for first in (0..52_000).step_by(13_000) {
+        desk.bulk((first..first + 13_000).map(|id| (1, format!("buy 1@103 #{id}"))));
+        desk.close(0);
+    }
+    desk.script("2 buy 1000@102");
+    next_rate(&mut desk);
+    assert_eq!((next_rate(&mut desk), desk.account(1).open_orders), (2_500, 52_000));
+    // The same orders count again after ten minutes, although the book has passed them meanwhile.
+    desk.apply(1, Op::Protect { market: Some(MarketId(0)), protection: None });
+    for _ in 0..11 {
+        desk.exchange.advance_program_time(Millis(50_000));
+        assert_eq!(next_rate(&mut desk), 2_500);
+    }
+    desk.exchange.advance_program_time(Millis(50_000));
+    assert_eq!(next_rate(&mut desk), 3_750);
+}
+
+#[test]
+fn nor_does_one_whose_orders_only_doubt_makes_unfit() {
+    let mut desk = sampled(&[10_000, RICH]);
+    desk.script("2 sell 500@100 m1\n 1 buy 500@100 m1");
+    desk.bulk((0..1_100).map(|id| (1, format!("buy 1@103 #{id}"))));
+    desk.set_status(1, MarketStatus::Halted);
+    desk.script("2 buy 1000@102");
+    assert_eq!([(); 2].map(|()| next_rate(&mut desk)), [0, 2_500]);
+}
+
+#[test]
+fn nor_does_any_number_of_exits() {
+    let mut desk = sampled(&[RICH; 211]);
+    desk.script("1 buy 210@100");
+    desk.bulk((2..=211).map(|id| (id, "sell 1@100 ioc".into())));
+    let exits = |account| (0..256).map(move |id| (account, format!("buy 1@103 reduce #{id}")));
+    desk.bulk((2..=211).flat_map(exits));
+    desk.script("1 buy 1000@102 #1");
+    assert_eq!(next_rate(&mut desk), 2_500);
 }

@@ -161,29 +161,29 @@ impl Exchange {
         let queue: Vec<Live> =
             self.queue(id, side).take_while(is_through).filter(is_exposed).collect();
         let (mut added, mut looks) = (BTreeMap::<AccountId, i128>::new(), 0..FUNDING_LOOKS);
+        let (whole, mut wasted) = (wanted, Vec::new());
         for live in queue {
             let Some(live) = self.as_it_is(&live).filter(|it| !it.is_passed_over()) else {
                 continue;
             };
-            let (lots, added) =
-                (live.counted_lots().min(wanted), added.entry(live.owner).or_default());
-            let deal = Deal { market: id, price: live.order.price, lots: lots + *added };
-            let is_void = lots == 0
-                || self
-                    .discredited
-                    .get(&(live.owner, id))
-                    .is_some_and(|it| *it > self.program_time())
-                || *added > 0 && self.would_pull_quotes(live, *added);
-            if looks.is_empty() {
-                return None;
-            } else if is_void && self.passed_in_samples < SAMPLES_PASSED_MAX {
-                self.passed_in_samples += 1;
-            } else {
-                looks.next();
-            }
-            if is_void {
+            let until = self.discredited.get(&(live.owner, id));
+            if live.order.reduce_only || until.is_some_and(|it| *it > self.program_time()) {
                 continue;
+            }
+            let (lots, added) = (live.lots().min(wanted), added.entry(live.owner).or_default());
+            let deal = Deal { market: id, price: live.order.price, lots: lots + *added };
+            let is_pulled = *added > 0 && self.would_pull_quotes(live, *added);
+            if looks.is_empty() {
+                break;
+            } else if is_pulled && self.passed_in_samples < SAMPLES_PASSED_MAX {
+                self.passed_in_samples += 1;
+                continue;
+            }
+            looks.next();
+            if is_pulled {
+                wasted.push(live.owner);
             } else if let Some(reason) = self.unfitness(live, deal) {
+                wasted.push(live.owner);
                 if reason != RemoveReason::MarginShort
                     || !self.could_afford_without_doubt(live, deal)
                 {
@@ -192,8 +192,15 @@ impl Exchange {
             } else if lots == wanted {
                 return Some(deal.price);
             } else {
+                wasted.extend((lots * (FUNDING_LOOKS as i128) < whole).then_some(live.owner));
                 (*added, wanted) = (deal.lots, wanted - lots);
             }
+        }
+        let count = |who: &&AccountId| (wasted.iter().filter(|it| it == who).count(), **who);
+        if looks.is_empty()
+            && let Some(&who) = wasted.iter().max_by_key(count)
+        {
+            self.discredited.insert((who, id), self.program_time() + Millis(600_000));
         }
         None
     }

@@ -54,7 +54,7 @@ impl Guard {
 }
 
 impl Live {
-    fn is_quote(&self) -> bool {
+    pub(super) fn is_quote(&self) -> bool {
         !self.order.reduce_only && self.extras.trigger.is_none()
     }
 }
@@ -164,11 +164,22 @@ impl Exchange {
             {
                 let until = guard.protection.freeze.map(|freeze| now + freeze);
                 self.tell(who, Event::Frozen { market, until });
-                self.pull_quotes(who, market.as_slice(), RemoveReason::Protection);
-                let work = if market.is_none() { self.markets.len() as u64 } else { 0 };
-                self.removals += if self.in_action { work } else { 0 };
-                self.pull_work += work;
+                if market.is_none() && self.in_action {
+                    self.pulls_due.insert(who);
+                    self.pull_quotes(who, &[deal.market], RemoveReason::Protection);
+                } else {
+                    self.pull_quotes(who, market.as_slice(), RemoveReason::Protection);
+                    self.pull_work += if market.is_none() { self.markets.len() as u64 } else { 0 };
+                }
             }
+        }
+    }
+
+    /// Ends a slow block.
+    pub fn finish_pulls(&mut self) {
+        for who in std::mem::take(&mut self.pulls_due) {
+            self.pull_quotes(who, &[], RemoveReason::Protection);
+            self.clear_leftovers();
         }
     }
 

@@ -140,13 +140,7 @@ impl Exchange {
             } else {
                 self.steps += 1;
             }
-            let pull_work = std::mem::take(&mut self.pull_work);
-            sweep.met += 1 + pull_work;
-            if self.steps_allowed.is_some() {
-                let counted = pull_work.min(last_step - self.steps);
-                // An action's work is the sum of the two.
-                (self.steps, self.removals) = (self.steps + counted, self.removals - counted);
-            }
+            sweep.met += 1 + std::mem::take(&mut self.pull_work);
             match meeting {
                 Meeting::Removed => {}
                 Meeting::Passed => _ = passed.insert(resting.id),
@@ -169,7 +163,9 @@ impl Exchange {
         let (market, maker) = (resting.order.market, Party::with_order(resting, FillKind::Maker));
         let own = (maker.who == taker.who).then_some(RemoveReason::SelfTrade);
         let idle = (self.room(maker, market) == 0).then_some(RemoveReason::ReduceOnly);
-        if let Some(reason) = resting.doomed().or(own).or(idle) {
+        let is_pulled = resting.is_quote() && self.pulls_due.contains(&maker.who);
+        let pulled = is_pulled.then_some(RemoveReason::Protection);
+        if let Some(reason) = resting.doomed().or(pulled).or(own).or(idle) {
             self.remove(resting, reason);
             if reason == RemoveReason::ReduceOnly && resting.doom.reason.is_none() {
                 self.doom_exits_like(resting);

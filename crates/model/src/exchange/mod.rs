@@ -81,6 +81,8 @@ pub struct Exchange {
     is_liquidating: bool,
     /// What the last resting order's protection counts for, as orders met.
     pull_work: u64,
+    /// The accounts whose protection for all markets this slow block has set off.
+    pulls_due: std::collections::BTreeSet<AccountId>,
     leases: BTreeMap<(AccountId, KeyId, SessionId), making::Leased>,
     /// Whether a program is acting, which the block's allowances do not bind.
     in_action: bool,

@@ -123,10 +123,28 @@ fn funding_counts_only_the_quotes_that_protection_would_let_fill() {
     }
 }
 
-/// With one market, each of ten makers takes a step for its fill and one for its pull.
+/// The depth is 1,030 lots, so 1,000 looks at one lot each fall short of it.
 #[test]
-fn an_unwinding_counts_the_protections_that_it_sets_off_as_steps() {
-    for (steps_max, closes) in [(7, false), (18, false), (19, true), (20, true)] {
+fn small_bids_that_use_up_a_sample_are_passed_from_the_next_on() {
+    let mut log = venue(3);
+    let funding_depth = Atoms(1_030 * 100_000);
+    log.admin(Admin::SetGuards(Guards { funding_depth, ..Guards::default() }));
+    log.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    let bid = |id| Op::place(order(id, Side::Buy, 1_030 + id % 7, 1));
+    log.ops(1, (0..1_100).map(bid));
+    log.ops(2, [Op::place(order(0, Side::Buy, 1_020, 2_000))]);
+    for round in 1..20 {
+        log.ops(3, [Op::place(order(round, Side::Sell, 1_000, 3))]);
+        log.ops(2, [bid(round)]);
+        log.close(100, 0);
+    }
+    assert!(log.agree().contains_key("FundingPaid"));
+}
+
+/// Each of ten makers takes a step for its fill, and none for its pull.
+#[test]
+fn an_unwinding_takes_no_steps_for_the_protections_that_it_sets_off() {
+    for (steps_max, closes) in [(7, false), (9, false), (10, true), (20, true)] {
         let mut log = venue(11);
         let (program, money) = (AccountId(12), Atoms(1_000_000));
         log.ops(
@@ -165,7 +183,7 @@ fn an_unwinding_counts_the_protections_that_it_sets_off_as_steps() {
 }
 
 #[test]
-fn a_programs_failed_fill_or_kill_order_pays_for_the_protection_that_it_set_off() {
+fn a_programs_failed_fill_or_kill_order_undoes_the_protection_that_it_set_off() {
     let mut log = venue(2);
     log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
     (0..20).for_each(|_| _ = log.close(100, 1));
