@@ -17,6 +17,9 @@ them, which is the unbounded work that dooming is there to avoid; sums by stake 
 order. Hiding only the levels ahead of the best live order takes constant time for each, but hidden levels come back
 whenever a better order arrives, and anyone could make a block publish all of them.
 
+A third was built: an order that is to rest removes all the doomed ones in its way, without a step. Behind 4,000,000 it rested, but took 6 s in a test build,
+where it had taken 0.14 s, and put 3,950,000 events in one block. Eight accounts could so stop every market, where they now hold up crossing orders in one.
+
 **Test.** `all_the_orders_that_an_account_may_have_by_default_leave_the_book_in_one_block`.
 
 **Cost.** One block may remove seven times as many orders as before, and is that much longer.

@@ -12,9 +12,10 @@ costs two meetings. Holding exits to the position's size lost: a position can sh
 exits for all of it. Fill-or-kill orders and programs' actions still meet each one, since a doom that can be undone is
 not passed over.
 
-That stays open. Meeting them without a step is work without a bound, which a failed order can ask for again and again. Removing them for good would give
-a rejected order an effect. Allowing one exit for each least order's worth of the position needs a check at every fill that shrinks one, and a thousand
-least orders from one account stop the same order anyway.
+That stays open, and no fix keeps a block's work bounded. Meeting them without a step was built. Behind 2,000 such accounts, 50 failing orders then took 11 s
+in a test build, where they had taken 48 ms: a failed order leaves the book as it was, and so can ask again. Removing them for good would give
+a rejected order an effect. Allowing one exit for each least order's worth of the position needs a check at every fill that shrinks one, and only moves the bound: 1,001
+least orders from one account stop the same order, for half the money.
 
 **Test.** `many_accounts_reduce_only_dust_stops_no_seller_and_no_liquidation`. `tests/known/dead_exits_block_a_fill_or_kill.py` shows the rest.
 

@@ -3,7 +3,7 @@
 **Found by.** A trial of [an earlier fix](funding-samples-misjudge-orders.md).
 
 **How it showed.** A maker whose protection pulls all after one fill rested 52,000 bids ahead of a deep one, 2% over the mark. The long paid nothing.
-So did 210 accounts with 256 exits each, 1,100 bids that only a halt made unfit, and 1,000 bids that were each just under a thousandth of the depth.
+So did 210 accounts with 256 exits each, and 1,100 bids that only a halt made unfit.
 
 **Cause.** Every sample started from the best order, and spent its bounded looks on the same ones.
 

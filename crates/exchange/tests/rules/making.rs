@@ -265,7 +265,9 @@ fn a_programs_order_sets_off_any_number_of_protections_and_none_of_their_quotes_
 
 #[test]
 fn a_stake_whose_orders_use_up_a_sample_hides_no_depth_from_the_next() {
-    let mut desk = sampled(&[RICH; 2]);
+    let mut desk = sampled(&[RICH; 3]);
+    desk.script("2 buy 1@100\n 3 sell 1@100");
+    desk.bulk((0..100).map(|id| (3, format!("buy 1@104 reduce #{id}"))));
     desk.apply(1, protect(Some(0), Some(1), None, None));
     for first in (0..52_000).step_by(13_000) {
         desk.bulk((first..first + 13_000).map(|id| (1, format!("buy 1@103 #{id}"))));
