@@ -12,6 +12,8 @@ use kestrel_exchange::{Appraiser, Exchange, Savepoint};
 use kestrel_types::*;
 use kestrel_vm::{Code, Run};
 
+/// The memory of the finished runs that a block keeps.
+const SPENT_BYTES_MAX: usize = 256 << 20;
 /// The most calls of one slow block. However long the queue, a seal looks at no more of it.
 pub(crate) const BLOCK_CALLS_MAX: usize = 65_536;
 /// A trial starts no call once its receipts hold this much. The next orders' answers wait behind them
@@ -53,7 +55,7 @@ pub(crate) struct Block {
     /// The point before each call.
     pub calls: Vec<Mark>,
     pub deployed: Vec<Deployed>,
-    gas: Gas,
+    pub gas: Gas,
     receipt_bytes: usize,
     pub storage: Draft<StorageKey, Option<Bytes>>,
     /// What each write of the running call has added to its program's memory.
@@ -69,7 +71,8 @@ pub(crate) struct Block {
     pub touched: Touched,
     pub appraiser: Appraiser,
     /// Finished runs, which take microseconds each to free.
-    pub spent: Vec<Run>,
+    spent: Vec<Run>,
+    spent_bytes: usize,
 }
 
 /// What one block leaves to the next.
@@ -110,6 +113,7 @@ impl Block {
             touched: Touched::default(),
             appraiser: Appraiser::default(),
             spent: Vec::with_capacity(calls),
+            spent_bytes: 0,
         }
     }
 
@@ -161,6 +165,15 @@ impl Block {
         self.receipt_bytes += receipt_bytes as usize;
         self.calls.push(before);
         prefetch_end(&self.calls);
+    }
+
+    /// Keeps a finished run for another thread to free, unless the block keeps too much already.
+    pub fn spend(&mut self, run: Run) {
+        if self.spent_bytes < SPENT_BYTES_MAX {
+            self.spent_bytes += run.memory_bytes();
+            self.spent.push(run);
+            prefetch_end(&self.spent);
+        }
     }
 
     /// Leaves no trace of anything since `mark`.

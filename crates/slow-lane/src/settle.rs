@@ -146,8 +146,7 @@ impl<'a> Attempt<'a> {
                 }
                 Step::Done(outcome) => {
                     let meter = *run.meter();
-                    self.host.block.spent.push(run);
-                    crate::prefetch_end(&self.host.block.spent);
+                    self.host.block.spend(run);
                     return Some(self.end(outcome, meter));
                 }
             }

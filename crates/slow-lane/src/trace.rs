@@ -187,3 +187,10 @@ impl Standing {
         }
     }
 }
+
+impl Trace {
+    /// The gas that has been planned.
+    pub fn gas(&self) -> Gas {
+        self.standing.as_ref().map_or(Gas::ZERO, |it| it.meter().used())
+    }
+}

@@ -270,3 +270,29 @@ fn no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_co
         assert_eq!(planned, unplanned, "case {case}");
     }
 }
+
+/// Each sender's batch is heavy only while its account is untouched, which its first call ends.
+#[test]
+fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
+    let mut venue = Venue::new(5);
+    let program = venue.deploy(deploy(&[]));
+    // It pays for the steps that it skips, so it needs little time.
+    let skipped = "local.get 1 i32.eqz local.set 1 ".repeat(28);
+    let body = format!("(local i32 i32) loop local.get 0 i32.eqz br_if 0 {skipped} br 0 end");
+    let text = format!(r#"(module (memory (export "memory") 1) (func (export "call") {body}))"#);
+    let target = Target::Deploy(wat::parse_str(text).unwrap().into());
+    let endless = call_probe(venue.deploy(Call { target, ..deploy(&[]) }), &[], Grant::default());
+    for sender in (2..=5).map(AccountId) {
+        venue.queue_script(sender, program, &[take(sender, Atoms(1))]);
+        let heavy = call(program, &[account(sender), endless.clone()], Grant::default());
+        let heavy = Call { gas_limit: Gas(250_000_000), late_gas_limit: Gas::ZERO, ..heavy };
+        (0..17).for_each(|_| venue.queue(sender, heavy.clone()));
+        venue.queue_script(ALICE, program, &[spin(HEAVY)]);
+    }
+    plan_next_block_then(&mut venue, |_| ());
+    assert_eq!(try_all(&mut venue), 18);
+    venue.seal(18);
+    while venue.machine.plan().step() {}
+    venue.reach_boundary();
+    assert_eq!(try_all(&mut venue), 1 + 3 * 19);
+}

@@ -201,15 +201,18 @@ impl SlowLane {
         let call = self.plan.calls()[index].id;
         let has_expired = self.row.rules.expires_calls_at_settling()
             && self.stays.has_expired(call, exchange.time());
+        let planned_gas = block.gas + trace.gas();
         let host = Host::new(&self.snapshot, exchange, block, waits);
         let mut attempt = Attempt::new(host, &self.plan.calls()[index], allowance);
         let settled = attempt.settle(trace, has_expired);
-        if let Some(stop) = attempt.missed {
-            self.plan.missed(index, &trace.stops[stop]);
+        let Attempt { missed, overran, .. } = attempt;
+        if let Some(stop) = missed {
+            let unused = if settled { planned_gas.0.saturating_sub(block.gas.0) } else { 0 };
+            self.plan.missed(index, &trace.stops[stop], Gas(unused));
             self.work.reruns += 1;
         }
         self.work.cpu += std::mem::take(planning);
-        if settled { Ok(()) } else { Err(attempt.overran.map(|gas| Overrun { call, gas })) }
+        if settled { Ok(()) } else { Err(overran.map(|gas| Overrun { call, gas })) }
     }
 
     /// The most calls that the open slow block can settle.

@@ -19,7 +19,7 @@ use std::{
 /// Up to here, running a call again costs little more than resuming it.
 const LIGHT: Gas = Gas(20_000);
 /// The most work that is staked on a likely answer.
-const STAKE_MAX: Gas = Gas(250_000);
+pub(super) const STAKE_MAX: Gas = Gas(250_000);
 
 /// What a call took from the forecast.
 pub(super) struct Read {
@@ -57,26 +57,42 @@ struct Ahead<'a> {
     index: usize,
     planned: Planned,
     acted: bool,
-    /// Whether it takes every read to be as forecast. One that is not makes gas late, as a rule.
-    bold: bool,
+    manner: Manner,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Manner {
+    /// It parks wherever it would have to guess.
+    Sure,
+    Careful,
+    /// It takes every read to be as forecast. One that is not makes gas late, as a rule.
+    Bold,
 }
 
 /// Runs the block's call number `index` as far as is worth it.
 pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
-    let careful = run_once(basis, queued, index, false);
+    let careful = run_once(basis, queued, index, Manner::Careful);
     let Some(Standing::Parked(parked, _)) = &careful.trace.standing else { return careful };
     let parked = *parked.meter();
     if parked.is_late() || parked.left() <= LATE_MAX || !basis.lessons.read().is_wary() {
         return careful;
     }
-    let bold = run_once(basis, queued, index, true);
+    let bold = run_once(basis, queued, index, Manner::Bold);
     let reached = bold.trace.standing.as_ref().map_or(parked, |it| *it.meter());
     if reached.used() > parked.used() + reached.late() + LATE_MAX { bold } else { careful }
 }
 
-fn run_once(basis: Basis, queued: &Queued, index: usize, bold: bool) -> Planned {
+/// The same, but it guesses only if the call is then light.
+pub(super) fn run_restrained(basis: Basis, queued: &Queued, index: usize) -> Planned {
+    let gas_limit = queued.call.gas_limit.min(STAKE_MAX);
+    let brief = Queued { call: Call { gas_limit, ..queued.call.clone() }, ..queued.clone() };
+    let is_light = run_once(basis, &brief, index, Manner::Careful).trace.gas() < STAKE_MAX;
+    run_once(basis, queued, index, if is_light { Manner::Careful } else { Manner::Sure })
+}
+
+fn run_once(basis: Basis, queued: &Queued, index: usize, manner: Manner) -> Planned {
     let planned = Planned::default();
-    let mut ahead = Ahead { basis, queued, index, planned, acted: false, bold };
+    let mut ahead = Ahead { basis, queued, index, planned, acted: false, manner };
     let mut meter = Meter::new(queued.call.gas_limit, queued.call.late_gas_limit);
     let standing = match (basis.snapshot.prepare(queued, &mut meter), &queued.call.target) {
         (Err(revert), _) => ahead.end(Err(revert), meter),
@@ -135,7 +151,6 @@ impl Ahead<'_> {
             | HostCall::UnixTime => {
                 return snapshot.read(program, call, true).map(Response::from);
             }
-            HostCall::Get(ref key) => self.get(StorageKey::new(program, key), meter)?,
             HostCall::Set { ref key, ref value } => {
                 let key = StorageKey::new(program, key);
                 self.planned.bytes += value.as_ref().map_or(0, Bytes::len);
@@ -143,10 +158,16 @@ impl Ahead<'_> {
                 let replaces = snapshot.storage.size_of(&key);
                 (Stop::Set { key, value: value.clone(), replaces }, Reply::Stored.into())
             }
-            HostCall::Cash if !self.acted && (self.bold || !self.is_unsure(program)) => (
-                Stop::CashUnmoved(program),
-                Reply::Cash(snapshot.programs.read().cash(program)).into(),
-            ),
+            _ if self.manner == Manner::Sure => return None,
+            HostCall::Get(ref key) => self.get(StorageKey::new(program, key), meter)?,
+            HostCall::Cash
+                if !self.acted && (self.manner == Manner::Bold || !self.is_unsure(program)) =>
+            {
+                (
+                    Stop::CashUnmoved(program),
+                    Reply::Cash(snapshot.programs.read().cash(program)).into(),
+                )
+            }
             // Any earlier call may trade with any account.
             HostCall::Account(id)
                 if !self.acted && (!self.stakes(meter.used()) || self.index == 0) =>
@@ -182,7 +203,7 @@ impl Ahead<'_> {
 
     /// Whether a wrong guess at a read would lose more than parking there.
     fn stakes(&self, used: Gas) -> bool {
-        used > LIGHT && !self.bold
+        used > LIGHT && self.manner != Manner::Bold
     }
 
     /// The most work to stake on an answer that is likely, but not sure.

@@ -1,5 +1,6 @@
 //! What earlier blocks have taught the planner about programs and accounts.
 
+use super::waste::Waste;
 use crate::{storage::StorageKey, trace::Stop};
 use foldhash::{HashMap, HashSet};
 use kestrel_types::{AccountId, Gas};
@@ -47,6 +48,7 @@ pub(crate) struct Lessons {
     /// Accounts that have withdrawn money, or lacked the margin that a plan assumed.
     shaky: HashSet<AccountId>,
     wary_blocks: u32,
+    pub waste: Waste,
 }
 
 impl Lessons {
@@ -66,6 +68,7 @@ impl Lessons {
     /// Notes that a block has ended.
     pub fn sealed(&mut self) {
         self.wary_blocks = self.wary_blocks.saturating_sub(1);
+        self.waste.sealed();
     }
 
     /// Notes that a call ended a block, by computing more than its plan had.

@@ -9,6 +9,7 @@ mod forecast;
 mod horizon;
 mod lessons;
 mod schedule;
+mod waste;
 
 use crate::{
     Stopwatch,
@@ -21,7 +22,7 @@ use crate::{
 use ahead::Basis;
 use forecast::{Forecast, Verdict};
 use kestrel_exchange::Exchange;
-use kestrel_types::Target;
+use kestrel_types::{Gas, Target};
 use lessons::Lessons;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use schedule::Schedule;
@@ -66,6 +67,7 @@ struct Work {
     schedule: Mutex<Schedule>,
     forecast: RwLock<Forecast>,
     cells: Vec<Mutex<Cell>>,
+    restrained: Vec<bool>,
 }
 
 impl Plan {
@@ -108,19 +110,25 @@ impl Plan {
         self.0.work.get_or_init(|| {
             let mut lessons = self.0.lessons.write();
             let schedule = Schedule::new(&self.calls()[..self.wanted()]);
+            let restrained = lessons.waste.restrain(&self.calls()[..self.wanted()]);
             let trust = schedule.programs().map(|(id, calls)| (id, lessons.trust(id, calls)));
             Work {
                 forecast: RwLock::new(Forecast::new(trust.collect())),
                 schedule: Mutex::new(schedule),
+                restrained,
                 cells: (0..self.wanted()).map(|_| Mutex::default()).collect(),
             }
         })
     }
 
-    /// Learns that a call's plan was wrong at this stop.
-    pub(crate) fn missed(&self, index: usize, stop: &Stop) {
-        if let Target::Program(program) = self.calls()[index].call.target {
-            self.teach(|lessons| lessons.missed(program, stop));
+    /// Learns that a call's plan was wrong at this stop, and had this much gas that the call did not need.
+    pub(crate) fn missed(&self, index: usize, stop: &Stop, unused: Gas) {
+        let queued = &self.calls()[index];
+        if let Target::Program(program) = queued.call.target {
+            self.teach(|lessons| {
+                lessons.missed(program, stop);
+                lessons.waste.note(queued.sender, unused);
+            });
         }
     }
 
@@ -229,8 +237,13 @@ impl Plan {
             self.0.at_head.store(true, Relaxed);
         }
         let started = stopwatch();
+        let run = if work.restrained.get(index) == Some(&true) {
+            ahead::run_restrained
+        } else {
+            ahead::run
+        };
         let mut planned =
-            ahead::run(Basis { snapshot, forecast: &work.forecast, lessons }, &calls[index], index);
+            run(Basis { snapshot, forecast: &work.forecast, lessons }, &calls[index], index);
         planned.took = stopwatch().saturating_sub(started);
 
         let mut schedule = work.schedule.lock();

@@ -151,7 +151,7 @@ impl Schedule {
         while let Some((head, mut planned)) =
             chain.head().and_then(|at| chain.finished.remove_entry(&at))
         {
-            let gas = planned.trace.standing.as_ref().map_or(Gas::ZERO, |at| at.meter().used());
+            let gas = planned.trace.gas();
             let verdict = adopt(head, &mut planned);
             chain.note(verdict);
             if let Verdict::Right { .. } = verdict {
