@@ -142,7 +142,8 @@ impl Recorder {
     /// A history that was begun on other hosts may be a drill, beside a venue that still uses the store.
     /// No venue uses a copy of its store, or the one that goes with this replica's data folder.
     fn claim_for_hosts(&self, store: &Store) -> Result<()> {
-        let (own, birth) = (&self.records.store.hosts, store.birth());
+        let own = &self.records.store.hosts;
+        let birth = store.birth().filter(|_| !own.is_empty());
         let noted = unless_lost(store.read_own(HOSTS))?.unwrap_or_default();
         let noted = String::from_utf8_lossy(&noted);
         let born = noted.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
