@@ -18,7 +18,7 @@ In another history than the backup's, a revocation does not count if it directly
 
 Passing over every key that an abandoned block added would be simpler. But a backup's last entries run again in such blocks, so a real revocation could be lost.
 
-A key that the earlier history itself gave out under the same number, as `grant-owner` does, and then revoked, still revokes the backup's. The records do not say which key it was, and it may well be the same.
+Under rules 4 a revocation [goes by the key itself](revocations-followed-the-number.md).
 
 ## Test
 

@@ -144,6 +144,9 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             Memo::Viewer { account, viewer, .. } => {
                 format!("account {account} removed viewer {viewer}")
             }
+            Memo::Revoked { account, key, .. } => {
+                format!("key {} of account {account} was revoked", key.0)
+            }
             Memo::Ahead { account, key, .. } => {
                 format!("key {} of account {account} has a fast clock", key.0)
             }

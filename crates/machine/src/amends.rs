@@ -1,13 +1,14 @@
 //! What a restore does to accounts, keys, rights and sessions. See `docs/backups.md`.
 
 use crate::forks::CutoffRow;
-use crate::keys::KeyRow;
+use crate::keys::{KeyRow, Keys};
 use crate::{Amended, Machine};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
 /// Holds the number of a key whose public half is not known. Nobody can sign for this address.
-const UNKNOWN_KEY: KeyGrant = KeyGrant { key: PublicKey::Address([0; 20]), role: Role::Reader };
+pub(crate) const UNKNOWN_KEY: KeyGrant =
+    KeyGrant { key: PublicKey::Address([0; 20]), role: Role::Reader };
 
 /// How far the last restore has made amends.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub(crate) struct Known {
 
 impl Known {
     /// The part of later amends that is news, and is about what both histories have.
-    fn news_in(self, amends: &Amends) -> Amends {
+    fn news_in(self, amends: &Amends, keys: &Keys) -> Amends {
         let (mut news, is_shared) = (amends.clone(), |it: AccountId| it.0 < self.accounts);
         news.revoked.retain(|key| is_shared(key.0) && !amends.added.contains(key));
         news.sessions.retain(|it| is_shared(it.0) && !amends.added.contains(&(it.0, it.1)));
@@ -32,7 +33,10 @@ impl Known {
                     Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
                 }
         });
-        if news.revoked.iter().all(|key| key.0 != AccountId::VENUE) {
+        let is_live = |it: &&(_, _)| keys.find(it.0, it.1).is_some_and(|(_, row)| !row.revoked);
+        let mut losers = (news.revoked.iter().map(|key| key.0))
+            .chain(news.barred.iter().filter(is_live).map(|key| key.0));
+        if !losers.any(|it| it == AccountId::VENUE) {
             news.operators.clear();
         }
         news
@@ -64,7 +68,7 @@ impl Machine {
     pub(crate) fn amend_late(&mut self, amends: &Amends) {
         let cutoff = self.keys.cutoff;
         if let Some(known) = cutoff.known.filter(|it| it.to < amends.known_to) {
-            self.make_amends(&known.news_in(amends));
+            self.make_amends(&known.news_in(amends, &self.keys));
             self.cut_off(CutoffRow {
                 known: Some(Known { to: amends.known_to, ..known }),
                 ..cutoff
@@ -90,12 +94,21 @@ impl Machine {
 
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
-        let Amended { reserved, retired, revoked, operators, ops, .. } =
+        let Amended { reserved, retired, revoked, buried, operators, ops, .. } =
             self.roster().amended(amends);
         // A full table gives no number out anyway.
         _ = reserved.into_iter().try_for_each(|_| self.exchange.open_account().map(drop));
+        let dead = |grant| KeyRow { grant, revoked: true, floor: SessionId(0) };
+        for (account, public) in buried {
+            let grant = KeyGrant { key: public, ..UNKNOWN_KEY };
+            let key = self.keys.add_unchecked(account, grant);
+            self.keys.put((account, key), dead(grant));
+            self.tell_memo(Memo::Revoked { account, key, public });
+        }
         for key in retired {
-            self.keys.put(key, KeyRow { grant: UNKNOWN_KEY, revoked: true, floor: SessionId(0) });
+            if self.keys.get(key).is_none() {
+                self.keys.put(key, dead(UNKNOWN_KEY));
+            }
         }
         for key in operators {
             let grant = KeyGrant { key, role: Role::Operator };

@@ -233,6 +233,8 @@ impl Machine {
             self.exchange.forget_oracle(id);
         }
         self.emit(account, Event::KeyRevoked(id));
+        let public = self.keys.get((account, id)).expect("a revoked key stays listed").grant.key;
+        self.tell_memo(Memo::Revoked { account, key: id, public });
     }
 
     pub(crate) fn emit(&mut self, account: AccountId, event: Event) {

@@ -1,6 +1,7 @@
 //! Works out what [`Amends`] change in a state. See `docs/backups.md`.
 
 use crate::Machine;
+use crate::amends::UNKNOWN_KEY;
 use crate::keys::{KeyRef, KeyRow};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use std::ops::Range;
 pub struct Roster {
     pub(crate) rules: Rules,
     accounts: u32,
-    markets: Vec<MarketStatus>,
+    markets: Vec<(String, MarketStatus)>,
     pub(crate) keys: BTreeMap<KeyRef, Listed>,
     /// Those that hold.
     rights: BTreeSet<Right>,
@@ -33,6 +34,8 @@ pub struct Amended {
     pub retired: BTreeSet<(AccountId, KeyId)>,
     /// The keys that lose their rights.
     pub revoked: BTreeSet<(AccountId, KeyId)>,
+    /// The keys that are listed as revoked, so that they cannot be added. They take the first free numbers.
+    pub buried: Vec<(AccountId, PublicKey)>,
     /// The operators that are added.
     pub operators: Vec<PublicKey>,
     /// The accounts that lose their last owner, or their last operator.
@@ -47,6 +50,7 @@ impl Amended {
         self.reserved.is_empty()
             && self.retired.is_empty()
             && self.revoked.is_empty()
+            && self.buried.is_empty()
             && self.operators.is_empty()
             && self.ops.is_empty()
     }
@@ -76,23 +80,45 @@ impl Roster {
         live.map(|(key, it)| (key, it.grant.key))
     }
 
+    fn by_public(&self) -> BTreeMap<(AccountId, PublicKey), (KeyRef, &Listed)> {
+        self.keys.iter().map(|(key, it)| ((key.0, it.grant.key), (*key, it))).collect()
+    }
+
     /// What any other state of the same venue has to tell this one. Numbers are never given back, and
     /// neither is a key.
     pub fn learn_numbers_from(&self, other: &Self, now: Millis) -> Amends {
         let (accounts, markets) = (other.accounts, other.markets.len() as u32);
         let mut amends = Amends { accounts, markets, ..Amends::default() };
+        let by_public = self.by_public();
         for (&key, theirs) in &other.keys {
-            match self.keys.get(&key) {
-                None => _ = amends.added.insert(key),
-                Some(own) if own.grant != theirs.grant => {}
-                Some(own) => {
-                    amends.revoked.extend((own.is_live && !theirs.is_live).then_some(key));
-                    amends.note_session(key.0, key.1, theirs.highest_session, now);
-                }
+            if self.keys.get(&key).is_none_or(|own| own.grant != theirs.grant) {
+                amends.added.insert(key);
+            }
+            let (account, public) = (key.0, theirs.grant.key);
+            let own = by_public.get(&(account, public));
+            let is_real = public != UNKNOWN_KEY.key && !public.is_nobodys();
+            if is_real && !theirs.is_live && own.is_none_or(|it| it.1.is_live) {
+                amends.barred.insert((account, public));
+            }
+            if let Some(((_, id), _)) = own {
+                amends.note_session(account, *id, theirs.highest_session, now);
             }
         }
         amends.added.retain(|key| key.0.0 < self.accounts);
         amends
+    }
+
+    /// The series of which a state that should come from this one has given a number to another. Only a
+    /// log's last entries, which the cluster has replaced, can have that effect.
+    pub fn disputes_with(&self, later: &Self) -> impl Iterator<Item = Series> {
+        let of_keys = self.keys.iter().filter_map(|(key @ &(account, id), own)| {
+            let theirs = later.keys.get(key).map(|it| it.grant);
+            let is_first = id == KeyId(0) && account.0 < later.accounts;
+            let series = if is_first { Series::Accounts } else { Series::Keys(account) };
+            (theirs != Some(own.grant) && (is_first || theirs.is_some())).then_some(series)
+        });
+        let differ = self.markets.iter().zip(&later.markets).any(|(own, theirs)| own.0 != theirs.0);
+        of_keys.chain(differ.then_some(Series::Markets))
     }
 
     /// What a state that comes from this one adds to what is `known` of rights. Any other may never have
@@ -103,7 +129,7 @@ impl Roster {
         amends.rights.extend(given_back.map(|it| (it.0, at, true)));
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
         // Records end earlier, and may have a halt without its end.
-        for (market, status) in (0..).map(MarketId).zip(&later.markets) {
+        for (market, (_, status)) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);
         }
         amends
@@ -120,10 +146,22 @@ impl Roster {
         }
         let is_live = |key: &&KeyRef| self.keys.get(key).is_some_and(|it| it.is_live);
         amended.revoked.extend(amends.revoked.iter().filter(is_live));
+        let by_public = self.by_public();
+        for barred @ (account, _) in &amends.barred {
+            match by_public.get(barred) {
+                Some((key, listed)) => amended.revoked.extend(listed.is_live.then_some(key)),
+                None if account.0 < accounts && self.rules.amends_restores() => {
+                    amended.buried.push(*barred);
+                }
+                None => {}
+            }
+        }
 
         // A file that only names more operators may name keys that are meant for controls alone.
         let venue = AccountId::VENUE;
-        let is_new = |key: &PublicKey| self.of(venue).all(|(_, it)| it.grant.key != *key);
+        let is_new = |key: &PublicKey| {
+            !by_public.contains_key(&(venue, *key)) && !amends.barred.contains(&(venue, *key))
+        };
         let new = Vec::from_iter(amends.operators.iter().copied().filter(is_new));
         let dropped = self.managers(venue).filter(|(_, key)| !amends.operators.contains(key));
         let dropped = Vec::from_iter(dropped.map(|(key, _)| key));
@@ -181,7 +219,7 @@ impl Machine {
         Roster {
             rules: self.rules(),
             accounts,
-            markets: markets.iter().map(|it| it.status).collect(),
+            markets: markets.iter().map(|it| (it.spec.name.clone(), it.status)).collect(),
             keys: self.keys.iter().map(listed).collect(),
             rights,
         }

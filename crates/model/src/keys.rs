@@ -215,14 +215,27 @@ impl Keys {
         self.0.get(&who).into_iter().flatten().any(|it| it.grant.key == key)
     }
 
+    pub fn number_of(&self, who: AccountId, key: PublicKey) -> Option<KeyId> {
+        self.0.get(&who)?.iter().position(|it| it.grant.key == key).map(|at| KeyId(at as u32))
+    }
+
+    pub fn memo_of_revoking(&self, who: AccountId, id: KeyId) -> Event {
+        let public = self.0[&who][id.0 as usize].grant.key;
+        Event::Memo(Memo::Revoked { account: who, key: id, public }.into())
+    }
+
+    pub fn has_any(&self, who: AccountId) -> bool {
+        self.0.contains_key(&who)
+    }
+
     /// Revokes a key without any check, and says whether it was live.
     pub fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
         self.get(who, id).is_some_and(|key| !std::mem::replace(&mut key.revoked, true))
     }
 
-    /// Makes sure that no new key of an account that has any gets this number, or a lower one.
+    /// Makes sure that no new key of an account gets this number, or a lower one.
     pub fn use_up_to(&mut self, who: AccountId, id: KeyId) {
-        while self.0.contains_key(&who) && self.get(who, id).is_none() {
+        while self.get(who, id).is_none() {
             let nobody = KeyGrant { key: PublicKey::Address([0; 20]), role: Role::Reader };
             let next = self.grant(who, nobody);
             self.strike(who, next);

@@ -258,6 +258,7 @@ impl Model {
                     exchange.forget_oracle(*key);
                 }
                 exchange.tell(who, Event::KeyRevoked(*key));
+                exchange.tell(AccountId::VENUE, self.keys.memo_of_revoking(who, *key));
             }
             Op::SetPrices(prices) => {
                 exchange.oracle_keys = self.keys.oracles();

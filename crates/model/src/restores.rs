@@ -46,7 +46,10 @@ impl Model {
             Right::Run(who) | Right::OwnLimits(who) => was_there(who),
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         });
-        amends.operators.retain(|_| amends.revoked.iter().any(|it| it.0 == AccountId::VENUE));
+        let (venue, live) = (AccountId::VENUE, self.keys.live(AccountId::VENUE));
+        let loses_a_key = amends.revoked.iter().any(|it| it.0 == venue)
+            || live.iter().any(|(_, it)| amends.barred.contains(&(venue, it.key)));
+        amends.operators.retain(|_| loses_a_key);
         self.make_amends(&amends);
     }
 
@@ -70,10 +73,19 @@ impl Model {
         while (exchange.account_ids().len() as u32) < known + amends.unnumbered {
             exchange.open_account();
         }
-        amends.added.iter().for_each(|(who, id)| self.keys.use_up_to(*who, *id));
-
-        let mut revoked = amends.revoked.clone();
+        let (mut added, mut revoked) = (amends.added.clone(), amends.revoked.clone());
+        added.retain(|(who, _)| self.keys.has_any(*who));
         revoked.retain(|(who, id)| self.keys.get(*who, *id).is_some());
+        for &(who, key) in &amends.barred {
+            if let Some(id) = self.keys.number_of(who, key) {
+                revoked.insert((who, id));
+            } else if exchange.account_ids().contains(&who) {
+                let id = self.keys.grant(who, KeyGrant { key, role: Role::Reader });
+                self.keys.strike(who, id);
+                exchange.tell(venue, self.keys.memo_of_revoking(who, id));
+            }
+        }
+        added.iter().for_each(|(who, id)| self.keys.use_up_to(*who, *id));
         let mut operators = self.keys.live(venue);
         operators.retain(|(_, key)| key.role == Role::Operator);
         let is_unlisted = |(_, key): &&(KeyId, KeyGrant)| !amends.operators.contains(&key.key);
@@ -93,6 +105,7 @@ impl Model {
                     exchange.forget_oracle(id);
                 }
                 exchange.tell(who, Event::KeyRevoked(id));
+                exchange.tell(venue, self.keys.memo_of_revoking(who, id));
             }
         }
         let lost = Vec::from_iter(amends.rights.iter().filter(|it| !it.2).map(|it| it.0));

@@ -62,6 +62,7 @@ pub(crate) fn for_restore(
         if comes_from(state, (restored, after)) {
             let rights = own.learn_rights_from((&state.roster, (history, end)), &found.amends);
             found.amends.merge(rights);
+            found.amends.draws.extend(own.disputes_with(&state.roster).map(Draw::first));
             known_to = known_to.max(end);
         } else {
             found.amends.known_to = found.amends.known_to.max((history, BlockId::default()));

@@ -236,6 +236,13 @@ impl RestoreArgs {
             }
         }
         sequel.amends = amending::for_restore((restored, origin.block()), found, &later)?;
+        for request in sequel.left_out(Arc::new(RealDisk::read_only(&self.data)))? {
+            remark!(
+                "a request of account {} among the last entries is left out, since the venue gave its \
+                 number of an account, a market or a key to another. That number stays taken too",
+                request.account
+            );
+        }
         Ok(match sequel == Sequel::default() {
             true => Standing::Restored(origin),
             false => Standing::Amending(origin, sequel),

@@ -8,7 +8,7 @@ use crate::table::TableFile;
 use anyhow::Result;
 use kestrel_archive::Blocks;
 use kestrel_types::*;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 const SUMMARY: &str = "_amends";
 
@@ -24,6 +24,8 @@ pub struct Abandoned {
     placeholders: HashSet<(HistoryId, MarketId)>,
     /// The key that was last seen added, and where.
     last_added: Option<(Moment, AccountId, KeyId)>,
+    /// The keys that each history revoked, and whether a memo has named their public halves.
+    revoked: HashMap<(HistoryId, AccountId, KeyId), bool>,
     /// What they tell.
     pub amends: Amends,
     /// If set, only histories before this one count.
@@ -45,6 +47,7 @@ impl Abandoned {
             read,
             placeholders,
             last_added,
+            revoked: HashMap::new(),
             amends,
             before,
             settings,
@@ -58,8 +61,11 @@ impl Abandoned {
         let mut fruitless = 0;
         while fruitless < 2 {
             let known = self.read.len();
-            self.read_listed(store)?;
-            store.cold.iter().try_for_each(|cold| self.read_listed(&cold.store))?;
+            let mut stores = [store].into_iter().chain(store.cold.as_ref().map(|it| &it.store));
+            let outcome = stores.try_for_each(|store| self.read_listed(store));
+            let unnamed = self.revoked.iter().filter(|(_, is_named)| !**is_named);
+            self.amends.revoked = unnamed.map(|((_, account, key), _)| (*account, *key)).collect();
+            outcome?;
             fruitless = if self.read.len() == known { fruitless + 1 } else { 0 };
         }
         Ok(())
@@ -122,9 +128,23 @@ impl Abandoned {
             if !self.is_of_a_placeholder(&event, account, at) {
                 self.amends.note_event((account, at), &event, self.now);
                 self.settings.extend(setting(&event));
+                self.note_revocation(&event, (at.0, account));
+            }
+            if at.0 == self.lineage.history() {
+                self.amends.draws.extend(draw(&event, account, cells)?);
             }
         }
         Ok(())
+    }
+
+    fn note_revocation(&mut self, event: &Event, (history, account): (HistoryId, AccountId)) {
+        match event {
+            Event::KeyRevoked(key) => _ = self.revoked.entry((history, account, *key)).or_default(),
+            Event::Memo(memo) if let Memo::Revoked { account, key, .. } = **memo => {
+                self.revoked.insert((history, account, key), true);
+            }
+            _ => {}
+        }
     }
 
     /// An earlier restore used numbers up. A later backup has the real market or key of such a number,
@@ -154,6 +174,18 @@ impl Abandoned {
             _ => false,
         }
     }
+}
+
+fn draw(event: &Event, account: AccountId, cells: &Cells) -> Result<Option<Draw>> {
+    let (RecordPlace { block, update, .. }, request) = (cells.place()?, cells.request()?);
+    let series = match event {
+        // Any call may have been a deployment.
+        Event::Receipt(it) => return Ok(it.outcome.is_ok().then(|| Draw::last(Series::Accounts))),
+        Event::KeyAdded(_) => request.map(|_| Series::Keys(account)),
+        Event::Administered(admin) => Series::of_action(admin),
+        _ => None,
+    };
+    Ok(series.map(|series| Draw { series, block: block.number, update, request }))
 }
 
 fn setting(event: &Event) -> Option<String> {

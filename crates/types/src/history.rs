@@ -5,8 +5,10 @@
 //! bare number tells which history it belongs to.
 
 mod amends;
+mod draws;
 
 pub use amends::{Amends, Memo, Moment, Right};
+pub use draws::{Draw, Series};
 
 use crate::{NodeId, PublicKey, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};

@@ -145,6 +145,10 @@ fn a_restore_that_makes_amends() {
             unnumbered: seed as u32 % 2,
             added: [(account, KeyId(6))].into(),
             revoked: [(account, KeyId(0)), (venue, KeyId(seed as u32 % 8 + 1))].into(),
+            barred: (0..9)
+                .map(|n| (AccountId(n), script::key((seed as u8 + 2 * n as u8) % 9 + 1)))
+                .collect(),
+            draws: [].into(),
             sessions: [(AccountId(4), KeyId(0), SessionId(floor + 2))].into(),
             operators: [script::key(u8::from(seed % 9 == 8)), script::key(250)].into(),
         };
@@ -163,6 +167,7 @@ fn a_restore_that_makes_amends() {
             let mut late = Amends { known_to: at(block), rights: rights(block), ..amends.clone() };
             late.revoked.extend([1, 6].map(|key| (account, KeyId(key))));
             late.revoked.insert((AccountId(seed as u32), KeyId(0)));
+            late.barred.insert((AccountId(seed as u32 % 5), script::key(251)));
             late.markets += 1;
             steps.insert(place, Step::Addendum(late.into()));
         }

@@ -29,6 +29,7 @@ pub(crate) fn addendum(
         }
         std::thread::sleep(REREAD_AFTER);
     }
+    found.amends.draws.clear();
     (found.amends.known_to != Moment::default()).then(|| {
         _ = found.keep_summary(store, fork.history);
         found.amends

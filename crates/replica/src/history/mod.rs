@@ -5,6 +5,7 @@
 //! caller owns the links, and says where the files are.
 
 mod beginning;
+mod contest;
 mod founding;
 mod outline;
 mod tickets;

@@ -33,6 +33,8 @@ pub enum Memo {
     Viewer { account: AccountId, viewer: AccountId, sees: bool },
     /// A key has a session that lies ahead of the venue's time. It may have more, up to `until`.
     Ahead { account: AccountId, key: KeyId, until: SessionId },
+    /// A key was revoked. In another history it may have another number, and another key this one.
+    Revoked { account: AccountId, key: KeyId, public: PublicKey },
 }
 
 /// What is known to have happened after the place where a history begins, and must not be undone.
@@ -48,8 +50,12 @@ pub struct Amends {
     pub markets: u32,
     /// Keys that were added. No other key gets their numbers.
     pub added: BTreeSet<(AccountId, KeyId)>,
-    /// Keys that were revoked.
+    /// Keys that were revoked, of which only the number is known.
     pub revoked: BTreeSet<(AccountId, KeyId)>,
+    /// The others. Their accounts lose them, and can never add them.
+    pub barred: BTreeSet<(AccountId, PublicKey)>,
+    /// Who drew numbers after the last block that the restored log is sure of. It is not logged.
+    pub draws: BTreeSet<Draw>,
     /// When each right last changed, and whether it held afterwards.
     pub rights: BTreeSet<(Right, Moment, bool)>,
     /// Sessions that ran ahead of their time, so that the time of the restore does not shut them out.
@@ -70,6 +76,8 @@ impl Amends {
         self.markets = self.markets.max(other.markets);
         self.added.extend(other.added);
         self.revoked.extend(other.revoked);
+        self.barred.extend(other.barred);
+        self.draws.extend(other.draws);
         self.operators.extend(other.operators);
         other.rights.into_iter().for_each(|(right, at, holds)| self.note_right(right, at, holds));
         other.sessions.into_iter().for_each(|(who, key, id)| self.keep_highest(who, key, id));
@@ -85,11 +93,11 @@ impl Amends {
         self.markets = self.markets.max(u32::from(market.0) + 1);
     }
 
-    /// Notes an event of an account. Those of one block must come in their order.
+    /// Notes an event of an account. Those of one block must come in their order. A revocation
+    /// counts by its memo.
     pub fn note_event(&mut self, (account, at): (AccountId, Moment), event: &Event, now: Millis) {
         match *event {
             Event::KeyAdded(key) => _ = self.added.insert((account, key)),
-            Event::KeyRevoked(key) => _ = self.revoked.insert((account, key)),
             Event::Receipt(ref receipt) if receipt.outcome.is_ok() => {
                 receipt.program.into_iter().for_each(|it| self.note_account(it));
             }
@@ -99,6 +107,7 @@ impl Amends {
                     self.note_right(Right::View { account, viewer }, at, sees);
                 }
                 Memo::Ahead { account, key, until } => self.note_session(account, key, until, now),
+                Memo::Revoked { account, public, .. } => _ = self.barred.insert((account, public)),
             },
             _ => {}
         }
@@ -160,6 +169,7 @@ impl Amends {
         [self.accounts, self.unnumbered, self.markets] == [0; 3]
             && self.added.is_empty()
             && self.revoked.is_empty()
+            && self.barred.is_empty()
             && self.rights.is_empty()
     }
 }

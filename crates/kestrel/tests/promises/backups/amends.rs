@@ -31,10 +31,10 @@ impl Site {
             (self.venue.cluster.records_dir(NodeId(id)), self.venue.cluster.config().id);
         let place = kestrel_records::Location::Folder(folder);
         let store = kestrel_records::Store::new(&place, &hex::encode(venue)).unwrap();
-        let records = kestrel_records::Records::new(store, Lineage::default());
         let wanted = BlockId { number: block, lane: Lane::Fast };
         until("the records", async || {
-            records.list().ok().filter(|()| records.covered().contains(&wanted))
+            let records = kestrel_records::Records::of_latest_history(store.clone());
+            records.ok().filter(|it| it.covered().contains(&wanted))
         })
         .await;
     }

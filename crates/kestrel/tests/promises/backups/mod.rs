@@ -3,6 +3,7 @@
 mod amends;
 mod cursors;
 mod feeder;
+mod numbers;
 mod observers;
 mod records;
 mod replicas;

@@ -17,7 +17,7 @@ impl Site {
         Self::with(options).await
     }
 
-    fn operator(&self) -> KeyFile {
+    pub(super) fn operator(&self) -> KeyFile {
         KeyFile::load(&self.venue.cluster.config().operator_key()).unwrap()
     }
 
@@ -37,7 +37,7 @@ impl Site {
         self.replace_key(&self.keys[1], Role::Owner).await;
     }
 
-    async fn await_a_restored_historys_records(&self) {
+    pub(super) async fn await_a_restored_historys_records(&self) {
         let store = self.venue.cluster.records_dir(NodeId(1));
         let store = store.join(hex::encode(self.venue.cluster.config().id));
         let has_recorded = |folder: PathBuf| {
@@ -220,27 +220,6 @@ async fn a_key_whose_number_an_earlier_restore_used_up_works_after_a_later_backu
     assert!(site.is_let_in(&bot, Op::Withdraw(Atoms(1).into())).await);
 }
 
-/// Has a stopped leader's log go on up to a block, as if it had closed those for nobody.
-fn close_blocks_alone(folder: &Path, id: u64, last: BlockNumber) {
-    use kestrel_log::*;
-    let disk = std::sync::Arc::new(kestrel_disk::RealDisk::new(folder).unwrap());
-    let witness = Witness::on(std::sync::Arc::new(kestrel_disk::SimDisk::new(0)));
-    let (mut log, found) = Log::open(disk, witness, Options::new(NodeId(id), 1)).unwrap();
-    let (mut at, mut entries) = (found.base, Vec::new());
-    found.entries.iter().for_each(|it| at.advance(it));
-    while at.cursor.block < last {
-        let Cursor { block, time, settling, .. } = at.cursor;
-        let entry = match settling {
-            Some((boundary, calls)) => Entry::Seal { boundary, calls },
-            None => Entry::Close { block: BlockNumber(block.0 + 1), time: time + Millis(BLOCK_MS) },
-        };
-        let entry = LogEntry { index: at.index + 1, term: at.term, body: Body::Venue(entry) };
-        at.advance(&entry);
-        entries.push(entry);
-    }
-    log.write(&[Write { entries, state: found.state, ..Write::default() }]).unwrap();
-}
-
 /// The old leader closes blocks that reach nobody, and the halt gets the number of one of them.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
@@ -257,7 +236,7 @@ async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
     site.shelve(&others, "old");
 
     let old = site.path(&format!("old-{leader}"));
-    close_blocks_alone(&old, leader, after_the_halt);
+    numbers::log_alone((&old, leader), &[], after_the_halt);
     site.restore(&[others[0]], "backup", &["--abandoned", text(&old)]).await;
     site.restore(&[&others[1..], &[leader]].concat(), "backup", &[]).await;
     site.serving(&ALL).await;
