@@ -7,7 +7,6 @@ use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume};
 use crate::recorder::OWNER;
 use crate::store::{Store, unless_lost};
-use crate::table::TableFile;
 use anyhow::{Result, bail, ensure};
 use kestrel_types::{BLOCK_MS, Lineage, Millis};
 use std::sync::atomic::Ordering::Relaxed;
@@ -76,7 +75,7 @@ impl Cold {
         }
         let must_read_back = !matches!(next, Some(Step::Copy(_)));
         let is_there = match must_read_back {
-            true => self.has_intact(&name)?,
+            true => self.store.has_intact(&name)?,
             false => self.store.has(&name)?,
         };
         if !is_there {
@@ -85,7 +84,7 @@ impl Cold {
                 return Ok(false);
             }
             self.store.replace(&name, store.read_own(&name)?)?;
-            ensure!(!must_read_back || self.has_intact(&name)?, "it damages {name}");
+            ensure!(!must_read_back || self.store.has_intact(&name)?, "it damages {name}");
         }
         // The copy may have gone under a mount point.
         self.check(records)?;
@@ -100,11 +99,6 @@ impl Cold {
             }
         });
         Ok(true)
-    }
-
-    fn has_intact(&self, name: &str) -> Result<bool> {
-        let verify = || TableFile::open(&self.store, name.into())?.verify();
-        Ok(self.store.has_durably(name)? && unless_lost(verify())?.is_some())
     }
 
     fn next(&self, catalog: &Catalog, lineage: &Lineage, is_short_of_room: bool) -> Option<Step> {

@@ -278,6 +278,7 @@ impl Recorder {
         let part = block.filter(|_| now >= at).and_then(|it| self.part_around(it, &self.listed()));
         let Some(part) = part else { return Ok(false) };
         self.look_again = (part.first, now + LOOK_AGAIN_EVERY);
+        self.records.store.revive(&part.name())?;
         let is_found = self.find(part, source)? || self.find_cold(part);
         self.look_again.1 = if is_found { now } else { self.look_again.1 };
         Ok(is_found)
@@ -286,7 +287,7 @@ impl Recorder {
     fn find_cold(&self, part: Part) -> bool {
         let is_sound = self.records.cold_failure.lock().is_none();
         let cold = self.records.store.cold.as_ref().filter(|_| is_sound);
-        let is_there = cold.is_some_and(|it| it.store.has_durably(&part.name()).unwrap_or(false));
+        let is_there = cold.is_some_and(|it| it.store.has_intact(&part.name()).unwrap_or(false));
         if is_there {
             self.records.change(|catalog, lineage| catalog.add_name(&part.name(), true, lineage));
         }
@@ -424,7 +425,7 @@ impl Recorder {
             let Some(again) = make(part, source)? else { return Ok(false) };
             if again == file {
                 tracing::error!(name, "replacing a file of the records that has other rows");
-                store.set_aside(&name)?;
+                store.rename(&name, &crate::store::hidden(&name, "wrong"))?;
                 store.create(&name, again.clone())?;
             }
             file = again;

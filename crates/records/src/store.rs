@@ -240,12 +240,26 @@ impl Store {
         Ok(())
     }
 
-    /// Frees a damaged file's name, and keeps its bytes.
+    /// Frees a damaged file's name, and keeps its bytes. One in the cheaper store stays until its
+    /// replacement moves there: it may be the only copy, and other replicas may be able to read it.
     pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
-        match (unless_lost(self.rename(name, &hidden(name, "damaged")))?, &self.cold) {
-            (None, Some(cold)) => cold.store.set_aside(name),
-            _ => Ok(()),
+        unless_lost(self.rename(name, &hidden(name, DAMAGED))).map(drop)
+    }
+
+    /// Gives a file that was set aside its name back if it is sound, since errors in reading may pass.
+    pub(crate) fn revive(&self, name: &str) -> Result<()> {
+        let aside = hidden(name, DAMAGED);
+        if self.has_intact(&aside)? && !self.has(name)? {
+            tracing::warn!(name, "a file of the records that seemed damaged is sound");
+            unless_lost(self.rename(&aside, name))?;
         }
+        Ok(())
+    }
+
+    /// Whether a file is there to stay, and passes its checksums.
+    pub(crate) fn has_intact(&self, name: &str) -> Result<bool> {
+        let verify = || TableFile::open(self, name.into())?.verify();
+        Ok(self.has_durably(name)? && unless_lost(verify())?.is_some())
     }
 
     /// Frees the name of a file of another run, and gives the one that its bytes have now.
@@ -288,6 +302,7 @@ impl Store {
     }
 }
 
+const DAMAGED: &str = "damaged";
 const FOREIGN: &str = "foreign-";
 
 /// Whether a file is one that was [disowned](Store::disown).

@@ -65,7 +65,9 @@ impl Recorder {
         let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
         if let Some(part) = partial.filter(|it| source.confirmed.gaps(&it.blocks()).count() == 0) {
             self.records.change(|catalog, lineage| catalog.remove(part, lineage));
-            self.records.store.set_aside(&part.name())?;
+            let store = &self.records.store;
+            store.set_aside(&part.name())?;
+            store.cold.iter().try_for_each(|cold| cold.store.set_aside(&part.name()))?;
         }
         Ok(())
     }

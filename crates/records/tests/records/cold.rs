@@ -3,7 +3,7 @@
 use crate::{SECOND_PART, all_of, fast, original, venue::*};
 use kestrel_records::Cold;
 use kestrel_types::*;
-use std::path::Path;
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
 use tempfile::tempdir;
 
 /// A replica that keeps 200 blocks in its own folder.
@@ -115,4 +115,32 @@ fn no_file_moves_to_its_own_folder() {
     run(&mut [&mut mover], 0..1);
     assert_eq!(rows_in_sight(folder.path()), venue.rows);
     assert!(mover.recorder.stock(&mover.source(&[]), <_>::default()).cold_failure.is_some());
+}
+
+#[test]
+fn a_file_that_cannot_be_read_for_a_while_keeps_its_name_in_the_cheaper_store_and_comes_back() {
+    let (venue, folders) = (Venue::new(1).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let [own, cold] = folders.each_ref().map(|it| it.path());
+    run(&mut [&mut replica(1, own, cold, &original()).archiving(&venue.blocks)], 0..10);
+    let mut aged = replica(1, own, cold, &original()).archiving(venue.blocks.last());
+    run(&mut [&mut aged], 10..20);
+    let whole = aged.safe();
+
+    // That is how errors in reading look. The second file is its own, and the cheaper store lacks it.
+    let recent = "venue/history-0/000000/000000000401-000000000500.parquet";
+    std::fs::remove_file(cold.join(recent)).unwrap();
+    let spoilt = [cold.join(SECOND_PART), own.join(recent)].map(|path| {
+        let (sound, file) = (std::fs::read(&path).unwrap(), File::options().write(true).open(path));
+        let file = file.unwrap();
+        file.write_all_at(&vec![0xa5; sound.len()], 0).unwrap();
+        (file, sound)
+    });
+    run(&mut [&mut aged], 20..40);
+    assert!(![150, 450].iter().any(|it| aged.safe().contains(&fast(*it))));
+    assert!(cold.join(SECOND_PART).exists(), "other replicas may be able to read it");
+
+    spoilt.iter().for_each(|(file, sound)| file.write_all_at(sound, 0).unwrap());
+    run(&mut [&mut aged], 40..60);
+    assert_eq!(aged.safe(), whole);
+    assert_eq!(aged.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
 }
