@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x3e3b4098608c6c6b186e2e5e2e496926;
+    const OPEN: u128 = 0x28405048e93a0345923543f5eca6a9b5;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
