@@ -17,6 +17,12 @@ Options that lost:
 - Settling when the leaver asks gives it a free option on the manager's later trades. So the first call with a price settles all.
 - A list of leavers has a bound, which crumbs can fill. One rate for each doubt needs none.
 
+**A second attempt failed.** It closed the leaver's part of the open markets, paid it less the whole value of its part of the halted position, and left it shares for that. A holder of half of
+a vault with 100,000 open and 5,000 halted got 47,500 of its 50,000. But those shares own the whole vault, so those who stay bear most of the halted position. In a vault that was long one market and short
+the halted one, the leaver got nothing and the hedge was broken: a rise of 20% in both cost the other holder 5,000. It was undone.
+
+An exact claim on the halted lots was not built. Every price of a share would need that market's mark, which `Measure` does not give, and the lots would still have to be closed for the leaver alone afterwards.
+
 **Test.** `a_halt_keeps_no_holder_from_the_idle_money_and_moves_none_between_holders`, `shares_that_were_paid_ahead_share_in_no_risk_that_is_taken_later`.
 `tests/known/halt_blocks_vault_redemptions.py` shows the rest.
 

@@ -14,6 +14,19 @@ A fixed 2% lost: with honest bids 3% under the mark, suppliers would lose the wh
 a second account defeats it, and a program cannot see who bids. Widening by the caller's part of the pool lost, since a pool of small
 suppliers could never sell.
 
+**A second attempt failed.** The fixed 2% was then built, so that the pool keeps whatever the book will not buy nearer the mark. The loan was 49,000 on a vault 2.9 times long, short
+after a gap, with one bidder and a call of `Enforce` every ten minutes. A walk moves the mark 1.5% of its first price up or down at each step, and its figure is the mean of 100 seeds.
+
+| Bids under the mark | Price | Suppliers lose today | With a fixed 2% | Walks that lose over 40,000 |
+|---|---|---|---|---|
+| 3% | Slides | 16,860 | 49,000 | |
+| 3% | Walks | 11,267 | 11,753 | 0, against 23 |
+| 4.5% | Slides | 20,340 | 49,000 | |
+| 4.5% | Walks | 14,471 | 26,240 | 0, against 46 |
+
+The bidder at 4.5% then gains nothing, but suppliers lose more than it took, since the vault runs out of margin. It was undone. No rule can do both: a defaulter's second
+account and an honest maker leave the same book, so whatever sells to the one sells to the other.
+
 **Test.** `makers_get_time_to_outbid_a_defaulter`, `a_sale_goes_further_at_once_by_what_waiting_has_cost`,
 `a_defaulter_that_bids_alone_waits_for_each_percent_and_takes_nothing_that_was_counted`. `tests/known/lone_defaulter_buys_its_pledge_cheaply.py` shows the rest.
 

@@ -7,7 +7,7 @@ With a smaller position the sale goes through, and what it leaves behind goes to
 
 **Cause.** The pledge's part of that position cannot be closed, so somebody must go on holding it.
 
-**Open.** These were worked through, and none was built.
+**Open.** Somebody has to take on what nobody bids for.
 
 | Who holds it | Why not |
 |---|---|
@@ -16,5 +16,14 @@ With a smaller position the sale goes through, and what it leaves behind goes to
 | The same, but only from what the borrower can spare | Suppliers give nothing away, but anything above a speck then stops the sale of a short loan |
 | The pool, or whoever enforces | It needs margin. Bidding for the position does the same already |
 | The pledge, as a second class of shares | It is the one whole fix. Every price of a share, and `Unwind` itself, would have to leave those lots out for as long as nobody bids |
+
+Two were built for the case above, and undone. Unsold, the supplier's 1,000,000 counts as 994,149, and the other holder has 52,000, or 39,500 if the stuck position then halves.
+
+| Attempt | Recovered | Supplier | Other holder, and after that fall |
+|---|---|---|---|
+| The other holders take it for 5% under the mark | 49,001 | 1,000,000 | 53,250, and 28,250 |
+| They are paid its whole value, whatever that costs | 27,000 | 978,000 | 77,000, and 52,000 |
+
+The first makes a holder pay for a stranger's loan, and the second gives a manager's friend 25,000 of the pledge. The second class of shares was not built.
 
 **Test.** `tests/known/managers_position_holds_up_its_sale.py` shows it.

@@ -19,6 +19,10 @@ boundary waits, or the call slips and starts again for ever with the whole queue
 Only a call that kept its first boundary would escape all three, and that changes what programs read and what a checkpoint holds.
 `long_call_holds_up_matching` in `tests/known` shows a wait of 1.0 s, with five replicas on one core.
 
+Letting the call slip instead was built too, by owing no window. With that script's venue, three long calls and a light one behind them, the longest wait
+fell from 0.75 s to 0.28 s. But none of the four settled in 30 s, where all had. One account could so stop every program for good, and it was undone. A lower limit
+on gas only moves the fault to a slower host, and breaks programs that use today's.
+
 **Test.** `an_owed_call_that_is_being_planned_in_haste_is_waited_for_and_not_run_again`. The priority itself shows only
 on real processes.
 
