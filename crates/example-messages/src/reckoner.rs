@@ -37,5 +37,7 @@ messages! {
         Look(u16),
         /// Another: it reads the program's cash plainly.
         Cash,
+        /// A field that gets the number, and then a plain 7 if that is positive.
+        Put(u16),
     }
 }

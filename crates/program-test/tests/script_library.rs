@@ -48,7 +48,9 @@ fn take(step: &Step, list: &[i128], pair: &mut (i128, i128)) -> Option<i128> {
         }
         Step::Rarely(a) => at(a).checked_mul(1 + i128::from(at(a) > 0)),
         Step::Require(a) => (at(a) > 0).then_some(at(a)),
-        Step::TryTake(_) | Step::Look(_) | Step::Cash => unreachable!("they are never drawn"),
+        Step::TryTake(_) | Step::Look(_) | Step::Cash | Step::Put(_) => {
+            unreachable!("they are never drawn")
+        }
     }
 }
 
@@ -119,6 +121,15 @@ fn a_step_that_cannot_be_noted_down_says_so() {
             "{outcome:?}"
         );
         assert!(reckoner.run(&[1], &[mistake], false).outcome.is_ok());
+    }
+}
+
+#[test]
+fn a_plain_integer_is_put_in_its_turn_and_only_if_its_branch_is_taken() {
+    let mut reckoner = Reckoner::new();
+    for scripted in [true, false] {
+        let put = |it| output::<i128>(&reckoner.run(&[it], &[Step::Put(0)], scripted));
+        assert_eq!([0, -3, 5].map(put), [0, -3, 7]);
     }
 }
 

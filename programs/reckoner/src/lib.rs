@@ -56,6 +56,11 @@ fn take(context: &Context, step: &Step, list: &[Num]) -> Num {
             at(a)
         }
         Step::TryTake(a) => script::try_take(context.sender, at(a)).select(1, 0),
+        Step::Put(a) => {
+            let field = Bytes::from([at(a).i64()]);
+            script::when(at(a).above(0), || field.put(0, 7u64.into()));
+            field.signed_at(0, 8)
+        }
         Step::Look(a) => at(a).get().into(),
         Step::Cash => read::cash().into(),
     }

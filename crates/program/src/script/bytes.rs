@@ -80,9 +80,19 @@ impl Bytes {
         copy
     }
 
-    /// Fills in one field, which nothing may have read.
+    /// Fills in one field, which nothing may have read. It is a step, so a branch can skip it.
     #[inline(always)]
     pub fn put(self, offset: usize, Field { source, bytes }: Field) {
+        let source = match source {
+            Source::Known(value) => Source::Later(value.into(), Code::Store),
+            later => later,
+        };
+        self.fill(offset, Field { source, bytes });
+    }
+
+    /// The same in new bytes, where a plain integer needs no step.
+    #[inline(always)]
+    pub(super) fn fill(self, offset: usize, Field { source, bytes }: Field) {
         let to = self.part(offset, bytes);
         match (source, bytes) {
             (Source::Known(value), 1) => builder().write(to, value as u8),
@@ -151,7 +161,7 @@ impl<const N: usize> From<[Field; N]> for Bytes {
         let bytes = Self::zeroed(fields.iter().map(|field| field.bytes as usize).sum());
         let mut offset = 0;
         for field in fields {
-            bytes.put(offset, field);
+            bytes.fill(offset, field);
             offset += field.bytes as usize;
         }
         bytes

@@ -187,8 +187,8 @@ fn try_money(op: Op, account: Field, amount: Num) -> Bool {
 #[inline(always)]
 fn money_head(account: Field, amount: Num) -> Bytes {
     let head = Bytes::zeroed(size_of::<kestrel_abi::Money>());
-    head.put(core::mem::offset_of!(kestrel_abi::Money, amount), amount.into());
-    head.put(core::mem::offset_of!(kestrel_abi::Money, account), account);
+    head.fill(core::mem::offset_of!(kestrel_abi::Money, amount), amount.into());
+    head.fill(core::mem::offset_of!(kestrel_abi::Money, account), account);
     head
 }
 
