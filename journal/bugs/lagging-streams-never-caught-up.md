@@ -22,7 +22,7 @@ One busy stream could do the same alone, as its pages come one round trip at a t
 
 ## Fix
 
-A gateway's thread names all its lagging streams and a first block. A replica reads about 32 MiB of whole blocks once, and picks out their items.
+A gateway's thread names all its lagging streams and a first block. A replica reads up to 32 MiB of whole blocks once, and picks out their items.
 Where it stops follows from the items alone, so two replicas give the same reply wherever they stand, and two must.
 
 The invariant: a follower takes from a pass only the item right after its cursor, and its own read stays under way. So a pass can only save time. Errors, the jump in
@@ -37,12 +37,16 @@ Not chosen:
 - Merging the lookups that wait at a replica: it sees a few hundred streams at a time, and would read the blocks again for each batch.
 - Starting from the last block that a client has heard of: a welcome raises that to the present, so it is lost at the second reconnection.
 
-The first version let a pass queue behind the lookups at a replica, and barely gained on the feed in the test. Passes now go first, for up to half of the time.
+Three things failed on the way:
+
+- A pass queued behind the lookups at a replica, and barely gained on the feed. Passes now go first, for up to half of the time.
+- Passes took equal turns, so one for a few stragglers slowed the crowd's. Turns now follow the items handed out.
+- On a starved machine a step of 32 MiB took over the 2 s of a query, and nearly all were wasted. Slow steps now halve, down to 4 MiB.
 
 ## Test
 
 `a_crowd_that_goes_on_trading_catches_up`, `one_stream_that_outruns_its_pages_catches_up`, `a_pass_believes_no_single_replica_and_outlasts_replicas_that_fail`,
-`a_client_that_does_not_read_holds_up_no_pass_and_loses_nothing`, and the archive's `sweeps`.
+`archives_that_are_too_slow_for_whole_steps_are_asked_for_shorter_ones`, `a_client_that_does_not_read_holds_up_no_pass_and_loses_nothing`, and the archive's `sweeps`.
 
 ## Cost
 

@@ -8,8 +8,6 @@ use crate::reader::{Found, answer};
 use kestrel_types::{codec::Packer, *};
 use rustc_hash::FxHashMap;
 
-/// It starts no block after this many pages: under three seconds of peak load.
-const PAGES_MAX: u32 = 2_048;
 /// It takes no item after this many bytes of them.
 const REPLY_BYTES_MAX: usize = 8 << 20;
 
@@ -76,9 +74,9 @@ impl ArchiveReader {
         answer(self.read_sweep(sweep))
     }
 
-    fn read_sweep(&self, Sweep { from, until, cursors }: &Sweep) -> Found<Swept> {
+    fn read_sweep(&self, Sweep { from, until, pages, cursors }: &Sweep) -> Found<Swept> {
         let (mut sieve, mut next, mut read) = (Sieve::new(cursors), *from, 0);
-        let goes_on = |next, read| next <= *until && read < PAGES_MAX;
+        let goes_on = |next, read| next <= *until && read < Sweep::PAGES_MAX.min(*pages);
         while goes_on(next, read) {
             let place = self.holder(next).and_then(|it| Some((it.landmark(next)?, it)));
             let Some((mut offset, segment)) = place else { return Ok(Err(QueryError::TooOld)) };

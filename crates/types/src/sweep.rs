@@ -11,8 +11,15 @@ pub struct Sweep {
     pub from: BlockId,
     /// The last that may be read.
     pub until: BlockId,
+    /// No block is begun after this many pages, or after [`Sweep::PAGES_MAX`].
+    pub pages: u32,
     /// Each stream once, with the lowest and the highest cursor of its followers.
     pub cursors: Vec<(Stream, u64, u64)>,
+}
+
+impl Sweep {
+    /// Under three seconds of peak load.
+    pub const PAGES_MAX: u32 = 2_048;
 }
 
 /// What a [`Sweep`] found.

@@ -17,7 +17,8 @@ fn pass(archive: &Archive, blocks: &[Vec<Chunk>], account: u32, after: u64) -> (
     while from <= until {
         let cursor = after + found.len() as u64;
         let cursors = vec![(stream(account), cursor, cursor)];
-        let swept = archive.reader().sweep(&Sweep { from, until, cursors }).unwrap();
+        let swept =
+            archive.reader().sweep(&Sweep { from, until, pages: u32::MAX, cursors }).unwrap();
         for run in &swept.runs {
             assert_eq!((run.stream, run.first), (stream(account), cursor + 1));
             found.extend(run.items.iter().map(|item| match item.unwrap() {
@@ -65,7 +66,7 @@ fn many_blocks_and_one_huge_block_are_read_in_steps() {
 fn archives_that_are_cut_differently_agree_and_none_passes_over_a_hole() {
     let blocks = blocks(5, 40);
     let cursors = Vec::from_iter(ACCOUNTS.map(|account| (stream(account), 0, 7)));
-    let sweep = Sweep { from: BlockId::FIRST, until: blocks[39][0].block, cursors };
+    let sweep = Sweep { from: BlockId::FIRST, until: blocks[39][0].block, pages: 1_000, cursors };
     let [mut one, other] =
         [2 << 20, u64::MAX].map(|size| filled(&Arc::new(SimDisk::new(5)), size, &blocks));
     assert_eq!(other.reader().sweep(&sweep).unwrap().runs.len(), ACCOUNTS.len());

@@ -1,6 +1,6 @@
 //! One client's state, and the bytes that wait to be written to it.
 
-use super::{in_flight::Ticket, watchdog::Awaited};
+use super::{in_flight::Ticket, overtaken::Overtaken, watchdog::Awaited};
 use kestrel_types::{client_wire::*, *};
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -79,6 +79,7 @@ pub(super) struct Connection {
     pub bytes_in_flight: usize,
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
     pub deferred: Vec<NotRun>,
+    pub overtaken: Overtaken,
     pub streams: SmallVec<[Stream; 1]>,
     pub questions: usize,
     /// As of the watchdog's last round.
@@ -105,6 +106,7 @@ impl Connection {
             ops_in_flight: 0,
             bytes_in_flight: 0,
             deferred: Vec::new(),
+            overtaken: Overtaken::default(),
             streams: SmallVec::new(),
             questions: 0,
             awaited: Awaited::default(),
@@ -122,10 +124,15 @@ impl Connection {
         }
     }
 
+    /// Whether an account's request is of this connection's session.
+    pub fn is_own(&self, account: AccountId, id: RequestId) -> bool {
+        self.caller()
+            .is_some_and(|it| (it.account, it.key, it.session) == (account, id.key, id.session))
+    }
+
     /// Where an account's request stands among this connection's unanswered ones.
     pub fn find(&self, account: AccountId, id: RequestId) -> Option<usize> {
-        let caller = self.caller()?;
-        if (caller.account, caller.key, caller.session) != (account, id.key, id.session) {
+        if !self.is_own(account, id) {
             return None;
         }
         match self.pending.front()? {

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::{collections::VecDeque, mem::take, time::Duration};
 
 /// Well within the second that a replica lets a read wait.
-const QUICK: Duration = Duration::from_millis(600);
+pub(super) const QUICK: Duration = Duration::from_millis(600);
 const WINDOW_FIRST: f32 = 64.0;
 const WINDOW_MAX: f32 = 1_024.0;
 /// An item can cost an archive a page, so a small window has short pages too.
@@ -98,17 +98,20 @@ impl Lookups {
         self.published.drain(..self.published.len().saturating_sub(BLOCKS_KEPT));
     }
 
+    /// How long the archives took over a read that was answered for a block. The wait for that
+    /// block is the log's or the executors'.
+    pub fn took(&self, sent_at: Duration, block: BlockId, now: Duration) -> Duration {
+        let reached_at = self.published.iter().find(|it| it.0 >= block).map(|it| it.1);
+        now.saturating_sub(reached_at.unwrap_or(now).max(sent_at))
+    }
+
     /// Takes the end of any query, with the block that it was answered for.
     pub fn finish(&mut self, token: u64, now: Duration, result: Result<BlockId, &QueryError>) {
         let sent_at = self.sent.remove(&token);
         self.has_moved |= result.is_ok() && sent_at.is_some();
         let Some(sent_at) = sent_at.filter(|at| *at >= self.shrunk_at) else { return };
         let took = match result {
-            // The wait for that block is the log's or the executors', and says nothing of the archives.
-            Ok(block) => {
-                let reached_at = self.published.iter().find(|it| it.0 >= block).map(|it| it.1);
-                now.saturating_sub(reached_at.unwrap_or(now).max(sent_at))
-            }
+            Ok(block) => self.took(sent_at, block, now),
             Err(why) => {
                 let took = now.saturating_sub(sent_at);
                 let blocks = self.published.iter().filter(|it| it.1 >= sent_at).count() as u64;

@@ -11,6 +11,7 @@ mod leaving;
 mod logon;
 mod lookups;
 mod older;
+mod overtaken;
 mod pages;
 mod publish;
 mod reads;
@@ -54,6 +55,8 @@ pub struct Shard {
     route: Route,
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
+    /// What all connections keep of answers that came before their requests.
+    overtaken_bytes: usize,
     admission: admission::Admission,
     /// The block whose pieces are arriving, once there is a feed.
     open: Option<BlockId>,
@@ -236,6 +239,7 @@ impl Shard {
     fn detach(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.all.get_mut(conn) else { return };
         connection.phase = Phase::Closing;
+        connection.overtaken.clear(&mut self.overtaken_bytes);
         connection.pending.drain(..).for_each(|(_, ticket)| _ = self.in_flight.release(ticket));
         connection.streams.drain(..).for_each(|stream| self.streams.leave(stream, conn));
         self.block_watchers.remove(&conn);

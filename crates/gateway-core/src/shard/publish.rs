@@ -271,7 +271,13 @@ impl Shard {
         let Stream::Account(account) = stream else { return };
         for &(seq, id) in batch.answers.iter().take_while(|(seq, _)| *seq <= last) {
             let connection = &mut self.connections.all[conn];
-            let Some(at) = connection.find(account, id) else { continue };
+            let update = || &batch.frames[batch.span(seq, seq)][ITEM_HEADER_BYTES..];
+            let Some(at) = connection.find(account, id) else {
+                if seq >= sent_from {
+                    self.keep_answer(conn, (account, id), head, || update().to_vec());
+                }
+                continue;
+            };
             if is_behind {
                 let (ticket, seq) = (connection.pending[at].1, UpdateSeq(seq));
                 connection.deferred.push(NotRun { account, id, first: seq, last: seq });
@@ -279,13 +285,17 @@ impl Shard {
                 continue;
             }
             if seq < sent_from {
-                let update = &batch.frames[batch.span(seq, seq)][ITEM_HEADER_BYTES..];
-                self.connections.send_in(conn, head, |out| {
-                    frame::put_with(out, |out| out.extend([ANSWERED_TAG].iter().chain(update)));
-                });
+                self.send_answer(conn, head, update());
             }
             self.acknowledged(conn, account, id);
         }
+    }
+
+    /// Sends an encoded update as an answer outside the stream.
+    pub(super) fn send_answer(&mut self, conn: ConnId, head: BlockHead, update: &[u8]) {
+        self.connections.send_in(conn, head, |out| {
+            frame::put_with(out, |out| out.extend([ANSWERED_TAG].iter().chain(update)));
+        });
     }
 
     fn not_run(&mut self, lead: NotRun) {

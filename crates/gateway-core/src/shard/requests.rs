@@ -28,6 +28,12 @@ impl Shard {
         if seq <= std::mem::replace(&mut connection.last_seq, seq) {
             return Err(Goodbye::SeqNotRising);
         }
+        let asks_for_lease = ops.iter().any(|op| matches!(op, Op::CancelOnDisconnect(Some(_))));
+        if self.answer_at_once(conn, seq, resend) {
+            self.connections.all[conn].has_lease |= asks_for_lease;
+            return Ok(());
+        }
+        let connection = &self.connections.all[conn];
         // Cancels, prices and the operator's actions are what keeps an overloaded venue safe.
         let urgent = ops.iter().all(|op| match op {
             Op::SetPrices(_) | Op::Admin(_) => true,
@@ -62,7 +68,6 @@ impl Shard {
                 return Ok(());
             }
         };
-        let asks_for_lease = ops.iter().any(|op| matches!(op, Op::CancelOnDisconnect(Some(_))));
         self.scratch.clear();
         let id = RequestId { key: caller.key, session: caller.session, seq };
         codec::encode_into(&(caller.account, id), &mut self.scratch);

@@ -351,6 +351,7 @@ impl Shard {
                 (&item, self.connections.all[conn].caller())
             {
                 answer = update.head.answer.map(|answer| (update.head.account, answer.id));
+                answer.inspect(|it| self.keep_answer(conn, *it, head, || codec::encode(update)));
                 revoked = update.head.account == caller.account
                     && update.events.contains(&Event::KeyRevoked(caller.key));
             }

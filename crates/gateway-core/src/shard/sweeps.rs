@@ -9,14 +9,16 @@
 //! Those reads also show at which blocks followers stand. A pass is tried where most of them do,
 //! and goes on for as long as it hands out more items than it reads pages.
 
-use super::{ConnId, Shard};
+use super::{ConnId, Shard, lookups::QUICK};
 use crate::ToUplink;
 use kestrel_types::{codec::*, *};
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-/// More would each get too few turns. The one that serves the fewest followers gives way.
+/// They get turns in proportion to what they hand out. With more, the least gives way.
 const PASSES_MAX: usize = 3;
 const TRIAL_EVERY: Duration = Duration::from_secs(1);
+/// And trials leave the passes at least so many steps.
+const STEPS_BETWEEN_TRIALS: u32 = 2;
 /// A follower that is at most this many fast blocks ahead of a pass waits for it.
 const REACH_BLOCKS: u64 = 600;
 /// A trial starts early enough for those who are at most this far behind the middle one.
@@ -26,17 +28,22 @@ const MARGIN_BLOCKS: u64 = 3;
 /// How long a pass outlasts replicas that cannot answer for now, and how often it asks them.
 const FAILING_MAX: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A step that is late is wasted, so slow archives get steps of half the length, up to so many times.
+const HALVINGS_MAX: u32 = 3;
 /// How long a pass waits for clients that have not read what it gave them.
 const READER_PATIENCE: Duration = Duration::from_millis(500);
 /// The bytes handed out in one poll, and to one follower at a time.
 const POLL_BYTES: usize = 256 << 10;
 const TURN_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Pass {
     from: BlockId,
-    /// How many followers its last step served, and when. None for a trial.
-    served: Option<(usize, Duration)>,
+    /// The items of its last step. Zero for a trial.
+    items: usize,
+    /// Grows by those at each turn of any pass. The highest goes next.
+    claim: usize,
+    failing_since: Option<Duration>,
 }
 
 /// What a follower has yet to be given of a run.
@@ -50,7 +57,7 @@ struct Portion {
 /// One step of a pass, from its question until its items are handed out.
 #[derive(Debug)]
 enum Step {
-    Asked { token: u64, until: BlockId },
+    Asked { token: u64, until: BlockId, at: Duration },
     Handing(Handing),
 }
 
@@ -59,7 +66,6 @@ struct Handing {
     /// None if the pass has come as far as the feed.
     next: Option<BlockId>,
     pages: usize,
-    followers: usize,
     items: usize,
     portions: VecDeque<Portion>,
     /// Those of clients with too much unread, and since when only such are left.
@@ -70,12 +76,14 @@ struct Handing {
 #[derive(Debug, Default)]
 pub(super) struct Sweeps {
     step: Option<(Pass, Step)>,
-    /// The others, in turn.
-    passes: VecDeque<Pass>,
+    /// The others.
+    passes: Vec<Pass>,
     /// The blocks at which lagging followers have stood since the last trial.
     sightings: Vec<BlockId>,
     trial_at: Duration,
+    steps_since_trial: u32,
     ask_at: Duration,
+    halvings: u32,
 }
 
 impl Sweeps {
@@ -86,7 +94,7 @@ impl Sweeps {
 
     /// Whether a pass has proved its worth, and goes on.
     pub fn is_under_way(&self) -> bool {
-        !self.passes.is_empty() || self.step.as_ref().is_some_and(|it| it.0.served.is_some())
+        !self.passes.is_empty() || self.step.as_ref().is_some_and(|it| it.0.items > 0)
     }
 
     pub fn has_work(&self) -> bool {
@@ -98,7 +106,8 @@ impl Sweeps {
     }
 
     fn trial(&mut self, now: Duration) -> Option<Pass> {
-        if now < self.trial_at {
+        let must_yield = !self.passes.is_empty() && self.steps_since_trial < STEPS_BETWEEN_TRIALS;
+        if now < self.trial_at || must_yield {
             return None;
         }
         let mut blocks = std::mem::take(&mut self.sightings);
@@ -110,16 +119,25 @@ impl Sweeps {
         let middle = blocks.get(blocks.len() / 2)?.number.0;
         let first = blocks.iter().find(|block| block.number.0 + SPREAD_BLOCKS >= middle)?;
         let number = BlockNumber(first.number.0.saturating_sub(MARGIN_BLOCKS).max(1));
-        self.trial_at = now + TRIAL_EVERY;
-        Some(Pass { from: BlockId { number, lane: Lane::Fast }, served: None })
+        (self.trial_at, self.steps_since_trial) = (now + TRIAL_EVERY, 0);
+        Some(Pass { from: BlockId { number, lane: Lane::Fast }, ..Pass::default() })
     }
 
-    fn keep(&mut self, pass: Pass) {
-        self.passes.push_back(pass);
-        if self.passes.len() > PASSES_MAX {
-            let least = (0..self.passes.len()).min_by_key(|at| self.passes[*at].served);
-            least.and_then(|at| self.passes.remove(at));
+    fn next_turn(&mut self) -> Option<Pass> {
+        self.passes.iter_mut().for_each(|pass| pass.claim += pass.items);
+        let at = (0..self.passes.len()).max_by_key(|at| self.passes[*at].claim)?;
+        self.steps_since_trial = self.steps_since_trial.saturating_add(1);
+        Some(self.passes.remove(at))
+    }
+
+    fn keep(&mut self, mut pass: Pass) {
+        // One that has come to where another stands does that one's work from now on.
+        for other in self.passes.extract_if(.., |other| other.from == pass.from) {
+            (pass.items, pass.claim) = (pass.items + other.items, pass.claim.max(other.claim));
         }
+        self.passes.push(pass);
+        self.passes.sort_by_key(|pass| Reverse(pass.items));
+        self.passes.truncate(PASSES_MAX);
     }
 }
 
@@ -131,21 +149,33 @@ impl Shard {
         }
         if self.sweeps.step.is_none()
             && self.now >= self.sweeps.ask_at
-            && let Some(pass) =
-                self.sweeps.trial(self.now).or_else(|| self.sweeps.passes.pop_front())
+            && let Some(pass) = self.sweeps.trial(self.now).or_else(|| self.sweeps.next_turn())
             && let cursors = self.streams.lagging_cursors()
             && !cursors.is_empty()
         {
             // The feed has told of every revocation up to there.
             let (token, until) = (self.reads.new_token(), self.closed);
-            let query = Box::new(Query::Sweep(Sweep { from: pass.from, until, cursors }));
+            let pages = Sweep::PAGES_MAX >> self.sweeps.halvings;
+            let query = Box::new(Query::Sweep(Sweep { from: pass.from, until, pages, cursors }));
             self.to_uplink.push(ToUplink::Query { token, at_least: until, query });
-            self.sweeps.step = Some((pass, Step::Asked { token, until }));
+            self.sweeps.step = Some((pass, Step::Asked { token, until, at: self.now }));
         }
     }
 
     pub(super) fn swept(&mut self, result: QueryResult) {
-        let Some((pass, Step::Asked { until, .. })) = self.sweeps.step.take() else { return };
+        let Some((mut pass, Step::Asked { until, at, .. })) = self.sweeps.step.take() else {
+            return;
+        };
+        let took = match &result {
+            Ok((head, _)) => self.reads.lookups.took(at, head.id, self.now),
+            Err(_) => self.now.saturating_sub(at),
+        };
+        if took > QUICK {
+            self.sweeps.halvings =
+                HALVINGS_MAX.min(self.sweeps.halvings + 1 + u32::from(took > 2 * QUICK));
+        } else if took < QUICK / 2 && result.is_ok() {
+            self.sweeps.halvings = self.sweeps.halvings.saturating_sub(1);
+        }
         match result {
             Ok((_, Reply::Sweep(Swept { next, pages, runs }))) => {
                 let mut portions = VecDeque::new();
@@ -156,12 +186,12 @@ impl Shard {
                     portions.extend(takers.map(portion));
                 }
                 let (next, pages) = (Some(next).filter(|it| *it <= until), pages as usize);
-                let followers = portions.len();
-                let handing = Handing { next, pages, followers, portions, ..Handing::default() };
+                let handing = Handing { next, pages, portions, ..Handing::default() };
                 self.sweeps.step = Some((pass, Step::Handing(handing)));
             }
             Err(QueryError::Busy | QueryError::Unavailable)
-                if pass.served.is_some_and(|(_, at)| self.now < at + FAILING_MAX) =>
+                if pass.items > 0
+                    && self.now < *pass.failing_since.get_or_insert(self.now) + FAILING_MAX =>
             {
                 self.stats.counters.reads_retried += 1;
                 self.sweeps.ask_at = self.now + RETRY_AFTER;
@@ -200,7 +230,7 @@ impl Shard {
         self.reads.lookups.has_moved |= step.items > 0;
         match step.next {
             Some(from) if step.items >= step.pages.max(1) => {
-                self.sweeps.keep(Pass { from, served: Some((step.followers, self.now)) });
+                self.sweeps.keep(Pass { from, items: step.items, ..Pass::default() });
             }
             Some(_) => {}
             // The rest is in memory, but only for a while.

@@ -39,6 +39,7 @@ impl Shard {
         }
         let (mut stuck, hopeful) = (Vec::<ConnId>::new(), self.reads.lookups.take_hopeful());
         for (conn, connection) in &mut self.connections.all {
+            connection.overtaken.age(&mut self.overtaken_bytes);
             let lags =
                 connection.streams.iter().filter_map(|it| self.streams.lagging_at(*it, conn));
             let awaited = Awaited {

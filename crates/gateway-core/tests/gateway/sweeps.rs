@@ -67,6 +67,14 @@ fn a_pass_believes_no_single_replica_and_outlasts_replicas_that_fail() {
 }
 
 #[test]
+fn archives_that_are_too_slow_for_whole_steps_are_asked_for_shorter_ones() {
+    let (mut rig, user) = resume(100, 1, 5);
+    rig.replicas.values_mut().for_each(|replica| replica.sweep_pages_a_step = Some(8));
+    trade(&mut rig, 100, 1, 200);
+    assert!(is_level(&mut rig, user, 100));
+}
+
+#[test]
 fn a_client_that_does_not_read_holds_up_no_pass_and_loses_nothing() {
     let settings =
         Settings { recent_bytes_max: 8_000, backlog_bytes_max: 16_000, ..Settings::default() };
@@ -88,10 +96,37 @@ fn a_client_that_does_not_read_holds_up_no_pass_and_loses_nothing() {
 }
 
 #[test]
+fn resends_whose_answers_the_stream_has_brought_cost_the_archives_nothing() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    rig.users[user].reads = false;
+    let sent = Vec::from_iter((0..50).map(|_| rig.submit(user, order())));
+    rig.run_ms(500);
+    rig.reconnect(user);
+    rig.users[user].reads = true;
+    while !rig.users[user].session.is_ready() {
+        rig.run_ms(10);
+    }
+    // The history has left with the welcome. Each resend is answered with no word from a replica.
+    let conn = rig.users[user].conn.unwrap();
+    let resends = rig.users[user].session.output().to_vec();
+    rig.gateway.shard.receive(rig.now, conn, &resends);
+    let (mut output, mut answered) = (rig.gateway.shard.output(conn), Vec::new());
+    while let Some(body) = take_frame(&mut output, usize::MAX).unwrap() {
+        if let FromGateway::Answered(update) = codec::decode(body).unwrap() {
+            answered.push(update);
+        }
+    }
+    let history = rig.venue.history(AccountId(1)).into_iter().map(|(_, update)| update);
+    assert_eq!((answered.len(), answered), (sent.len(), history.collect()));
+}
+
+#[test]
 fn no_client_may_ask_for_a_sweep() {
     let mut rig = Rig::new(1, Settings::default());
     let operator = rig.log_on(0, 0, Updates::AnswersOnly);
-    let sweep = Sweep { from: BlockId::FIRST, until: BlockId::FIRST, cursors: Vec::new() };
+    let sweep =
+        Sweep { from: BlockId::FIRST, until: BlockId::FIRST, pages: 1, cursors: Vec::new() };
     let (at_least, query) = (BlockId::FIRST, Box::new(Query::Sweep(sweep)));
     rig.users[operator].session.send(&ToGateway::Query { id: 1, at_least, query });
     rig.run_ms(300);

@@ -148,7 +148,7 @@ impl Venue {
     }
 
     /// A step reads twenty blocks, of a page each.
-    fn sweep(&self, Sweep { from, until, cursors }: Sweep) -> Swept {
+    fn sweep(&self, Sweep { from, until, cursors, .. }: Sweep) -> Swept {
         let start = self.blocks.partition_point(|block| block.head.id < from);
         let end = self.blocks.partition_point(|block| block.head.id <= until).min(start + 20);
         let run = |(stream, lowest, highest): (Stream, u64, u64)| {
@@ -239,6 +239,10 @@ pub struct Replica {
     pub archive_floor: u64,
     /// If set, each read of history takes about this many steps, and is dropped after waiting for 100.
     pub lookup_steps: Option<u64>,
+    /// If set, a sweep takes a step for so many of the pages that it may read.
+    pub sweep_pages_a_step: Option<u32>,
+    /// Those sweeps, each with the step at which it is done.
+    sweeps: Vec<(u64, u64, BlockHead, Query)>,
     /// Those reads, each with the step at which it came.
     lookups: VecDeque<(u64, u64, BlockHead, Query)>,
     steps: u64,
@@ -306,6 +310,11 @@ impl Replica {
         let head = venue.blocks[..open].last().map(|block| block.head).unwrap_or_default();
         let is_due = |(_, at_least, _): &mut (_, BlockId, _)| *at_least <= head.id;
         for (id, _, query) in self.queries.extract_if(.., is_due).collect::<Vec<_>>() {
+            if let (Query::Sweep(sweep), Some(pages)) = (&query, self.sweep_pages_a_step) {
+                let done_at = self.steps + u64::from(sweep.pages / pages);
+                self.sweeps.push((done_at, id, head, query));
+                continue;
+            }
             if self.lookup_steps.is_some()
                 && matches!(query, Query::History { .. } | Query::Sweep(_))
             {
@@ -349,6 +358,11 @@ impl Replica {
 
     fn look_up(&mut self, venue: &Venue, rng: &mut ChaCha8Rng) {
         self.steps += 1;
+        let done = Vec::from_iter(self.sweeps.extract_if(.., |it| it.0 <= self.steps));
+        for (_, id, head, query) in done {
+            let result = self.answer(venue, query).map(|reply| (head, reply));
+            self.outbox.push_back(FromReplica::Reply { id, result });
+        }
         while let Some((_, id, ..)) = self.lookups.pop_front_if(|it| self.steps > it.0 + 100) {
             self.outbox.push_back(FromReplica::Reply { id, result: Err(QueryError::Busy) });
         }
