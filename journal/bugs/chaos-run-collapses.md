@@ -1,7 +1,5 @@
 # Under 20 minutes of faults at peak load, throughput collapses
 
-Open: `scenarios/chaos.toml` shows it. It is too large for CI, so no test is expected to fail.
-
 ## Found by
 
 That scenario with `tests/compat/beside.py`, once at 0.3.0 and once at `06c6a70b`. Two small venues and some builds shared the second run's 32 cores.
@@ -14,7 +12,7 @@ One replica's folder passed `kestrel verify` afterwards.
 
 ## Cause
 
-Not traced. These were seen:
+These were seen in that run:
 
 - Loading a checkpoint took 1.8 s at boundary 148, 5.5 s at 392 and 8.7 s at 718. Faults come about every 7 s, so later restarts overlapped the next fault. One replica's checkpoint ended with 420 runs, of 416 MB in all.
 - The collapse began when all five were killed at 739 s, and one was wiped at 756 s. Outages then lasted long enough to put most clients [behind a gateway's memory](rush-on-the-archives-wasted-their-work.md).
@@ -23,4 +21,11 @@ Not traced. These were seen:
 
 ## Fix
 
-None has been tried beyond the limit on reads of the archives.
+Smaller copies of its worst moment showed four faults, each with its own entry:
+
+- [Lagging streams never caught up](lagging-streams-never-caught-up.md).
+- [Each resend searched the archives](each-resend-searched-the-archives.md).
+- [Sound clients were dropped as stuck](sound-clients-dropped-as-stuck.md), and came back with their resends.
+- [Load processes grew without bound](load-processes-grew-without-bound.md).
+
+The gateway that ran out of files was not reproduced. Clients that are dropped together move to the next gateway, and 40,100 do not fit in one. It then turns the rest away, as it should.

@@ -40,6 +40,9 @@ macro_rules! ask {
 }
 pub(crate) use ask;
 
+/// Held to write a piece of one of an account's lists, so that any number of them count as one task.
+pub type Pen = Arc<tokio::sync::Mutex<()>>;
+
 /// Every market as of some block. Names, ticks and lots never change, but prices and terms do.
 #[derive(Clone, Default)]
 pub struct Markets(pub Arc<[MarketInfo]>);
@@ -96,6 +99,7 @@ pub struct Venue {
     long_lists: Arc<Semaphore>,
     look_ups: Arc<Semaphore>,
     pages: Vec<Arc<Semaphore>>,
+    pens: Vec<Pen>,
 }
 
 impl Venue {
@@ -111,6 +115,7 @@ impl Venue {
             first_sizes: FirstSizes::default(),
             long_lists: Arc::new(Semaphore::new(LONG_LISTS_MAX)),
             look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
+            pens: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pen::default())),
             pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Semaphore::new(PAGES_MAX).into())),
         }
     }
@@ -155,6 +160,10 @@ impl Venue {
             }
             tokio::time::sleep(RETRY_GAP).await;
         }
+    }
+
+    pub fn pen(&self, account: AccountId) -> Pen {
+        self.pens[account.0 as usize % PAGE_QUEUES].clone()
     }
 
     /// The newest block. What is judged by the time goes by this, and not by the gateway's clock.

@@ -31,7 +31,7 @@ fn nothing() -> Partial<Answer> {
 async fn listed(past: Past<'_>, list: OrderList, shape: OrderShape) -> Result<Answer> {
     let markets = past.venue.listings(list.stories.iter().map(|it| it.market).max()).await?;
     let row = move |it| shapes::shaped(&markets, &it, shape);
-    Ok(Answer::Rows(Box::new(list.newest_first().filter_map(row))))
+    Ok(Answer::Rows(Box::new(list.newest_first().filter_map(row)), past.venue.pen(past.account)))
 }
 
 /// Newest first.
@@ -84,7 +84,10 @@ pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Answer>> {
     let is_long = fills.len() > OPEN_PAGE_MAX as usize;
     let turn = if is_long { Some(past.venue.long_list_turn().await?) } else { None };
     let rows = shapes::fills(past.venue, range.user, fills).await?;
-    Ok(Partial { value: Answer::Rows(Box::new(holding(turn, rows))), since })
+    Ok(Partial {
+        value: Answer::Rows(Box::new(holding(turn, rows)), past.venue.pen(past.account)),
+        since,
+    })
 }
 
 /// Oldest first.
