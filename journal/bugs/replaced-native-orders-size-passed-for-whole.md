@@ -6,13 +6,14 @@
 
 **Cause.** A replace gives an order a new place, and a native id can recur. The records have only fills, so nothing tells a replace from a cancel and a new order. [The count](old-orders-size-was-guessed.md) began at the replace, and did not say so.
 
-**Fix.** The gateway also looks at the 5,000 fills before the order took its place. The answer is whole if the last with that id cannot be this order's, or if the records end without one. Otherwise it is a 206, as is
-any answer in which the archive may have begun a size at a replace.
+**Fix.** Under rules 4 an order keeps its first place through every replace. The gateway counts the fills with its id from that place on, so the size is whole, and a namesake's fills never count.
+For an order that may be older than those rules, it also looks at the 5,000 fills before that. The answer is a 206 unless the last with that id cannot be this order's.
 
-**Still open.** The size is then too small, and clients ignore the status. Counting such fills would be wrong without bound for a maker who reuses ids. The state would have to mark an order's first fill, which changes the plain path, the
-model, the form of a fill and the records' columns. That was only reasoned. `tests/known/replaced_native_order_loses_old_fills.py` shows it.
+- Counting all fills with the id would be wrong without bound for a maker who reuses ids.
+- Marking an order's first fill would change the form of a fill, the records' columns and the model. Keeping the first place changes only the order's own record.
 
-**Test.** `test_an_old_native_orders_size_is_whole_or_says_that_it_is_not`. `an_old_orders_first_size_has_its_fills_from_after_a_step_back` cancels a partly filled order and uses its id again,
-which leaves the same records as a replace. It now expects the same sizes with 206.
+**Still open.** The state forgets an order that has ended. If one that was replaced is still in the archive, and its early fills are not, its size lacks them, with 206.
 
-**Cost.** Up to two more pages of fills when such an order is first read. A list with an old order and a newer native one is a 206, although it may be whole.
+**Test.** `test_an_old_native_orders_size_is_whole_or_says_that_it_is_not` and `an_old_orders_first_size_has_its_fills_from_after_a_step_back`. Both had allowed a 206, and now ask for 200.
+
+**Cost.** Eight bytes more for each live order, 56 in the book in place of 48, and about five in a replaced order's record.

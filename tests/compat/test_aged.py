@@ -175,10 +175,14 @@ def test_an_old_native_orders_size_is_whole_or_says_that_it_is_not(venue: Venue)
     assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == 200
     native("replace", "1", "6", "148")
     for _ in range(2):
-        assert size(1) == (200, "10.0") or size(1)[0] == 206
-        assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == size(1)[0]
-        assert [size(it) for it in (2, 3)] == [(200, "10.0")] * 2
+        assert venue.post("/info", {"type": "openOrders", "user": user}).status_code == 200
+        assert [size(it) for it in (1, 2, 3)] == [(200, "10.0")] * 3
         age_out()
+    # This leaves the same fills as a replace does.
+    native("cancel", "2")
+    native("order", "buy", "6", "SOL", "148", "--id", "2")
+    age_out()
+    assert size(2) == (200, "6.0")
     native("cancel-all")
 
 

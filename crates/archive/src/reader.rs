@@ -236,6 +236,24 @@ impl ArchiveReader {
         Ok(if items.is_empty() { Err(error) } else { Ok(items) })
     }
 
+    /// Answers [`Query::Receipts`].
+    pub fn last_receipts(&self, block: BlockId) -> Result<Vec<Receipt>, QueryError> {
+        let lacking =
+            if block < self.start() { QueryError::TooOld } else { QueryError::Unavailable };
+        let pieces = answer(self.blocks(block, 0).map(|mut it| it.pop().ok_or(lacking)))?;
+        let updates =
+            pieces.iter().rev().flat_map(|it| Vec::from_iter(it.updates.raw()).into_iter().rev());
+        let events =
+            updates.flat_map(codec::decode::<Update>).flat_map(|it| it.events.into_iter().rev());
+        let receipts = events.filter_map(|event| match event {
+            Event::Receipt(receipt) => Some(*receipt),
+            _ => None,
+        });
+        let mut receipts = Vec::from_iter(receipts.take(RECEIPTS_MAX));
+        receipts.reverse();
+        Ok(receipts)
+    }
+
     /// Answers [`Query::FirstAnswer`]. The block with update `request.last` must be archived.
     pub fn first_answer(&self, request: NotRun) -> Result<Option<(BlockHead, Update)>, QueryError> {
         if request.last < request.first.max(UpdateSeq(1)) {

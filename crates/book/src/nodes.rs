@@ -25,6 +25,7 @@ const ACCOUNT_SHIFT: u32 = 64 - ACCOUNT_BITS;
 pub(crate) struct Node {
     pub links: [Links; 2],
     pub id: OrderId,
+    origin: OrderId,
     pub client_id: ClientOrderId,
     /// From the lowest bit: the lots, the flags that its level does not tell, and the account.
     packed: u64,
@@ -32,25 +33,26 @@ pub(crate) struct Node {
     pub group: u32,
 }
 
-const _: () = assert!(size_of::<Node>() == 48);
+const _: () = assert!(size_of::<Node>() == 56);
 
 impl Node {
     #[inline(always)]
     pub fn new(order: &Resting, level: LevelId) -> Self {
-        let Resting { id, client_id, lots, account, group, flags, .. } = *order;
+        let Resting { id, origin, client_id, lots, account, group, flags, .. } = *order;
         assert!(lots.0 <= LOTS_MASK && account.0 >> ACCOUNT_BITS == 0, "an order is in range");
         let flags = u64::from(flags.with_waiting(false).0);
         let packed = lots.0 | flags << LOTS_BITS | u64::from(account.0) << ACCOUNT_SHIFT;
-        Self { links: Default::default(), id, client_id, packed, level, group }
+        Self { links: Default::default(), id, origin, client_id, packed, level, group }
     }
 
     /// The whole order, given its level's key.
     #[inline(always)]
     pub fn order(&self, key: Key) -> Resting {
-        let (Self { id, client_id, group, .. }, (market, side, price)) = (*self, key.parts());
+        let (Self { id, origin, client_id, group, .. }, (market, side, price)) =
+            (*self, key.parts());
         let flags = self.flags().with_waiting(key.waiting());
         let (lots, account) = (self.lots(), self.account());
-        Resting { id, client_id, lots, price, account, group, market, side, flags }
+        Resting { id, origin, client_id, lots, price, account, group, market, side, flags }
     }
 
     #[inline(always)]
@@ -145,6 +147,7 @@ mod tests {
             let pick = |bit: u32, largest: u64| if ends >> bit & 1 == 0 { 1 } else { largest };
             let order = Resting {
                 id: OrderId(u64::MAX),
+                origin: OrderId(u64::MAX - 1),
                 client_id: ClientOrderId(u64::MAX),
                 lots: Lots(pick(0, LOTS_MASK)),
                 price: Ticks(pick(1, u64::MAX) as u32),

@@ -112,6 +112,8 @@ impl Flags {
 pub struct Resting {
     /// Its place in time.
     pub id: OrderId,
+    /// The first that it had. Before rules 4, that is `id` even after a replace.
+    pub origin: OrderId,
     /// Its account's name for it.
     pub client_id: ClientOrderId,
     /// Its open size, below 2³⁶ so that no level's size overflows.
@@ -135,7 +137,7 @@ impl Resting {
     #[inline]
     pub fn new(id: OrderId, account: AccountId, group: u32, order: &Order, flags: Flags) -> Self {
         let Order { client_id, market, side, price, lots, .. } = *order;
-        Self { id, client_id, lots, price, account, group, market, side, flags }
+        Self { id, origin: id, client_id, lots, price, account, group, market, side, flags }
     }
 
     /// The order as clients know it.

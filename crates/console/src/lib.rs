@@ -11,6 +11,7 @@ mod market;
 mod metrics;
 mod observer;
 mod overview;
+mod receipts;
 mod sight;
 mod trouble;
 mod verdict;

@@ -1,6 +1,6 @@
 //! Watches the gateway in the background, so that no page or scrape waits for the cluster.
 
-use crate::FundPosition;
+use crate::{FundPosition, receipts::Receipts};
 use crate::{Market, Sight, Trouble, ask_gateway, outage, troubles};
 use futures_util::future::join_all;
 use kestrel_gateway::Handle;
@@ -12,7 +12,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use tokio::sync::{Semaphore, broadcast::error::RecvError};
+use tokio::sync::{Notify, Semaphore, broadcast::error::RecvError};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 const BLOCKS_KEPT: usize = 160;
@@ -34,6 +34,8 @@ pub struct Observer {
     pub handle: Handle,
     pub seen: Mutex<Seen>,
     pub viewers: Semaphore,
+    /// Is told whenever somebody looks at the receipts.
+    pub looked: Notify,
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub struct Seen {
     /// Oldest first, each with the time when it reached the gateway.
     pub blocks: VecDeque<(Instant, BlockHead)>,
     pub totals: Totals,
+    pub receipts: Receipts,
     /// Oldest first.
     pub seconds: VecDeque<Second>,
     /// The venue's totals, the block that they are of, and when that block was first seen here.
@@ -73,13 +76,18 @@ pub struct Second {
 
 impl Observer {
     pub fn start(handle: Handle) -> Arc<Self> {
-        let observer =
-            Arc::new(Self { handle, seen: Mutex::default(), viewers: Semaphore::new(VIEWERS_MAX) });
+        let observer = Arc::new(Self {
+            handle,
+            seen: Mutex::default(),
+            viewers: Semaphore::new(VIEWERS_MAX),
+            looked: Notify::new(),
+        });
         tokio::spawn(observer.clone().follow_blocks());
         tokio::spawn(observer.clone().sample_seconds());
         tokio::spawn(observer.clone().poll_venue());
         tokio::spawn(observer.clone().poll_markets());
         tokio::spawn(observer.clone().poll_gateways());
+        tokio::spawn(observer.clone().read_receipts());
         observer
     }
 
@@ -142,6 +150,7 @@ impl Observer {
                 Lane::Fast => seen.totals.requests += u64::from(head.count),
                 Lane::Slow => seen.totals.calls += u64::from(head.count),
             }
+            seen.receipts.note(head);
             keep(&mut seen.blocks, (Instant::now(), head), BLOCKS_KEPT);
         }
     }
@@ -202,6 +211,21 @@ impl Observer {
                     (seen.markets, seen.unanswered_since) = (Some((Instant::now(), markets)), None)
                 }
                 (None, seen) => _ = seen.unanswered_since.get_or_insert_with(Instant::now),
+            }
+            tokio::time::sleep(MARKETS_EVERY).await;
+        }
+    }
+
+    async fn read_receipts(self: Arc<Self>) {
+        loop {
+            self.looked.notified().await;
+            while let Some(block) = { self.seen.lock().receipts.next_unread() } {
+                let receipts = match self.handle.query(block, Query::Receipts(block)).await {
+                    Ok((_, Reply::Receipts(receipts))) => receipts,
+                    Err(QueryError::TooOld) => Vec::new(),
+                    _ => break,
+                };
+                self.seen.lock().receipts.fill(block, receipts);
             }
             tokio::time::sleep(MARKETS_EVERY).await;
         }

@@ -95,7 +95,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
     });
     let others = handle.config().gateways.iter().filter(|gateway| gateway.id != handle.id());
     let others = others.map(|gateway| gateway.http_url() + "/");
-    let receipts = handle.recent_receipts();
+    observer.looked.notify_one();
 
     let seen = observer.seen.lock();
     let blocks = seen.blocks.iter().map(|(arrival, head)| Block {
@@ -126,7 +126,7 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
         call_wait_ms: foremost.map(|it| it.vitals.call_wait_ms),
         window_us: leader.map(|leader| leader.window_us),
         slow_block: leader.and_then(|leader| leader.slow_blocks.last().copied()),
-        receipts: receipts.iter().rev().map(|receipt| public(receipt, messages)).collect(),
+        receipts: seen.receipts.latest().map(|receipt| public(receipt, messages)).collect(),
     }
 }
 

@@ -65,12 +65,6 @@ impl Handle {
         self.shared.stats.lock().0.clone()
     }
 
-    /// The venue's last 32 receipts at most, of every account, oldest first.
-    pub fn recent_receipts(&self) -> Vec<Receipt> {
-        let recent = self.shared.receipts.lock().clone();
-        recent.decode()
-    }
-
     /// The heads of blocks as they close.
     pub fn blocks(&self) -> broadcast::Receiver<BlockHead> {
         self.shared.blocks.subscribe()

@@ -14,7 +14,6 @@ mod links;
 mod listener;
 mod local_shard;
 mod members;
-mod receipts;
 mod seats;
 mod shard_thread;
 mod shared;

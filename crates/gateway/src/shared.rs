@@ -1,6 +1,6 @@
 //! What a gateway's threads have in common.
 
-use crate::{members::Reports, receipts::RecentReceipts, uplink_task::UplinkInput};
+use crate::{members::Reports, uplink_task::UplinkInput};
 use kestrel_gateway_core::{Settings, Shard, Stats};
 use kestrel_net::ClusterConfig;
 use kestrel_types::{BlockHead, client_wire::ClusterStatus};
@@ -20,7 +20,6 @@ pub(crate) struct Shared {
     pub to_uplink: mpsc::UnboundedSender<UplinkInput>,
     pub status: Mutex<ClusterStatus>,
     pub blocks: broadcast::Sender<BlockHead>,
-    pub receipts: Mutex<RecentReceipts>,
     pub members: Reports,
     /// Since the start, and since the last log line.
     pub stats: Mutex<(Stats, Stats)>,
@@ -34,9 +33,9 @@ impl Shared {
         settings: Settings,
         to_uplink: mpsc::UnboundedSender<UplinkInput>,
     ) -> Self {
-        let (status, receipts, members, stats) = Default::default();
+        let (status, members, stats) = Default::default();
         let (blocks, started) = (broadcast::Sender::new(BLOCKS_KEPT), Instant::now());
-        Self { id, config, settings, to_uplink, status, blocks, receipts, members, stats, started }
+        Self { id, config, settings, to_uplink, status, blocks, members, stats, started }
     }
 
     pub fn now(&self) -> Duration {

@@ -5,7 +5,7 @@ mod reader;
 use crate::{links, local_shard::LocalInput, shard_thread::Mailbox, shared::Shared};
 use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
 use kestrel_net::{Linker, ReplicaConfig};
-use kestrel_types::{Chunk, Lane, NodeId, Unsupported, node_wire::*};
+use kestrel_types::{Chunk, NodeId, Unsupported, node_wire::*};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio::{sync::mpsc, task::JoinHandle};
@@ -157,21 +157,12 @@ impl Task {
             },
             UplinkEffect::Broadcast(message) => {
                 self.shards.iter().for_each(|shard| shard.post(message.clone()));
-                if let ToShard::Chunk(chunk) = &message
-                    && chunk.block.lane == Lane::Slow
-                {
-                    self.shared.receipts.lock().add(chunk);
-                }
                 match &message {
                     ToShard::Chunk(Chunk { close: Some(head), .. }) => {
                         _ = self.shared.blocks.send(*head)
                     }
                     ToShard::Route(route) => tracing::debug!(?route, "route changed"),
-                    ToShard::FeedStart(block) => {
-                        self.shared.receipts.lock().retract();
-                        tracing::info!(?block, "feed started");
-                    }
-                    ToShard::Retract => self.shared.receipts.lock().retract(),
+                    ToShard::FeedStart(block) => tracing::info!(?block, "feed started"),
                     _ => {}
                 }
                 _ = self.local.send(LocalInput::Uplink(message));

@@ -45,7 +45,8 @@ impl OrderTimes {
     pub fn time_of(&self, order_id: OrderId) -> Option<OrderTime> {
         let time = self.by_id.range(order_id..).next()?.1.1;
         let after = self.by_id.range(..order_id).next_back().map(|(_, row)| row.2);
-        Some(OrderTime { order_id, time, after: after.unwrap_or_default() })
+        let after = after.unwrap_or_default();
+        Some(OrderTime { order_id, time, after, origin: (order_id, after) })
     }
 
     pub fn end_block(&mut self, last: OrderId, head: BlockHead) {

@@ -13,6 +13,7 @@ impl Machine {
         match query {
             Query::History { .. }
             | Query::Sweep(_)
+            | Query::Receipts(_)
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
@@ -121,8 +122,9 @@ impl Machine {
             Query::OrderTimes { account, orders } => {
                 let account = self.known(*account)?;
                 let time = |id: &ClientOrderId| {
-                    let order = self.exchange.order(account, &OrderRef::Id(*id))?;
-                    self.order_times.time_of(order.order_id)
+                    let (origin, place) = self.exchange.places_of(account, *id)?;
+                    let origin = self.order_times.time_of(origin)?.origin;
+                    Some(OrderTime { origin, ..self.order_times.time_of(place)? })
                 };
                 Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
             }
@@ -171,6 +173,7 @@ impl Machine {
             | Query::TradersDryRun { .. }
             | Query::History { .. }
             | Query::Sweep(_)
+            | Query::Receipts(_)
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }

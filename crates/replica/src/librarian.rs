@@ -42,6 +42,7 @@ pub(crate) enum Wanted {
         end: u64,
     },
     Sweep(Sweep),
+    Receipts(BlockId),
     FirstAnswer(NotRun),
     /// `first` is the account's first update, and `furthest` the latest time from which the venue
     /// has stepped back.
@@ -116,6 +117,8 @@ impl Librarian {
                 archive.history(stream, after, limit, end).map(Reply::History)
             }
             Wanted::Sweep(sweep) => archive.sweep(&sweep).map(Reply::Sweep),
+            Wanted::Receipts(block) if block > head => Err(QueryError::BeyondEnd),
+            Wanted::Receipts(block) => archive.last_receipts(block).map(Reply::Receipts),
             Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
             Wanted::Activity { account, first, furthest, wanted } => {
                 past(account, first, furthest).activity(wanted).map(Reply::Activity)

@@ -200,7 +200,7 @@ pub struct OrderStory {
     /// What it asks for.
     pub terms: Option<OrderTerms>,
     /// When it was placed or last replaced, and its size from then on, with what had filled before.
-    /// Under rules 4 that size is 0 if its id is the venue's, and some of those fills may be gone.
+    /// Under rules 4 that size is 0 if it is live or its id is the venue's, and some of those fills may be gone.
     pub stated: Option<(Millis, Lots)>,
     /// The block of its last event, and that block's time.
     pub changed: Option<(BlockId, Millis)>,

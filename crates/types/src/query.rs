@@ -11,6 +11,9 @@ pub const PAGE_MAX: u32 = 5_000;
 /// The most pages of the archive that one [`Query::FirstAnswer`] goes through. Each has an update.
 pub const SEARCH_PAGES_MAX: u32 = 20_000;
 
+/// The most receipts in a [`Reply::Receipts`].
+pub const RECEIPTS_MAX: usize = 32;
+
 /// A question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -96,6 +99,9 @@ pub enum Query {
     /// From the archive: many streams' items in some blocks. Only gateways ask it. Gives
     /// [`Reply::Sweep`].
     Sweep(crate::Sweep),
+    /// From the archive: a slow block's last [`RECEIPTS_MAX`] receipts, whoever they are for. Gives
+    /// [`Reply::Receipts`].
+    Receipts(BlockId),
 }
 
 /// The accounts in which to look for a key.
@@ -143,6 +149,7 @@ impl Query {
                 | Memory(_)
                 | IsSpent { .. }
                 | Sweep(_)
+                | Receipts(_)
         ) {
             return crate::LinkVersion(4);
         }
@@ -197,6 +204,8 @@ pub enum Reply {
     Memory(MemoryInfo),
     IsSpent(bool),
     Sweep(crate::Swept),
+    /// Oldest first.
+    Receipts(Vec<Receipt>),
 }
 
 impl Reply {
@@ -335,6 +344,9 @@ pub struct OrderTime {
     pub time: Millis,
     /// It had not by the end of this block.
     pub after: BlockId,
+    /// The place that it had before any replace under rules 4, and a block by whose end it had none. That
+    /// block is the default if it may be older than those rules.
+    pub origin: (OrderId, BlockId),
 }
 
 /// A market today.

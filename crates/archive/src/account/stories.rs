@@ -66,7 +66,8 @@ impl Search {
     }
 
     fn story(&self, has_numbered_ids: bool) -> Option<OrderStory> {
-        let is_cut = has_numbered_ids && self.id.is_numbered() && !self.is_done();
+        let can_be_counted = self.id.is_numbered() || self.live.is_some();
+        let is_cut = has_numbered_ids && can_be_counted && !self.is_done();
         let step = |story, (part, head, event): &(_, _, _)| {
             let story = OrderStory::after(story, *head, event)?;
             let size = if is_cut { Lots::ZERO } else { story.lots + self.filled };

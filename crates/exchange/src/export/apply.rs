@@ -1,6 +1,8 @@
 //! Advancing the state by records, through the same primitives as execution.
 
-use super::records::{Key, read_market, read_order, read_position, read_turns, read_venue};
+use super::records::{
+    Key, StoredOrder, read_market, read_order, read_position, read_turns, read_venue,
+};
 use crate::limits::{MARKETS_MAX, check_guards, check_size, check_spec};
 use crate::state::{ALL_MARKETS, Market, StakeId, Venue};
 use crate::{Engine, Foresight};
@@ -23,7 +25,7 @@ struct OrderRecord<'a> {
     id: OrderId,
     account: AccountId,
     client_id: ClientOrderId,
-    value: Option<(Order, OrderExtras)>,
+    value: Option<StoredOrder>,
 }
 
 impl Engine {
@@ -171,7 +173,7 @@ impl Engine {
     fn apply_order(&mut self, record: &OrderRecord) -> Option<()> {
         let live = self.books.find(record.account, record.client_id);
         let same = live.filter(|&slot| self.books.get(slot).id == record.id);
-        let Some((order, extras)) = &record.value else {
+        let Some((order, origin, extras)) = &record.value else {
             // Merged changes may delete an order that came and went within them.
             if let Some(slot) = same {
                 self.remove_order(slot);
@@ -185,7 +187,8 @@ impl Engine {
             let stake = self.checked_stake(record.account, order.market)?;
             (self.books.order_count() < ORDERS_MAX).then_some(())?;
             let flags = Flags::new(order, extras);
-            self.add_order(Resting::new(record.id, record.account, stake.0, order, flags), extras);
+            let resting = Resting::new(record.id, record.account, stake.0, order, flags);
+            self.add_order(Resting { origin: origin.unwrap_or(record.id), ..resting }, extras);
         }
         Some(())
     }

@@ -187,6 +187,11 @@ impl Engine {
         self.find_order(account, order).map(|slot| self.order_info(slot))
     }
 
+    /// A live order's first place and its present one.
+    pub fn places_of(&self, account: AccountId, id: ClientOrderId) -> Option<(OrderId, OrderId)> {
+        self.books.find(account, id).map(|slot| self.books.get(slot)).map(|it| (it.origin, it.id))
+    }
+
     fn order_info(&self, slot: Slot) -> OrderInfo {
         let order = &self.books.get(slot);
         OrderInfo { order: order.order(), order_id: order.id, extras: self.extras_of(slot) }

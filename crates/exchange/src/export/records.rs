@@ -21,7 +21,7 @@
 //! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `0xff`, account | [`Meter`] |
-//! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; extras if flagged |
+//! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; its first place, then extras, each if flagged |
 //!
 //! Other key parts are big-endian. So orders sort last and in queue order, and an order's key alone
 //! finds it in a live exchange.
@@ -253,22 +253,36 @@ pub fn read_market(value: &[u8]) -> Option<Market> {
     Some(Market { feed, risk, ..market })
 }
 
+/// In a record's flags: it has had an earlier place.
+const MOVED: u8 = 32;
+
+/// An order, its first place if that was another, and its extras.
+pub type StoredOrder = (Order, Option<OrderId>, OrderExtras);
+
 impl Value for (Resting, OrderExtras) {
     fn write(&self, out: &mut Vec<u8>) {
-        let (Resting { market, side, flags, price, lots, .. }, extras) = *self;
-        encode_into::<OrderValue>(&(market, side, flags.0, price, lots), out);
+        let (Resting { id, origin, market, side, flags, price, lots, .. }, extras) = *self;
+        let moved = if origin == id { 0 } else { MOVED };
+        encode_into::<OrderValue>(&(market, side, flags.0 | moved, price, lots), out);
+        if origin != id {
+            encode_into(&origin, out);
+        }
         if flags.has_extras() {
             encode_into(&extras, out);
         }
     }
 }
 
-pub fn read_order(client_id: ClientOrderId, value: &[u8]) -> Option<(Order, OrderExtras)> {
+pub fn read_order(client_id: ClientOrderId, value: &[u8]) -> Option<StoredOrder> {
     let ((market, side, flags, price, lots), rest) = decode_prefix::<OrderValue>(value).ok()?;
+    let (origin, rest) = match flags & MOVED {
+        0 => (None, rest),
+        _ => decode_prefix(rest).map(|(origin, rest)| (Some(origin), rest)).ok()?,
+    };
     let (tif, reduce_only) = (Flags(flags).tif(), Flags(flags).reduce_only());
     let order = Order { client_id, market, side, price, lots, tif, reduce_only };
     let extras = if rest.is_empty() { OrderExtras::default() } else { decode(rest).ok()? };
-    (Flags::new(&order, &extras) == Flags(flags)).then_some((order, extras))
+    (Flags::new(&order, &extras) == Flags(flags & !MOVED)).then_some((order, origin, extras))
 }
 
 /// A value, unless it is the default, which has no record.

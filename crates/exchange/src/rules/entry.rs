@@ -17,6 +17,8 @@ pub(super) struct Incoming<'a> {
     pub extras: &'a OrderExtras,
     /// The live order whose place it takes, if it is accepted.
     pub replaces: Option<Slot>,
+    /// That order's first place.
+    pub origin: Option<OrderId>,
     /// The trigger that has brought it in.
     pub fired: Option<Trigger>,
 }
@@ -139,7 +141,7 @@ impl Engine {
         let Incoming { account, stake, order, extras, .. } = *incoming;
         let flags = Flags::new(order, extras);
         let resting = Resting::new(self.venue.last_order, account, stake.0, order, flags);
-        let resting = Resting { lots, ..resting };
+        let resting = Resting { lots, origin: incoming.origin.unwrap_or(resting.id), ..resting };
         self.add_order(resting, extras);
         if self.stakes.is_isolated(stake) {
             self.borrow_for(&resting);

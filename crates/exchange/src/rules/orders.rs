@@ -41,7 +41,7 @@ impl Engine {
         let placed =
             |order_id| Event::Placed { order: *order, order_id, extras: sent_extras.clone() };
         self.enter(
-            &Incoming { account, stake, order, extras, replaces: None, fired: None },
+            &Incoming { account, stake, order, extras, replaces: None, origin: None, fired: None },
             placed,
             out,
         )
@@ -110,7 +110,15 @@ impl Engine {
         let (order, extras) = (&Order { price, lots, ..old.order() }, &self.extras_of(slot));
         let stake = StakeId(old.group);
         self.enter(
-            &Incoming { account, stake, order, extras, replaces: Some(slot), fired: None },
+            &Incoming {
+                account,
+                stake,
+                order,
+                extras,
+                replaces: Some(slot),
+                origin: Some(old.origin),
+                fired: None,
+            },
             replaced,
             out,
         )

@@ -41,7 +41,7 @@ impl Engine {
         };
         let order_id = self.accept_plainly(account, stake, order, opening);
         out.emit(account, || Event::Placed { order: *order, order_id, extras: None });
-        self.rest_plainly(order_id, account, stake, order);
+        self.rest_plainly([order_id; 2], account, stake, order);
         Some(())
     }
 
@@ -84,7 +84,7 @@ impl Engine {
         let order_id = self.accept_plainly(account, stake, order, opening);
         out.emit(account, || Event::Replaced { client_id, market, order_id, price, lots });
         self.remove_uncounted(slot, &old);
-        self.rest_plainly(order_id, account, stake, order);
+        self.rest_plainly([old.origin, order_id], account, stake, order);
         Some(())
     }
 
@@ -147,10 +147,16 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn rest_plainly(&mut self, id: OrderId, account: AccountId, stake: StakeId, order: &Order) {
+    fn rest_plainly(
+        &mut self,
+        [origin, id]: [OrderId; 2],
+        account: AccountId,
+        stake: StakeId,
+        order: &Order,
+    ) {
         let (order, extras) = (Order { reduce_only: false, ..*order }, OrderExtras::default());
         let resting = Resting::new(id, account, stake.0, &order, Flags::new(&order, &extras));
-        self.add_counted(resting, &extras);
+        self.add_counted(Resting { origin, ..resting }, &extras);
     }
 }
 

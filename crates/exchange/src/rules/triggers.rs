@@ -96,6 +96,7 @@ impl Engine {
             order: &waiting.order(),
             extras: &OrderExtras { trigger: None, ..extras },
             replaces: Some(slot),
+            origin: Some(waiting.origin),
             fired: extras.trigger,
         };
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };

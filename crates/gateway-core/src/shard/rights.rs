@@ -97,9 +97,10 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         },
         // A program keeps its users' figures there, and decides itself whom to tell.
         Query::Storage { .. } => Some(AccountId::VENUE),
-        Query::Key { account: None, .. } | Query::Holder { .. } | Query::Sweep(_) => {
-            Some(AccountId::VENUE)
-        }
+        Query::Key { account: None, .. }
+        | Query::Holder { .. }
+        | Query::Sweep(_)
+        | Query::Receipts(_) => Some(AccountId::VENUE),
         Query::StreamEnd(stream)
         | Query::CursorBefore { stream, .. }
         | Query::History { stream, .. } => match stream {

@@ -17,7 +17,7 @@ const FIRST_PAGE_ROWS: u32 = 100;
 /// The fills from before its place among which an order with a native id is looked for.
 const LOOK_BACK_ROWS: usize = PAGE_MAX as usize;
 
-/// An order. An id that the venue did not give out can recur, so that goes with its place in the queue.
+/// An order. An id that the venue did not give out can recur, so that goes with its first place.
 type Name = (AccountId, ClientOrderId, Option<OrderId>);
 
 /// The counts so far, since bots ask for their orders again and again.
@@ -32,7 +32,7 @@ impl Default for FirstSizes {
 /// An order's fills, counted in passes that each go back to where the last began.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    /// Its place, unless its id is enough.
+    /// Its first place, unless its id is enough.
     order_id: Option<OrderId>,
     /// The pass takes the blocks after `floor`, up to `top`.
     floor: BlockId,
@@ -68,7 +68,7 @@ impl Tally {
     fn count(&mut self, story: &OrderStory, place: RecordPlace, fill: &Fill) {
         let is_own = match (self.order_id, fill.order_id) {
             (None, _) => true,
-            (own, named @ Some(_)) => own == named,
+            (first, named @ Some(_)) => first <= named,
             // Before rules 4 only its size ties a fill to its order.
             (_, None) => fill.lots_left == self.open_lots() + self.filled,
         };
@@ -76,7 +76,7 @@ impl Tally {
         } else if is_own && place.block > self.floor {
             self.filled += fill.lots;
         } else if self.look_back.take().is_some() {
-            // Nothing tells a replace from a cancel and a new order of that id.
+            // Before rules 4, nothing tells a replace from a cancel and a new order of that id.
             self.is_cut |= fill.lots_left != Lots::ZERO
                 && (fill.market, fill.tag.or(story.tag())) == (story.market, story.tag())
                 && story.terms.is_none_or(|it| it.side == fill.side);
@@ -109,9 +109,9 @@ impl Tally {
 }
 
 /// Whether an archive that lacks some order's placing may have begun this one's size at a replace.
-/// Only of an id that the venue gave out does it say so.
+/// Only of a live order, or an id that the venue gave out, does it say so.
 pub(super) fn may_lack_fills(story: &OrderStory, dates_orders: bool) -> bool {
-    story.stated.is_some() && !(dates_orders && story.id.is_numbered())
+    story.stated.is_some() && !(dates_orders && (story.id.is_numbered() || story.fate.is_live()))
 }
 
 impl Past<'_> {
@@ -136,9 +136,10 @@ impl Past<'_> {
         let kept = &self.venue.first_sizes.0;
         let resume = |it: &&mut OrderStory| {
             it.stated?;
-            let place = places.get(&it.id).filter(|_| !it.id.is_numbered());
-            let (order_id, floor) = place.map(|it| (it.order_id, it.after)).unzip();
-            let (floor, look_back) = (floor.unwrap_or_default(), place.map(|_| LOOK_BACK_ROWS));
+            let origin = if it.id.is_numbered() { None } else { Some(places.get(&it.id)?.origin) };
+            let (order_id, floor) = origin.unzip();
+            let look_back = (floor == Some(BlockId::default())).then_some(LOOK_BACK_ROWS);
+            let floor = floor.unwrap_or_default();
             let new = Tally { order_id, floor, look_back, ..Tally::default() };
             let known = kept.lock().get(&(self.account, it.id, order_id)).copied();
             Some((it.id, (**it, known.filter(|it| it.top <= head.id).unwrap_or(new))))
@@ -149,6 +150,7 @@ impl Past<'_> {
         for story in aged {
             let Some(((_, size), (_, tally))) = story.stated.as_mut().zip(tallies.get(&story.id))
             else {
+                story.stated.iter_mut().for_each(|(_, size)| *size = story.lots.max(*size));
                 is_whole = false;
                 continue;
             };
@@ -159,13 +161,15 @@ impl Past<'_> {
         Ok(is_whole && is_sure)
     }
 
-    /// Gives a time to those that have none, unless they have ended or moved since `head`.
+    /// Finds the places of those that need one, and gives a time to those that have none, unless they
+    /// have ended or moved since `head`.
     async fn date(
         self,
         head: BlockHead,
         aged: &mut [&mut OrderStory],
     ) -> Result<HashMap<ClientOrderId, OrderTime>> {
-        let mut undated = Vec::from_iter(aged.iter_mut().filter(|it| it.stated.is_none()));
+        let needs_place = |it: &&mut &mut OrderStory| it.stated.is_none() || !it.id.is_numbered();
+        let mut undated = Vec::from_iter(aged.iter_mut().filter(needs_place));
         let mut places = HashMap::new();
         for page in undated.chunks_mut(PAGE_MAX as usize) {
             let orders = page.iter().map(|it| it.id).collect();
@@ -173,7 +177,7 @@ impl Past<'_> {
             let (_, times) = ask!(self.venue, query, Reply::OrderTimes(it) => it)?;
             for (story, place) in page.iter_mut().zip(times) {
                 let place = place.filter(|it| it.after < head.id);
-                story.stated = place.map(|it| (it.time, story.lots));
+                story.stated = story.stated.or(place.map(|it| (it.time, story.lots)));
                 places.extend(place.map(|it| (story.id, it)));
             }
         }

@@ -165,3 +165,20 @@ async fn calls_that_wait_show_although_some_settle_in_every_block() -> Result<()
     assert!(shown.metric("kestrel_call_wait_seconds") > Some(5.0));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_takes_only_a_share_lists_the_receipts_of_anothers_clients() -> Result<()> {
+    let venue = Venue::start(&["--share-from-kib=0"]).await?;
+    let client = venue.client(Some(&venue.open_account().await?), Some(2)).await?;
+    // Gateway 1 narrows its share within two periods of 2 s.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let mut calls = Vec::new();
+    for _ in 0..2 {
+        calls.insert(0, client.call(probe::deploy(&[])).await?.call.0);
+    }
+    let listed = |shown: &Shown| {
+        let receipts = shown.overview["receipts"].as_array().unwrap();
+        receipts.iter().map(|it| it["call"].as_u64().unwrap()).eq(calls.iter().copied())
+    };
+    venue.until_shown(listed).await.map(drop)
+}

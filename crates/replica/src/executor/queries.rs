@@ -162,6 +162,7 @@ impl Queries {
                 Wanted::History { stream, after: span.after, limit, end: span.last }
             }
             Query::Sweep(sweep) => Wanted::Sweep(sweep),
+            Query::Receipts(block) => Wanted::Receipts(block),
             Query::Records(query) => Wanted::Records(query),
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             Query::Activity { account, wanted } => {

@@ -126,9 +126,8 @@ async fn an_old_orders_first_size_has_its_fills_from_after_a_step_back() {
     sell(4).await;
     age_out_fills(&maker, &noisy).await;
     for left in ["0.006", "0.005"] {
-        // A replace would have left the same records, so the answer cannot claim to be whole.
         let read = json!({"type": "openOrders", "user": wallet.address()});
-        let open = info_with(206, &venue, read).await;
+        let open = info_with(200, &venue, read).await;
         assert_eq!([&open[0]["origSz"], &open[0]["sz"]], ["0.01", left]);
         sell(1).await;
     }
