@@ -18,8 +18,8 @@ use kestrel_types::{BlockId, Lineage, Millis};
 pub struct Proof {
     /// The files that were listed, and do not count yet.
     pub awaited: Catalog,
-    /// The files before this block count for a later one's sake, and are checked at leisure.
-    unchecked_before: BlockId,
+    /// The blocks whose files count without a check, which each gets once the archive can give it.
+    unchecked: Blocks,
 }
 
 enum Verdict {
@@ -35,7 +35,7 @@ impl Proof {
     pub fn of(listed: &mut Catalog, source: &Source, lineage: &Lineage) -> Self {
         let start = source.archive.start();
         let first = listed.holder(start, lineage).map_or(start, |part| part.first);
-        Self { awaited: listed.split_off(first), unchecked_before: BlockId::FIRST }
+        Self { awaited: listed.split_off(first), unchecked: Blocks::new() }
     }
 }
 
@@ -70,13 +70,12 @@ impl Recorder {
             let Some((part, end)) = newest(awaited, &gone, lineage) else { return Ok(false) };
             let first = gone.get(&part.first).map_or(part.first, |run| run.start);
             self.admit(awaited.holder(first, lineage).map_or(first, |it| it.first)..end);
-            self.proof.unchecked_before = self.proof.unchecked_before.max(end);
             return Ok(true);
         };
         match self.judge(part, source)? {
             Verdict::Own => {
                 self.admit(BlockId::FIRST..end);
-                self.proof.unchecked_before = self.proof.unchecked_before.max(part.first);
+                self.proof.unchecked.remove(part.first..end);
             }
             Verdict::Unknown => self.admit(part.first..end),
             Verdict::Foreign(time) => self.disown_run(part, time)?,
@@ -87,15 +86,14 @@ impl Recorder {
     /// Checks one of the files that a later one has vouched for. A release that checked none may have
     /// recorded on after those of another run.
     pub(super) fn recheck_next(&mut self, source: &Source) -> Result<()> {
-        let blocks =
-            &source.confirmed & &crate::due::gaps(&Blocks::new(), self.proof.unchecked_before);
+        let blocks = &source.confirmed & &self.proof.unchecked;
         let lineage = &self.records.lineage;
         let next = self.records.catalog.read().as_ref().and_then(|it| newest(it, &blocks, lineage));
-        let Some((part, _)) = next else { return Ok(()) };
+        let Some((part, end)) = next else { return Ok(()) };
         if let Verdict::Foreign(_) = self.judge(part, source)? {
             self.disown(part)?;
         }
-        self.proof.unchecked_before = part.first;
+        self.proof.unchecked.remove(part.first..end);
         Ok(())
     }
 
@@ -117,6 +115,7 @@ impl Recorder {
     fn admit(&mut self, blocks: std::ops::Range<BlockId>) {
         let mut admitted = self.proof.awaited.split_off(blocks.start);
         self.proof.awaited.append(admitted.split_off(blocks.end));
+        self.proof.unchecked.extend(admitted.covered.clone());
         self.records.change(|catalog, _| catalog.append(admitted));
     }
 

@@ -146,3 +146,20 @@ fn a_backup_neither_takes_one_nor_lets_it_displace_the_real_file() {
     assert!(back_up(shelf).contains(&fast(201)));
     assert_eq!(rows_in_sight(shelf), real.rows);
 }
+
+#[test]
+fn one_whose_blocks_were_in_doubt_at_the_start_is_checked_once_they_are_confirmed() {
+    let folder = tempdir().unwrap();
+    let real = real_run(folder.path());
+    let early = real.blocks.iter().filter(|it| it.block < fast(145));
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(early);
+    let mut source = replica.source(&[]);
+    (source.confirmed, source.doubtful_before) = ([BlockId::FIRST..fast(110)].into(), fast(145));
+    for now in (0..4).map(Duration::from_millis) {
+        while replica.recorder.work(&source, now).unwrap() {}
+    }
+
+    replica.append(real.blocks.iter().filter(|it| it.block >= fast(145)));
+    run(&mut [&mut replica], 1..6);
+    assert!(rows_in_sight(folder.path()) == real.rows, "a file of the other run is in sight");
+}
