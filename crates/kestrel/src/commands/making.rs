@@ -4,6 +4,7 @@ use super::trade::{ToOp, With, Within, new_order_id, parse_size, send};
 use super::*;
 use crate::output::{facts, money, or_dash, table};
 use crate::sending::{Answered, Draft};
+use kestrel_client::{ClientError, Goodbye, SessionError};
 
 #[derive(clap::Subcommand)]
 pub enum MakingCommand {
@@ -120,6 +121,16 @@ impl ToOp for ProtectArgs {
     }
 }
 
+/// A restore may have taken the lease back, and kept the quotes.
+fn fate_of_quotes(end: &ClientError) -> &'static str {
+    match end {
+        ClientError::Ended(SessionError::Bye(
+            Goodbye::Abandoned { .. } | Goodbye::CannotResume(QueryError::Abandoned),
+        )) => "the quotes may rest unguarded; cancel them, or run this again",
+        _ => "the quotes are pulled",
+    }
+}
+
 pub async fn run(command: MakingCommand) -> Result<()> {
     match command {
         MakingCommand::Quote(it) => send(it).await,
@@ -131,7 +142,9 @@ pub async fn run(command: MakingCommand) -> Result<()> {
             let ack = client.cancel_on_disconnect(Some(Lease { within, markets })).await?;
             let armed = || "armed; end this command to pull the quotes".into();
             common.output.announce(&ack.head, armed).context("the quotes are pulled")?;
-            Err(client.ended().await).context("the quotes are pulled")
+            let end = client.ended().await;
+            let fate = fate_of_quotes(&end);
+            Err(end).context(fate)
         }
         MakingCommand::Maker { account, common } => {
             let client = common.connect.connect().await?;
@@ -165,5 +178,17 @@ fn maker_text(info: &MakerInfo, markets: &Markets) -> String {
         limits
     } else {
         format!("{limits}\n\n{}", table(header, rows))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_are_not_called_pulled_after_a_restore() {
+        let fate = |why| fate_of_quotes(&SessionError::Bye(why).into());
+        assert!(fate(Goodbye::Abandoned(HistoryId::above(0))).contains("unguarded"));
+        assert!(fate(Goodbye::Revoked).contains("are pulled"));
     }
 }
