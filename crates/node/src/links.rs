@@ -2,6 +2,7 @@
 
 use crate::outbox::{Drain, Outbox, outbox};
 use kestrel_log::Membership;
+use kestrel_net::NodeName;
 use kestrel_replica::LinkId;
 use kestrel_types::{
     LinkVersion,
@@ -52,12 +53,14 @@ pub(crate) struct Links {
     opened: AtomicU64,
     /// Locked before `links`, so that each link hears of changes in their order.
     members: Mutex<Option<FromReplica>>,
+    /// Each gateway's newest link on which it has forwarded.
+    forwarding: Mutex<HashMap<NodeName, LinkId>>,
 }
 
 impl Links {
     pub fn new(compression: Compression) -> Self {
-        let (links, opened, members) = Default::default();
-        Self { compression, links, opened, members }
+        let (links, opened, members, forwarding) = Default::default();
+        Self { compression, links, opened, members, forwarding }
     }
 
     /// Adds a link, if there is room. Its task must end it when notified.
@@ -74,6 +77,17 @@ impl Links {
             links.insert(id, Link { outbox, compressed, closed: closed.clone() });
             (id, drain, closed)
         })
+    }
+
+    /// Lets `pass` hand a forward on, unless its gateway has forwarded on a later link.
+    ///
+    /// The kernel still delivers what was written to a link that its gateway has given up. That
+    /// must not run after requests which the gateway sent later.
+    pub fn in_order(&self, gateway: NodeName, link: LinkId, pass: impl FnOnce()) -> bool {
+        let mut forwarding = self.forwarding.lock();
+        let newest = forwarding.entry(gateway).or_insert(link);
+        *newest = link.max(*newest);
+        (*newest == link).then(pass).is_some()
     }
 
     /// Tells every link, and each later one.

@@ -6,7 +6,7 @@ use crate::{
     wiring::Wiring,
 };
 use kestrel_net::{Caller, Door, LinkReader, LinkWriter, Linker, NodeName};
-use kestrel_replica::Input;
+use kestrel_replica::{Input, StageId};
 use kestrel_types::node_wire::{FromReplica, ToReplica};
 use kestrel_types::{NodeId, QueryError};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -82,9 +82,8 @@ async fn serve_link(
                 }
                 Err(why) => return Err(io::Error::new(io::ErrorKind::PermissionDenied, why)),
             };
-            while matches!(message, ToReplica::Forward { .. })
-                && wiring.holds_forwards.load(Relaxed)
-            {
+            let is_forward = matches!(message, ToReplica::Forward { .. });
+            while is_forward && wiring.holds_forwards.load(Relaxed) {
                 tokio::time::sleep(POLL).await;
             }
             let query = if let ToReplica::Query { id, .. } = message { Some(id) } else { None };
@@ -94,6 +93,13 @@ async fn serve_link(
                 Some(id) if wiring.is_crowded(input.stage()) => {
                     let result = Err(QueryError::Busy);
                     wiring.links.send(link, &FromReplica::Reply { id, result });
+                }
+                _ if is_forward => {
+                    wait_for_room(input.stage(), wiring).await;
+                    if !wiring.links.in_order(name, link, || wiring.post(input)) {
+                        tracing::warn!(%name, "closed a link that a later one has replaced");
+                        return Ok(());
+                    }
                 }
                 _ => post_when_room(input, wiring).await,
             }
@@ -112,10 +118,14 @@ async fn serve_link(
     ended
 }
 
-/// Stops reading the socket while the stage is crowded, so that TCP holds the sender back.
 async fn post_when_room(input: Input, wiring: &Wiring) {
-    while wiring.is_crowded(input.stage()) {
+    wait_for_room(input.stage(), wiring).await;
+    wiring.post(input);
+}
+
+/// Stops reading the socket while the stage is crowded, so that TCP holds the sender back.
+async fn wait_for_room(stage: StageId, wiring: &Wiring) {
+    while wiring.is_crowded(stage) {
         tokio::time::sleep(POLL).await;
     }
-    wiring.post(input);
 }

@@ -14,6 +14,7 @@ pub enum ToReplica {
     ///
     /// Of one link's forwards for one term, a prefix is logged. So a gateway sends everything
     /// unanswered again, in order, when the term or the link changes, and at no other time.
+    /// None is logged after one that the same gateway sent on a later link.
     Forward { term: u64, requests: Packed<Request> },
     /// Starts the feed at the first piece of block `from`, or of the next block. It replaces any
     /// earlier feed on this link, and is answered by [`FromReplica::Feed`].

@@ -243,6 +243,26 @@ async fn a_gateway_gives_no_orders_and_a_tool_forwards_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_link_forwards_nothing_after_a_later_one_of_its_gateway_has() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let (config, replicas) = (venue.cluster.config().clone(), venue.replicas().await);
+    let replica = config.replica(replicas[0]).unwrap();
+    let gateway = Linker::new(&config, NodeName::Gateway(1)).unwrap();
+    let (mut old, mut old_writer) = gateway.connect(replica.id, &replica.address).await.unwrap();
+    old.next_frame().await.unwrap();
+    let (mut new, mut new_writer) = gateway.connect(replica.id, &replica.address).await.unwrap();
+
+    let forward = ToReplica::Forward { term: 0, requests: <_>::default() };
+    new_writer.send(&forward).await.unwrap();
+    new_writer.send(&ToReplica::Control { id: 1, control: Control::Challenge }).await.unwrap();
+    while !matches!(new.receive().await.unwrap(), FromReplica::Controlled { .. }) {}
+    old_writer.send(&forward).await.unwrap();
+    assert_ends(old).await;
+    // The real gateway's link is older still, so it dials again and goes on.
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_operators_and_the_oracles_keys_rotate() {
     let venue = Venue::open(&[]).await;
     let (old, file) = (Copy::of(&venue), venue.cluster.config().path());
