@@ -1,5 +1,7 @@
 # Under 20 minutes of faults at peak load, throughput collapses
 
+Open until `scenarios/chaos.toml` has passed at full load. It has not run since the fixes below.
+
 ## Found by
 
 That scenario with `tests/compat/beside.py`, once at 0.3.0 and once at `06c6a70b`. Two small venues and some builds shared the second run's 32 cores.
@@ -27,5 +29,7 @@ Smaller copies of its worst moment showed four faults, each with its own entry:
 - [Each resend searched the archives](each-resend-searched-the-archives.md).
 - [Sound clients were dropped as stuck](sound-clients-dropped-as-stuck.md), and came back with their resends.
 - [Load processes grew without bound](load-processes-grew-without-bound.md).
+
+A fifth of the load, with the first 590 s of faults, passed at `16b25a03`. Its resting orders grew fivefold, which explains part of the slower loads. The replicas' 12 GB are not explained.
 
 The gateway that ran out of files was not reproduced. Clients that are dropped together move to the next gateway, and 40,100 do not fit in one. It then turns the rest away, as it should.
