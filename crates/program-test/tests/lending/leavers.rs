@@ -194,14 +194,44 @@ fn a_leaver_takes_and_sells_a_stake_in_every_line_in_one_call() {
     assert!(world.run(leaver, sale).amount <= own);
 }
 
-/// Has a crowd leave with crumbs, once `doubt` has made a loan short.
-fn crowd_out(world: &mut World, doubt: impl FnOnce(&mut World)) {
+#[test]
+fn a_leaver_takes_and_sells_every_stake_behind_a_crowd_and_beside_a_large_short_pledge() {
+    let mut world = World::new();
+    let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
+    world.open_secured_pool(&lines);
+    let [leaver, _] = [1_000_000, 2_000_000].map(|it| world.new_supplier(it));
+    for &line in &lines {
+        world.pledge(line, 1_000);
+        world.run(line, Command::Borrow { amount: 10_000 });
+    }
+    world.pledge(world.alice, 2_200_000);
+    world.vault_buys(4_400);
+    world.run(world.alice, Command::Borrow { amount: 1_080_000 });
+    let crowd_paid = crowd_out(&mut world, |it| {
+        it.move_mark(700);
+        lines.iter().for_each(|&line| it.drain(line, 7_000));
+    });
+    let paid = world.withdraw_all(leaver);
+    assert_about(paid, (4_000_000 + CROWD - crowd_paid - 640_000 - 1_080_000) / 4);
+    lines.iter().for_each(|&line| world.drain(line, 0));
+    let (own, stayed) = (world.value(leaver), world.value(world.supplier));
+    assert!((0..=128).contains(&(stayed - paid - own)), "{paid} and {own} beside {stayed}");
+    let sale = Command::WithdrawAtLeast { shares: 0, min_amount: own - 128 };
+    assert!(world.run(leaver, sale).amount <= own);
+}
+
+/// What the crowd supplies in all.
+pub const CROWD: i128 = 128 * 10;
+
+/// Has a crowd leave with crumbs, once `doubt` has made a loan short. Gives what it was paid.
+pub fn crowd_out(world: &mut World, doubt: impl FnOnce(&mut World)) -> i128 {
     let crumbs = Vec::from_iter((0..128).map(|_| world.new_supplier(10)));
     doubt(world);
-    for crumb in crumbs {
+    let leave = |crumb| {
         let shares = world.balance(crumb).shares;
-        world.run(crumb, Command::WithdrawAtLeast { shares, min_amount: 1 });
-    }
+        world.run(crumb, Command::WithdrawAtLeast { shares, min_amount: 1 }).amount
+    };
+    crumbs.into_iter().map(leave).sum()
 }
 
 /// Loans are half of the pool, so its price falls and rises by up to a third.
@@ -215,11 +245,14 @@ fn those_who_leave_after_a_crowd_end_with_the_same_as_those_who_stay() {
         world.vault_buys(4_000);
         let [stayer, leavers @ ..] = [(); 41].map(|()| world.new_supplier(25_000));
         world.run(world.alice, Command::Borrow { amount: 1_000_000 });
-        crowd_out(&mut world, |it| it.move_mark(700));
+        let crowd_paid = crowd_out(&mut world, |it| it.move_mark(700));
+        // The only loan is in doubt, so each is paid its part of the idle cash.
+        let cash = (1_025_000 + CROWD - crowd_paid) * 25_000 / 2_025_000;
         let paid = leavers.map(|leaver| {
             world.move_mark(random.random_range(600..750));
             let (own, others) = (world.value(leaver), world.value(stayer));
             let paid = world.withdraw_all(leaver);
+            assert_about(paid, cash);
             assert_about(paid + world.value(leaver), own);
             assert_about(world.value(stayer), others);
             paid

@@ -1,5 +1,6 @@
 //! Random histories in which borrowers and suppliers may work together, checked without the pool's formulas.
 
+use crate::leavers::{CROWD, crowd_out};
 use crate::world::*;
 use kestrel_examples::Load;
 use kestrel_examples::lender::{self, Collateral, Command, Credit, Outcome, Terms};
@@ -11,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 const SUPPLY: i128 = 1_000_000;
 const LOAN: i128 = 300_000;
 /// A few atoms for each loan.
-const ROUNDING: i128 = 12;
+const ROUNDING: i128 = 10;
 
 /// A pool without interest: four suppliers, five credit lines, and a loan to Alice on her pledge.
 struct Plot {
@@ -87,11 +88,18 @@ impl Plot {
 /// Three lines are short or dead for good. Suppliers leave at any time, and other loans come and go bad.
 #[test]
 fn a_leaver_gets_its_part_of_what_its_loans_bring_whenever_it_left_and_whatever_is_lent_later() {
-    for seed in 0..30 {
+    let crowded = (0..60).step_by(3).map(|seed| (seed, CROWD));
+    for (seed, crowd) in (0..60).map(|seed| (seed, 0)).chain(crowded) {
         let mut plot = Plot::new(seed);
         let ([first, second, third, stayer], lines) = (plot.suppliers, plot.lines);
         plot.repay(plot.world.alice, LOAN);
-        lines[..3].iter().for_each(|&line| plot.leave_with(line, 160_000));
+        let doubt = |it: &mut World| lines[..3].iter().for_each(|&line| it.drain(line, 160_000));
+        let crowd_paid = if crowd > 0 {
+            crowd_out(&mut plot.world, doubt)
+        } else {
+            doubt(&mut plot.world);
+            0
+        };
         let mut repaid = 0;
         let mut stir = |plot: &mut Plot, most| {
             let line = *lines[..3].choose(&mut plot.rng).unwrap();
@@ -115,13 +123,16 @@ fn a_leaver_gets_its_part_of_what_its_loans_bring_whenever_it_left_and_whatever_
         lines[..3].iter().for_each(|&line| plot.leave_with(line, 0));
         plot.values();
         (0..3).for_each(|_| stir(&mut plot, LOAN));
-        let right = SUPPLY - (3 * LOAN - repaid) / 4;
+        // The four share the cash that the crowd left behind, and the crowd has its part of what is repaid.
+        let cash = 4 * SUPPLY + crowd - crowd_paid - 3 * LOAN;
+        let right = cash / 4 + repaid * SUPPLY / (4 * SUPPLY + crowd);
+        let case = format!("seed {seed}, crowd {crowd}");
         for (leaver, paid) in [first, second, third].into_iter().zip(paid) {
             let end = paid + plot.world.withdraw_all(leaver);
-            assert!((end - right).abs() <= ROUNDING, "seed {seed}: {end} for {right}");
+            assert!((end - right).abs() <= ROUNDING, "{case}: {end} for {right}");
         }
         let end = plot.world.withdraw_all(stayer) + lost;
-        assert!((end - right).abs() <= ROUNDING, "seed {seed}: the stayer has {end} for {right}");
+        assert!((end - right).abs() <= ROUNDING, "{case}: the stayer has {end} for {right}");
     }
 }
 
