@@ -1,11 +1,19 @@
-# Going home to a slow gateway pulls a healthy client's quotes
+# Going home to a slow gateway pulled a healthy client's quotes
 
-Open. No fix has been tried, and it has no script here yet. It came with the fix for [leased clients that never went home](leased-clients-never-went-home.md).
+It came with the fix for [leased clients that never went home](leased-clients-never-went-home.md).
 
-**Found by.** An independent test of that change, three times of three.
+**Found by** an independent test of that change, three times of three.
 
-**How it shows.** Replicas' traffic to a client's own gateway is delayed by 1.2 s. It rests a quote and runs `cancel-on-disconnect` at the other gateway. The quote is removed as `disconnected`. A delay of 0.3 s with a lease of 1 s does it two times of three.
+**How it showed.** Replicas' traffic to a client's own gateway was delayed by 1.2 s. It rested a quote and ran `cancel-on-disconnect` at the other gateway. The quote was removed as `disconnected`. A delay of 0.3 s with a lease of 1 s did it two times of three.
 
-**Cause.** The scout makes no read, and the client leaves its good connection before it has logged on at home. Nothing renews the lease meanwhile. It should stay until the new connection has renewed it.
+**Cause.** Nothing renews a lease on the way home, and that way includes a logon with a key, which takes a read. The scout was a guest, made no read, and had a second whatever the lease.
 
-The same change sets the client's clock from the last block of a whole buffer, which on a resume can be seconds old. That was only read; the `Welcome`'s own block should set it.
+The same change set the client's clock from the last block of a whole buffer, which after a reconnection can be old.
+
+**Fix.** The scout of a client with a lease logs on with its key, and must be done within a quarter of `within`. The clock is set from the welcome's own block.
+
+Renewing on the old connection during the move lost: one session would send on two connections, and a renewal could supersede its orders. It would also still end at a gateway too slow for the lease.
+
+**Tests.** `a_client_with_a_lease_stays_away_until_its_home_can_log_it_on`, `the_time_is_that_of_the_welcome_and_not_of_what_was_missed`.
+
+**Cost.** A logon every 4 s while such a client is away. A scout takes 100 to 200 ms and its round trips, so a client with a lease of under a second can take several tries, or stay away if it is far off.

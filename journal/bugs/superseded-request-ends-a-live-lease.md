@@ -1,12 +1,15 @@
-# One superseded request makes a connected client lose its quotes
+# One superseded request made a connected client lose its quotes
 
-Open. No fix has been tried, and it has no script here yet.
+**Found by** an independent test of the connectors, three times of three.
 
-**Found by.** An independent test of the connectors, three times of three.
+**How it showed.** A Rust client with a lease of 8 s sent orders without waiting. Its gateway's answers were held up while three replicas paused for 1.8 s, so some orders
+were refused unheard and later ones ran. At the next gateway its resends got `Superseded`. About 8 s later its quotes went as `Disconnected`. Either fault alone was harmless.
 
-**How it shows.** A Rust client with a lease of 8 s sends orders without waiting. Its gateway's answers are held up while three replicas pause for 1.8 s, so some orders
-are refused unheard and later ones run. At the next gateway its resends get `Superseded`. About 8 s later its quotes go as `Disconnected`. Either fault alone is harmless.
+**Cause.** The client took any `Superseded` for a forgotten session, drew a new id, and left the old session's lease to run out.
 
-**Cause.** The client takes any `Superseded` for a forgotten session, draws a new id, and leaves the old session's lease to run out.
+**Fix.** It keeps its session if it has seen a later request run, which explains the refusal. It has always seen that by then, as its account's updates come in order.
+A key never forgets a session whose lease runs, so only a restore can now part a client from its lease.
 
-**Fix to try.** Change the session only if it is at or below the key's floor, or end the old lease first.
+**Test.** `a_request_that_a_later_one_has_overtaken_does_not_end_its_session`.
+
+**Cost.** None.

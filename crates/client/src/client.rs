@@ -116,7 +116,7 @@ impl Client {
         };
         let (first_session, clock) = (link.session.id(), SharedClock::default());
         if key.is_some() {
-            clock.see(link.session.marker().time, Instant::now());
+            clock.see(link.session.welcomed_at(), Instant::now());
         }
         let commands = Driver::start(link, clock.clone());
         Ok(Self { commands, gateways, identity, key, first_session, timeout: patience, clock })

@@ -189,7 +189,7 @@ impl Driver {
                 self.repeat_questions();
                 self.lease = self.lease.take().map(|it| Renewal::new(it.lease, Instant::now()));
                 if key.is_some() {
-                    self.clock.see(self.link.session.marker().time, self.link.connected_at);
+                    self.clock.see(self.link.session.welcomed_at(), self.link.connected_at);
                 }
             }
             // It watches no blocks, so the venue's time has stepped back.
@@ -209,9 +209,9 @@ impl Driver {
             Notice::Answered { tag, head, update, .. } => {
                 self.acknowledge(tag, Ack { head, update })
             }
-            Notice::Refused { tag, why, .. } => self.give_up(tag, ClientError::Refused(why)),
-            Notice::InDoubt { tag: Some(tag), why, .. } => {
-                self.give_up(tag, ClientError::InDoubt(why));
+            Notice::Refused { seq, tag, why } => self.give_up(seq, tag, ClientError::Refused(why)),
+            Notice::InDoubt { seq, tag: Some(tag), why } => {
+                self.give_up(seq, tag, ClientError::InDoubt(why));
             }
             Notice::Reply { id, result } => match (&*result, self.questions.get_mut(&id)) {
                 (
@@ -241,7 +241,7 @@ impl Driver {
         self.clock.see(ack.head.time, waiter.made);
         if let (Some(lease), Some(Event::Done)) = (waiter.sets_lease, ack.update.events.first()) {
             self.lease = lease.map(|it| Renewal::new(it, Instant::now()));
-            self.link.has_lease = self.lease.is_some();
+            self.link.set_lease(self.lease.as_ref().map(Renewal::gap));
         }
         if let (Some(receipt), Some(Event::Queued { call, .. })) =
             (waiter.receipt, ack.update.events.first())
@@ -251,10 +251,11 @@ impl Driver {
         _ = waiter.outcomes.send(Ok(ack));
     }
 
-    fn give_up(&mut self, waiter: Waiter, error: ClientError) {
+    fn give_up(&mut self, seq: u64, waiter: Waiter, error: ClientError) {
         // A key remembers only so many sessions. If this one was forgotten, it can run nothing.
         if let ClientError::Refused(Refusal::Superseded) | ClientError::InDoubt(Doubt::TooOld) =
             error
+            && !self.link.session.is_overtaken(seq)
         {
             self.link.session.retire();
         }

@@ -63,8 +63,8 @@ pub(crate) struct Link<T> {
     state: State,
     /// Set while a move would lose the answer to a control, or end a lease that is being taken.
     pub must_stay: bool,
-    /// Set while the session has a lease, which the end of a connection would end.
-    pub has_lease: bool,
+    /// The time between renewals of the session's lease, which the end of a connection would end.
+    renews_every: Option<Duration>,
     /// Connections that were given up. They are not used, but closing one before the session's
     /// lease is renewed elsewhere would end that.
     retired: VecDeque<State>,
@@ -85,7 +85,7 @@ impl<T> Link<T> {
             gateways,
             itinerary: Itinerary::new(current),
             must_stay: false,
-            has_lease: false,
+            renews_every: None,
             retired: VecDeque::new(),
             leaderless: false,
         }
@@ -115,7 +115,12 @@ impl<T> Link<T> {
                 if self.itinerary.scout_at().is_some_and(|at| at <= now()) {
                     self.itinerary.scouted(now());
                     let dial = self.gateways.dial(self.itinerary.home(), Duration::ZERO);
-                    connection.scout = Some(Box::pin(serves(dial, Scout::new(&self.session))));
+                    // Nothing is renewed on the way home, so the way must be known to be short.
+                    let (scout, patience) = match self.renews_every {
+                        Some(gap) => (Scout::with_key(&self.session), gap.min(Scout::PATIENCE)),
+                        None => (Scout::new(&self.session), Scout::PATIENCE),
+                    };
+                    connection.scout = Some(Box::pin(serves(dial, scout, patience)));
                 }
                 let wake_at = self.itinerary.scout_at().map(Instant::from_std);
                 match connection.exchange(&mut self.session, &mut self.notices, wake_at).await {
@@ -176,8 +181,18 @@ impl<T> Link<T> {
         }
     }
 
+    /// Notes that the session has taken a lease, or given it up.
+    pub fn set_lease(&mut self, renews_every: Option<Duration>) {
+        let before = std::mem::replace(&mut self.renews_every, renews_every);
+        if let State::Connected(connection) = &mut self.state
+            && before != renews_every
+        {
+            connection.scout = None;
+        }
+    }
+
     fn retire_connection(&mut self) {
-        if self.has_lease {
+        if self.renews_every.is_some() {
             let nowhere = State::Dialling(Box::pin(std::future::pending()));
             self.retired.push_front(std::mem::replace(&mut self.state, nowhere));
             self.retired.truncate(RETIRED_MAX);
@@ -215,7 +230,7 @@ fn now() -> std::time::Instant {
     Instant::now().into_std()
 }
 
-async fn serves(dial: Dial, mut scout: Scout) -> bool {
+async fn serves(dial: Dial, mut scout: Scout, patience: Duration) -> bool {
     let ask = async {
         let (mut socket, _) = dial.await.ok()?;
         loop {
@@ -229,7 +244,7 @@ async fn serves(dial: Dial, mut scout: Scout) -> bool {
             scout.session.wrote(scout.session.output().len());
         }
     };
-    timeout(Scout::PATIENCE, ask).await == Ok(Some(true))
+    timeout(patience, ask).await == Ok(Some(true))
 }
 
 impl Connection {

@@ -22,6 +22,11 @@ impl Renewal {
         Self { lease, due: now, sent: None, is_held: false }
     }
 
+    /// The time from one that was accepted to the next.
+    pub fn gap(&self) -> Duration {
+        Duration::from_millis(self.lease.within.0 / 4)
+    }
+
     /// Whether the venue has accepted a renewal that was made on this connection.
     pub fn is_held(&self) -> bool {
         self.is_held
@@ -33,7 +38,7 @@ impl Renewal {
         match outcomes.try_recv() {
             Err(TryRecvError::Empty) => return,
             Ok(Ok(ack)) if ack.update.events.first() == Some(&Event::Done) => {
-                self.due = *made + Duration::from_millis(self.lease.within.0 / 4);
+                self.due = *made + self.gap();
                 self.is_held = true;
             }
             _ => self.due = *made + Duration::from_millis(BLOCK_MS),

@@ -4,7 +4,7 @@ use crate::{Notice, Session};
 use kestrel_types::{BlockId, client_wire::ToGateway};
 use std::time::Duration;
 
-/// A guest on a connection of its own. It waits for a block to close that is no older than what
+/// It has a connection of its own. It waits for a block to close that is no older than what
 /// its client has seen, and then asks whether there is a leader.
 ///
 /// So the client moves just after a close, when its last answers are in and its next have time.
@@ -21,7 +21,15 @@ impl Scout {
 
     /// A scout for that client.
     pub fn new<T>(client: &Session<T>) -> Self {
-        let mut session = Session::guest();
+        Self::of(client, Session::guest())
+    }
+
+    /// One that logs on with the client's key, which takes a read, as the move itself will.
+    pub(crate) fn with_key<T>(client: &Session<T>) -> Self {
+        Self::of(client, client.twin())
+    }
+
+    fn of<T>(client: &Session<T>, mut session: Session) -> Self {
         session.fall_back_to(client.protocol());
         session.watch_blocks(true);
         Self { session, seen: client.seen() }

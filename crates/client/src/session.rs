@@ -118,6 +118,8 @@ pub struct Session<T = ()> {
     pings: VecDeque<Option<Stream>>,
     watches_blocks: bool,
     marker: BlockHead,
+    /// The time of the block that the last welcome came with. Older ones may follow it.
+    welcomed_at: Millis,
     seen: BlockId,
     /// The history that `seen` is of.
     history: HistoryId,
@@ -152,11 +154,17 @@ impl<T> Session<T> {
             pings: VecDeque::new(),
             watches_blocks: false,
             marker: BlockHead::default(),
+            welcomed_at: Millis::ZERO,
             seen: BlockId::default(),
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             output: Vec::new(),
         }
+    }
+
+    /// One that logs on as this does, and follows nothing. It must send no request.
+    pub(crate) fn twin(&self) -> Session {
+        Session { identity: self.identity.clone(), id: self.id, ..Session::guest() }
     }
 
     /// The account that it acts for, unless it is a guest's.
@@ -235,6 +243,12 @@ impl<T> Session<T> {
         self.is_retiring && self.unanswered.values().all(|request| !request.sent)
     }
 
+    /// Whether a later request has run, or may have. That explains a refusal as superseded, which
+    /// is then no sign of a forgotten id. A needless change of id would leave a lease to run out.
+    pub(crate) fn is_overtaken(&self, seq: u64) -> bool {
+        seq < self.last_run
+    }
+
     /// Takes back a request that was kept for the next id, and that a later one has overtaken.
     pub(crate) fn take_overtaken(&mut self) -> Option<T> {
         let (&oldest, _) = self.unanswered.range(..self.last_run).next()?;
@@ -278,9 +292,9 @@ impl<T> Session<T> {
         self.unanswered.get_mut(&seq).expect("it was just added").sent = true;
     }
 
-    /// The block that the last welcome, item or answer belongs to.
-    pub(crate) fn marker(&self) -> BlockHead {
-        self.marker
+    /// The venue's time at the last logon with a key.
+    pub(crate) fn welcomed_at(&self) -> Millis {
+        self.welcomed_at
     }
 
     /// The version of the protocol that it speaks.
@@ -445,7 +459,9 @@ impl<T> Session<T> {
             FromGateway::Answered(update) => self
                 .settle_by(&update)
                 .map(|(seq, tag)| Notice::Answered { seq, tag, head, update }),
-            FromGateway::Refused { seq, why: Refusal::Superseded } if seq >= self.carries_from => {
+            FromGateway::Refused { seq, why: Refusal::Superseded }
+                if seq >= self.carries_from && !self.is_overtaken(seq) =>
+            {
                 if let Some(request) = self.unanswered.get_mut(&seq) {
                     (request.sent, self.is_retiring) = (false, true);
                 }
@@ -519,7 +535,7 @@ impl<T> Session<T> {
     }
 
     fn resume(&mut self, key: Option<KeyInfo>) {
-        self.welcome = Some(key.map(|key| key.id));
+        (self.welcome, self.welcomed_at) = (Some(key.map(|key| key.id)), self.marker.time);
         if let (Some(key), Updates::FromNow) = (key, self.updates) {
             self.updates = Updates::After(key.last_update);
             self.follows_account = key.role.reads(key.account, key.account);

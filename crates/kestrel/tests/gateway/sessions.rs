@@ -19,6 +19,8 @@ enum Relay {
     Speak(u16),
     /// Loses the client's requests.
     LoseRequest,
+    /// Loses only the one of this number.
+    Lose(u64),
 }
 
 async fn through_relay(
@@ -59,6 +61,7 @@ async fn relay(mut near: TcpStream, mut far: TcpStream, mode: Relay) -> Result<(
                     return anyhow::Ok(Goodbye::Version(newest));
                 }
                 (ToGateway::Request { .. }, Relay::LoseRequest) => {}
+                (ToGateway::Request { seq, .. }, Relay::Lose(lost)) if seq == lost => {}
                 (message, _) => to_gateway.write_all(&framed(&message)).await?,
             }
         }
@@ -118,6 +121,25 @@ async fn a_busy_client_whose_session_was_forgotten_goes_on_under_a_new_one() -> 
         let next = client.submit(vec![cancel()], None);
         std::mem::replace(&mut previous, next).wait().await?;
     }
+    Ok(())
+}
+
+/// A lease is its session's, and would run out if the client went on in another.
+#[tokio::test]
+async fn a_request_that_a_later_one_has_overtaken_does_not_end_its_session() -> Result<()> {
+    let venue = Venue::start(&[]).await?;
+    let key = venue.open_account().await?;
+    let (mode, relay) = watch::channel(Relay::Lose(1));
+    let client = through_relay(&venue, &key, relay, PATIENCE).await?;
+    let session = async || {
+        let ack = client.cancel(ClientOrderId(9)).await?;
+        anyhow::Ok(ack.update.head.answer.map(|it| it.id.session))
+    };
+    let mut lost = client.submit(vec![order(1, Side::Buy, 900)], None);
+    let before = session().await?;
+    mode.send_replace(Relay::Pass);
+    assert_eq!(lost.wait().await, Err(ClientError::Refused(Refusal::Superseded)));
+    assert_eq!(session().await?, before);
     Ok(())
 }
 
