@@ -245,6 +245,12 @@ impl LocalCluster {
         self.process(node)?.signal(Signal::STOP)
     }
 
+    /// Pauses a node and waits until that has happened. On a busy machine its threads outrun the signal.
+    pub fn pause_fully(&self, node: NodeName) -> Result<()> {
+        self.pause(node)?;
+        self.process(node)?.wait_until_stopped()
+    }
+
     /// Wakes a frozen node.
     pub fn resume(&self, node: NodeName) -> Result<()> {
         self.process(node)?.signal(Signal::CONT)

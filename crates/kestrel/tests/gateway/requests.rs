@@ -80,7 +80,7 @@ async fn a_price_that_an_outage_held_up_does_not_pass_for_fresh() -> Result<()> 
     let key = KeyFile::load(&venue.cluster.config().oracle_key())?;
     let oracle = venue.client(Some(&key), Some(1)).await?;
     let publish = || oracle.run(Op::SetPrices(vec![(MARKET, Ticks(900))]));
-    venue.cluster.pause(NodeName::Gateway(1))?;
+    venue.cluster.pause_fully(NodeName::Gateway(1))?;
     let (late, resumed) = tokio::join!(publish(), async {
         sleep(Duration::from_secs(7)).await;
         venue.cluster.resume(NodeName::Gateway(1))

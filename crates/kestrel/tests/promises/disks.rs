@@ -117,7 +117,7 @@ async fn a_replica_that_cannot_write_stops_and_says_why() {
     let leader = venue.replicas().await[0];
     venue.checkpoints_pass(leader, 1).await;
     let (folder, node) = (venue.cluster.data_dir(leader), NodeName::Replica(leader));
-    venue.cluster.pause(node).unwrap();
+    venue.cluster.pause_fully(node).unwrap();
     fs::rename(folder.join("checkpoint"), folder.join("aside")).unwrap();
     fs::write(folder.join("checkpoint"), "not a folder").unwrap();
     venue.cluster.resume(node).unwrap();

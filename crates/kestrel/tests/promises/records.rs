@@ -130,7 +130,7 @@ async fn with_their_stores_away_replicas_keep_all_history_and_then_refuse_new_ri
     buyer.run(vec![place(1, Side::Buy, MARK, 2)]).await;
     let break_store = async |venue: &mut Venue, id| {
         let folder = venue.cluster.records_dir(NodeId(id));
-        venue.cluster.pause(NodeName::Replica(NodeId(id))).unwrap();
+        venue.cluster.pause_fully(NodeName::Replica(NodeId(id))).unwrap();
         _ = std::fs::remove_dir_all(&folder);
         std::fs::write(&folder, "in the way").unwrap();
         venue.cluster.resume(NodeName::Replica(NodeId(id))).unwrap();

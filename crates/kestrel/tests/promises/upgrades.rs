@@ -220,7 +220,7 @@ async fn a_gateway_that_was_paused_across_an_activation_runs_nothing_that_anothe
     // Each leaves a connection open.
     assert_eq!(join_all([&bodies[0]; 20].map(|it| status(1, it))).await, ["ok"; 20]);
 
-    venue.cluster.pause(NodeName::Gateway(2)).unwrap();
+    venue.cluster.pause_fully(NodeName::Gateway(2)).unwrap();
     let late = join_all(bodies[1..].iter().map(|it| status(1, it)));
     let meanwhile = async {
         venue.activate().await;
