@@ -189,10 +189,13 @@ fn a_price_in_a_halted_market_lets_no_liquidation_give_away_more() {
     for bid in [890, 891, 899] {
         let mut desk = long_in_two(FREE, 100_000);
         desk.set_status(1, MarketStatus::Halted);
-        desk.script(&format!("3 buy 1000@{bid}\n mark 0 900 1 1030\n close"));
-        assert_eq!((desk.held(1), desk.held(3)), (0, 0));
+        for step in [&format!("3 buy 1000@{bid}\n mark 0 900 1 1030"), "close"] {
+            desk.script(step);
+            assert_eq!((desk.held(1), desk.held(3)), (0, 0));
+        }
         desk.script("mark 1 1000");
-        assert_eq!(desk.account(1).equity + desk.exchange.venue().insurance, Atoms::ZERO);
+        // The fund holds what the pool paid for the takeover, and nobody else has had any of it.
+        assert_eq!((desk.account(1).equity.0, desk.exchange.venue().insurance.0), (-9_000, 9_000));
         desk.set_status(1, MarketStatus::Open);
         desk.close(100);
         assert_eq!(desk.worth(), [0, RICH + 100_000, RICH, 0]);

@@ -123,22 +123,33 @@ fn funding_counts_only_the_quotes_that_protection_would_let_fill() {
     }
 }
 
-/// The depth is 1,030 lots, so 1,000 looks at one lot each fall short of it.
+/// The depth is 1,030 lots, so 1,000 looks at one lot each fall short of it. Their owner's deep bid
+/// is then passed with them, and counts only if a sample reaches it.
 #[test]
 fn small_bids_that_use_up_a_sample_are_passed_from_the_next_on() {
-    let mut log = venue(3);
-    let funding_depth = Atoms(1_030 * 100_000);
-    log.admin(Admin::SetGuards(Guards { funding_depth, ..Guards::default() }));
-    log.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
-    let bid = |id| Op::place(order(id, Side::Buy, 1_030 + id % 7, 1));
-    log.ops(1, (0..1_100).map(bid));
-    log.ops(2, [Op::place(order(0, Side::Buy, 1_020, 2_000))]);
-    for round in 1..20 {
-        log.ops(3, [Op::place(order(round, Side::Sell, 1_000, 3))]);
-        log.ops(2, [bid(round)]);
-        log.close(100, 0);
+    for (small_bids, deep_bidder, moves_funding) in
+        [(1_100, 2, true), (1_100, 1, false), (900, 1, true)]
+    {
+        let mut log = venue(3);
+        let (funding_depth, funding_interval) = (Atoms(1_030 * 100_000), Millis(1_000));
+        log.admin(Admin::SetGuards(Guards { funding_depth, ..Guards::default() }));
+        log.admin(Admin::SetLimits(Limits { funding_interval, ..Limits::default() }));
+        let bid = |id| Op::place(order(id, Side::Buy, 1_030 + id % 7, 1));
+        log.ops(1, (0..small_bids).map(bid));
+        log.ops(deep_bidder, [Op::place(order(5_000, Side::Buy, 1_020, 2_000))]);
+        for round in 1..20 {
+            log.ops(3, [Op::place(order(round, Side::Sell, 1_000, 3))]);
+            log.ops(2, [bid(round)]);
+            log.close(100, 0);
+        }
+        // Few enough are left for one sample, but a stake that has used one up is still passed.
+        log.ops(3, [Op::place(order(0, Side::Sell, 1_000, 200))]);
+        (0..20).for_each(|_| _ = log.close(100, 0));
+        let seen = log.agree();
+        let case = format!("{small_bids} bids before account {deep_bidder}'s: {seen:?}");
+        assert_eq!(seen.contains_key("FundingPaid"), moves_funding, "{case}");
+        assert!(seen["Maker"] == 257 && !seen.keys().any(|it| it.starts_with("Removed")), "{case}");
     }
-    assert!(log.agree().contains_key("FundingPaid"));
 }
 
 /// Each of ten makers takes a step for its fill, and none for its pull.
