@@ -1,11 +1,15 @@
-# A mistyped price in one market stops another's funding
+# A mistyped price in one market stopped another's funding
 
-Open. No fix has been tried. It came with the fix for [void orders](void-orders-held-funding-at-zero.md), which stays because that bug needed no wrong price.
+It came with the fix for [void orders](void-orders-held-funding-at-zero.md).
 
 **Found by.** An independent test of that fix, twice of two.
 
-**How it shows.** A maker is long in one market, and has 1,000 bids over the mark in another. The first's price is mistyped for 0.4 s. The second's funding is then zero, by the code for ten minutes.
+**How it showed.** A maker was long in one market, and had 1,000 bids over the mark in another. The first's price was mistyped for 0.4 s. The second's funding was then zero for ten minutes.
 
-**Cause.** A sample counts an order that only the jump makes unfit as a wasted look, and discredits its stake. It should discredit nobody for orders that wait for a jump.
+**Cause.** A sample counted an order that only the jump made unfit as a wasted look, and discredited its stake. With a single such order, it still counted a premium of zero while the jump waited.
 
-**Test.** `tests/known/mistyped_price_stops_funding.py`, expected to fail.
+**Fix.** A market whose sample meets an order that waits for a jump takes no sample, as the jumping market itself takes none. Counting the order as depth lost: no taker can reach it meanwhile.
+
+**Test.** `a_mistyped_price_elsewhere_changes_no_funding_rate`.
+
+**Cost.** An account with a position in a jumping market can keep another market from being sampled until that jump ends or its mark is stale.

@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xde26fc96a9d084ac41fa695d867f1db1;
+    const OPEN: u128 = 0x0457ec4f4329d3ba34f9376452c118d7;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -18,7 +18,8 @@ const PASSED_UNAIDED: u32 = 64;
 const REMEMBERED: Millis = Millis(60_000);
 
 impl Engine {
-    /// The price at which one side has its depth, if that is through the mark.
+    /// The price at which one side has its depth if that is through the mark, or else the mark.
+    /// None if it meets an order that waits for a jump: until that ends, nobody knows the depth.
     pub(super) fn depth_price(
         &mut self,
         id: MarketId,
@@ -26,9 +27,12 @@ impl Engine {
         out: &mut Output,
     ) -> Option<Ticks> {
         let market = self.market_row(id);
-        let limit = Ticks(market.mark.0.checked_add_signed(math::sign(side) as i32)?);
+        let mark = market.mark;
+        let Some(limit) = mark.0.checked_add_signed(math::sign(side) as i32).map(Ticks) else {
+            return Some(mark);
+        };
         // At the mark, so that a wild price does not make one lot look deep.
-        let lot_value = market.lot_value(market.mark) as i64;
+        let lot_value = market.lot_value(mark) as i64;
         let mut wanted = math::ceil(self.guards.funding_depth.0, lot_value);
         // Were each look to add this much, there would be enough.
         let least = math::ceil(wanted, FUNDING_ORDERS as i64);
@@ -38,7 +42,9 @@ impl Engine {
             if market.risk.holds_takers { market.risk.exposed } else { OrderId(u64::MAX) };
         let (mut looks, mut passed, mut wasted) = (0, 0, BTreeMap::<AccountId, u32>::new());
         while looks < FUNDING_ORDERS {
-            let slot = self.next_to_sample((id, side), limit, last, &mut passed)?;
+            let Some(slot) = self.next_to_sample((id, side), limit, last, &mut passed) else {
+                return Some(mark);
+            };
             let (order, previous) = (self.books.get(slot), last.replace(slot));
             let before = added.get(&order.account).copied().unwrap_or_default();
             let is_pulled = self.would_pull_after(&order, before);
@@ -61,6 +67,11 @@ impl Engine {
                     wanted -= lots;
                     added.insert(order.account, all);
                 }
+                Some(Err(RemoveReason::MarginShort))
+                    if self.waits_for_jump(&maker, &deal, -(all.0 as i64)) =>
+                {
+                    return None;
+                }
                 // A price that is soon corrected must take no order from the book.
                 Some(Err(RemoveReason::MarginShort))
                     if self.why_unaffordable(&maker, &deal, -(all.0 as i64))
@@ -71,9 +82,10 @@ impl Engine {
                 }
             }
         }
-        let (worst, _) = wasted.into_iter().max_by_key(|it| it.1)?;
-        self.discredit_stake((worst, id));
-        None
+        if let Some((worst, _)) = wasted.into_iter().max_by_key(|it| it.1) {
+            self.discredit_stake((worst, id));
+        }
+        Some(mark)
     }
 
     /// The next order of a side that is neither doomed, reduce-only nor discredited. A reduce-only

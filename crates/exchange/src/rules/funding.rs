@@ -37,8 +37,8 @@ impl Engine {
         let mark = self.live_mark(id)?;
         let [bid, ask] = [Side::Buy, Side::Sell].map(|side| self.depth_price(id, side, out));
         self.return_vacated();
-        let through = |price: Option<Ticks>| i64::from(price.unwrap_or(mark).0) - i64::from(mark.0);
-        let premium = (through(bid) + through(ask)) * MILLION / i64::from(mark.0);
+        let through = |price: Ticks| i64::from(price.0) - i64::from(mark.0);
+        let premium = (through(bid?) + through(ask?)) * MILLION / i64::from(mark.0);
         Some(premium.clamp((-PREMIUM_MAX.0).into(), PREMIUM_MAX.0.into()))
     }
 

@@ -150,12 +150,11 @@ impl Engine {
             && (standing.equity >= seen || may_recover())
     }
 
-    /// Whether a resting order near the mark lacks margin only for a doubt that may be a mistyped price.
+    /// Whether a resting order lacks margin only for a doubt that may be a mistyped price.
     #[cold]
     pub(super) fn waits_for_jump(&mut self, maker: &Party, deal: &Deal, open: i64) -> bool {
         let rule = self.trust_rule();
-        self.market_row(deal.market).is_near(maker.side, deal.price)
-            && self.is_any_jumping()
+        self.is_any_jumping()
             && self.doubted_positions(self.pool_of(maker.stake)).any(|it| rule.is_brief(it.1))
             && self.affords_with(Doubts::Favoured, maker, deal, open)
     }

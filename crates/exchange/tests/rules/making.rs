@@ -297,6 +297,18 @@ fn nor_does_one_whose_orders_only_doubt_makes_unfit() {
 }
 
 #[test]
+fn a_mistyped_price_elsewhere_changes_no_funding_rate() {
+    for (orders, lots) in [(1, 1_000), (1_100, 1)] {
+        let mut desk = sampled(&[20_000, RICH]);
+        desk.script("2 sell 500@100 m1\n 1 buy 500@100 m1");
+        desk.bulk((0..orders).map(|id| (1, format!("buy {lots}@102 #{id}"))));
+        assert_eq!(next_rate(&mut desk), 2_500);
+        desk.script("mark 1 10\n close\n close\n mark 1 100");
+        assert_eq!([(); 2].map(|()| next_rate(&mut desk)), [2_500; 2], "{orders} orders");
+    }
+}
+
+#[test]
 fn nor_does_any_number_of_exits() {
     let mut desk = sampled(&[RICH; 211]);
     desk.script("1 buy 210@100");

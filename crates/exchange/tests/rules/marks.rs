@@ -142,12 +142,34 @@ fn a_mistyped_price_elsewhere_takes_no_order_from_a_sound_maker() {
 }
 
 #[test]
+fn nor_does_it_take_one_that_is_far_through_the_mark() {
+    for kind in ["", "reduce"] {
+        for ask in [989, 985, 979, 900] {
+            let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH]);
+            desk.script(&format!(
+                "2 sell 200@1000\n 1 buy 200@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1
+                 1 sell 100@{ask} m1 {kind}\n mark 0 100
+                 2 buy 1@1000 m1 ioc => 2 placed 6, 2 removed 1 StalePrice
+                 close =>
+                 mark 0 1000
+                 2 buy 100@1000 m1 ioc => 2 placed 7, 1 Maker 100@{ask}, 2 Taker 100@{ask}"
+            ));
+        }
+    }
+}
+
+#[test]
 fn money_that_is_in_doubt_cannot_leave_through_resting_orders() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH]);
     desk.script(
         "2 buy 100@1000\n 1 sell 100@1000\n 1 buy 100@1300 m1\n 1 sell 500@2000 m1 #1\n mark 0 10000
-         2 sell 100@1300 m1 ioc => 2 placed 5, 1 removed 100 MarginShort, 2 removed 100 Unfilled
-         1 buy 100@1040 m1 => 1 StalePrice",
+         2 sell 100@1300 m1 ioc => 2 placed 5, 2 removed 100 StalePrice
+         1 buy 100@1040 m1 #2 => 1 StalePrice",
+    );
+    desk.close(5_001);
+    desk.script(
+        "mark 1 1000
+         2 sell 100@1300 m1 ioc => 2 placed 6, 1 removed 100 MarginShort, 2 removed 100 Unfilled",
     );
 }
 
@@ -157,19 +179,20 @@ fn money_that_is_in_doubt_cannot_leave_by_closing_another_position() {
     desk.script(
         "2 sell 500@1000\n 1 buy 500@1000\n 2 sell 100@1000 m1\n 1 buy 100@1000 m1\n mark 1 700
          1 sell 500@979 reduce
-         2 buy 500@979 => 2 placed 6, 1 removed 500 MarginShort
-         1 sell 500@900 reduce ioc => 1 placed 7, 1 removed 500 StalePrice
+         2 buy 500@979 => 2 placed 6, 2 removed 500 StalePrice
+         1 cancel #0\n 2 buy 500@979
+         1 sell 500@900 reduce ioc => 1 placed 8, 1 removed 500 StalePrice
          2 replace 500@980 #0
-         1 sell 500@900 reduce ioc => 1 placed 9, 1 removed 500 StalePrice
+         1 sell 500@900 reduce ioc => 1 placed 10, 1 removed 500 StalePrice
          mark 1 1000",
     );
     // With no price seen that would leave it short, it may give away the backstop margin that it frees.
     halt(&mut desk, 1);
     desk.script(
         "2 replace 500@979 #0
-         1 sell 500@900 reduce ioc => 1 placed 11, 1 removed 500 StalePrice
+         1 sell 500@900 reduce ioc => 1 placed 12, 1 removed 500 StalePrice
          2 replace 500@980 #0
-         1 sell 500@900 reduce ioc => 1 placed 13, 2 Maker 500@980, 1 Taker 500@980",
+         1 sell 500@900 reduce ioc => 1 placed 14, 2 Maker 500@980, 1 Taker 500@980",
     );
 }
 

@@ -150,7 +150,8 @@ impl Exchange {
         self.market(market).status == MarketStatus::Open && self.is_trusted(market)
     }
 
-    /// The price at which a side has depth enough through the mark for a funding sample.
+    /// The price at which a side has depth enough through the mark for a funding sample, or else the
+    /// mark. None if an order that waits for a jump leaves that open.
     fn deep_price(&mut self, id: MarketId, side: Side) -> Option<Ticks> {
         let (mark, depth) = (self.market(id).mark, self.guards.funding_depth.0);
         let mut wanted = ceil(depth, self.market(id).value(1, mark));
@@ -183,6 +184,9 @@ impl Exchange {
             if is_pulled {
                 wasted.push(live.owner);
             } else if let Some(reason) = self.unfitness(live, deal) {
+                if reason == RemoveReason::MarginShort && self.waits_for_a_jump(live, deal) {
+                    return None;
+                }
                 wasted.push(live.owner);
                 if reason != RemoveReason::MarginShort
                     || !self.could_afford_without_doubt(live, deal)
@@ -202,16 +206,16 @@ impl Exchange {
         {
             self.discredited.insert((who, id), self.program_time() + Millis(600_000));
         }
-        None
+        Some(mark)
     }
 
     /// Sets what a market's book gives as a sample, until it is measured again.
     pub(super) fn measure_premium(&mut self, market: MarketId) {
-        self.market_mut(market).premium = self.is_live(market).then(|| {
-            let mark = i128::from(self.market(market).mark.0);
+        self.market_mut(market).premium = self.is_live(market).then_some(market).and_then(|id| {
+            let mark = i128::from(self.market(id).mark.0);
             let [bid, ask] = [Side::Buy, Side::Sell]
-                .map(|side| self.deep_price(market, side).map_or(mark, |price| price.0.into()));
-            ((bid + ask - 2 * mark) * MILLION / mark).clamp(-40_000, 40_000)
+                .map(|side| self.deep_price(id, side).map(|price| i128::from(price.0)));
+            Some(((bid? + ask? - 2 * mark) * MILLION / mark).clamp(-40_000, 40_000))
         });
         self.clear_leftovers();
     }

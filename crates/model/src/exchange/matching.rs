@@ -218,11 +218,10 @@ impl Exchange {
         Meeting::Traded(self.market(market).value(deal.lots, deal.price))
     }
 
-    fn waits_for_a_jump(&self, resting: Live, deal: Deal) -> bool {
+    pub(super) fn waits_for_a_jump(&self, resting: Live, deal: Deal) -> bool {
         let wallet = &self.account(resting.owner).wallet;
         let is_brief = |id| self.trust(id) == Trust::Jumping && self.is_fresh(id);
         wallet.positions(wallet.pool_of(deal.market)).into_iter().any(is_brief)
-            && is_near(self.market(deal.market).mark, resting.order.side, deal.price)
             && self.could_afford_without_doubt(resting, deal)
     }
 
