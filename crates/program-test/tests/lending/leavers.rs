@@ -220,6 +220,57 @@ fn a_leaver_takes_and_sells_every_stake_behind_a_crowd_and_beside_a_large_short_
     assert!(world.run(leaver, sale).amount <= own);
 }
 
+#[test]
+fn a_crowd_of_leavers_has_its_part_after_every_line_has_died_in_one_call() {
+    crowd_leaves_and_every_line_dies(true, 994_000..995_000);
+}
+
+/// The supplier who stays bears all 6,400, and has under 100 of interest.
+#[test]
+fn but_none_in_the_loss_of_lines_that_were_sound_when_it_left() {
+    crowd_leaves_and_every_line_dies(false, 993_600..993_700);
+}
+
+fn crowd_leaves_and_every_line_dies(are_short: bool, stayer_has: std::ops::Range<i128>) {
+    let mut world = World::new();
+    let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
+    world.open_secured_pool(&lines);
+    world.pledge(world.alice, 2_200_000);
+    world.vault_buys(4_400);
+    let leavers = [(); 112].map(|()| world.new_supplier(100));
+    let late = [(); 17].map(|()| world.new_supplier(10_000));
+    world.run(world.alice, Command::Borrow { amount: 1_080_000 });
+    lines.iter().for_each(|&line| _ = world.run(line, Command::Borrow { amount: 100 }));
+    lines.iter().filter(|_| are_short).for_each(|&line| world.drain(line, 90));
+    let mut mark = 780;
+    world.move_mark(mark);
+    let paid = leavers.map(|leaver| world.withdraw_all(leaver));
+    // Each leaves after another fall of the pool's price by over a tenth.
+    let mut worth = i128::MAX / 1_000;
+    let paid_late = late.map(|leaver| {
+        while world.value(world.supplier) > worth * 895 / 1_000 {
+            mark -= 1;
+            world.move_mark(mark);
+        }
+        worth = world.value(world.supplier);
+        world.withdraw_all(leaver)
+    });
+    // The cash and each stake are rounded down apart, so half as many shares would fetch nothing.
+    world.run(world.supplier, Command::WithdrawAtLeast { shares: 20_000_000, min_amount: 1 });
+
+    lines.iter().for_each(|&line| world.drain(line, 0));
+    world.move_mark(1_000);
+    let stayed = world.value(world.supplier);
+    assert!(stayer_has.contains(&stayed), "{stayed}");
+    let stayed = stayed + if are_short { 0 } else { 6_400 };
+    for place in [0, leavers.len() - 1] {
+        assert_about(paid[place] + world.value(leavers[place]), stayed / 10_000);
+    }
+    for place in [0, late.len() - 1] {
+        assert_about(paid_late[place] + world.value(late[place]), stayed / 100);
+    }
+}
+
 /// What the crowd supplies in all.
 pub const CROWD: i128 = 128 * 10;
 

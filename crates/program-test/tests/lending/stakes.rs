@@ -70,6 +70,14 @@ impl Plot {
         kestrel_examples::output(&self.world.try_run(sender, command)).map(|it: Outcome| it.amount)
     }
 
+    /// Whether the pool has not one atom to lend.
+    fn idle_cash_is_gone(&mut self) -> bool {
+        let call = lender::call(self.world.pool, Command::Borrow { amount: 1 }, Load::default());
+        let query = Query::DryRun { sender: self.lines[4], call };
+        let Reply::DryRun(receipt) = self.world.venue.query(&query) else { unreachable!() };
+        receipt.outcome == Err(Revert::Aborted("too much of the pool is lent out".into()))
+    }
+
     /// Changes what stands behind a loan.
     fn upset(&mut self) {
         let line = *self.lines[..4].choose(&mut self.rng).unwrap();
@@ -138,8 +146,8 @@ fn a_leaver_gets_its_part_of_what_its_loans_bring_whenever_it_left_and_whatever_
 
 #[test]
 fn no_supplier_or_borrower_moves_money_between_suppliers_or_stops_a_sound_line() {
-    let mut committed = 0;
-    for seed in 0..20 {
+    let (mut committed, mut emptied) = (0, Vec::new());
+    for seed in 0..60 {
         let mut plot = Plot::new(seed);
         let (alice, sound) = (plot.world.alice, plot.lines[4]);
         // What each supplier has taken out, less what it has put in.
@@ -182,6 +190,12 @@ fn no_supplier_or_borrower_moves_money_between_suppliers_or_stops_a_sound_line()
             let is_kept = before.iter().zip(after).all(|(was, is)| (was - is).abs() <= ROUNDING);
             assert!(is_kept, "seed {seed}, step {step}: {command:?} made {before:?} {after:?}");
             plot.world.pause(false);
+            if plot.idle_cash_is_gone() {
+                // Only a leaver who was paid can have emptied it, and the next atom is lent again.
+                assert!(moved > 0 || emptied.contains(&seed), "seed {seed}, step {step}");
+                emptied.push(seed);
+                assert_eq!(plot.repay(sound, 1), 1);
+            }
             assert_eq!(plot.amount(sound, Command::Borrow { amount: 1 }), Some(1), "seed {seed}");
         }
         // Once all is repaid, the suppliers can take out together what they put in.
@@ -195,5 +209,7 @@ fn no_supplier_or_borrower_moves_money_between_suppliers_or_stops_a_sound_line()
         }
         assert!((-200..=0).contains(&taken.iter().sum::<i128>()), "seed {seed}: {taken:?}");
     }
-    assert!(committed > 300, "only {committed} calls committed");
+    assert!(committed > 900, "only {committed} calls committed");
+    emptied.dedup();
+    assert_eq!(emptied, [41], "the seeds in which leavers take the last atom");
 }
