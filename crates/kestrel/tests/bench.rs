@@ -101,6 +101,15 @@ fn a_command_that_fails_beside_the_load_fails_the_run() {
 }
 
 #[test]
+fn the_load_waits_for_the_command_beside_it_to_be_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("small.toml"), SMALL).unwrap();
+    // The end of the load would end its input.
+    let beside = "sh -c '! timeout 5 cat && touch ready && cat'";
+    succeed(kestrel(dir.path(), "bench small.toml --beside-ready ready --beside").arg(beside));
+}
+
+#[test]
 fn a_run_with_too_much_unanswered_offers_no_more_and_fails_with_its_report() {
     let dir = tempfile::tempdir().unwrap();
     let away = "\n[[fault]]\nat_s = 0\ntarget = 'makers'\ncount = 31\nfor_s = 2";
@@ -113,8 +122,13 @@ fn a_run_with_too_much_unanswered_offers_no_more_and_fails_with_its_report() {
     let output = kestrel(dir.path(), bench).output().unwrap();
     assert!(!output.status.success(), "{}", text(&output));
     let report = report(dir.path());
-    assert!(report["violations"][0].as_str().unwrap().contains("stopped offering"), "{report}");
-    assert!(report["ops"]["offered"].as_u64() < Some(3_000), "{report}");
+    let violations = report["violations"].as_array().unwrap();
+    let is_stop = |it: &Value| it.as_str().unwrap().contains("stopped offering");
+    assert!(!violations.is_empty() && violations.iter().all(is_stop), "{report}");
+    // A mebibyte is 2,621 requests of one operation.
+    let count = |key: &str| report["ops"][key].as_u64().expect(key);
+    assert!((2_000..3_000).contains(&count("offered")), "{report}");
+    assert_eq!(count("offered"), count("acknowledged") + count("refused"), "{report}");
     assert_eq!(report["checked"]["order_lists_compared"], 31, "{report}");
 }
 

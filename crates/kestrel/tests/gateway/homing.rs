@@ -107,7 +107,7 @@ async fn clients_with_leases_go_home_too_and_keep_their_quotes() -> Result<()> {
     venue.await_connections(2, |count| count >= 2 * EACH).await?;
     venue.cluster.restart(NodeName::Gateway(1))?;
     // Scouts count at home, so it is the other gateway that tells.
-    venue.await_connections(2, |count| count < 2 * EACH - 5).await?;
+    venue.await_connections(2, |count| count <= EACH).await?;
     for (maker, key) in makers.iter().zip(&keys) {
         maker.request(vec![Op::cancel(ClientOrderId(0))]).await?;
         assert_eq!(maker.account(key.account).await?.open_orders, 1);

@@ -80,9 +80,10 @@ async fn a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on() ->
         let wanted = format!(r#""channel":"{channel}""#);
         while let Some(Ok(message)) = socket.next().await {
             if message.to_text().is_ok_and(|it| it.contains(&wanted)) {
-                break;
+                return;
             }
         }
+        panic!("the socket closed with no message on {channel}");
     };
     timeout(PATIENCE, hear("l2Book")).await?;
     // In small steps, so that no link falls silent.

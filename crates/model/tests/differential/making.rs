@@ -127,8 +127,8 @@ fn funding_counts_only_the_quotes_that_protection_would_let_fill() {
 /// is then passed with them, and counts only if a sample reaches it.
 #[test]
 fn small_bids_that_use_up_a_sample_are_passed_from_the_next_on() {
-    for (small_bids, deep_bidder, moves_funding) in
-        [(1_100, 2, true), (1_100, 1, false), (900, 1, true)]
+    for (small_bids, deep_bidder, sold_later, moves_funding) in
+        [(1_100, 2, 3, true), (1_100, 1, 200, false), (900, 1, 200, true)]
     {
         let mut log = venue(3);
         let (funding_depth, funding_interval) = (Atoms(1_030 * 100_000), Millis(1_000));
@@ -142,13 +142,14 @@ fn small_bids_that_use_up_a_sample_are_passed_from_the_next_on() {
             log.ops(2, [bid(round)]);
             log.close(100, 0);
         }
-        // Few enough are left for one sample, but a stake that has used one up is still passed.
-        log.ops(3, [Op::place(order(0, Side::Sell, 1_000, 200))]);
+        // A stake that has used a sample up is passed even once few enough of its bids are left.
+        log.ops(3, [Op::place(order(0, Side::Sell, 1_000, sold_later))]);
         (0..20).for_each(|_| _ = log.close(100, 0));
         let seen = log.agree();
         let case = format!("{small_bids} bids before account {deep_bidder}'s: {seen:?}");
         assert_eq!(seen.contains_key("FundingPaid"), moves_funding, "{case}");
-        assert!(seen["Maker"] == 257 && !seen.keys().any(|it| it.starts_with("Removed")), "{case}");
+        assert_eq!(seen["Maker"], 57 + sold_later, "{case}");
+        assert!(!seen.keys().any(|it| it.starts_with("Removed")), "{case}");
     }
 }
 
@@ -206,5 +207,8 @@ fn a_programs_failed_fill_or_kill_order_undoes_the_protection_that_it_set_off() 
         ([probe::orders(AccountId(1), &[sale])], Grant { trade: true, ..Grant::default() });
     log.ops(1, [Op::Call(probe::call(AccountId(3), &script, grant).into())]);
     (0..20).for_each(|_| _ = log.close(100, 1));
-    assert_eq!(log.agree()["CannotFill"], 1);
+    // The bid still rests, and only this fill sets the protection off.
+    log.ops(1, [Op::place(order(1, Side::Sell, 999, 1))]);
+    let seen = log.agree();
+    assert_eq!(["CannotFill", "Maker", "Frozen"].map(|it| seen[it]), [1; 3]);
 }

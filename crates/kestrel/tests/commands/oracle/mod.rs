@@ -350,32 +350,42 @@ fn a_quote_that_is_under_way_when_the_feeder_logs_on_again_counts_for_its_exit()
     let mut cluster = kestrel_local::LocalCluster::start(options).unwrap();
     let run = |line: &str| outcome(kestrel(dir.path(), line).output().unwrap());
     until("a venue", || run("cluster wait").0);
-    assert!(run("admin list BTC --lot-decimals 0 --tick 1 --mark 100").0);
-    let has_mark = |mark: i64| {
+    for market in ["BTC", "ETH"] {
+        assert!(run(&format!("admin list {market} --lot-decimals 0 --tick 1 --mark 100")).0);
+    }
+    let has_marks = |marks: [i64; 2]| {
         let markets = serde_json::from_str::<Value>(&run("markets --json").1);
-        markets.ok().map(|it| number(&it[0]["mark"]) == mark)
+        markets.is_ok_and(|it| [0, 1].map(|at| number(&it[at]["mark"])) == marks)
     };
     let mut feeder = kestrel(dir.path(), "oracle - --timeout 6");
     let mut feeder = feeder.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut input = feeder.stdin.take().unwrap();
-    until("the first mark", || {
-        writeln!(input, "BTC 101").unwrap();
-        has_mark(101) == Some(true)
-    });
+    let input = feeder.stdin.take().unwrap();
+    let write = |quote: &str| writeln!(&input, "{quote}").unwrap();
+    let feed = |quote, marks| {
+        until(quote, || {
+            write(quote);
+            // So that no copy is under way afterwards.
+            sleep(Duration::from_millis(500));
+            has_marks(marks)
+        });
+    };
+    feed("BTC 101", [101, 100]);
 
     let gateways = [1, 2].map(kestrel_net::NodeName::Gateway);
     gateways.into_iter().for_each(|it| cluster.kill(it));
     // Its question about the markets, which comes every 2 s, then fails before the quote does.
     sleep(Duration::from_secs(3));
-    writeln!(input, "BTC 110").unwrap();
+    write("BTC 102");
+    sleep(Duration::from_secs(3));
     let mut log = BufReader::new(feeder.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(log.any(|line| line.contains("logging on to the venue again")));
     gateways.into_iter().for_each(|it| cluster.restart(it).unwrap());
-    until("the gateways", || has_mark(101).is_some());
+    // The quote has expired by now, and the feeder is back.
+    feed("ETH 101", [101, 101]);
     drop(input);
-    log.for_each(|line| eprintln!("{line}"));
-    let has_succeeded = feeder.wait().unwrap().success();
-    until("the mark", || has_mark(110).inspect(|it| assert!(*it || !has_succeeded)).is_some());
+    let last_words = log.last().unwrap_or_default();
+    assert_eq!(feeder.wait().unwrap().code(), Some(1), "{last_words}");
+    assert!(last_words.starts_with("error: BTC: "), "{last_words}");
 }
 
 #[test]
