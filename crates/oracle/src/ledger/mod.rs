@@ -2,6 +2,7 @@
 
 mod changes;
 mod feed;
+mod strangers;
 #[cfg(test)]
 mod tests;
 
@@ -14,9 +15,8 @@ use kestrel_types::{BLOCK_MS, KeyId, MarkInfo, MarketId, MarketInfo, MarketStatu
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
+use strangers::{Heard, Strangers};
 use tokio::time::Instant;
-
-const STRANGERS_MAX: usize = 1 << 16;
 
 /// A price to send now.
 pub(crate) struct Due {
@@ -53,9 +53,7 @@ pub(crate) struct Ledger {
     feeds: BTreeMap<String, Feed>,
     /// The markets of each symbol in upper case.
     markets: HashMap<String, Vec<String>>,
-    /// The last quote of each symbol without a market, and since when it may have waited: those since
-    /// the markets were last read, and those from the reading before.
-    strangers: [HashMap<String, (Quote, Instant)>; 2],
+    strangers: Strangers,
     source_failure: Option<String>,
     skipped: BTreeMap<Reason, Skipped>,
     report: Report,
@@ -118,18 +116,19 @@ impl Ledger {
 
     /// Whether a quote may be for a market that was listed since they were last read.
     pub fn has_strangers(&self) -> bool {
-        self.strangers.iter().any(|it| !it.is_empty())
+        !self.strangers.is_empty()
     }
 
     /// After new markets: hears the quotes again that came before their markets were known.
     pub fn hear_strangers(&mut self, now: Instant) {
-        let [mut newer, mut listed] = std::mem::take(&mut self.strangers);
-        listed.retain(|symbol, _| self.markets.contains_key(symbol));
-        listed.extend(newer.extract_if(|symbol, _| self.markets.contains_key(symbol)));
-        // A reading that was under way when they came may be older than they are.
-        self.strangers[1] = newer;
-        for (quote, since) in listed.into_values() {
-            self.take(vec![Ok(quote)], since, now);
+        let is_listed = |quote: &Quote| self.markets.contains_key(&quote.symbol.to_uppercase());
+        for Heard { quotes, since, may_repeat } in self.strangers.take_listed(is_listed) {
+            for quote in quotes.iter().filter(|_| may_repeat) {
+                for name in &self.markets[&quote.symbol.to_uppercase()] {
+                    self.feeds.get_mut(name).expect("each name has a feed").expect_repeat();
+                }
+            }
+            self.take(quotes.into_iter().map(Ok).collect(), since, now);
         }
     }
 
@@ -155,6 +154,13 @@ impl Ledger {
             self.feeds.values_mut().for_each(Feed::expect_repeat);
         }
         self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
+        let is_stranger = |it: &&Quote| !self.markets.contains_key(&it.symbol.to_uppercase());
+        let strangers = quotes.iter().flatten().filter(is_stranger).cloned().collect();
+        self.strangers.keep(Heard {
+            quotes: strangers,
+            since: of.since,
+            may_repeat: of.may_repeat,
+        });
         self.take(quotes, of.since, now)
     }
 
@@ -197,9 +203,6 @@ impl Ledger {
         to: &mut Vec<(String, Offer)>,
     ) {
         let Some(names) = self.markets.get(&quote.symbol.to_uppercase()).cloned() else {
-            if self.strangers[0].len() < STRANGERS_MAX {
-                self.strangers[0].insert(quote.symbol.to_uppercase(), (quote.clone(), since));
-            }
             let detail = format!("no market has the symbol {}", excerpt(&quote.symbol));
             return self.skip(None, Reason::OtherSymbol.because(detail));
         };

@@ -289,3 +289,27 @@ fn a_price_that_moves_within_one_tick_is_not_taken_for_stuck() {
         assert_eq!(rig.gives(&format!(r#"{{"all":{{"BTC":5.00000{step}}}}}"#)), "BTC=5");
     }
 }
+
+#[test]
+fn quotes_that_came_before_their_market_was_known_are_judged_like_any_others() {
+    for (messages, gives) in [
+        (&["NEW 5 T+0\nNEW 7 T+0"][..], "ambiguous ambiguous"),
+        (&["NEW 5 T+0", "NEW 7 T-100"], "not_newer NEW=5"),
+        (&["NEW 5 T-100", "NEW 7 T+0"], "superseded NEW=7"),
+        (&["NEW 5 T+0", "NEW 7 T+9000000"], "bad_time NEW=5"),
+    ] {
+        for has_missed_reading in [false, true] {
+            let mut rig = Rig::new("");
+            for message in messages {
+                assert!(rig.gives(message).starts_with("other_symbol"));
+            }
+            if has_missed_reading {
+                rig.ledger.hear_strangers(rig.now);
+            }
+            rig.ledger.set_markets(vec![market(0, "NEW")]);
+            rig.ledger.hear_strangers(rig.now);
+            assert_eq!(rig.block(), gives, "{messages:?}");
+            assert!(!rig.ledger.has_strangers());
+        }
+    }
+}
