@@ -44,9 +44,16 @@ tests:
       - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="a"}', values: 1x8 }
       - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="b"}', values: 1x8 }
       - { series: 'kestrel_trouble{name="gateway_clock"}', values: 1x8 }
+      - { series: 'kestrel_replica_up{replica="5",instance="a"}', values: 1x8 }
+      - { series: 'kestrel_replica_up{replica="5",instance="b"}', values: 0x8 }
       - { series: 'kestrel_replica_queued_calls{replica="1"}', values: 1x8 }
       - { series: kestrel_call_wait_seconds, values: 0+15x8 }
     alert_rule_test:
+      - alertname: KestrelReplicaDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warn, replica: "5" }
+            exp_annotations: { summary: "Some gateway does not hear from replica 5" }
       - alertname: KestrelReplicaLagging
         eval_time: 1m
         exp_alerts:

@@ -89,10 +89,10 @@ groups:
         annotations: { summary: "Replica {{ $labels.replica }} is short of disk" }
 
       - alert: KestrelReplicaDown
-        expr: max by (replica) (kestrel_replica_up) == 0
+        expr: min by (replica) (kestrel_replica_up) == 0
         for: 30s
         labels: { severity: warn }
-        annotations: { summary: "No gateway hears from replica {{ $labels.replica }}" }
+        annotations: { summary: "Some gateway does not hear from replica {{ $labels.replica }}" }
 
       - alert: KestrelReplicaLagging
         expr: max by (replica) (kestrel_replica_lag_seconds) > 2 or max by (replica) (kestrel_trouble{name="replica_behind"}) == 1
