@@ -23,6 +23,8 @@ const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(3);
 const ANSWERS_LAST: Duration = Duration::from_secs(3);
 /// How long a gateway counts as ready while none of its reads is answered.
 const UNANSWERED_MAX: Duration = Duration::from_secs(10);
+/// More than a client's read is given, so that readiness goes by what clients get.
+const READ_PATIENCE: Duration = Duration::from_millis(node_wire::QUERY_TIMEOUT_MS + 500);
 /// Often enough to see any jump.
 const MARKETS_EVERY: Duration = Duration::from_millis(500);
 /// More than a block's time can be old or ahead without some other trouble.
@@ -133,7 +135,11 @@ impl Observer {
 
     /// Asks a question, and gives up if the cluster is slow to answer.
     pub async fn ask(&self, query: Query) -> QueryResult {
-        let answer = timeout(SECOND, self.handle.query(BlockId::default(), query)).await;
+        self.ask_within(SECOND, query).await
+    }
+
+    async fn ask_within(&self, patience: Duration, query: Query) -> QueryResult {
+        let answer = timeout(patience, self.handle.query(BlockId::default(), query)).await;
         answer.unwrap_or(Err(QueryError::Unavailable))
     }
 
@@ -205,7 +211,7 @@ impl Observer {
     async fn poll_markets(self: Arc<Self>) {
         let observer = &*self;
         loop {
-            let ask = |query| async move { observer.ask(query).await.ok() };
+            let ask = |query| async move { observer.ask_within(READ_PATIENCE, query).await.ok() };
             match (Market::read(ask).await, &mut *self.seen.lock()) {
                 (Some(markets), seen) => {
                     (seen.markets, seen.unanswered_since) = (Some((Instant::now(), markets)), None)

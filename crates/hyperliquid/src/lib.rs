@@ -13,6 +13,7 @@ mod fuzzing;
 mod hex_text;
 mod info;
 mod past;
+mod progress;
 mod shapes;
 mod shares;
 mod signing;

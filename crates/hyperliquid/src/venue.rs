@@ -4,6 +4,7 @@ use crate::coins;
 use crate::directory::Directory;
 use crate::error::{ApiError, Result, invalid};
 use crate::past::FirstSizes;
+use crate::progress::{Progress, Reads};
 use kestrel_client::ClientError;
 use kestrel_gateway::Handle;
 use kestrel_types::*;
@@ -70,27 +71,12 @@ impl<T: Clone> Recent<T> {
     }
 }
 
-/// How far a gateway has got with what subscriptions need.
-#[derive(Clone, Copy, Default)]
-pub struct Progress {
-    head: Option<BlockHead>,
-    /// The reads of books and prices so far.
-    answered: u64,
-    failed: u64,
-}
-
-impl Progress {
-    /// Whether no block has come since then, or all those reads have failed.
-    pub fn is_none_since(self, then: Self) -> bool {
-        self.head == then.head || (self.answered == then.answered && self.failed > then.failed)
-    }
-}
-
 pub struct Venue {
     pub handle: Handle,
     /// The block of the newest reply, so that reads never go back, whichever replica answers.
     newest: Mutex<BlockId>,
-    progress: Mutex<Progress>,
+    /// Those of books and prices.
+    reads: Reads,
     markets: RwLock<Markets>,
     recent_markets: Recent<Markets>,
     recent_contexts: Recent<Arc<[MarketContext]>>,
@@ -107,7 +93,7 @@ impl Venue {
         Self {
             handle,
             newest: Mutex::default(),
-            progress: Mutex::default(),
+            reads: Reads::default(),
             markets: RwLock::default(),
             recent_markets: Recent::default(),
             recent_contexts: Recent::default(),
@@ -126,15 +112,21 @@ impl Venue {
         let is_followed = matches!(query, Query::Depth { .. } | Query::Markets | Query::Contexts);
         let result = self.query_from(BlockId::default(), query).await;
         match &result {
-            Ok(_) if is_followed => self.progress.lock().answered += 1,
-            Err(error) if is_followed && error.may_pass() => self.progress.lock().failed += 1,
+            Ok(_) if is_followed => self.reads.answered(),
+            Err(error) if is_followed && error.may_pass() => {
+                let handle = self.handle.clone();
+                self.reads.failed(move || {
+                    let handle = handle.clone();
+                    async move { handle.query(BlockId::default(), Query::Markets).await.is_ok() }
+                });
+            }
             _ => {}
         }
         result
     }
 
     pub fn progress(&self) -> Progress {
-        Progress { head: self.handle.head(), ..*self.progress.lock() }
+        self.reads.progress(self.handle.head())
     }
 
     async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {

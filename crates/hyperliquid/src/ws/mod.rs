@@ -12,7 +12,7 @@ mod user;
 pub use book::Books;
 
 use crate::error::{ApiError, Result, invalid};
-use crate::{Caller, venue::Progress};
+use crate::{Caller, progress::Progress};
 use axum::extract::ws::{Message, WebSocket};
 use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};

@@ -1,4 +1,4 @@
-//! A gateway that gets its blocks, but no answer to any read in time.
+//! A gateway that gets its blocks, but the answers to its reads late or never.
 
 use crate::venue::*;
 use anyhow::Result;
@@ -66,6 +66,29 @@ impl Venue {
     }
 }
 
+/// In small steps, so that no link falls silent.
+async fn slow_down(delay_ms: &AtomicU64, to_ms: u64) {
+    while delay_ms.fetch_add(50, Relaxed) + 50 < to_ms {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_reads_are_slow_but_in_time_is_ready() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    slow_down(&*venue.relay_links().await?, 550).await;
+    // Longer than failed reads are borne.
+    sleep(Duration::from_secs(12)).await;
+    let url = format!("http://{}/readyz", venue.cluster.config().gateway(1)?.http);
+    let is_ready = async {
+        while reqwest::get(&url).await?.status() != 200 {
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, is_ready).await?
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
@@ -86,10 +109,7 @@ async fn a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on() ->
         panic!("the socket closed with no message on {channel}");
     };
     timeout(PATIENCE, hear("l2Book")).await?;
-    // In small steps, so that no link falls silent.
-    while delay_ms.fetch_add(50, Relaxed) < 1_150 {
-        sleep(Duration::from_millis(100)).await;
-    }
+    slow_down(&delay_ms, 1_200).await;
     let is_not_ready = async {
         while reqwest::get(format!("http://{http}/readyz")).await.unwrap().status() == 200 {
             sleep(Duration::from_millis(100)).await;
