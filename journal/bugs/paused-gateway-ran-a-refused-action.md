@@ -10,7 +10,8 @@
 
 **Still open.** An action that had passed this check in the milliseconds before its gateway stalled can still run after that `err`. The log cannot tell it from one with a token.
 Using up the nonce of every refused action would close that, but would let anyone who copies a wallet's actions from another venue use up its nonces here.
+An expiry on every such action, with no `err` until that has passed since the activation, would close it too. But it would expire old bots' orders in any outage before the upgrade. Neither was built.
 
-**Test.** `a_gateway_that_was_paused_across_an_activation_runs_nothing_that_another_has_refused`.
+**Test.** `a_gateway_that_was_paused_across_an_activation_runs_nothing_that_another_has_refused`, and `tests/known/stalled_action_runs_after_its_refusal.py` for what is open.
 
 **Cost.** Before the activation, one query for each action without `vaultAddress`, and two with a token.

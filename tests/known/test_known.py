@@ -31,6 +31,7 @@ RACES = {
     "expired_order_runs_after_outage",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
+    "stalled_action_runs_after_its_refusal",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.
