@@ -8,8 +8,9 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from decimal import Decimal
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -132,6 +133,14 @@ def check_statement(venue: Venue) -> None:
     assert closing == int(lines(venue, "account 2")[0]["equity"]) * ATOM
 
 
+def is_ready(address: str) -> bool:
+    """MinIO listens before it serves, and tells clients that come then to sleep for a minute."""
+    with suppress(OSError), closing(HTTPConnection(address, timeout=30)) as probe:
+        probe.request("GET", "/minio/health/cluster")
+        return probe.getresponse().status == 200
+    return False
+
+
 @contextmanager
 def s3_server(folder: Path, address: str) -> Iterator[Minio]:
     settings = {"MINIO_ROOT_USER": KEY_ID, "MINIO_ROOT_PASSWORD": SECRET, "HOME": str(folder)}
@@ -139,13 +148,7 @@ def s3_server(folder: Path, address: str) -> Iterator[Minio]:
     command = [MINIO, "server", "--quiet", "--address", address, str(folder / "objects")]
     server = subprocess.Popen(command, env=settings)
     try:
-        host, port = address.split(":")
-
-        def listens() -> bool:
-            with socket.socket() as probe:
-                return probe.connect_ex((host, int(port))) == 0
-
-        eventually(listens)
+        eventually(lambda: is_ready(address))
         yield Minio(address, access_key=KEY_ID, secret_key=SECRET, secure=False, region="us-east-1")
     finally:
         server.send_signal(signal.SIGKILL)
@@ -176,6 +179,9 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
         words = [BINARY, "status", "--json", "--cluster", f"{venue.dir}/cluster.toml"]
         return subprocess.run(words, capture_output=True, text=True, check=False).stdout
 
+    def is_recorded(block: int) -> bool:
+        return has_block(names(), block) and "replicas" in (it := status()) and "records_" not in it
+
     def names() -> list[str]:
         return [str(it.object_name) for it in bucket.list_objects("venue", recursive=True)]
 
@@ -183,13 +189,13 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
         with s3_server(tmp_path, address) as bucket:
             bucket.make_bucket("venue")
             trade(venue, 1)
-            eventually(lambda: has_block(names(), 100), 60)
+            eventually(lambda: is_recorded(100), 60)
         trade(venue, 2)
         eventually(lambda: "records_away" in status(), 60)
 
         with s3_server(tmp_path, address) as bucket:
             fills, transfers, last = told(venue, range(1, 3))
-            eventually(lambda: has_block(names(), last) and "records_" not in status(), 60)
+            eventually(lambda: is_recorded(last), 60)
             for name in names():
                 bucket.fget_object("venue", name, str(tmp_path / "copy" / name))
             assert len(fills) == 4
