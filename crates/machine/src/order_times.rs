@@ -44,9 +44,9 @@ impl OrderTimes {
     /// The first row also stands for all the ids of earlier rules.
     pub fn time_of(&self, order_id: OrderId) -> Option<OrderTime> {
         let time = self.by_id.range(order_id..).next()?.1.1;
-        let after = self.by_id.range(..order_id).next_back().map(|(_, row)| row.2);
-        let after = after.unwrap_or_default();
-        Some(OrderTime { order_id, time, after, origin: (order_id, after) })
+        let before = self.by_id.range(..order_id).next_back();
+        let (not_before, after) = before.map(|(_, it)| (it.1.min(time), it.2)).unwrap_or_default();
+        Some(OrderTime { order_id, time, after, origin: (order_id, after), not_before })
     }
 
     pub fn end_block(&mut self, last: OrderId, head: BlockHead) {

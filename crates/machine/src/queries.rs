@@ -123,8 +123,8 @@ impl Machine {
                 let account = self.known(*account)?;
                 let time = |id: &ClientOrderId| {
                     let (origin, place) = self.exchange.places_of(account, *id)?;
-                    let origin = self.order_times.time_of(origin)?.origin;
-                    Some(OrderTime { origin, ..self.order_times.time_of(place)? })
+                    let OrderTime { origin, not_before, .. } = self.order_times.time_of(origin)?;
+                    Some(OrderTime { origin, not_before, ..self.order_times.time_of(place)? })
                 };
                 Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
             }

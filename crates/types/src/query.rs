@@ -347,6 +347,8 @@ pub struct OrderTime {
     /// The place that it had before any replace under rules 4, and a block by whose end it had none. That
     /// block is the default if it may be older than those rules.
     pub origin: (OrderId, BlockId),
+    /// It took that first place no earlier than this.
+    pub not_before: Millis,
 }
 
 /// A market today.

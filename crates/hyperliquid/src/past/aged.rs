@@ -46,6 +46,8 @@ struct Tally {
     size: Lots,
     /// Whether it may have fills that cannot be counted.
     is_cut: bool,
+    /// The records that it has read may have lacked fills from before this time.
+    whole_since: Millis,
     /// While it is not known whether it traded before it took its place, how many more fills to look at.
     look_back: Option<usize>,
 }
@@ -86,6 +88,7 @@ impl Tally {
     /// `last` is the account's last update.
     fn turn_page(&mut self, id: ClientOrderId, page: &RecordsPage, last: UpdateSeq) {
         let Some(past) = self.past else { return };
+        self.whole_since = self.whole_since.max(page.whole_since.unwrap_or_default());
         // Any id may look like one of the venue's, and then mostly names an update that is yet to come.
         let is_numbered = self.order_id.is_none() && !id.was_numbered_after(last);
         let is_before = |RecordPlace { block, update, .. }| {
@@ -103,14 +106,13 @@ impl Tally {
         self.past = page.next.filter(|_| !is_done).map(|next| next.min(past));
         if self.past.is_none() {
             self.size = self.open_lots() + self.filled;
-            self.is_cut |= !is_through && self.state.map(|it| it.0) < page.whole_since;
         }
     }
 }
 
 /// Whether an archive that lacks some order's placing may have begun this one's size at a replace.
 /// Only of a live order, or an id that the venue gave out, does it say so.
-pub(super) fn may_lack_fills(story: &OrderStory, dates_orders: bool) -> bool {
+fn may_lack_fills(story: &OrderStory, dates_orders: bool) -> bool {
     story.stated.is_some() && !(dates_orders && (story.id.is_numbered() || story.fate.is_live()))
 }
 
@@ -155,23 +157,22 @@ impl Past<'_> {
                 continue;
             };
             *size = tally.size.max(story.lots + tally.filled);
-            is_whole &= tally.past.is_none() && !tally.is_cut;
+            let not_before = places.get(&story.id).map_or(Millis::ZERO, |it| it.not_before);
+            is_whole &= tally.past.is_none() && !tally.is_cut && tally.whole_since <= not_before;
             kept.lock().put((self.account, story.id, tally.order_id), *tally);
         }
         Ok(is_whole && is_sure)
     }
 
-    /// Finds the places of those that need one, and gives a time to those that have none, unless they
-    /// have ended or moved since `head`.
+    /// Finds their places, and gives a time to those that have none, unless they have ended or moved
+    /// since `head`.
     async fn date(
         self,
         head: BlockHead,
         aged: &mut [&mut OrderStory],
     ) -> Result<HashMap<ClientOrderId, OrderTime>> {
-        let needs_place = |it: &&mut &mut OrderStory| it.stated.is_none() || !it.id.is_numbered();
-        let mut undated = Vec::from_iter(aged.iter_mut().filter(needs_place));
         let mut places = HashMap::new();
-        for page in undated.chunks_mut(PAGE_MAX as usize) {
+        for page in aged.chunks_mut(PAGE_MAX as usize) {
             let orders = page.iter().map(|it| it.id).collect();
             let query = Query::OrderTimes { account: self.account, orders };
             let (_, times) = ask!(self.venue, query, Reply::OrderTimes(it) => it)?;

@@ -1,6 +1,6 @@
 //! What has become of an account's orders.
 
-use super::{PAGE_ROWS, Partial, Past, aged::may_lack_fills};
+use super::{PAGE_ROWS, Partial, Past};
 use crate::error::Result;
 use crate::venue::{ask, holding};
 use kestrel_types::*;
@@ -113,22 +113,20 @@ impl Past<'_> {
     pub async fn order(self, name: OrderRef) -> Result<Partial<Option<OrderStory>>> {
         let (story, since) = self.named(name.clone()).await?;
         let Some(from) = since.filter(|_| story.is_none_or(|it| it.fate.is_refusal())) else {
-            let dates_orders = self.venue.rules().await?.dates_orders();
-            let is_unsure =
-                story.is_some_and(|it| it.fate.is_live() || may_lack_fills(&it, dates_orders));
-            return Ok(Partial { value: story, since: since.filter(|_| is_unsure) });
+            return Ok(Partial { value: story, since });
         };
         let traded = match self.last_traded(&name, from).await {
             Err(_) if story.is_some() => None,
             traded => traded?,
         };
         let Some(traded) = traded else { return Ok(Partial { value: story, since }) };
-        // The archive finds a tag only by its placing, but may have the end under the id.
+        // The archive finds a tag only by its placing, but may have the end under an id that cannot recur.
         if let OrderRef::Tag(_) = name
-            && let (Some(end), _) = self.named(OrderRef::Id(traded.id)).await?
+            && traded.id.is_numbered()
+            && let (Some(end), since) = self.named(OrderRef::Id(traded.id)).await?
             && end.terms.is_none()
         {
-            return Ok(Some(end).into());
+            return Ok(Partial { value: Some(end), since });
         }
         let fate = if traded.fate.is_live() { OrderFate::Cancelled } else { traded.fate };
         Ok(Partial { value: Some(OrderStory { fate, ..traded }), since })
@@ -139,13 +137,13 @@ impl Past<'_> {
         Ok((orders.into_iter().flatten().next(), since))
     }
 
-    /// An answer with only live orders has `since` if their sizes are in doubt.
+    /// If it has an accepted order for each that is open or named, `since` says that a size is in doubt.
     pub(super) async fn stories(self, orders: Orders) -> Result<(BlockHead, Stories)> {
         let is_present = matches!(orders, Orders::Open(_) | Orders::Named(_));
         let query = Query::Stories { account: self.account, orders };
         let (head, mut stories) = ask!(self.venue, query, Reply::Stories(it) => it)?;
-        let are_live = stories.orders.iter().all(|it| it.is_some_and(|it| it.fate.is_live()));
-        if is_present && self.restate(head, &mut stories.orders).await? && are_live {
+        let are_found = stories.orders.iter().all(|it| it.is_some_and(|it| !it.fate.is_refusal()));
+        if is_present && self.restate(head, &mut stories.orders).await? && are_found {
             stories.since = None;
         }
         Ok((head, stories))

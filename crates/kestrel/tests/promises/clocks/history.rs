@@ -5,6 +5,7 @@ use kestrel_check::Record;
 use kestrel_examples::probe;
 use kestrel_hyperliquid::Wallet;
 use kestrel_local::Options;
+use kestrel_net::NodeName;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
@@ -46,6 +47,22 @@ async fn age_out_fills(maker: &User, noisy: &User) {
             Ok((_, Reply::Activity(page))) => page.items.is_empty().then_some(()),
             _ => None,
         }
+    })
+    .await;
+}
+
+/// Returns once no replica's archive has any block from before the call.
+async fn age_out_everywhere(venue: &Venue, noisy: &User) {
+    let last = noisy.query(Query::Venue).await.0.id.number.0;
+    let has_aged = |id| {
+        let files = std::fs::read_dir(venue.cluster.data_dir(id).join("archive")).unwrap();
+        let first = |name: String| name.strip_suffix(".pages")?.parse::<u64>().ok();
+        let mut firsts = files.filter_map(|it| first(it.ok()?.file_name().into_string().ok()?));
+        firsts.all(|it| it / 2 > last)
+    };
+    until("every archive to age", async || {
+        make_noise(noisy).await;
+        (1..=5).map(NodeId).all(has_aged).then_some(())
     })
     .await;
 }
@@ -131,4 +148,77 @@ async fn an_old_orders_first_size_has_its_fills_from_after_a_step_back() {
         assert_eq!([&open[0]["origSz"], &open[0]["sz"]], ["0.01", left]);
         sell(1).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_orders_size_says_that_it_may_lack_fills_that_were_given_up() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let forgetful = ["--archive-mib=1", "--checkpoint-every=1", "--retain-entries=10"];
+    options.replica_args.extend(forgetful.map(Into::into));
+    let mut venue = Venue::open_with(&[RICH; 3], options).await;
+    let [maker, taker, noisy] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    let like_the_venues = ClientOrderId::numbered(UpdateSeq(1_000_000), 0).0;
+    let replace = |id| {
+        let order = OrderRef::Id(ClientOrderId(id));
+        Op::Replace { order, price: Ticks(MARK - 1), lots: Lots(6) }
+    };
+    let fill_in_part = async |oracle: &User, id| {
+        oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+        maker.run(vec![place(id, Side::Buy, MARK, 10)]).await;
+        taker.run(vec![place(1, Side::Sell, MARK, 4)]).await;
+        maker.run(vec![replace(id)]).await;
+    };
+    maker.run(vec![Op::AddKey(grant.into())]).await;
+    for id in [6, 7, like_the_venues] {
+        fill_in_part(&venue.oracle, id).await;
+    }
+    age_out_everywhere(&venue, &noisy).await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    for id in all {
+        std::fs::remove_dir_all(venue.cluster.records_dir(id)).unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &["--records-lost-before=100000"]).unwrap();
+    }
+    venue.heal().await;
+
+    // What was given up ends with a file, and an order is dated by the one before it.
+    let end = maker.query(Query::Venue).await.0.id.number.0.next_multiple_of(100) + 10;
+    let is_past = async || (maker.query(Query::Venue).await.0.id.number.0 > end).then_some(());
+    until("the next file", is_past).await;
+    for id in [8, 9] {
+        fill_in_part(&venue.oracle, id).await;
+    }
+    age_out_fills(&maker, &noisy).await;
+    maker.run([7, 9, like_the_venues].map(replace).into()).await;
+    let read = |oid: u64| json!({"type": "orderStatus", "user": wallet.address(), "oid": oid});
+    assert_eq!(info(&venue, read(9)).await["order"]["order"]["origSz"], "0.01");
+    info_with(206, &venue, json!({"type": "openOrders", "user": wallet.address()})).await;
+    for id in [7, like_the_venues] {
+        info_with(206, &venue, read(id)).await;
+        maker.run(vec![Op::cancel(ClientOrderId(id))]).await;
+        info_with(206, &venue, read(id)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_tag_does_not_get_the_end_of_a_later_order_with_its_id() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.push("--archive-mib=1".into());
+    let venue = Venue::open_with(&[RICH; 3], options).await;
+    let [maker, taker, noisy] = [0, 1, 2].map(|at| venue.traders[at].clone());
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    let Op::Place { order, .. } = place(5, Side::Buy, MARK, 3) else { panic!() };
+    let extras = Some(OrderExtras { tag: Some(OrderTag(77)), trigger: None }.into());
+    venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+    maker.run(vec![place(1, Side::Sell, MARK, 3)]).await;
+    let later = place(5, Side::Buy, MARK - 1, 7);
+    taker.run(vec![Op::AddKey(grant.into()), Op::Place { order, extras }, later]).await;
+    age_out_everywhere(&venue, &noisy).await;
+    taker.run(vec![Op::cancel(ClientOrderId(5))]).await;
+    let cloid = format!("0x{:032x}", 77);
+    let read = json!({"type": "orderStatus", "user": wallet.address(), "oid": cloid});
+    assert_eq!(info_with(206, &venue, read).await["order"]["status"], "filled");
 }
