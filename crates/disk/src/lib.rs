@@ -21,6 +21,9 @@ use std::{fmt::Debug, io, sync::Arc};
 /// its data, and far too many files to count in its size.
 pub const RECORDS_FOLDER: &str = "records";
 
+/// The most room that a free inode stands for. File systems are made with more inodes than that.
+pub const INODE_BYTES_MAX: u64 = 1 << 20;
+
 /// What is free on a disk with no known limit.
 const UNBOUNDED_BYTES: u64 = 1 << 40;
 
@@ -57,6 +60,12 @@ pub trait Disk: Debug + Send + Sync {
 
     /// The space left on the volume, which others may be using too.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// How many more files the volume can take, if it says. [`Disk::free_bytes`] is at most
+    /// [`INODE_BYTES_MAX`] for each.
+    fn free_inodes(&self) -> Option<u64> {
+        None
+    }
 
     /// The size of all files.
     fn used_bytes(&self) -> io::Result<u64> {

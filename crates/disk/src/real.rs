@@ -1,7 +1,7 @@
 //! A folder of the operating system's file system.
 
 use crate::unreadable::{Unopened, is_unreadable, read_around};
-use crate::{Disk, File, UNBOUNDED_BYTES};
+use crate::{Disk, File, INODE_BYTES_MAX, UNBOUNDED_BYTES};
 use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -11,6 +11,8 @@ use std::{
 
 /// Linux reads a file a page at a time.
 const PAGE_BYTES: u64 = 4 << 10;
+/// About what a start needs.
+const SPARE_INODES: u64 = 16;
 
 /// A real folder.
 #[derive(Clone, Debug)]
@@ -128,7 +130,12 @@ impl Disk for RealDisk {
         if volume.f_blocks == 0 {
             return Ok(UNBOUNDED_BYTES);
         }
-        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+        Ok(usable_bytes(volume.f_bavail.saturating_mul(volume.f_frsize), self.free_inodes()))
+    }
+
+    fn free_inodes(&self) -> Option<u64> {
+        let volume = rustix::fs::statvfs(&self.root).ok()?;
+        (volume.f_files > 0).then_some(volume.f_favail)
     }
 }
 
@@ -152,6 +159,12 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+/// Free space is of no use without inodes, and the small files of a quiet venue run out of those first.
+fn usable_bytes(free_bytes: u64, free_inodes: Option<u64>) -> u64 {
+    let worth = |inodes: u64| inodes.saturating_sub(SPARE_INODES).saturating_mul(INODE_BYTES_MAX);
+    free_bytes.min(free_inodes.map_or(u64::MAX, worth))
 }
 
 fn or_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -187,4 +200,19 @@ fn folder_bytes(folder: &Path) -> io::Result<u64> {
         };
     }
     Ok(total)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_fills_as_its_inodes_run_out() {
+        let free = 1 << 40;
+        for inodes in [None, Some(free >> 14), Some(u64::MAX)] {
+            assert_eq!(usable_bytes(free, inodes), free);
+        }
+        assert!((1..256 << 20).contains(&usable_bytes(free, Some(200))));
+        assert_eq!(usable_bytes(free, Some(1)), 0);
+    }
 }

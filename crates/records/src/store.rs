@@ -142,6 +142,11 @@ impl Store {
         self.folder()?.disk.free_bytes().ok()
     }
 
+    /// How many more files its volume can take, if that has a limit.
+    pub(crate) fn free_inodes(&self) -> Option<u64> {
+        self.folder()?.disk.free_inodes()
+    }
+
     /// Makes a whole file, unless the name is taken, and says whether it did. Either way the file
     /// of that name is durable.
     pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 /// What the smallest file takes on most volumes.
 const FILE_BYTES_MIN: u64 = 4 << 10;
 /// A day's parts.
-const PARTS_KEPT: usize = 8_640;
+const PARTS_KEPT: usize = Usage::FILES_A_DAY as usize;
 
 /// What a store takes of its volume. A bucket takes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,6 +19,13 @@ pub struct Usage {
     pub bytes_a_day: u64,
     /// What is free there, if that is not the volume of the replica's data.
     pub free_apart: Option<u64>,
+    /// How many more files fit, unless there is no limit or a cheaper store takes them.
+    pub files_left: Option<u64>,
+}
+
+impl Usage {
+    /// One for each hundred blocks, however quiet the venue is.
+    pub const FILES_A_DAY: u64 = 8_640;
 }
 
 /// The blocks and the bytes of the newest parts.
@@ -50,6 +57,7 @@ impl Recorder {
             bytes_a_day: bytes.checked_div(blocks).filter(|_| stays).unwrap_or(0)
                 * (DAY_MS / BLOCK_MS),
             free_apart: store.has_own_volume.then(|| store.free_bytes()).flatten(),
+            files_left: store.free_inodes().filter(|_| stays),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! nothing behind. Each refusal lasts until there is twice its room, so that it does not flap.
 
 use kestrel_archive::Blocks;
+use kestrel_disk::INODE_BYTES_MAX;
 use kestrel_records::Usage;
 use kestrel_types::{DAY_MS, Millis, node_wire::*, span_text};
 
@@ -86,6 +87,10 @@ impl Rationing {
             None => Some(0),
             Some(bytes) => (u128::from(bytes) * u128::from(DAY_MS)).checked_div(rate),
         };
+        // The margin needs inodes too.
+        let files = hold.usage.files_left.map(|it| it.saturating_sub(kept / INODE_BYTES_MAX));
+        let by_files = files.map(|it| u128::from(it) * u128::from(DAY_MS / Usage::FILES_A_DAY));
+        let lasts = lasts.map(|ms| by_files.map_or(ms, |it| it.min(ms)));
         let lasts = lasts.map(|ms| Millis(ms.try_into().unwrap_or(u64::MAX)));
         let is_tight = is_full || free_apart.unwrap_or(free) < 2 * (held + kept);
 

@@ -238,7 +238,7 @@ fn growing_records_bring_a_warning_and_then_each_refusal_once_before_the_disk_is
             tenant.disk.replace(&format!("records/{round}"), &vec![0; bytes as usize]).unwrap();
             stored += bytes;
         }
-        let usage = kestrel_records::Usage { bytes: stored, bytes_a_day: MIB, free_apart: None };
+        let usage = kestrel_records::Usage { bytes: stored, bytes_a_day: MIB, ..<_>::default() };
         tenant.room.records =
             Some(Hold { safe: tenant.archive.reader().held(), usage, ..Hold::default() });
         assert!(round < 2_000, "{seen:?}");
@@ -252,6 +252,19 @@ fn growing_records_bring_a_warning_and_then_each_refusal_once_before_the_disk_is
     tenant.leave_free(200 * MIB);
     tenant.fit();
     assert!(tenant.alarms().iter().all(|it| !it.contains("full")), "{:?}", tenant.alarms());
+}
+
+#[test]
+fn records_that_will_use_up_the_inodes_within_a_week_bring_the_warning() {
+    let mut tenant = Tenant::start(&SimDisk::new(0), None);
+    for (days, alarms) in [(8, vec![]), (6, vec!["records_filling"])] {
+        let files_left = Some(days * 8_640);
+        let usage = kestrel_records::Usage { bytes_a_day: MIB, files_left, ..<_>::default() };
+        tenant.room.records = Some(Hold { usage, ..Hold::default() });
+        tenant.fit();
+        assert_eq!(tenant.board.space.get().records.lasts, Some(Millis(days * DAY_MS)));
+        assert_eq!(tenant.alarms(), alarms);
+    }
 }
 
 #[test]
