@@ -21,6 +21,7 @@ The monitor, which writes nothing, drops the oldest recorded segment each half s
 **That is only a part.** In the first test the other program takes all that the archive gives up, and what is left is not yet recorded. The replicas then
 still wait, with 8 to 30 MiB of log of which some is kept only for peers. Trimming that takes a write, and the ballast has gone to the other program. Holding the
 ballast back until nobody else takes freed space was considered, but replicas that share a volume would take each other for that somebody.
+`a_volume_that_is_full_to_the_last_byte_still_keeps_the_log_that_a_trim_would_free` asserts that this is still so.
 
 ## Test
 

@@ -241,6 +241,24 @@ fn trimming_bounds_the_disk_and_reads_notice_damage() {
     assert_eq!(error.kind(), io::ErrorKind::InvalidData);
 }
 
+/// A known issue: segments go only once their trim is on the disk, and that takes room.
+#[test]
+fn a_volume_that_is_full_to_the_last_byte_still_keeps_the_log_that_a_trim_would_free() {
+    let frees = |room: u64| {
+        let machine = Machine::new(0);
+        let (mut log, _) = machine.open(0).unwrap();
+        let untrimmed = script().into_iter().take(17).map(|it| Write { trim: None, ..it });
+        untrimmed.for_each(|write| log.write(&[write]).unwrap());
+        let used = machine.disk.used_bytes().unwrap();
+        machine.disk.set_capacity(Some(used + room));
+        let trim = Some(Position { index: 28, ..Position::default() }.into());
+        let write = [Write { trim, state: script().remove(16).state, ..Write::default() }];
+        (0..4).all(|_| log.write(&write).is_ok()) && machine.disk.used_bytes().unwrap() < used
+    };
+    assert!(frees(1_000));
+    assert!(!frees(0), "this is fixed, so take it out of the README's known issues");
+}
+
 #[test]
 fn another_replicas_folder_is_refused() {
     let Machine { disk, memory } = Machine::after(1);
