@@ -1,6 +1,7 @@
 //! What a backup was made with, so that any later change to it shows.
 
 use crate::folder::{self, Kind, Owner};
+use crate::saved_records::SavedRecords;
 use anyhow::Result;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_replica::RULES_FILE;
@@ -41,6 +42,8 @@ pub(crate) fn lacks(folder: &Path, kind: Option<Kind>) -> Result<Vec<String>> {
     let mut changes = files.keys().chain(added).filter_map(fate);
     if let Some(first) = changes.next() {
         lacks.push(format!("{first}, and {} other files are not as made", changes.count()));
+    } else if let Some(records) = SavedRecords::of(folder)? {
+        lacks.extend(records.lack_of_due(folder)?);
     }
     if !kestrel_replica::is_rules_file_sound(&RealDisk::read_only(folder))? {
         lacks.push(format!("{RULES_FILE} is damaged"));

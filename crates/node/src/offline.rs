@@ -215,7 +215,7 @@ impl RestoreArgs {
         let stores = Vec::from_iter(places.iter().flat_map(open));
         let (found, unread) =
             amending::from_records(&stores, (restored.lineage.clone(), origin.block()), cluster);
-        for why in failures.into_iter().chain(unread) {
+        for why in failures.into_iter().chain(unread).chain(found.damage()) {
             ensure!(
                 self.partial,
                 "{why}. Those records may tell of revoked keys; if they are gone for good, add --partial"

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_records::{Extent, Location, Register, Store};
-use kestrel_replica::{Copied, Verified};
-use kestrel_types::{BlockId, Lineage};
+use kestrel_replica::{Copied, DUE_FILE, Verified};
+use kestrel_types::{BlockId, Lineage, codec};
 use serde::{Deserialize, Serialize};
 use std::{path::Path, sync::Arc};
 
@@ -29,6 +29,9 @@ pub(crate) struct SavedRecords {
     /// A cheaper store that is a folder. The backup has its own copy, but later files go there.
     #[serde(default)]
     cheaper: Option<Location>,
+    /// The checksum of its [`DUE_FILE`], which version 3 would not pass over in the backup's own list.
+    #[serde(default)]
+    due_file: Option<String>,
 }
 
 /// A backup's folder, and its cluster's id.
@@ -42,6 +45,13 @@ impl SavedRecords {
         let this: Self = serde_json::from_slice(&json).context("its list of records is damaged")?;
         ensure!(this.version == 1, "its records have version {}; run a newer build", this.version);
         Ok(Some(this))
+    }
+
+    /// Says if the backup's list of the blocks that are due is not as it was made.
+    pub fn lack_of_due(&self, backup: &Path) -> Result<Option<String>> {
+        let found = due_checksum(backup)?;
+        let has_changed = self.due_file.as_ref().is_some_and(|made| *made != found);
+        Ok(has_changed.then(|| format!("{DUE_FILE} is not as made")))
     }
 
     fn location(&self, backup: &Path) -> Location {
@@ -81,7 +91,9 @@ impl SavedRecords {
             (place.map(Location::absolute).transpose()?, verified.lineage.clone());
         let extent = verified.extent();
         let (blocks, left) = Default::default();
-        let mut this = Self { version: 1, place, lineage, blocks, buckets, left, cheaper };
+        let due_file = Some(due_checksum(backup)?);
+        let mut this =
+            Self { version: 1, place, lineage, blocks, buckets, left, cheaper, due_file };
         let to = Store::new(&this.location(backup), venue)?.shared_by(rand::random());
         let register = Register(Arc::new(RealDisk::read_only(backup)));
         this.blocks = extent.back_up(&from, &to, Some(&register))?;
@@ -164,6 +176,11 @@ impl SavedRecords {
         };
         self.buckets.iter().fold(own, |all, bucket| format!("{all}; the rest stay in {bucket}"))
     }
+}
+
+/// An absent file has one too.
+fn due_checksum(backup: &Path) -> Result<String> {
+    Ok(crate::folder::checksum(&codec::encode(&RealDisk::read_only(backup).read(DUE_FILE)?)))
 }
 
 fn lack(due: &Blocks, found: &Blocks) -> Option<String> {

@@ -2,10 +2,10 @@
 
 use crate::part::Part;
 use crate::schema::Cells;
-use crate::store::{Store, unless_lost};
+use crate::store::{Store, is_absence, is_loss};
 use crate::survey::{File, Survey};
 use crate::table::TableFile;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use kestrel_archive::Blocks;
 use kestrel_types::*;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -20,6 +20,8 @@ pub struct Abandoned {
     after: BlockId,
     now: Millis,
     read: HashSet<Part>,
+    /// Those that were there, and could not be read.
+    damaged: HashSet<Part>,
     /// The markets that only held a number, each with the history that listed it.
     placeholders: HashSet<(HistoryId, MarketId)>,
     /// The key that was last seen added, and where.
@@ -45,6 +47,7 @@ impl Abandoned {
             after,
             now,
             read,
+            damaged: HashSet::new(),
             placeholders,
             last_added,
             revoked: HashMap::new(),
@@ -55,7 +58,7 @@ impl Abandoned {
         }
     }
 
-    /// Reads every such file of a store and its cheaper one, in sight or put away. One that is damaged leaves a gap.
+    /// Reads every such file of a store and its cheaper one, in sight or put away. It goes on past [damage](Self::damage).
     pub fn read(&mut self, store: &Store) -> Result<()> {
         // A replica may be putting them away meanwhile. One that a pass misses shows in the next.
         let mut fruitless = 0;
@@ -71,14 +74,21 @@ impl Abandoned {
         Ok(())
     }
 
+    /// Names a file that was damaged or unreadable in every store that has it.
+    pub fn damage(&self) -> Option<String> {
+        let first = self.damaged.difference(&self.read).map(|part| part.name()).min()?;
+        Some(format!("{first} of the records is damaged or unreadable"))
+    }
+
     /// What [`Abandoned::keep_summary`] left in a store for this history.
     pub fn summary(store: &Store, history: HistoryId) -> Option<Amends> {
         let (of, amends): (HistoryId, _) = codec::decode(&store.read_own(SUMMARY).ok()?).ok()?;
         (of == history).then_some(amends)
     }
 
-    /// Spares a replica's later starts the reading.
+    /// Spares a replica's later starts the reading, unless they may be able to read more.
     pub fn keep_summary(&self, store: &Store, history: HistoryId) -> Result<()> {
+        self.damage().map_or(Ok(()), |why| Err(anyhow!(why)))?;
         store.replace(SUMMARY, codec::encode(&(history, &self.amends)).into())
     }
 
@@ -92,11 +102,17 @@ impl Abandoned {
             (part.history, part.end) > (history, after.next()) && part.history < before
         };
         for file in survey.chosen(&self.lineage.clone()).chain(odd).filter(is_later) {
-            if !self.read.contains(&file.part)
-                && unless_lost(self.read_file(store, file))?.is_some()
-            {
-                self.read.insert(file.part);
-                self.blocks.insert(file.part.blocks());
+            if self.read.contains(&file.part) {
+                continue;
+            }
+            match self.read_file(store, file) {
+                Ok(()) => {
+                    self.read.insert(file.part);
+                    self.blocks.insert(file.part.blocks());
+                }
+                Err(error) if is_absence(&error) => {}
+                Err(error) if is_loss(&error) => _ = self.damaged.insert(file.part),
+                Err(error) => return Err(error),
             }
         }
         Ok(())

@@ -108,6 +108,11 @@ impl Rules {
         self >= Self::FIRST_WITH_AMENDS
     }
 
+    /// Records may move to a cheaper store. Before, a replica may go back to a release that knows of none.
+    pub fn moves_records(self) -> bool {
+        self >= Self(4)
+    }
+
     /// Programs' memory needs a deposit beyond a free share. Before, gas alone bought it for good.
     pub fn counts_memory(self) -> bool {
         self >= Self::FIRST_WITH_DEPOSITS

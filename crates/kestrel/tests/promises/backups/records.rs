@@ -120,3 +120,50 @@ async fn a_follower_of_the_custody_feed_outlasts_a_restore_unless_that_takes_its
     assert!(!ended.status.success());
     assert_says(String::from_utf8_lossy(&ended.stderr), "a restore has taken it back");
 }
+
+/// The last release knows no cheaper store.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_records_move_to_a_cheaper_store_while_the_venue_can_go_back() {
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.push("--rules=3".into());
+    let mut site = Site::with(options).await;
+    let cheaper = site.path("cheaper");
+    let newest = format!("--rules={}", Rules::NEWEST.0);
+    site.start_with(&ALL, &[&newest, "--cold-records", text(&cheaper), "--cold-after", "0"]);
+    site.serving(&ALL).await;
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let own = site.venue.cluster.records_dir(NodeId(1)).join(&venue).join(FIRST_PART);
+    site.await_records(1).await;
+    for _ in 0..3 {
+        site.next_boundary(1).await;
+    }
+    assert!(own.exists());
+
+    until("the activation", async || site.venue.command("cluster activate").await.ok()).await;
+    until("the file to move", async || (!own.exists()).then_some(())).await;
+    assert!(cheaper.join(venue).join(FIRST_PART).exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_does_not_pass_over_a_damaged_file_of_later_records() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.replace_key(&site.keys[0], Role::Owner).await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "old");
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let first = site.venue.cluster.records_dir(NodeId(1)).join(venue).join(FIRST_PART);
+    let files = std::fs::read_dir(first.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+    let last = files.filter(|it| it.extension().is_some_and(|it| it == "parquet")).max().unwrap();
+    let sound = std::fs::read(&last).unwrap();
+    std::fs::write(&last, vec![0; sound.len()]).unwrap();
+
+    let refusal = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap_err();
+    assert_says(refusal, "damaged or unreadable. Those records may tell of revoked keys");
+    let (to, own) = (site.path("partial"), site.venue.cluster.records_dir(NodeId(1)));
+    let said = site.restore_to(1, &to, "backup", &["--partial", "--records", text(&own)]).await;
+    assert_says(said.unwrap(), "damaged or unreadable");
+    std::fs::write(&last, sound).unwrap();
+    let said = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
+    assert_says(said, "key 0 of account 1 was revoked later");
+}

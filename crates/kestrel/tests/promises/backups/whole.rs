@@ -250,6 +250,8 @@ async fn no_change_to_any_file_of_a_backup_passes() {
     let mut site = Site::open().await;
     site.trade(&[1]).await;
     site.venue.checkpoints_pass(NodeId(1), 1).await;
+    let due = Path::new("records_due");
+    until("records to be due", async || site.data(1).join(due).exists().then_some(())).await;
     site.back_up_running(1, "backup").await;
     site.kill(&ALL);
     let (backup, copy) = (site.path("backup"), site.path("copy"));
@@ -262,6 +264,8 @@ async fn no_change_to_any_file_of_a_backup_passes() {
         assert!(site.restore_to(1, &site.path("to"), "copy", &[]).await.is_err(), "{name:?}");
     };
     refuses(Path::new("checkpoint/stray"), Some(vec![1])).await;
+    refuses(due, Some(vec![1])).await;
+    refuses(due, None).await;
     let firsts = ["archive", "checkpoint", "log"].map(|part| files(&backup.join(part)).remove(0));
     for path in firsts.into_iter().chain(["rules.json", "identity.json"].map(|it| backup.join(it)))
     {
