@@ -57,3 +57,9 @@ Every batch repeats the hard state, so such damage now costs nothing. Damage aft
 leader to repair it. Repairing it among a damaged majority would need a protocol before the election, which we
 did not build. Correcting single bits by trying each against the checksum would cover flips but not bad sectors,
 and costs time in the square of a record's size, so we left that too.
+
+## A hole after a wipe
+
+A wiped replica may execute the start of a log that its peers still keep, and then skip ahead, past blocks that their archives have dropped. It then has a hole that nobody can fill, and `archive_short` until its own retention
+passes it. In four wipes among archives of 2 MiB, that showed in the two that were given 64 MiB, and in none once the peers kept little log. The replica was ready, and had all the records. The alarm is true, and ending it
+would take dropping intact blocks, so we left it.

@@ -30,6 +30,9 @@ The file is only ever evidence against a folder. Where it is missing or damaged,
 Let run A take images of all five volumes, go on, and be rolled back on rebooted hosts. Let run B lose power at the time of the images. Every byte that a replica can read is the same in both, so they
 do the same. B is promised numbers without gaps, and sessions that go on. So A gives its next numbers out again, and a cursor that is a bare number cannot show which of the two it has seen.
 
+The reader cannot help either. Let both runs go on with deposits of 3 and 4. In A it has read the lost deposit of 7 as update N, and in B the deposit of 3 as update N. Both ask for what comes after N, in the same bytes. B must
+be answered, so A is. A second founding is the same case, with empty volumes for the images and the first founding for B.
+
 - Beginning a history after every loss of power would end every session, and break the promise of gapless streams, for an ordinary fault.
 - Beginning one at every founding would tell two foundings apart, but streams are promised to begin at 1, and the first release's clients need that.
 - A digest in each cursor would do, in every protocol and client. Hyperliquid's clients have no place for one.

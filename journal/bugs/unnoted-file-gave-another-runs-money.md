@@ -31,6 +31,14 @@ What lost:
 
 **Still open:** `records show`, `explain`, old fills over HTTP and tools that read the files give such a file's rows. So does the statement of a day that lies wholly within the other run, together with its next balance.
 
+No rule can close that. Take two venues of 0.3.0 whose first 100 blocks have aged out:
+
+- In A, two accounts trade a lot back and forth at 100, without fees. The file of those blocks is F, and an outage follows it.
+- In B, that was a trial run. Its data folders were deleted, but F stayed. The real run used A's outage for its own first 100 blocks, and traded the same lot at 101.
+
+From block 101 on both do the same. Once the sessions and the order's times are forgotten, their states, logs, archives and stores have the same bytes, so a build answers alike in both. F is right in A and
+wrong in B. Giving no file without a note is the only safe rule, and it would take all the history from every venue that is upgraded. Any other check, like the two above, can catch only some wrong files.
+
 ## Test
 
 `custody_and_statements_fail_on_a_file_of_another_run_that_no_replica_noted`.
