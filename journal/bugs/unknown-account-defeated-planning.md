@@ -21,6 +21,6 @@ Options that lost, by reasoning:
 - Letting a removal count only from the next boundary breaks the promise that it counts at once.
 - Making every such read late breaks programs that read their viewers' accounts and then compute.
 
-**Test.** `a_read_of_an_account_that_does_not_exist_is_planned_past`, `no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_compute`.
+**Test.** `a_read_of_an_account_that_does_not_exist_is_planned_past`, `no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_compute`. `known_new_viewer_defeats_planning_under_rules_3` shows what is left.
 
 **Cost.** A viewer that closes within that second reverts a heavy call that would have handled the refusal. Rules 3 are frozen, so changes after the boundary can still defeat planning there.

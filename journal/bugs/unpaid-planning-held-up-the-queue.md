@@ -15,6 +15,6 @@ Options that lost, by reasoning:
 - Holding the waste against the program lets anybody slow down an honest one's users.
 - Charging for the plan needs the leader to log it for each call, and charges honest senders for others' writes.
 
-**Test.** `calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once`.
+**Test.** `calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once`. `known_first_wasteful_batch_costs_a_boundary` shows what is left.
 
 **Cost.** The first batch in ten minutes still costs a boundary, and so do every eight further accounts. Meanwhile an honest sender's heavy calls past its share can slip.

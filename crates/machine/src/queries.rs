@@ -193,7 +193,7 @@ impl Machine {
         } else if self.slow.is_open(account, viewer) {
             let all = self.exchange.account(account)?;
             Ok(match self.rules().hides_sound_pools() {
-                true => AccountInfo { open_orders: 0, dead_man: None, ..all },
+                true => all.without_orders(),
                 false => all,
             })
         } else if self.rules().hides_sound_pools() {

@@ -214,7 +214,10 @@ impl<'a> Host<'a> {
         match asked {
             HostCall::Get(key) => self.late.keys.contains(&(program, key.to_vec().into())),
             HostCall::Cash => self.late.cash.contains(&program),
-            HostCall::Account(who) => self.late.accounts.contains(who),
+            HostCall::Account(who) => {
+                self.boundary.exchange.check_account(*who).is_ok()
+                    && self.late.accounts.contains(who)
+            }
             _ => false,
         }
     }

@@ -23,7 +23,7 @@ impl Model {
                 Reply::Account(if viewer == Some(account) || self.now.is_open(account, None) {
                     info
                 } else if self.now.is_open(account, viewer) {
-                    AccountInfo { open_orders: 0, dead_man: None, ..info }
+                    info.without_orders()
                 } else {
                     exchange.public_part(account)?.0
                 })

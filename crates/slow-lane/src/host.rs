@@ -167,9 +167,11 @@ impl<'a> Host<'a> {
         self.snapshot.cash(program, self.block.cash.get(&program).and_then(|it| it.value.as_ref()))
     }
 
-    /// Whether an earlier call has committed with an event on the account.
+    /// Whether an earlier call has committed with an event on the account. One that is newer than the
+    /// boundary reads as none whoever asks, so its events must not show in the reader's gas.
     fn is_touched(&mut self, account: AccountId) -> bool {
-        self.block.touched.has_event(&self.block.output, account)
+        !self.snapshot.reads_nothing(&HostCall::Account(account))
+            && self.block.touched.has_event(&self.block.output, account)
     }
 
     fn account(&mut self, account: AccountId) -> Option<Response> {

@@ -289,6 +289,15 @@ pub struct AccountInfo {
     pub positions: Vec<PositionInfo>,
 }
 
+impl AccountInfo {
+    /// The same, but for all that tells of its orders other than the margin that they need.
+    pub fn without_orders(mut self) -> Self {
+        self.positions.retain(|it| it.lots.0 != 0 || it.isolated.is_some());
+        self.positions.iter_mut().for_each(|it| (it.bid_lots, it.ask_lots) = Default::default());
+        Self { open_orders: 0, dead_man: None, ..self }
+    }
+}
+
 /// An account's stake in one market.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PositionInfo {

@@ -125,7 +125,7 @@ impl Engine {
                 .is_some_and(|stake| isolated.contains(&self.pool_of(stake))),
         });
         let totals = if has_cross { whole } else { AccountInfo::default() };
-        Some((AccountInfo { id, open_orders: 0, dead_man: None, positions, ..totals }, has_cross))
+        Some((AccountInfo { id, positions, ..totals }.without_orders(), has_cross))
     }
 
     /// The funding of each of an account's positions, paid or not, in market order.

@@ -68,7 +68,20 @@ impl Engine {
 
     #[inline(always)]
     pub(super) fn would_trade(&mut self, order: &Order) -> bool {
-        self.next_alive(order.market, order.side, order.price, None).is_some()
+        let next = self.next_alive(order.market, order.side, order.price, None);
+        next.is_some_and(|slot| self.action.is_none() || self.reaches_live_order(order, slot))
+    }
+
+    /// The book does not pass over what the running slow block has doomed, so an action pays to look past each.
+    #[cold]
+    fn reaches_live_order(&mut self, order: &Order, mut slot: Slot) -> bool {
+        while self.why_dead(&self.books.get(slot)).is_some() && self.spend_work() {
+            match self.next_alive(order.market, order.side, order.price, Some(slot)) {
+                Some(next) => slot = next,
+                None => return false,
+            }
+        }
+        true
     }
 
     #[inline(always)]

@@ -114,11 +114,16 @@ impl Engine {
         }
     }
 
+    /// Why an order that is still in the book is removed when it is met, whoever meets it.
+    #[inline(always)]
+    pub(super) fn why_dead(&self, order: &Resting) -> Option<RemoveReason> {
+        self.doom_of(order).or(self.is_pull_due(order).then_some(RemoveReason::Protection))
+    }
+
     /// One step: trades with a resting order, removes it, passes over it, or stops the taker.
     fn meet(&mut self, taker: &Taker, slot: Slot, matched: &mut Matched, out: &mut Output) {
         let resting = self.books.get(slot);
-        let (offered, doom) = (self.maker_tradable(&resting), self.doom_of(&resting));
-        let doom = doom.or(self.is_pull_due(&resting).then_some(RemoveReason::Protection));
+        let (offered, doom) = (self.maker_tradable(&resting), self.why_dead(&resting));
         let is_dust = doom.is_some() || self.is_dust(taker.market, offered, resting.price);
         if is_dust {
             self.excuse_step(matched);

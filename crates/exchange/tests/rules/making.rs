@@ -264,6 +264,26 @@ fn a_programs_order_sets_off_any_number_of_protections_and_none_of_their_quotes_
 }
 
 #[test]
+fn quotes_that_the_running_slow_block_has_pulled_keep_no_post_only_order_out() {
+    for (scope, market) in [(Some(0), 0), (None, 0), (None, 1)] {
+        let mut desk = quoting(protect(scope, Some(1), None, None));
+        desk.script(&format!("2 sell 1@104 m{market} #90"));
+        // Nothing outside an action runs between them.
+        let told = desk.step(|it, out| {
+            it.act(AccountId(3), &op("buy 1@101 ioc"), 99, out).unwrap();
+            let mut post = |price, work| {
+                it.act(AccountId(3), &op(&format!("buy 1@{price} m{market} post")), work, out)
+            };
+            assert_eq!(post(104, 99), Ok(5), "it pays for each that it looks past");
+            assert!(post(103, 6).is_err());
+            assert_eq!(post(103, 7), Ok(7));
+        });
+        let counts = ["WouldCross", "Protection", "Taker"].map(|it| told.matches(it).count());
+        assert_eq!((counts, desk.account(3).open_orders), ([1, 3, 1], 1), "{told}");
+    }
+}
+
+#[test]
 fn a_stake_whose_orders_use_up_a_sample_hides_no_depth_from_the_next() {
     let mut desk = sampled(&[RICH; 3]);
     desk.script("2 buy 1@100\n 3 sell 1@100");

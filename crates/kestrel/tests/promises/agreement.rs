@@ -189,6 +189,27 @@ async fn with_five_different_hashes_nothing_is_served_until_two_agree() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_only_two_that_execute_raise_an_alarm_if_only_their_output_differs() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let replicas = venue.replicas().await;
+    let (two, stalled) = replicas.split_at(2);
+    venue.stall(stalled, PATIENCE.as_millis() as u64).await;
+    venue.inject(two[1], Fault::WrongOutput).await.unwrap();
+    let trader = venue.traders[0].clone();
+    // No two agree on its answer.
+    let order = tokio::spawn(async move { trader.send(vec![place(1, Side::Sell, MARK, 1)]).await });
+    for replica in two {
+        venue.status_when(*replica, "an alarm", |it| has_alarm(it, "no_agreement")).await;
+    }
+    venue.stall(stalled, 0).await;
+    venue.only_diverges(two[1]).await;
+    venue.status_when(two[0], "no alarm", |it| !has_alarm(it, "no_agreement")).await;
+    _ = order.await;
+    venue.rebuild(two[1]).await;
+    venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn replicas_that_lag_take_nothing_that_only_a_wrong_one_has() {
     let mut venue = forgetful_venue(0).await;
     let replicas = venue.replicas().await;

@@ -272,8 +272,7 @@ fn no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_co
 }
 
 /// Each sender's batch is heavy only while its account is untouched, which its first call ends.
-#[test]
-fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
+fn with_wasteful_batches(last_sender: u32) -> Venue {
     let mut venue = Venue::new(5);
     let program = venue.deploy(deploy(&[]));
     // It pays for the steps that it skips, so it needs little time.
@@ -282,13 +281,41 @@ fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
     let text = format!(r#"(module (memory (export "memory") 1) (func (export "call") {body}))"#);
     let target = Target::Deploy(wat::parse_str(text).unwrap().into());
     let endless = call_probe(venue.deploy(Call { target, ..deploy(&[]) }), &[], Grant::default());
-    for sender in (2..=5).map(AccountId) {
+    for sender in (2..=last_sender).map(AccountId) {
         venue.queue_script(sender, program, &[take(sender, Atoms(1))]);
         let heavy = call(program, &[account(sender), endless.clone()], Grant::default());
         let heavy = Call { gas_limit: Gas(250_000_000), late_gas_limit: Gas::ZERO, ..heavy };
         (0..17).for_each(|_| venue.queue(sender, heavy.clone()));
         venue.queue_script(ALICE, program, &[spin(HEAVY)]);
     }
+    venue
+}
+
+/// A known issue. All 19 calls should settle.
+#[test]
+fn known_first_wasteful_batch_costs_a_boundary() {
+    let mut venue = with_wasteful_batches(2);
+    plan_next_block_then(&mut venue, |_| ());
+    assert_eq!(try_all(&mut venue), 18);
+}
+
+/// A known issue. The call should settle without more computing, as it does under rules 4.
+#[test]
+fn known_new_viewer_defeats_planning_under_rules_3() {
+    for (rules, settled) in [(Rules(3), 0), (Rules::NEWEST, 1)] {
+        let mut venue = Venue::under(rules, 3);
+        let program = venue.deploy(deploy(&[]));
+        let call = call(program, &[account(CAROL).handled(), spin(HEAVY)], Grant::default());
+        venue.queue(BOB, Call { late_gas_limit: Gas(9_000), ..call });
+        let open = Op::SetViewer { viewer: ALICE, sees: true };
+        plan_next_block_then(&mut venue, |venue| _ = venue.send(CAROL, [open]));
+        assert_eq!(try_all(&mut venue), settled, "rules {rules}");
+    }
+}
+
+#[test]
+fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
+    let mut venue = with_wasteful_batches(5);
     plan_next_block_then(&mut venue, |_| ());
     assert_eq!(try_all(&mut venue), 18);
     venue.seal(18);

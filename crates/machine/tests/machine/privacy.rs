@@ -72,11 +72,35 @@ fn a_viewer_sees_neither_the_count_of_orders_nor_the_dead_man_time() {
     venue.send(BOB, [limit(2, Side::Buy, MARK - 1, 1_000), Op::SetDeadMan { at }]);
     let own = venue.account(BOB);
     assert_eq!((own.open_orders, own.dead_man), (1, at));
-    let viewed = AccountInfo { open_orders: 0, dead_man: None, ..own.clone() };
+    let mut viewed = AccountInfo { open_orders: 0, dead_man: None, ..own.clone() };
+    viewed.positions[0].bid_lots = Lots::ZERO;
     for (viewer, shown) in [(BOB, own), (CAROL, viewed)] {
         let query = Query::ShownAccount { account: BOB, viewer: Some(viewer) };
         assert_eq!(venue.ask(query), Reply::Account(shown));
     }
+}
+
+#[test]
+fn nor_the_open_size_of_orders_and_neither_does_anyone_of_a_failing_pool() {
+    let (mut venue, _) = with_probe(Rules::NEWEST);
+    set_viewer(&mut venue, CAROL, true);
+    let other = list(&mut venue, 1);
+    let orders =
+        [limit(2, Side::Sell, MARK + 1, 10), in_market(other, limit(3, Side::Buy, 900, 2))];
+    venue.send(BOB, orders);
+    let stakes = |venue: &mut Venue, viewer| {
+        let Reply::Account(it) = venue.ask(Query::ShownAccount { account: BOB, viewer }) else {
+            panic!()
+        };
+        Vec::from_iter(it.positions.iter().map(|it| (it.lots.0, it.bid_lots.0, it.ask_lots.0)))
+    };
+    assert_eq!(stakes(&mut venue, Some(BOB)), [(1_000, 0, 10), (0, 2, 0)]);
+    assert_eq!(stakes(&mut venue, Some(CAROL)), [(1_000, 0, 0)]);
+    let spare = venue.account(BOB).withdrawable;
+    venue.send(BOB, [Op::Withdraw(spare.into())]);
+    venue.send_with(AccountId::VENUE, ORACLE, [Op::SetPrices([(MARKET, Ticks(975))].into())]);
+    assert_eq!(stakes(&mut venue, Some(BOB)).len(), 2);
+    assert_eq!(stakes(&mut venue, None), [(1_000, 0, 0)]);
 }
 
 #[test]
@@ -147,6 +171,24 @@ fn the_gas_of_a_refused_look_says_nothing_of_the_account() {
 }
 
 #[test]
+fn nor_does_gas_tell_what_a_block_did_to_an_account_newer_than_its_boundary() {
+    let (mut venue, program) = with_probe(Rules::NEWEST);
+    let [touched, other] = [1, 2].map(|it| AccountId(program.0 + it));
+    venue.queue_script(BOB, program, &[probe::take(BOB, Atoms(1)), probe::pay(touched, Atoms(1))]);
+    for whose in [touched, other] {
+        venue.queue_script(ALICE, program, &[probe::account(whose), probe::spin(100)]);
+    }
+    venue.seal_all();
+    for number in [8, 9] {
+        let open = Admin::OpenAccount { owners: vec![key(number)], deposit: FUNDS };
+        venue.send(AccountId::VENUE, [admin(open)]);
+    }
+    let receipts = venue.seal_all();
+    assert!(receipts.iter().all(|it| it.outcome.is_ok()), "{receipts:?}");
+    assert_eq!([1, 2].map(|at| receipts[at].late_gas), [Gas::ZERO; 2]);
+}
+
+#[test]
 fn an_account_is_public_and_listed_just_while_it_can_be_liquidated() {
     let (mut venue, program) = with_probe(Rules::NEWEST);
     let spare = venue.account(BOB).withdrawable;
@@ -205,6 +247,25 @@ fn in_market(market: MarketId, mut op: Op) -> Op {
         (order.market, order.client_id.0) = (market, order.client_id.0 ^ u64::from(market.0) << 32);
     }
     op
+}
+
+/// A known issue. It may add up every position, so its gas should grow with them, as an appraisal's does.
+#[test]
+fn known_require_margin_pays_for_no_positions() {
+    let (mut venue, program) = with_probe(Rules::NEWEST);
+    let gas = |venue: &mut Venue| {
+        for look in [probe::require_margin(BOB, Atoms(1)), probe::appraise(BOB, false)] {
+            venue.queue_script(BOB, program, &[look]);
+        }
+        Vec::from_iter(venue.settle().iter().map(|it| it.gas.0))
+    };
+    let before = gas(&mut venue);
+    for number in 1..=40 {
+        let market = list(&mut venue, number);
+        venue.send(ALICE, [in_market(market, limit(1, Side::Sell, MARK, 1))]);
+        venue.send(BOB, [in_market(market, immediate(Side::Buy, MARK, 1))]);
+    }
+    assert_eq!(gas(&mut venue), [before[0], before[1] + 40 * 50]);
 }
 
 /// Everything that Carol can learn of Bob from queries, and from receipts of calls and dry runs.

@@ -249,12 +249,20 @@ impl Exchange {
         need(!(self.is_in_request() && may_be_vain && is_spent), Reject::RateLimit)
     }
 
-    fn check_entry(&self, old: Option<Live>, new: Live) -> Result<(), Reject> {
+    fn check_entry(&mut self, old: Option<Live>, new: Live) -> Result<(), Reject> {
         let Order { market, side, tif, reduce_only, .. } = new.order;
         let mut wallet = self.account(new.owner).wallet.clone();
         let before = wallet.stake(market);
         need(!reduce_only || before.closable(side) > 0, Reject::WouldIncrease)?;
-        need(tif != TimeInForce::PostOnly || !self.would_cross(new.order), Reject::WouldCross)?;
+        if tif == TimeInForce::PostOnly {
+            let is_pulled = |it: &Live| it.is_quote() && self.pulls_due.contains(&it.owner);
+            let reached =
+                self.within(market, side, new.order.price).filter(|it| !it.is_passed_over());
+            let dead: Vec<_> = reached.map(|it| it.doomed().is_some() || is_pulled(&it)).collect();
+            let looks = dead.iter().take_while(|it| self.in_action && **it).count();
+            self.steps += looks as u64;
+            need(looks == dead.len(), Reject::WouldCross)?;
+        }
         wallet.stake_mut(market).open[side as usize] +=
             new.counted_lots() - old.map_or(0, |old| old.counted_lots());
         let exposure = wallet.stake(market).exposure();

@@ -95,7 +95,7 @@ impl Exchange {
         let is_public = |pool| {
             wallet.positions(pool).into_iter().any(|id| self.check_liquidatable(who, id).is_ok())
         };
-        let mut part = AccountInfo { open_orders: 0, dead_man: None, ..all };
+        let mut part = all.without_orders();
         part.positions.retain(|it| is_public(wallet.pool_of(it.market)));
         if !is_public(Pool::Cross) {
             let AccountInfo { collateral, equity, withdrawable, .. } = &mut part;

@@ -158,3 +158,26 @@ fn a_bid_that_cannot_pay_goes_at_a_sample_and_discredits_its_maker_at_a_match() 
     (0..20).for_each(|_| _ = log.close(100, 0));
     assert_eq!(log.agree()["RemovedAtAClose:MarginShort"], 1);
 }
+
+#[test]
+fn a_programs_post_only_order_looks_past_the_quotes_that_its_call_has_pulled() {
+    let mut log = venue(3);
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    let (window, size) = (Millis(5_000), Some(Atoms(1)));
+    let protection = Some(Protection { window, size, net: None, freeze: None }.into());
+    log.ops(2, [Op::Protect { market: None, protection }]);
+    log.ops(2, (0..3).map(|id| Op::place(order(id, Side::Buy, 999 - id, 2))));
+    log.ops(3, [Op::place(order(0, Side::Buy, 997, 1))]);
+    let sale = |id, price, tif| Op::place(Order { tif, ..order(id, Side::Sell, price, 1) });
+    let sales = [
+        sale(0, 999, TimeInForce::ImmediateOrCancel),
+        sale(1, 997, TimeInForce::PostOnly),
+        sale(2, 998, TimeInForce::PostOnly),
+    ];
+    let script = [probe::orders(AccountId(1), &sales).handled()];
+    let grant = Grant { trade: true, ..Grant::default() };
+    log.ops(1, [Op::Call(probe::call(AccountId(4), &script, grant).into())]);
+    (0..20).for_each(|_| _ = log.close(100, 1));
+    assert_eq!(log.agree()["WouldCross"], 1);
+}

@@ -41,6 +41,36 @@ fn a_refused_enforcement_tells_nothing_of_a_loan_not_even_by_its_gas() {
 }
 
 #[test]
+fn no_command_of_the_vault_tells_a_stranger_who_holds_or_has_pledged_shares() {
+    let mut world = World::new();
+    let (pledger, holder, stranger) = (world.alice, world.supplier, world.maker);
+    let mut terms = vault::loose_terms(pledger);
+    terms.limits.lock_up_ms = 1_000;
+    world.vault = world.venue.deploy(pledger, vault::WASM, &terms);
+    world.pledge(pledger, 1_000);
+    world.ask_vault(holder, vault::Command::Deposit { amount: 1_000, min_shares: 0 });
+    let nobody = world.venue.open_account(RICH);
+    let [first, others @ ..] = [nobody, holder, pledger].map(|AccountId(holder)| {
+        let (amount, cost_ppm) = (1, 1);
+        let commands = [
+            vault::Command::Release { holder },
+            vault::Command::Lien { holder },
+            vault::Command::Secure { holder, value: 1 },
+            vault::Command::Seize { holder, amount },
+            vault::Command::Foreclose { holder, amount, cost_ppm },
+            vault::Command::Recover { holder, amount, cost_ppm },
+            vault::Command::Balance { account: holder },
+            vault::Command::Report { account: holder },
+        ];
+        commands.map(|command| {
+            let it = world.venue.run(stranger, vault::call(world.vault, command, Load::default()));
+            (it.gas, it.late_gas, it.outcome)
+        })
+    });
+    assert_eq!(others, [first.clone(), first]);
+}
+
+#[test]
 fn counting_a_new_pledge_does_not_tell_the_debt_that_it_covers() {
     let mut world = World::secured();
     world.run(world.alice, Command::Borrow { amount: 50_000 });

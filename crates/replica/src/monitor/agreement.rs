@@ -28,6 +28,8 @@ pub(super) struct Results {
     /// The blocks executed here whose digests a second replica shares.
     confirmed: Blocks,
     states_taken: u64,
+    /// Whether it has raised `no_agreement`.
+    is_tied: bool,
     /// What the other stages last heard of the three above.
     told: (Boundary, Blocks, u64),
 }
@@ -112,6 +114,11 @@ impl Verdicts {
         (*verdict == Verdict::Disputed).then_some(*boundary)
     }
 
+    /// The first boundary after this one whose blocks no gateway can pass on, whatever its state.
+    fn tied_output(&self, agreed: Boundary) -> Option<Boundary> {
+        self.outputs.iter().find(|it| it.1 == Verdict::Disputed && it.0 > agreed).map(|it| it.0)
+    }
+
     /// Output does not carry over, so each boundary's needs its own confirmation. The exception is
     /// one that peers have agreed on without this replica: the archivist checks it against theirs.
     /// That also ends a tie with the only peer that still remembers its digest.
@@ -140,9 +147,8 @@ impl Monitor {
         let verdicts = Verdicts::of(self, world.elapsed());
         let outvoted = verdicts.outvoted();
         let disputed = verdicts.disputed().filter(|_| outvoted.is_none());
-        let was_disputed = self.facts.post(|facts| {
-            facts.diverged = outvoted.is_some();
-            std::mem::replace(&mut facts.disputed, disputed.is_some())
+        self.facts.post(|facts| {
+            (facts.diverged, facts.disputed) = (outvoted.is_some(), disputed.is_some());
         });
         let (own, executed) = (&mut self.own, *self.board.executed.get());
         let agreed = verdicts.agreed(own.agreed, executed, &self.board.notes.get());
@@ -153,12 +159,13 @@ impl Monitor {
             own.confirmed.insert(first..end);
         }
         own.tell(world);
-        match (was_disputed, disputed) {
+        let tie = disputed.or(verdicts.tied_output(own.agreed).filter(|_| outvoted.is_none()));
+        match (std::mem::replace(&mut own.is_tied, tie.is_some()), tie) {
             (false, Some(boundary)) => {
                 tracing::error!(%boundary, "no hash is agreed");
                 let detail = format!(
-                    "the replicas differ at boundary {boundary} and no hash prevails, so this one \
-                     serves nothing; start those that are down, then restart the others in turn"
+                    "the replicas differ at boundary {boundary} and no hash prevails, so clients \
+                     get none of it; start those that are down, then restart the others in turn"
                 );
                 self.board.alarm("no_agreement", Some(detail));
             }
