@@ -204,7 +204,8 @@ async fn the_only_two_that_execute_raise_an_alarm_if_only_their_output_differs()
     venue.stall(stalled, 0).await;
     venue.only_diverges(two[1]).await;
     venue.status_when(two[0], "no alarm", |it| !has_alarm(it, "no_agreement")).await;
-    _ = order.await;
+    order.await.unwrap().unwrap();
+    venue.trade(2).await;
     venue.rebuild(two[1]).await;
     venue.audit().await;
 }
