@@ -14,9 +14,6 @@ A viewer that had been removed after the backup was back. A resent request of a 
 
 The released rules put no word of a viewer into any stream, so no record has one. And their state has no floor that ends every native session: they tell an old session only by the time in its id.
 
-Those rules also fork at the log's end, so [a deposed leader's last entries](restored-tail-took-anothers-account.md) keep an account's number that the cluster gave to another.
-`tests/known/restored_tail_takes_an_account_under_rules_3.py` shows that. No fix has been tried; `restore` could refuse such a log, and name a `--boundary`.
-
-## Why the first two stay
+## Why they stay
 
 Both would change what rules 1 to 3 execute, and so their hashes. Until the activation, 0.3.0 must be able to run the same log. Rules 4 have both, and `--abandoned` tells of a viewer under any rules.

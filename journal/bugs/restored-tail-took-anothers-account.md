@@ -15,18 +15,17 @@ The log's last entries [run again](restore-keeps-numbers-of-replaced-entries.md)
 
 ## Fix
 
-The records tell which request drew from each series of numbers, and in which block. A request among the last entries runs only if it made the next such draw too, or if none is known. An `--abandoned` folder
-tells by having another key or market under one of the backup's numbers. A receipt does not say whether it is of a deployment, so any counts as somebody's last draw of an account's number.
+`restore` and `--trust-disk` refuse such a log, under any rules, and name the entry before which to cut it. The records tell which request drew from each series of numbers, and in which block.
+The log is executed, and each number that it really draws past its known commit must be the venue's next draw of that series, unless no further draw is known.
 
+- The first fix left single requests out, and [lost acknowledged ones](contested-tail-loses-what-was-acknowledged.md).
 - Dropping all last entries once the venue is known to have gone on would lose a killed replica's last acknowledged fills.
 - Setting the numbers aside before those entries run would give an acknowledged opening a second account, with its deposit and a key that may have been revoked.
 
-Entries before a seal that settled calls are committed, and stay. Under rules 1 to 3 the fork is at the log's end, and [this stays open](restore-under-rules-3-undoes-more.md).
-
 ## Test
 
-`a_deposed_leaders_last_entries_take_no_number_that_the_records_give_to_another`, the same for a folder, and `last_entries_that_the_venue_kept_keep_their_numbers`.
+`a_deposed_leaders_last_entries_take_no_number_that_the_records_give_to_another` and its neighbours, in `crates/kestrel/tests/promises/backups/numbers.rs`.
 
 ## Cost
 
-If the records end within those last entries and have a receipt among them, an acknowledged opening after their end is left out too.
+One more replay, if the last entries may draw a number. Such a recovery needs a second command.

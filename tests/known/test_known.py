@@ -25,7 +25,6 @@ SCRIPTS = sorted(
 )
 # These show their bug only if they win a race, so a pass proves nothing.
 RACES = {
-    "restored_tail_takes_an_account_under_rules_3",
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",

@@ -70,6 +70,11 @@ fn line_of(account: AccountId, id: RequestId, is_nonce: bool) -> SessionRef {
 }
 
 impl Held {
+    /// How many requests wait for the close.
+    pub fn count(&self) -> usize {
+        self.slices[self.done..].iter().map(|it| it.requests.len()).sum()
+    }
+
     fn has(&self, session: SessionRef, name: Name) -> bool {
         self.names.contains(&(session, name))
     }

@@ -154,6 +154,11 @@ impl Keys {
         self.counts.get(&account).copied().unwrap_or_default()
     }
 
+    /// How many keys an account has had.
+    pub fn ever(&self, account: AccountId) -> u32 {
+        self.counts(account).ever
+    }
+
     /// The venue's live oracle keys.
     pub fn oracles(&self) -> u32 {
         self.counts(AccountId::VENUE).oracles

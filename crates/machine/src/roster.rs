@@ -1,8 +1,8 @@
 //! Works out what [`Amends`] change in a state. See `docs/backups.md`.
 
-use crate::Machine;
 use crate::amends::UNKNOWN_KEY;
 use crate::keys::{KeyRef, KeyRow};
+use crate::{Machine, Requests};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use std::ops::Range;
 pub struct Roster {
     pub(crate) rules: Rules,
     accounts: u32,
-    markets: Vec<(String, MarketStatus)>,
+    markets: Vec<MarketStatus>,
     pub(crate) keys: BTreeMap<KeyRef, Listed>,
     /// Those that hold.
     rights: BTreeSet<Right>,
@@ -108,17 +108,13 @@ impl Roster {
         amends
     }
 
-    /// The series of which a state that should come from this one has given a number to another. Only a
-    /// log's last entries, which the cluster has replaced, can have that effect.
-    pub fn disputes_with(&self, later: &Self) -> impl Iterator<Item = Series> {
-        let of_keys = self.keys.iter().filter_map(|(key @ &(account, id), own)| {
-            let theirs = later.keys.get(key).map(|it| it.grant);
-            let is_first = id == KeyId(0) && account.0 < later.accounts;
-            let series = if is_first { Series::Accounts } else { Series::Keys(account) };
-            (theirs != Some(own.grant) && (is_first || theirs.is_some())).then_some(series)
-        });
-        let differ = self.markets.iter().zip(&later.markets).any(|(own, theirs)| own.0 != theirs.0);
-        of_keys.chain(differ.then_some(Series::Markets))
+    /// As [`Machine::next_number`].
+    pub fn next_number(&self, series: Series) -> u32 {
+        match series {
+            Series::Accounts | Series::Program(_) => self.accounts,
+            Series::Markets => self.markets.len() as u32,
+            Series::Keys(account) => self.of(account).next_back().map_or(0, |(key, _)| key.1.0 + 1),
+        }
     }
 
     /// What a state that comes from this one adds to what is `known` of rights. Any other may never have
@@ -129,7 +125,7 @@ impl Roster {
         amends.rights.extend(given_back.map(|it| (it.0, at, true)));
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
         // Records end earlier, and may have a halt without its end.
-        for (market, (_, status)) in (0..).map(MarketId).zip(&later.markets) {
+        for (market, status) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);
         }
         amends
@@ -219,10 +215,31 @@ impl Machine {
         Roster {
             rules: self.rules(),
             accounts,
-            markets: markets.iter().map(|it| (it.spec.name.clone(), it.status)).collect(),
+            markets: markets.iter().map(|it| it.status).collect(),
             keys: self.keys.iter().map(listed).collect(),
             rights,
         }
+    }
+
+    /// The number that a series gives out next.
+    pub fn next_number(&self, series: Series) -> u32 {
+        match series {
+            Series::Accounts | Series::Program(_) => self.exchange.account_count(),
+            Series::Markets => self.exchange.market_count() as u32,
+            Series::Keys(account) => self.keys.ever(account),
+        }
+    }
+
+    /// Runs a request as its entry would, and gives the first number that it drew from each series. One
+    /// that is held to the close counts as drawing all that it asks for.
+    pub fn run_drawing(&mut self, request: &Request) -> Result<Vec<(Series, u32)>, Unsupported> {
+        let series = BTreeSet::from_iter(Series::all_of(request));
+        let mut drawn = Vec::from_iter(series.into_iter().map(|it| (it, self.next_number(it))));
+        let held = self.held.count();
+        self.run(&Requests::decode(&[request].into_iter().collect()))?;
+        drawn
+            .retain(|(series, next)| self.next_number(*series) > *next || self.held.count() > held);
+        Ok(drawn)
     }
 
     fn rights_of(&self, account: AccountId) -> impl Iterator<Item = Right> {

@@ -1,11 +1,13 @@
 //! Finds out what a new history must not undo, and tells the operator what follows from it.
 
-use crate::wiring::now;
-use anyhow::{Result, ensure};
+use crate::{replica::load_threads, wiring::now};
+use anyhow::{Result, bail, ensure};
+use kestrel_disk::Disk;
 use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Abandoned, Store, is_live, moved_to};
-use kestrel_replica::{Amended, Verified};
+use kestrel_replica::{Amended, Testimony, Verified, first_contested, history::Outline};
 use kestrel_types::*;
+use std::sync::Arc;
 
 /// What these stores tell of all that came after a block, and whom the cluster file names as operators.
 /// With it comes why any store could not be read.
@@ -48,21 +50,42 @@ pub(crate) fn read(
     failures
 }
 
+/// A state that a restore abandons, and its log.
+pub(crate) type Later = (Verified, Outline);
+
+/// Fails if a restored folder's last entries may take a number from another holder.
+pub(crate) fn check_last_entries(
+    (disk, restored): (Arc<dyn Disk>, &Verified),
+    (sure, found): (BlockId, &Abandoned),
+    later: &[Later],
+) -> Result<()> {
+    let later = later.iter().filter(|it| comes_from(&it.0, (restored, sure)));
+    let folders =
+        later.map(|(state, log)| (state, (state.lineage == restored.lineage).then_some(log)));
+    let told = Testimony { records: (sure, &found.amends), folders: &Vec::from_iter(folders) };
+    let Some(contested) = first_contested(disk, load_threads(), told)? else { return Ok(()) };
+    bail!(
+        "{contested}. Restore a newer folder if there is one. Otherwise restore every voter with \
+         --before-entry {}, which leaves out that entry and the later ones",
+        contested.entry
+    )
+}
+
 /// The amends that a restored state needs, if any. `later` are states that it abandons.
 pub(crate) fn for_restore(
     (restored, after): (&Verified, BlockId),
     mut found: Abandoned,
-    later: &[Verified],
+    later: &[Later],
 ) -> Result<Option<Box<Amends>>> {
+    found.amends.draws.clear();
     let mut known_to = after;
-    for state in later {
+    for (state, _) in later {
         let end = BlockId { number: state.committed_block, lane: Lane::Fast };
         let (own, history) = (&restored.roster, state.lineage.history());
         found.amends.merge(own.learn_numbers_from(&state.roster, now().wall));
         if comes_from(state, (restored, after)) {
             let rights = own.learn_rights_from((&state.roster, (history, end)), &found.amends);
             found.amends.merge(rights);
-            found.amends.draws.extend(own.disputes_with(&state.roster).map(Draw::first));
             known_to = known_to.max(end);
         } else {
             found.amends.known_to = found.amends.known_to.max((history, BlockId::default()));

@@ -84,6 +84,9 @@ pub struct RestoreArgs {
     /// Leave out everything after this boundary [default: leave out nothing]
     #[arg(long)]
     boundary: Option<Boundary>,
+    /// Leave out this entry and the later ones, if `restore` has said that the venue replaced them
+    #[arg(long, value_name = "INDEX", conflicts_with = "boundary")]
+    before_entry: Option<u64>,
     /// A data folder that the restore abandons, such as the one that this replica had. Keys that it
     /// has revoked stay so, and numbers that it has given out stay taken
     #[arg(long, value_name = "FOLDER")]
@@ -134,7 +137,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let back_up = || {
         let (owner, kind) = folder::finished(&args.data)?;
         let (from, to, lack) = (&args.data, &args.to, lack.clone());
-        let job = Job { from, to, owner, until: None, partial: args.partial, lack };
+        let job = Job { from, to, owner, until: None, before: None, partial: args.partial, lack };
         job.run(kind, |copied, verified| {
             let backup = Backup(&args.to, &job.owner.cluster);
             let places = [&args.records, &args.records_to].map(Clone::clone);
@@ -169,9 +172,9 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
             found.cluster == owner.cluster,
             "it is a backup of {found}, which is another cluster"
         );
-        let (until, partial) = (args.boundary, args.partial);
+        let (until, before, partial) = (args.boundary, args.before_entry, args.partial);
         let lack = currency::lack(&args.from, WAIT_MIN)?.filter(|_| until.is_none());
-        let job = Job { from: &args.from, to: &args.data, owner, until, partial, lack };
+        let job = Job { from: &args.from, to: &args.data, owner, until, before, partial, lack };
         job.run(kind, |copied, verified| {
             check_voters_are_listed(&verified.end.membership, &cluster)?;
             if !args.no_records
@@ -203,7 +206,8 @@ impl RestoreArgs {
     /// How the folder, which has been filled, will begin its history.
     fn standing(&self, restored: &Verified, cluster: &ClusterConfig) -> Result<Standing> {
         let (venue, mut origin) = (Owner::new(cluster, self.id).cluster, Origin::of(restored));
-        let log = Outline::read(Arc::new(RealDisk::read_only(&self.data)))?;
+        let disk = Arc::new(RealDisk::read_only(&self.data));
+        let log = Outline::read(disk.clone())?;
         let mut sequel = Sequel::of_restore(&mut origin, &log);
 
         let mut places = vec![self.records.clone().map_or_else(|| beside(&self.data), Ok)?];
@@ -214,7 +218,7 @@ impl RestoreArgs {
             |it| Store::new(it, &venue).map_err(|why| failures.push(format!("{it}: {why:#}")));
         let stores = Vec::from_iter(places.iter().flat_map(open));
         let (found, unread) =
-            amending::from_records(&stores, (restored.lineage.clone(), origin.block()), cluster);
+            amending::from_records(&stores, (restored.lineage.clone(), log.sure_block()), cluster);
         for why in failures.into_iter().chain(unread).chain(found.damage()) {
             ensure!(
                 self.partial,
@@ -225,7 +229,7 @@ impl RestoreArgs {
 
         let state_of = |folder: &Path| {
             ensure!(folder::finished(folder)?.0.cluster == venue, "it is of another cluster");
-            replay(folder, |_, _| {})
+            Ok((replay(folder, |_, _| {})?, Outline::read(Arc::new(RealDisk::read_only(folder)))?))
         };
         let mut later = Vec::new();
         for folder in self.abandoned.iter().chain(self.boundary.map(|_| &self.from)) {
@@ -235,14 +239,8 @@ impl RestoreArgs {
                 state => later.push(state?),
             }
         }
+        amending::check_last_entries((disk, restored), (log.sure_block(), &found), &later)?;
         sequel.amends = amending::for_restore((restored, origin.block()), found, &later)?;
-        for request in sequel.left_out(Arc::new(RealDisk::read_only(&self.data)))? {
-            remark!(
-                "a request of account {} among the last entries is left out, since the venue gave its \
-                 number of an account, a market or a key to another. That number stays taken too",
-                request.account
-            );
-        }
         Ok(match sequel == Sequel::default() {
             true => Standing::Restored(origin),
             false => Standing::Amending(origin, sequel),
@@ -306,6 +304,7 @@ struct Job<'a> {
     to: &'a Path,
     owner: Owner,
     until: Option<Boundary>,
+    before: Option<u64>,
     partial: bool,
     /// What the source lacks, although its files are sound.
     lack: Option<String>,
@@ -362,6 +361,7 @@ impl Job<'_> {
             to: Arc::new(RealDisk::new(self.to)?),
             log: kestrel_log::Options::new(self.owner.replica, rand::random()),
             until: self.until,
+            before: self.before,
         };
         let mut copied = copying.run()?;
         lacks.extend(copied.lacks.drain(..).chain(self.lack.clone()));

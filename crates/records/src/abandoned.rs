@@ -146,11 +146,23 @@ impl Abandoned {
                 self.settings.extend(setting(&event));
                 self.note_revocation(&event, (at.0, account));
             }
-            if at.0 == self.lineage.history() {
-                self.amends.draws.extend(draw(&event, account, cells)?);
+            if at.0 == self.lineage.history()
+                && let Some(draw) = draw(&event, account, cells)?
+            {
+                self.note_draw(draw);
             }
         }
         Ok(())
+    }
+
+    /// Of a program's receipts it keeps only the first.
+    fn note_draw(&mut self, mut draw: Draw) {
+        let draws = &mut self.amends.draws;
+        if let (Series::Program(_), Some(known)) = (draw.series, Draw::next(draws, draw.series)) {
+            draws.remove(&known);
+            draw = draw.min(known);
+        }
+        draws.insert(draw);
     }
 
     fn note_revocation(&mut self, event: &Event, (history, account): (HistoryId, AccountId)) {
@@ -193,10 +205,12 @@ impl Abandoned {
 }
 
 fn draw(event: &Event, account: AccountId, cells: &Cells) -> Result<Option<Draw>> {
-    let (RecordPlace { block, update, .. }, request) = (cells.place()?, cells.request()?);
+    let (RecordPlace { block, update, .. }, mut request) = (cells.place()?, cells.request()?);
     let series = match event {
-        // Any call may have been a deployment.
-        Event::Receipt(it) => return Ok(it.outcome.is_ok().then(|| Draw::last(Series::Accounts))),
+        Event::Receipt(it) => {
+            request = None;
+            it.program.filter(|_| it.outcome.is_ok()).map(Series::Program)
+        }
         Event::KeyAdded(_) => request.map(|_| Series::Keys(account)),
         Event::Administered(admin) => Series::of_action(admin),
         _ => None,

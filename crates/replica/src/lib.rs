@@ -52,7 +52,9 @@ pub use kestrel_machine::Amended;
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };
-pub use offline::{Copied, Copying, Verified, log_ends, verify};
+pub use offline::{
+    Contested, Copied, Copying, Testimony, Verified, first_contested, log_ends, verify,
+};
 pub use peer::PeerMessage;
 pub use recorder::DUE_FILE;
 pub use room::{BALLAST, make_room};

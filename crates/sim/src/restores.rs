@@ -183,7 +183,8 @@ fn copy(
     env: &mut Env,
 ) -> Option<(SimDisk, Copied, Verified)> {
     let (to, log) = (SimDisk::new(env.random.random()), Options::new(owner, env.random.random()));
-    let copying = Copying { from: Arc::new(from.copy()), to: Arc::new(to.clone()), log, until };
+    let copying =
+        Copying { from: Arc::new(from.copy()), to: Arc::new(to.clone()), log, until, before: None };
     let copied = marks::unheard(|| copying.run()).ok().filter(|copied| copied.lacks.is_empty())?;
     match marks::unheard(|| kestrel_replica::verify(Arc::new(to.clone()), 1, |_, _| {})) {
         Ok(verified) if verified.lacks.is_empty() => Some((to, copied, verified)),

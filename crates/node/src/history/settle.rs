@@ -2,14 +2,14 @@
 
 use super::{Standing, lobby::Lobby};
 use crate::folder::{self, Kind, Owner};
-use crate::{amending, currency, wiring::now};
-use anyhow::{Result, anyhow, bail};
+use crate::{amending, currency, replica::load_threads, wiring::now};
+use anyhow::{Context, Result, anyhow, bail};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Options, Witness};
 use kestrel_net::Linker;
 use kestrel_records::Store;
-use kestrel_replica::history::*;
-use kestrel_types::{Millis, NodeId, Rules};
+use kestrel_replica::{Testimony, first_contested, history::*};
+use kestrel_types::{Amends, BlockId, Millis, NodeId, Rules};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{path::Path, sync::Arc};
@@ -155,6 +155,7 @@ impl Settler<'_> {
         trusted.cofounders = Tickets::founding(&*self.disk()?, joined.id).0;
         let lobby = self.lobby(Claim::Trusted(trusted.clone().into()))?;
         let (mut company, mut calm_at) = (BTreeSet::new(), Instant::now());
+        let (mut cleared, mut refused) = (None, None::<(Box<Amends>, String)>);
         let step = lobby.wait(async |mut claims| {
             trusted.time = self.time();
             lobby.set_claim(Claim::Trusted(trusted.clone().into()));
@@ -184,6 +185,19 @@ impl Settler<'_> {
                     Err("its records to be read".into())
                 }
                 Step::Resume => Ok(None),
+                Step::Join(_, _, Some((Sequel { amends: Some(amends), .. }, _)))
+                    if cleared.as_ref() != Some(&amends) =>
+                {
+                    let sure =
+                        trusted.amends.as_ref().expect("the decider has read its records").0.1;
+                    if refused.as_ref().is_none_or(|it| it.0 != amends) {
+                        match self.check_last_entries(sure, amends.clone()).await {
+                            Ok(()) => (cleared, refused) = (Some(amends), None),
+                            Err(why) => refused = Some((amends, format!("{why:#}"))),
+                        }
+                    }
+                    Err(refused.clone().map_or("its last entries to be checked".into(), |it| it.1))
+                }
                 Step::Join(begun, tickets, sequel) => Ok(Some((*begun, tickets, sequel))),
             }
         });
@@ -194,6 +208,24 @@ impl Settler<'_> {
         Tickets::save(&*self.disk()?, own, begun.id, (tickets, None))?;
         self.mark(Standing::Beginning(begun.clone().into(), sequel.clone()))?;
         self.begin_on_trust(begun, sequel).map(Some)
+    }
+
+    /// Says what to wait for instead, if its log's last entries may take a number from another holder.
+    async fn check_last_entries(&self, sure: BlockId, amends: Box<Amends>) -> Result<()> {
+        let disk = self.disk()?;
+        let check = move || {
+            let told = Testimony { records: (sure, &amends), folders: &[] };
+            first_contested(disk, load_threads(), told)
+        };
+        let found = tokio::task::spawn_blocking(check).await.expect("it does not panic");
+        let Some(contested) = found.context("a log whose last entries can be checked")? else {
+            return Ok(());
+        };
+        bail!(
+            "a restore, since its {contested}. Stop every replica, back this folder up, and restore \
+             that with --before-entry {}",
+            contested.entry
+        )
     }
 
     fn begin_on_trust(&self, begun: Begun, sequel: Option<(Sequel, u64)>) -> Result<Running> {

@@ -5,12 +5,11 @@
 //! the whole log  Fork     [Seal]   [Requests]                              before rules 4
 //! ```
 
-use super::{Begun, Origin, Outline, contest, outline::last_block};
-use crate::decoder::BATCH_BYTES;
+use super::{Begun, Origin, outline::*};
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
-use kestrel_types::{Amends, Entry, Fork, Lineage, NodeId, Request};
+use kestrel_types::{Amends, Entry, Fork, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -29,30 +28,6 @@ impl Sequel {
         let branch;
         (branch, origin.block) = log.fork(log.commit);
         Self { branch, amends: None }
-    }
-
-    /// The requests in a restored folder that will not run, as far as these amends say.
-    pub fn left_out(&self, disk: Arc<dyn Disk>) -> io::Result<Vec<Request>> {
-        let (log, reader) = Log::inspect(disk.clone())?;
-        let outline = Outline::of(log, &*disk);
-        Ok(self.again(outline.end().index, (&outline, &reader))?.1)
-    }
-
-    /// The entries up to `end` that run again, and the requests that are left out of them.
-    fn again(
-        &self,
-        end: u64,
-        (outline, reader): (&Outline, &LogReader),
-    ) -> io::Result<(Vec<Body>, Vec<Request>)> {
-        let (kept, mut bodies) = (self.branch.unwrap_or(end), Vec::new());
-        while let next = kept + 1 + bodies.len() as u64
-            && next <= end
-        {
-            bodies.extend(reader.read(next, end, BATCH_BYTES)?.into_iter().map(|it| it.body));
-        }
-        let draws = self.amends.as_ref().map(|it| it.draws.clone()).unwrap_or_default();
-        let left_out = contest::leave_out(&mut bodies, outline.at(kept).cursor.block, draws);
-        Ok((bodies, left_out))
     }
 
     /// How many entries it adds to a log that ends here.
@@ -181,7 +156,7 @@ fn entries(
     if outline.base.index > kept || last.index < end || outline.entries.iter().any(has_branched) {
         return Err(io::Error::other("its log has been damaged since; restore it again"));
     }
-    bodies.extend(sequel.again(end, (outline, reader))?.0);
+    bodies.extend(read_whole(reader, kept, end)?.into_iter().map(|it| it.body));
     bodies.extend(sequel.closing(&last).map(Body::Venue));
     let entry = |(index, mut body)| {
         if let Body::Members(members) = &mut body {

@@ -5,7 +5,6 @@
 //! caller owns the links, and says where the files are.
 
 mod beginning;
-mod contest;
 mod founding;
 mod outline;
 mod tickets;

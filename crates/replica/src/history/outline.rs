@@ -1,9 +1,9 @@
 //! A folder's log without its requests, and the place in it where a new history can begin.
 
-use crate::checkpointer::position_at;
+use crate::{checkpointer::position_at, decoder::BATCH_BYTES};
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
-use kestrel_log::{Body, Cursor, Doubt, Log, LogEntry, Position, Recovered};
+use kestrel_log::{Body, Cursor, Doubt, Log, LogEntry, LogReader, Position, Recovered};
 use kestrel_types::{BlockId, Entry, Lane};
 use std::{io, sync::Arc};
 
@@ -80,6 +80,29 @@ impl Outline {
         entry.or(self.base.cursor.at_boundary.then_some(0)).map(|index| self.at(index))
     }
 
+    /// The end of its last sure block, and the last entry that it knows to be committed.
+    pub(crate) fn sure_entries(&self) -> (Position, u64) {
+        let sure = self.last_sure(self.commit).unwrap_or_else(|| self.at(self.commit));
+        let commit = self.commit.max(sure.index);
+        (sure, commit)
+    }
+
+    /// That block. Under any rules, the venue may have given later numbers to other blocks.
+    pub fn sure_block(&self) -> BlockId {
+        last_block(&self.sure_entries().0.cursor)
+    }
+
+    /// The entries from after an index up to its end, with their requests.
+    pub(crate) fn whole_after(&self, index: u64, disk: Arc<dyn Disk>) -> io::Result<Vec<LogEntry>> {
+        read_whole(&Log::inspect(disk)?.1, index, self.end().index)
+    }
+
+    /// Whether it is sure to have, or to have had, an entry of its own history.
+    pub(crate) fn holds(&self, entry: &LogEntry) -> bool {
+        let at = self.at(entry.index);
+        at.term == entry.term && at.index >= entry.index
+    }
+
     /// The index after which a new history branches off, unless it must fork at the end, and the last
     /// block that it keeps.
     pub(super) fn fork(&self, commit: u64) -> (Option<u64>, BlockId) {
@@ -87,6 +110,16 @@ impl Outline {
         let cursor = sure.as_ref().map_or_else(|| self.end().cursor, |it| it.cursor);
         (sure.map(|it| it.index), last_block(&cursor))
     }
+}
+
+pub(super) fn read_whole(reader: &LogReader, after: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+    let mut entries = Vec::new();
+    while let next = after + 1 + entries.len() as u64
+        && next <= end
+    {
+        entries.extend(reader.read(next, end, BATCH_BYTES)?);
+    }
+    Ok(entries)
 }
 
 /// The last block that has ended.

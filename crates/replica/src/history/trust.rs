@@ -19,7 +19,7 @@ pub struct Trusted {
     ticket: Ticket,
     /// The history that it had joined.
     joined: HistoryId,
-    /// The one that its log has got to, and the last block that it would keep.
+    /// The one that its log has got to, and the last block that it is sure of.
     keeps: (Lineage, BlockId),
     /// The highest term that it has seen.
     term: u64,
@@ -79,8 +79,7 @@ impl Trusted {
             lineage.0.pop();
         }
         let has_log = log.last().is_some_and(|it| it.1 > 0) && lineage.history() == joined.id;
-        let (keeps, commit) =
-            ((lineage, outline.fork(outline.commit).1), (commit.term, commit.index));
+        let (keeps, commit) = ((lineage, outline.sure_block()), (commit.term, commit.index));
         Self {
             ticket,
             joined: joined.id,

@@ -26,6 +26,8 @@ pub struct Copying {
     pub log: Options,
     /// Where the copy ends, if not where the folder does.
     pub until: Option<Boundary>,
+    /// The first entry to leave out, which must not be known to be committed.
+    pub before: Option<u64>,
 }
 
 /// What a copy has. It is unchecked until [`crate::verify`] has replayed it.
@@ -101,6 +103,17 @@ impl Copying {
             let mut tail = Tail::after(&start, self.from.clone())?;
             let end = tail.end();
             self.until.into_iter().for_each(|boundary| tail.end_at(boundary));
+            if let Some(index) = self.before {
+                let (first, last) = (tail.commit() + 1, end.index);
+                if !(first..=last).contains(&index) {
+                    return Err(io::Error::other(format!(
+                        "entry {index} is not among its last {}, which may not have been committed",
+                        last + 1 - first
+                    ))
+                    .into());
+                }
+                tail.end_before(index);
+            }
             log.write(&[starting_at(&start)])?;
             for entries in tail.batches() {
                 let state = hard_state(end.term, tail.commit());

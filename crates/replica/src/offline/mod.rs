@@ -1,6 +1,7 @@
 //! Reads a data folder from outside its replica, to verify it, back it up or restore it.
 
 mod archive;
+mod contest;
 mod copy;
 mod execute;
 mod overlay;
@@ -8,6 +9,7 @@ mod replay;
 mod tail;
 mod verify;
 
+pub use contest::{Contested, Testimony, first_contested};
 pub use copy::{Copied, Copying};
 pub(crate) use replay::rehearse;
 pub use tail::log_ends;

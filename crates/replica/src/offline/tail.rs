@@ -75,6 +75,11 @@ impl Tail {
         self.outline.truncate(self.outline.iter().position(seals).map_or(0, |at| at + 1));
     }
 
+    /// Drops an entry and all later ones.
+    pub fn end_before(&mut self, index: u64) {
+        self.outline.retain(|entry| entry.index < index);
+    }
+
     /// Its entries, whole. This fails if a running replica has trimmed or replaced them meanwhile.
     pub fn batches(&self) -> impl Iterator<Item = io::Result<Vec<LogEntry>>> {
         let mut next = self.start.index + 1;

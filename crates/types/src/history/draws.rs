@@ -2,6 +2,7 @@
 
 use crate::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Numbers that are given out in turn, and go on in a new history without a jump.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,11 +14,17 @@ pub enum Series {
     Markets,
     /// Those of an account's keys.
     Keys(AccountId),
+    /// Only this one, by a program. A receipt does not say whether it is of a deployment, but its first is.
+    Program(AccountId),
 }
 
 impl Series {
-    /// The one that an operation draws from.
-    pub fn of(sender: AccountId, op: &Op) -> Option<Self> {
+    /// Those that a request may draw from.
+    pub fn all_of(request: &Request) -> impl Iterator<Item = Self> {
+        request.ops.iter().filter_map(|op| Self::of(request.account, op))
+    }
+
+    fn of(sender: AccountId, op: &Op) -> Option<Self> {
         match op {
             Op::AddKey(_) => Some(Self::Keys(sender)),
             Op::Move(movement) => Self::of(sender, &movement.funds.unreferenced()),
@@ -26,7 +33,7 @@ impl Series {
         }
     }
 
-    /// The same for an operator's.
+    /// The one that an operator's action draws from.
     pub fn of_action(admin: &Admin) -> Option<Self> {
         match *admin {
             Admin::OpenAccount { .. } => Some(Self::Accounts),
@@ -51,13 +58,9 @@ pub struct Draw {
 }
 
 impl Draw {
-    /// Somebody's, before all others.
-    pub fn first(series: Series) -> Self {
-        Self { series, block: BlockNumber(0), update: UpdateSeq(0), request: None }
-    }
-
-    /// Somebody's, after all others.
-    pub fn last(series: Series) -> Self {
-        Self { block: BlockNumber(u64::MAX), ..Self::first(series) }
+    /// The earliest of a series.
+    pub fn next(draws: &BTreeSet<Self>, series: Series) -> Option<Self> {
+        let first = Self { series, block: BlockNumber(0), update: UpdateSeq(0), request: None };
+        draws.range(first..).next().filter(|it| it.series == series).copied()
     }
 }

@@ -1,6 +1,7 @@
 //! No number passes from one holder to another in a restore, and no key's fate follows its number.
 
 use super::*;
+use kestrel_examples::probe;
 
 /// Has a stopped leader's log go on with requests and then up to a block, as if those had reached nobody.
 pub(super) fn log_alone((folder, id): (&Path, u64), requests: &[Request], last: BlockNumber) {
@@ -10,11 +11,16 @@ pub(super) fn log_alone((folder, id): (&Path, u64), requests: &[Request], last: 
     let (mut log, found) = Log::open(disk, witness, Options::new(NodeId(id), 1)).unwrap();
     let (mut at, mut entries) = (found.base, Vec::new());
     found.entries.iter().for_each(|it| at.advance(it));
+    // A call goes on to be settled.
+    let has_call = requests.iter().flat_map(|it| &it.ops).any(|op| matches!(op, Op::Call(_)));
+    let last = if has_call { BlockNumber(at.cursor.block.0 + 21) } else { last };
     let mut requests = Some(requests.iter().collect());
     while requests.is_some() || at.cursor.block < last {
         let Cursor { block, time, settling, .. } = at.cursor;
         let entry = match (settling, requests.take_if(|_| settling.is_none())) {
-            (Some((boundary, calls)), _) => Entry::Seal { boundary, calls },
+            (Some((boundary, calls)), _) => {
+                Entry::Seal { boundary, calls: calls.max(has_call.into()) }
+            }
             (_, Some(requests)) => Entry::Requests(requests),
             _ => Entry::Close { block: BlockNumber(block.0 + 1), time: time + Millis(BLOCK_MS) },
         };
@@ -43,26 +49,56 @@ fn withdraw() -> Op {
     Op::Withdraw(Atoms(1).into())
 }
 
-/// The leader alone logs an opening, a listing and a key. Its successor gives all three numbers to others.
-async fn replaced_entries_take_no_numbers(from_records: bool) {
-    let mut site = Site::open().await;
+/// Has a stopped replica's folder forget that it heard of any commit after a boundary.
+fn forget_commits((folder, id): (&Path, u64), after: Boundary) {
+    use kestrel_log::*;
+    let disk = std::sync::Arc::new(kestrel_disk::RealDisk::new(folder).unwrap());
+    let witness = Witness::for_folder(folder).unwrap();
+    let (mut log, mut found) = Log::open(disk, witness, Options::new(NodeId(id), 1)).unwrap();
+    let closes = |it: &&LogEntry| matches!(it.body, Body::Venue(Entry::Close { block, .. }) if block == after.block());
+    found.state.commit = found.entries.iter().find(closes).map_or(0, |it| it.index);
+    log.write(&[Write { state: found.state, ..Write::default() }]).unwrap();
+}
+
+fn request(account: u32, op: Op) -> Request {
+    let id = RequestId { key: KeyId(0), session: SessionId::at(now(), 0), seq: 1 };
+    Request { account: AccountId(account), id, expires: None, ops: [op].into() }
+}
+
+/// The flag that a refusal names.
+fn remedy(refusal: &str) -> [&str; 2] {
+    let rest = refusal.split_once("--before-entry ").expect(refusal).1;
+    ["--before-entry", rest.split(|it: char| !it.is_ascii_digit()).next().unwrap()]
+}
+
+/// The leader alone logs a request, and is backed up. Gives it and the others, which go on.
+async fn depose(site: &mut Site, alone: Request, sure: Option<Boundary>) -> (u64, Vec<u64>) {
     let leader = site.venue.cluster.leader().await.unwrap().0;
     let others = Vec::from_iter(ALL.into_iter().filter(|id| *id != leader));
     site.next_boundary(leader).await;
     site.kill(&[leader]);
-    let [stranger, customer, stray, bot] = [3, 3, 1, 1].map(|id| KeyFile::generate(AccountId(id)));
-    let request = |(seq, (account, op))| {
-        let id = RequestId { key: KeyId(0), session: SessionId::at(now(), 0), seq };
-        Request { account: AccountId(account), id, expires: None, ops: [op].into() }
-    };
-    let alone = [(0, open(&stranger)), (0, list("SOL")), (1, add(&stray))];
-    let alone = Vec::from_iter((1..).zip(alone).map(request));
-    log_alone((&site.data(leader), leader), &alone, BlockNumber(0));
+    log_alone((&site.data(leader), leader), &[alone], BlockNumber(0));
+    sure.into_iter().for_each(|after| forget_commits((&site.data(leader), leader), after));
     site.back_up(&site.data(leader), "backup", &[]).await.unwrap();
-
     site.serving(&others).await;
-    site.venue.operator.run(vec![open(&customer), list("ETH")]).await;
-    assert!(site.is_let_in(&site.keys[0], add(&bot)).await);
+    (leader, others)
+}
+
+/// Both openings name the same custodian first. The one before them was acknowledged.
+async fn a_replaced_opening_takes_no_account(mut site: Site, from_records: bool) {
+    let [early, stranger, customer, custodian] =
+        [3, 4, 4, 4].map(|id| KeyFile::generate(AccountId(id)));
+    let in_custody = |key: &KeyFile| {
+        admin(Admin::OpenAccount {
+            owners: vec![custodian.public(), key.public()],
+            deposit: Atoms(5),
+        })
+    };
+    let sure = site.next_boundary(1).await;
+    site.venue.operator.run(vec![open(&early)]).await;
+    let alone = request(0, in_custody(&stranger));
+    let (_, others) = depose(&mut site, alone, from_records.then_some(sure)).await;
+    site.venue.operator.run(vec![in_custody(&customer)]).await;
     match from_records {
         true => site.await_records(others[0]).await,
         false => drop(site.next_boundary(others[0]).await),
@@ -71,29 +107,94 @@ async fn replaced_entries_take_no_numbers(from_records: bool) {
     for id in ALL.into_iter().filter(|_| !from_records) {
         _ = std::fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(id)));
     }
-    let old = site.path(&format!("old-{}", others[0]));
-    let flags = if from_records { vec![] } else { vec!["--abandoned", text(&old)] };
-    let said = site.restore_to(others[0], &site.data(others[0]), "backup", &flags).await.unwrap();
-    site.start(&others[..1]);
-    site.restore(&[&others[1..], &[leader]].concat(), "backup", &[]).await;
+    let (id, old) = (others[0], site.path(&format!("old-{}", others[0])));
+    let flags = ["--abandoned", text(&old)];
+    let refusal = site.restore_to(id, &site.data(id), "backup", &flags).await.unwrap_err();
+    assert_says(&refusal, "opens account 4");
+    let committed = site.restore_to(id, &site.data(id), "backup", &["--before-entry", "2"]).await;
+    assert_says(committed.unwrap_err(), "entry 2 is not among its last");
+    site.restore(&ALL, "backup", &[flags, remedy(&refusal)].concat()).await;
     site.serving(&ALL).await;
 
+    assert!(site.is_let_in(&early, withdraw()).await);
     assert!(!site.is_let_in(&stranger, withdraw()).await);
-    assert_eq!(site.guest().await.markets().await.unwrap()[1].spec.name, "ABANDONED-1");
-    assert_eq!(site.attempt(&site.keys[0], add(&stray)).await, Some(Event::KeyAdded(KeyId(2))));
     let opened = site.attempt(&site.operator(), open(&stranger)).await;
-    assert_eq!(opened, Some(Event::AccountOpened(AccountId(4))));
-    assert_eq!(said.matches("is left out").count(), 3, "{said}");
+    assert_eq!(opened, Some(Event::AccountOpened(AccountId(5))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_last_entries_take_no_number_that_the_records_give_to_another() {
-    replaced_entries_take_no_numbers(true).await;
+    a_replaced_opening_takes_no_account(Site::open().await, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_last_entries_take_no_number_that_a_folder_gives_to_another() {
-    replaced_entries_take_no_numbers(false).await;
+    a_replaced_opening_takes_no_account(Site::open().await, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_rules_3_they_take_none_either() {
+    a_replaced_opening_takes_no_account(Site::under(3).await, true).await;
+}
+
+/// Gives the refusal, once the venue runs as that says.
+async fn restore_after_a_rivals_request(
+    site: &mut Site,
+    alone: Request,
+    rival: (&KeyFile, Op),
+) -> String {
+    let (_, others) = depose(site, alone, None).await;
+    assert!(site.is_let_in(rival.0, rival.1).await);
+    site.await_records(others[0]).await;
+    site.shelve(&ALL, "old");
+    let refusal =
+        site.restore_to(others[0], &site.data(others[0]), "backup", &[]).await.unwrap_err();
+    site.restore(&ALL, "backup", &remedy(&refusal)).await;
+    site.serving(&ALL).await;
+    refusal
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_listing_takes_no_markets_number() {
+    let mut site = Site::open().await;
+    let rival = (&site.operator(), list("ETH"));
+    let said = restore_after_a_rivals_request(&mut site, request(0, list("SOL")), rival).await;
+    assert_says(said, "lists market 1");
+    assert_eq!(site.guest().await.markets().await.unwrap()[1].spec.name, "ABANDONED-1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_deployment_takes_no_accounts_number() {
+    let (mut site, customer) = (Site::open().await, KeyFile::generate(AccountId(3)));
+    let alone = request(1, Op::Call(probe::deploy(&[]).into()));
+    let rival = (&site.operator(), open(&customer));
+    assert_says(restore_after_a_rivals_request(&mut site, alone, rival).await, "opens account 3");
+    let grant = admin(Admin::GrantOwner { account: customer.account, key: customer.public() });
+    assert!(site.is_let_in(&site.operator(), grant).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_key_takes_no_keys_number() {
+    let mut site = Site::open().await;
+    let (owner, [stray, bot]) =
+        (site.keys[0].clone(), [1, 1].map(|id| KeyFile::generate(AccountId(id))));
+    let said =
+        restore_after_a_rivals_request(&mut site, request(1, add(&stray)), (&owner, add(&bot)))
+            .await;
+    assert_says(said, "adds key 1 of account 1");
+    assert_eq!(site.attempt(&owner, add(&stray)).await, Some(Event::KeyAdded(KeyId(2))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trusted_disks_wait_for_a_restore_if_the_best_logs_last_entries_would_take_a_number() {
+    let mut site = Site::open().await;
+    let [stranger, customer] = [3, 3].map(|id| KeyFile::generate(AccountId(id)));
+    let (leader, others) = depose(&mut site, request(0, open(&stranger)), None).await;
+    site.venue.operator.run(vec![open(&customer)]).await;
+    site.await_records(others[0]).await;
+    site.shelve(&others, "lost");
+    site.start_with(&ALL, &["--trust-disk"]);
+    site.assert_waits(leader, "back this folder up, and restore that with --before-entry").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -101,30 +202,30 @@ async fn last_entries_that_the_venue_kept_keep_their_numbers() {
     let mut site = Site::open().await;
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));
     let before = site.next_boundary(follower).await;
-    let [customer, later, bot] = [3, 4, 1].map(|id| KeyFile::generate(AccountId(id)));
+    let [customer, later, bot, other] = [3, 5, 1, 2].map(|id| KeyFile::generate(AccountId(id)));
     site.venue.operator.run(vec![open(&customer), list("ETH")]).await;
     assert!(site.is_let_in(&site.keys[0], add(&bot)).await);
+    site.user(&site.keys[0]).await.client.call(probe::deploy(&[])).await.unwrap().outcome.unwrap();
+    // The account has that key already, so the request draws no number.
+    let ops = vec![Op::Withdraw(RICH.into()), add(&site.keys[1])];
+    let answer = site.user(&site.keys[1]).await.client.request(ops).await.unwrap();
+    assert_eq!(answer.update.events[0], Event::Done);
     site.next_boundary(follower).await;
     site.kill(&[follower]);
     site.venue.operator.run(vec![open(&later), list("SOL")]).await;
+    assert!(site.is_let_in(&site.keys[1], add(&other)).await);
     site.await_records(5).await;
     site.shelve(&ALL, "old");
-
-    // The same entries, in a folder that never heard of their commit.
-    let (old, disk) = (site.path(&format!("old-{follower}")), std::sync::Arc::new);
-    let options = kestrel_log::Options::new(NodeId(follower), 1);
-    let witness = kestrel_log::Witness::for_folder(&old).unwrap();
-    let disk = disk(kestrel_disk::RealDisk::new(&old).unwrap());
-    let (mut log, mut found) = kestrel_log::Log::open(disk, witness, options).unwrap();
-    let closes = |it: &&kestrel_log::LogEntry| matches!(it.body, kestrel_log::Body::Venue(Entry::Close { block, .. }) if block == before.block());
-    found.state.commit = found.entries.iter().find(closes).map_or(0, |it| it.index);
-    log.write(&[kestrel_log::Write { state: found.state, ..Default::default() }]).unwrap();
+    let old = site.path(&format!("old-{follower}"));
+    forget_commits((&old, follower), before);
     site.back_up(&old, "backup", &[]).await.unwrap();
 
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
     assert!(site.is_let_in(&customer, withdraw()).await && site.is_let_in(&bot, withdraw()).await);
     assert_eq!(site.guest().await.markets().await.unwrap()[1].spec.name, "ETH");
+    let again = site.attempt(&site.keys[1], withdraw()).await;
+    assert!(matches!(again, Some(Event::Rejected { .. })), "{again:?}");
 }
 
 /// Two backups, between which one account is opened and another gains a key.
