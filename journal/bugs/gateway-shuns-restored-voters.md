@@ -1,6 +1,4 @@
-# Gateways that stay up do not serve a restored venue whose voters had all been replaced
-
-Open: `tests/known/gateway_shuns_restored_voters.py` shows it.
+# Gateways that stay up did not serve a restored venue whose voters had all been replaced
 
 ## Found by
 
@@ -12,8 +10,13 @@ The old ids were listed again while their successors still ran, and then restore
 
 ## Cause
 
-A gateway keeps each replica's last report of the members for good. Those of the stopped replicas shut out the restored ones, so it never hears of the new history.
+A gateway kept each replica's last report of the members for good. Those of the stopped replicas shut out the restored ones, so it never heard of the new history.
 
 ## Fix
 
-None has been tried. Restarting the gateways mends it.
+While no member answers, a gateway dials removed replicas too. It reads only the history that such a link starts with, and starts afresh if that replaces its own.
+Forgetting the reports instead would let two removed replicas vouch for each other during an outage.
+
+## Test
+
+`gateways_that_stay_up_serve_a_restored_voter_that_had_been_removed`, in `crates/kestrel/tests/promises/backups/replicas.rs`.

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
+const ASK_REMOVED_AFTER: Duration = Duration::from_millis(500);
 /// Replicas pulse far more often. A link this quiet may be half open.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// Messages that may wait to be written. Past this, the link is dropped.
@@ -29,6 +30,10 @@ pub(crate) async fn keep_up(
     loop {
         let reached = crate::history::furthest(node);
         match linker.connect(node, &replica.address).await {
+            Ok((reader, _writer)) if shared.members.is_removed(node, &linker) => {
+                hear_only_history(node, reader, &linker).await;
+                sleep(ASK_REMOVED_AFTER).await;
+            }
             Ok((reader, writer)) => {
                 tracing::info!(replica = node.0, "link up");
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
@@ -38,6 +43,7 @@ pub(crate) async fn keep_up(
                     write(node, writer, queue, uplink)
                 );
                 _ = uplink.send(UplinkInput::Down(node));
+                shared.members.lose(node, &linker);
                 tracing::warn!(replica = node.0, %error, "link down");
                 // Most likely a certificate has changed, and then all links end at once.
                 if error.kind() == io::ErrorKind::PermissionDenied {
@@ -47,6 +53,13 @@ pub(crate) async fn keep_up(
             Err(error) => complain(&error),
         }
         sleep(REDIAL_AFTER).await;
+    }
+}
+
+/// A removed replica is told nothing, and can only show that it is of a history which replaces this one.
+async fn hear_only_history(node: NodeId, mut reader: LinkReader, linker: &Linker) {
+    if let Ok(Ok(FromReplica::History(lineage))) = timeout(SILENCE_MAX, reader.receive()).await {
+        _ = crate::history::admit(node, &lineage, linker);
     }
 }
 

@@ -9,11 +9,40 @@ use kestrel_types::node_wire::{FromReplica, Members};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What each replica last said.
 #[derive(Default)]
-pub(crate) struct Reports(Mutex<BTreeMap<NodeId, Members>>);
+pub(crate) struct Reports(Mutex<Heard>);
+
+#[derive(Default)]
+struct Heard {
+    /// What each replica last said.
+    reports: BTreeMap<NodeId, Members>,
+    /// Those whose links have lasted since.
+    linked: BTreeSet<NodeId>,
+}
+
+impl Heard {
+    /// While no member answers, a removed replica may be dialled, since a restore may have brought it back.
+    fn set_roll(&self, linker: &Linker) {
+        let mut removed = removed(&self.reports, &linker.credentials().config().replicas);
+        removed.retain(|_| !self.linked.is_empty());
+        let voters = self.reports.values().flat_map(|it| &it.voters).copied().collect();
+        linker.set_roll(Roll { removed, voters, ..Roll::default() });
+    }
+}
 
 impl Reports {
+    /// Whether the history that the process serves has removed a replica.
+    pub fn is_removed(&self, id: NodeId, linker: &Linker) -> bool {
+        removed(&self.0.lock().reports, &linker.credentials().config().replicas).contains(&id)
+    }
+
+    /// Notes that a link has ended.
+    pub fn lose(&self, id: NodeId, linker: &Linker) {
+        let mut heard = self.0.lock();
+        heard.linked.remove(&id);
+        heard.set_roll(linker);
+    }
+
     /// Takes a report. From any other message, strikes out what its sender has no right to claim.
     pub fn screen(
         &self,
@@ -22,15 +51,19 @@ impl Reports {
         linker: &Linker,
     ) -> Option<FromReplica> {
         let is = |named: fn(&Members, NodeId) -> bool| {
-            is_believed(&self.0.lock(), &linker.credentials().config().replicas, from, named)
+            is_believed(
+                &self.0.lock().reports,
+                &linker.credentials().config().replicas,
+                from,
+                named,
+            )
         };
         match &mut message {
             FromReplica::Members(members) => {
-                let mut reports = self.0.lock();
-                reports.insert(from, std::mem::take(members));
-                let removed = removed(&reports, &linker.credentials().config().replicas);
-                let voters = reports.values().flat_map(|it| &it.voters).copied().collect();
-                linker.set_roll(Roll { removed, voters, ..Roll::default() });
+                let mut heard = self.0.lock();
+                heard.reports.insert(from, std::mem::take(members));
+                heard.linked.insert(from);
+                heard.set_roll(linker);
                 return None;
             }
             FromReplica::Pulse(pulse) => {

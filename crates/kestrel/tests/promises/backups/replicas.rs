@@ -306,3 +306,21 @@ async fn a_venue_that_moves_goes_on_recording_beside_its_data_and_in_copies_of_i
         until("the store to follow", async || shows_a_restore(&store).then_some(())).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_that_stay_up_serve_a_restored_voter_that_had_been_removed() {
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let mut site = Site::with(kestrel_local::Options { voters: 1, observers: 1, ..options }).await;
+    site.back_up_running(1, "backup").await;
+    for step in ["add-observer 2", "promote 2", "hand-over", "remove 1"] {
+        until(step, async || site.command(&format!("cluster {step}")).await.ok()).await;
+    }
+    for gateway in &site.venue.cluster.config().gateways {
+        let log = site.venue.cluster.log_path(NodeName::Gateway(gateway.id));
+        let shuns = || std::fs::read_to_string(&log).unwrap().contains("replica 1 was removed");
+        until("a gateway to hear of it", async || shuns().then_some(())).await;
+    }
+    site.shelve(&[1, 2], "old");
+    site.restore(&[1], "backup", &[]).await;
+    site.serving(&[1]).await;
+}
