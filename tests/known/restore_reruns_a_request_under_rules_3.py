@@ -1,6 +1,7 @@
-"""Under rules 3 a request runs again after a restore, if its session's id is above any time.
+"""Under rules 3 a request runs again after a restore, if its session's id is no time.
 
-Trigger: back up, and place an order in a session with a very high id. Restore, and resend that request.
+Trigger: back up, and place an order in a session with the id 7. Restore, and resend that request as a client that
+has heard only of a block before the backup.
 Right: it does not run. With CONTROL=1 the venue runs rules 4.
 """
 
@@ -17,7 +18,7 @@ def case(venue: Venue) -> str:
     Native(venue, trader.key, session=SESSION).request(order)
     need(trader.account()["open_orders"] == 1, "the order was not placed")
     restore(venue, saved)
-    Native(venue, trader.key, session=SESSION).request(order, resend=True)
+    Native(venue, trader.key, session=SESSION, seen=1).request(order, resend=True)
     expect("the open orders", trader.account()["open_orders"], 0)
     return "the request did not run again"
 

@@ -1,7 +1,7 @@
 //! What a restore does to accounts, keys, rights and sessions. See `docs/backups.md`.
 
 use crate::forks::CutoffRow;
-use crate::keys::{KeyRow, Keys};
+use crate::keys::{KeyRef, KeyRow, Keys};
 use crate::{Amended, Machine};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -44,9 +44,25 @@ impl Known {
 }
 
 impl Machine {
-    /// The last abandoned block that it has made amends for, unless it takes no [`Entry::Addendum`].
-    pub fn amended_to(&self) -> Option<Moment> {
-        self.keys.cutoff.known.map(|it| it.to)
+    /// Whether an [`Entry::Addendum`] would tell it anything, unless it takes none.
+    pub fn is_news(&self, amends: &Amends) -> Option<bool> {
+        let accounts = self.next_number(Series::Accounts);
+        let is_free = |&(account, id): &KeyRef| (1..=id.0).contains(&self.keys.ever(account));
+        let is_unbarred = |&(account, key): &(AccountId, _)| {
+            account.0 < accounts && self.keys.find(account, key).is_none_or(|it| !it.1.revoked)
+        };
+        Some(
+            self.keys.cutoff.known?.to < amends.known_to
+                || accounts < amends.accounts
+                || self.next_number(Series::Markets) < amends.markets
+                || amends.added.iter().any(is_free)
+                || amends.barred.iter().any(is_unbarred),
+        )
+    }
+
+    /// Whether it takes an [`Entry::Addendum`].
+    pub fn takes_addenda(&self) -> bool {
+        self.keys.cutoff.known.is_some()
     }
 
     /// Ends a restore: from here on, nothing that was sent before it can run.
@@ -64,15 +80,15 @@ impl Machine {
         }
     }
 
-    /// Takes what has come to light since.
+    /// Takes what has come to light since. Blocks below its mark may not all have been read, so what
+    /// lasts counts even from those.
     pub(crate) fn amend_late(&mut self, amends: &Amends) {
         let cutoff = self.keys.cutoff;
-        if let Some(known) = cutoff.known.filter(|it| it.to < amends.known_to) {
-            self.make_amends(&known.news_in(amends, &self.keys));
-            self.cut_off(CutoffRow {
-                known: Some(Known { to: amends.known_to, ..known }),
-                ..cutoff
-            });
+        if let Some(known) = cutoff.known {
+            let told = if known.to < amends.known_to { amends } else { &amends.lasting() };
+            self.make_amends(&known.news_in(told, &self.keys));
+            let known = Some(Known { to: known.to.max(amends.known_to), ..known });
+            self.cut_off(CutoffRow { known, ..cutoff });
         }
     }
 

@@ -108,6 +108,11 @@ impl Roster {
         amends
     }
 
+    /// Whether any account has a viewer.
+    pub fn has_viewers(&self) -> bool {
+        self.rights.iter().any(|it| matches!(it, Right::View { .. }))
+    }
+
     /// As [`Machine::next_number`].
     pub fn next_number(&self, series: Series) -> u32 {
         match series {

@@ -30,14 +30,17 @@ impl Model {
 
     /// Takes what a latecomer's records tell.
     pub fn amend_late(&mut self, told: &Amends) {
-        let Some((known, accounts, markets)) = self.amended.filter(|it| it.0 < told.known_to)
-        else {
-            return;
-        };
-        self.amended = Some((told.known_to, accounts, markets));
+        let Some((known, accounts, markets)) = self.amended else { return };
+        self.amended = Some((known.max(told.known_to), accounts, markets));
         let was_there = |who: AccountId| (who.0 as usize) < accounts;
         let is_old_key = |who, id| was_there(who) && !told.added.contains(&(who, id));
         let mut amends = told.clone();
+        if told.known_to <= known {
+            amends.unnumbered = 0;
+            amends.revoked.clear();
+            amends.sessions.clear();
+            amends.rights.clear();
+        }
         amends.revoked.retain(|(who, id)| is_old_key(*who, *id));
         amends.sessions.retain(|(who, id, _)| is_old_key(*who, *id));
         amends.rights.retain(|(_, changed, _)| *changed > known);

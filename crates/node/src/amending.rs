@@ -71,6 +71,19 @@ pub(crate) fn check_last_entries(
     )
 }
 
+/// Whether the venue is known to have gone on past every folder, from rules that record no viewer's removal.
+pub(crate) fn may_revive_a_viewer(
+    (restored, after): (&Verified, BlockId),
+    found: &Abandoned,
+    later: &[Later],
+) -> bool {
+    let states = later.iter().map(|it| &it.0).filter(|it| comes_from(it, (restored, after)));
+    let told_to = states.fold(restored.extent().end, |end, it| end.max(it.extent().end));
+    !restored.end.cursor.rules.amends_restores()
+        && restored.roster.has_viewers()
+        && found.blocks.iter().any(|run| run.end > told_to)
+}
+
 /// The amends that a restored state needs, if any. `later` are states that it abandons.
 pub(crate) fn for_restore(
     (restored, after): (&Verified, BlockId),

@@ -240,6 +240,13 @@ impl RestoreArgs {
             }
         }
         amending::check_last_entries((disk, restored), (log.sure_block(), &found), &later)?;
+        ensure!(
+            self.partial
+                || !amending::may_revive_a_viewer((restored, origin.block()), &found, &later),
+            "it has viewers, and the records of its rules do not tell which were removed later. Name a \
+             newer data folder with --abandoned. If none is left, add --partial, and have the owners \
+             check their viewers"
+        );
         sequel.amends = amending::for_restore((restored, origin.block()), found, &later)?;
         Ok(match sequel == Sequel::default() {
             true => Standing::Restored(origin),

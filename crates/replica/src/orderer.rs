@@ -342,7 +342,7 @@ impl Logic for Orderer {
                 let begun = self.consensus.activate(now, rules).map(|()| Outcome::Rules(rules));
                 self.await_outcome(caller, begun, world);
             }
-            ToOrderer::OwnAddendum(amends) => self.addendum = addendum::Addendum::new(amends),
+            ToOrderer::OwnAddendum(amends) => self.take_own_addendum(amends, world),
             ToOrderer::PeersAddendum(amends) => self.log_addendum(amends, world),
             ToOrderer::Leave => {
                 self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));

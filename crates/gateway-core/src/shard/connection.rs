@@ -67,6 +67,8 @@ pub(super) struct Connection {
     pub trusted: bool,
     /// The last block that its client has heard of. Its cursors may be that far on.
     pub seen: BlockId,
+    /// Whether its logon named none.
+    pub knew_no_block: bool,
     /// The history that its logon's block is of.
     pub history: HistoryId,
     pub input: PartialFrame,
@@ -98,6 +100,7 @@ impl Connection {
             protocol: CLIENT_PROTOCOL_NEWEST,
             trusted: false,
             seen: BlockId::default(),
+            knew_no_block: false,
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             last_seq: 0,

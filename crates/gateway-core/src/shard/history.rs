@@ -25,14 +25,18 @@ impl Shard {
         self.lineage.as_ref().map_or(0, |lineage| lineage.history().floor())
     }
 
-    /// Whether a native session is older than the history, which may have forgotten what it ran.
-    /// An id that only counts says nothing of that.
+    /// Whether a native session may be older than the history, which may have forgotten what it ran.
+    ///
+    /// An id that only counts says nothing of that. Such a client is turned away if it has heard of an
+    /// abandoned block, but one that has heard of no block may be resending another process's request.
     pub(super) fn predates_history(&self, conn: ConnId, session: SessionId) -> bool {
         let history = self.lineage.as_ref().map_or(HistoryId::ORIGINAL, Lineage::history);
-        let is_native = !self.connections.all[conn].trusted;
-        let last = SessionId::at(history.time(), u64::MAX);
-        let is_dated = session.0 >= HistoryId::ORIGINAL.time().0;
-        is_native && is_dated && history != HistoryId::ORIGINAL && !session.is_later_than(last)
+        let connection = &self.connections.all[conn];
+        let may_be_older = match session.0 >= HistoryId::ORIGINAL.time().0 {
+            true => !session.is_later_than(SessionId::at(history.time(), u64::MAX)),
+            false => connection.knew_no_block,
+        };
+        !connection.trusted && history != HistoryId::ORIGINAL && may_be_older
     }
 
     /// Judges a logon's last block once the lineage is known, which is before anything is served.

@@ -37,6 +37,7 @@ impl Shard {
             ToGateway::Logon { version, seen, credentials } => {
                 let connection = &mut self.connections.all[conn];
                 (connection.protocol, connection.seen) = (version, seen);
+                connection.knew_no_block = seen == Default::default();
                 self.check_history(conn)?;
                 self.log_on(conn, &challenge, credentials.map(|it| *it))
             }

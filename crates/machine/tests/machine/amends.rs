@@ -48,6 +48,47 @@ fn an_addendum_acts_once_and_spares_what_has_got_an_abandoned_number_meanwhile()
     assert_eq!(send(&mut venue, (BOB, 0), bid()), None);
 }
 
+/// The restore has read a row of a later history, and nothing of the original one.
+fn restored_twice() -> Venue {
+    let mut venue = Venue::new(2);
+    venue.apply(Entry::Branch(HISTORY));
+    let known_to = (HistoryId(1 << 36), at(5).1);
+    venue.apply(Entry::Amend(Amends { known_to, ..Amends::default() }.into()));
+    venue
+}
+
+#[test]
+fn keys_and_numbers_are_news_from_below_the_mark_too_and_only_once() {
+    let read = Amends { known_to: at(9), ..Amends::default() };
+    let told = [
+        Amends { barred: [(ALICE, key(1))].into(), ..read.clone() },
+        Amends { barred: [(BOB, key(77))].into(), ..read.clone() },
+        Amends { added: [(BOB, KeyId(4))].into(), ..read.clone() },
+        Amends { accounts: 9, unnumbered: 3, ..read.clone() },
+        Amends { markets: 3, ..read.clone() },
+    ];
+    let mut venue = restored_twice();
+    assert_eq!(venue.machine.is_news(&read), Some(false));
+    for amends in told {
+        assert_eq!(venue.machine.is_news(&amends), Some(true), "{amends:?}");
+        venue.apply(Entry::Addendum(amends.clone().into()));
+        assert_eq!(venue.machine.is_news(&amends), Some(false), "{amends:?}");
+        let roster = venue.machine.roster();
+        venue.apply(Entry::Addendum(amends.into()));
+        assert_eq!(venue.machine.roster(), roster);
+    }
+    assert_eq!(send(&mut venue, (ALICE, 0), withdraw()), Some(Reject::NotPermitted));
+}
+
+/// A known issue: the market should be halted.
+#[test]
+fn a_halt_from_below_the_mark_is_still_ignored() {
+    let (mut venue, mut late) = (restored_twice(), Amends { known_to: at(9), ..Amends::default() });
+    late.note_status(MARKET, at(7), MarketStatus::Halted);
+    venue.apply(Entry::Addendum(late.into()));
+    assert_eq!(send(&mut venue, (BOB, 0), limit(1, Side::Buy, MARK, 1)), None);
+}
+
 #[test]
 fn under_earlier_rules_requests_make_the_amends_and_an_orphan_gets_an_owner_after_the_activation() {
     for rules in [1, 2, 3].map(Rules) {

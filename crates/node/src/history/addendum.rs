@@ -5,7 +5,7 @@
 use crate::{amending, wiring::now};
 use kestrel_net::ClusterConfig;
 use kestrel_records::{Abandoned, Store};
-use kestrel_types::{Amends, Lineage, Moment};
+use kestrel_types::{Amends, Fork, Lineage, Moment};
 use std::time::Duration;
 
 const REREAD_AFTER: Duration = Duration::from_secs(1);
@@ -20,7 +20,20 @@ pub(crate) fn addendum(
     if let Some(amends) = Abandoned::summary(store, fork.history) {
         return Some(amends);
     }
-    let mut found = Abandoned::new(lineage, fork.after, now().wall);
+    let mut found = abandoned_by(fork, &lineage, store, file);
+    // The replica may have missed earlier restores too.
+    while let Some(earlier) = lineage.0.pop() {
+        found.amends.merge(abandoned_by(earlier, &lineage, store, file).amends.lasting());
+    }
+    found.amends.draws.clear();
+    (found.amends.known_to != Moment::default() || !found.amends.is_silent()).then(|| {
+        _ = found.keep_summary(store, fork.history);
+        found.amends
+    })
+}
+
+fn abandoned_by(fork: Fork, before: &Lineage, store: &Store, file: &ClusterConfig) -> Abandoned {
+    let mut found = Abandoned::new(before.clone(), fork.after, now().wall);
     found.before = Some(fork.history);
     let mut has_said = false;
     while let Some(why) = amending::read(&mut found, std::slice::from_ref(store), file).pop() {
@@ -29,9 +42,5 @@ pub(crate) fn addendum(
         }
         std::thread::sleep(REREAD_AFTER);
     }
-    found.amends.draws.clear();
-    (found.amends.known_to != Moment::default()).then(|| {
-        _ = found.keep_summary(store, fork.history);
-        found.amends
-    })
+    found
 }

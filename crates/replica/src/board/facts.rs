@@ -34,8 +34,10 @@ pub(crate) struct Executing {
     pub state_bytes: u64,
     pub queued_calls: u32,
     pub vitals: Vitals,
-    /// As [`kestrel_machine::Machine::amended_to`], at its last seal.
-    pub amended_to: Option<kestrel_types::Moment>,
+    /// As [`kestrel_machine::Machine::takes_addenda`], at its last seal.
+    pub takes_addenda: bool,
+    /// Whether its state lacks something that the replica's records tell, once that is known.
+    pub lacks_addendum: Option<bool>,
     pub slow_blocks: VecDeque<SlowBlockCost>,
 }
 

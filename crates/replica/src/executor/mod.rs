@@ -40,6 +40,8 @@ pub(crate) enum ToExecutor {
     Query(Caller, BlockId, Box<(Query, BlockId)>),
     Computed(Caller, Box<DryRun>, BlockId),
     Fault(Caller, Fault),
+    /// What the replica's records tell of abandoned blocks.
+    Addendum(Box<Amends>),
     Diverged,
     /// Goes back to the checkpoint.
     StartOver,
@@ -75,6 +77,8 @@ pub(crate) struct Executor {
     queries: Queries,
     faults: Faults,
     vitals: vitals::VitalsTaker,
+    /// Until its state has that.
+    addendum: Option<Box<Amends>>,
 }
 
 impl Executor {
@@ -91,6 +95,7 @@ impl Executor {
             queries,
             faults,
             vitals,
+            addendum: None,
         }
     }
 
@@ -210,8 +215,11 @@ impl Executor {
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
         let vitals = self.vitals.at_seal(boundary, machine);
+        let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
+        self.addendum.take_if(|_| lacks_addendum == Some(false));
         self.facts.post(|facts| {
-            (facts.vitals, facts.amended_to) = (vitals, machine.amended_to());
+            (facts.vitals, facts.takes_addenda) = (vitals, machine.takes_addenda());
+            facts.lacks_addendum = lacks_addendum.or(facts.lacks_addendum);
             (facts.state_bytes, facts.queued_calls) = (state_bytes, machine.queued_calls());
             if facts.slow_blocks.len() == BOUNDARIES_KEPT {
                 facts.slow_blocks.pop_front();
@@ -294,6 +302,7 @@ impl Logic for Executor {
                     world.send(ToKeeper::Handback(Handback(None)));
                 }
             }
+            ToExecutor::Addendum(amends) => self.addendum = Some(amends),
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);
                 self.stop(world);

@@ -83,6 +83,13 @@ impl Amends {
         other.sessions.into_iter().for_each(|(who, key, id)| self.keep_highest(who, key, id));
     }
 
+    /// The part that holds in any history and can be applied any number of times: no number is given back, and
+    /// neither is a key.
+    pub fn lasting(&self) -> Self {
+        let Self { accounts, markets, added, barred, operators, .. } = self.clone();
+        Self { accounts, markets, added, barred, operators, ..Self::default() }
+    }
+
     /// Notes that an account exists.
     pub fn note_account(&mut self, account: AccountId) {
         self.accounts = self.accounts.max(account.0.saturating_add(1));

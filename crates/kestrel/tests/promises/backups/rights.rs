@@ -77,13 +77,15 @@ async fn rights_that_the_records_know_as_taken_away_stay_so_and_a_markets_number
 async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read() {
     let mut site = Site::under(3).await;
     site.back_up_and_take_rights_away().await;
-    site.next_boundary(2).await;
+    site.await_records(2).await;
     site.shelve(&ALL, "old");
+    let refusal = site.restore_to(2, &site.data(2), "backup", &[]).await.unwrap_err();
+    assert_says(refusal, "it has viewers");
     let old = site.path("old-2");
     let said = site.restore_to(2, &site.data(2), "backup", &["--abandoned", text(&old)]).await;
     assert_says(said.unwrap(), "To go back to an earlier release, first run this one");
     site.start(&[2]);
-    site.restore(&[1, 3, 4, 5], "backup", &[]).await;
+    site.restore(&[1, 3, 4, 5], "backup", &["--partial"]).await;
     site.serving(&ALL).await;
     site.assert_rights_are_gone().await;
     site.kill(&[3]);
@@ -107,6 +109,41 @@ async fn the_records_of_a_replica_that_joins_later_count_too() {
     let is_gone = async || (site.viewers().await == Reply::Accounts(Vec::new())).then_some(());
     until("the latecomer's records to count", is_gone).await;
     site.assert_rights_are_gone().await;
+}
+
+/// Three voters without records are restored twice, the second time from this backup.
+async fn a_latecomer_to_two_restores_revokes_a_key(second: &str) {
+    let (mut site, founders) = (Site::open().await, [1, 2, 3]);
+    site.back_up_and_take_rights_away().await;
+    site.await_records(5).await;
+    site.shelve(&ALL, "old");
+    for id in founders {
+        std::fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(id))).unwrap();
+    }
+    site.restore_without(&founders, ("backup", &[]), Some("4,5")).await;
+    site.serving(&founders).await;
+    site.back_up_running(1, "restored").await;
+    let withdraw = || Op::Withdraw(Atoms(1).into());
+    assert!(site.is_let_in(&site.keys[1], withdraw()).await);
+    site.await_records(1).await;
+    site.shelve(&founders, "first");
+    site.restore_without(&founders, (second, &[]), Some("4,5")).await;
+    site.serving(&founders).await;
+    site.start(&[5]);
+    let is_out = async || (!site.is_let_in(&site.keys[1], withdraw()).await).then_some(());
+    until("the latecomer's records to count", is_out).await;
+    let listed = site.attempt(&site.operator(), list("SOL")).await;
+    assert_eq!(listed, Some(Event::MarketListed(MarketId(2))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_latecomers_records_count_after_two_restores_of_one_backup() {
+    a_latecomer_to_two_restores_revokes_a_key("backup").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_latecomers_records_count_after_a_restore_of_a_restored_history() {
+    a_latecomer_to_two_restores_revokes_a_key("restored").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -148,14 +185,18 @@ async fn under_rules_3_a_request_from_before_the_restore_does_not_run_again() {
     site.back_up_running(1, "backup").await;
     let (owner, ops) = (site.user(&site.keys[0]).await, vec![Op::Withdraw(Atoms(1).into())]);
     assert_eq!(owner.client.request(ops.clone()).await.unwrap().update.events[0], Event::Done);
-    let session = owner.client.first_session();
+    let (session, counted) = (owner.client.first_session(), SessionId(7));
+    let first = owner.client.resend(counted, &ops, None).wait().await;
+    assert_eq!(first.unwrap().update.events[0], Event::Done);
     drop(owner);
     site.shelve(&ALL, "old");
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
-    let again = site.user(&site.keys[0]).await.client.resend(session, &ops, None).wait().await;
-    let expired = Event::Rejected { client_id: None, reason: Reject::Expired };
-    assert_eq!(again.unwrap().update.events[0], expired);
+    for session in [session, counted] {
+        let again = site.user(&site.keys[0]).await.client.resend(session, &ops, None).wait().await;
+        let expired = Event::Rejected { client_id: None, reason: Reject::Expired };
+        assert_eq!(again.unwrap().update.events[0], expired);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
