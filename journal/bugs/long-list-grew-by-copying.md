@@ -21,7 +21,10 @@ Two replies that are equal are also no longer copied to find what they share. Wi
 A query also kept every reply of every round, and a crowded machine needs more rounds. Of those with over 5,000 rows it now keeps only the last when a round ends.
 
 Ten more runs on a crowded machine took 52 to 56 MB, and one 98. With every replica paused at random, to force rounds, six took 54 to 102 MB. Eight reads in a row then reached 197 MB, after some had used up their
-time and failed. The allocator gives nothing back, and has up to a third of the process's size ready in advance, so the peak counts more than the query holds. The test's 144 MB is therefore no proven bound.
+time and failed. The allocator gives nothing back, and has up to a third of the process's size ready in advance, so the peak counts more than the query holds. So the test's 144 MB is no bound for a series of failed reads.
+
+It is for what the test does, which is one read, as far as measuring shows. Fourteen first reads of a new gateway took 49 to 84 MB, on an overloaded machine, and nine of them with every replica paused at random.
+With pauses of up to 0.5 s, 40 reads in a row all succeeded, and the peak stayed at 92 MB from the second on.
 
 ## Test
 
