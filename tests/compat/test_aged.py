@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -258,3 +259,34 @@ def test_a_restore_copies_the_records_that_only_the_cheaper_bucket_has(
         subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
         venue.command("restore", "--id", "1", "--from", backup, "--data", restored)
         assert files(restored.with_suffix(".records"))[0].read_bytes() == recorded
+
+
+def test_a_restore_fails_if_the_replicas_own_bucket_lacks_the_backups_records(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    place = ["--records", "s3://venue/kept"]
+    with s3_server(tmp_path, use_s3(monkeypatch)) as bucket:
+        bucket.make_bucket("venue")
+        with running(tmp_path, "--archive-mib", "1", *place) as venue:
+            churner, data, backup = venue.exchange(0), venue.dir / "replica-1", tmp_path / "backup"
+
+            def has_aged() -> bool:
+                cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
+                return min(int(it.stem) // 2 for it in data.glob("archive/*.pages")) > 100
+
+            eventually(has_aged, 120)
+            subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
+            file = shutil.copy(venue.dir / "cluster.toml", tmp_path)
+
+        def restore(name: str) -> subprocess.CompletedProcess[str]:
+            to = tmp_path / name
+            line: list[str | Path] = ["--cluster", file, "--from", backup, "--data", to, *place]
+            command = [BINARY, "restore", "--id", "1", *line]
+            return subprocess.run(command, capture_output=True, text=True)
+
+        assert restore("whole").returncode == 0
+        for it in bucket.list_objects("venue", recursive=True):
+            if "/000000000001-" in str(it.object_name):
+                bucket.remove_object("venue", str(it.object_name))
+        short = restore("short")
+        assert short.returncode != 0 and "records between blocks 1 and " in short.stderr

@@ -99,35 +99,43 @@ impl SavedRecords {
         this.blocks = extent.back_up(&from, &to, Some(&register))?;
 
         let mut due = copied.records_due.clone();
-        // Version 3 did not note which gaps were never recorded.
-        due.extend(this.blocks.first().filter(|_| due.is_empty()).map(|it| it.start..extent.end));
+        // Version 3 did not note which gaps were never recorded, so all after the first file counts.
+        if due.is_empty() && copied.archive_from > BlockId::FIRST {
+            let found = &this.blocks | &this.in_buckets(venue, extent.end).unwrap_or_default();
+            // Under its rules there is one, so finding none means that the store is elsewhere.
+            let all = verified.end.cursor.rules.keeps_ledger().then_some(BlockId::FIRST);
+            due.extend(found.first().map(|it| it.start).or(all).map(|it| it..extent.end));
+        }
         let unarchived = due.iter().map(|run| run.start..run.end.min(copied.archive_from));
         let unarchived = unarchived.filter(|run| !run.is_empty());
         this.left = unarchived.flat_map(|run| Vec::from_iter(this.blocks.gaps(&run))).collect();
         RealDisk::new(backup)?.replace(LIST_FILE, &serde_json::to_vec(&this)?)?;
-        this.lack_in_buckets(venue)
+        Ok(this.lack_in_buckets(venue))
     }
 
     /// Says what neither the backup nor its buckets have. A bucket looks after its own bytes.
-    fn lack_in_buckets(&self, venue: &str) -> Result<Option<String>> {
-        let Some(end) = self.left.last().map(|run| run.end) else { return Ok(None) };
+    fn lack_in_buckets(&self, venue: &str) -> Option<String> {
+        let found = self.in_buckets(venue, self.left.last()?.end);
+        found.map_or_else(Some, |found| lack(&self.left, &found))
+    }
+
+    /// The blocks before `end` that its buckets have files for, or why that is not known.
+    fn in_buckets(&self, venue: &str, end: BlockId) -> Result<Blocks, String> {
         let (extent, mut found) = (Extent { lineage: self.lineage.clone(), end }, Blocks::new());
         for bucket in &self.buckets {
-            match Store::new(bucket, venue).and_then(|store| extent.found_in(&store, false)) {
-                Ok(blocks) => found.extend(blocks),
-                Err(error) => {
-                    return Ok(Some(format!("cannot list its records in {bucket}: {error:#}")));
-                }
-            }
+            let listed = Store::new(bucket, venue).and_then(|it| extent.found_in(&it, false));
+            found.extend(
+                listed.map_err(|why| format!("cannot list its records in {bucket}: {why:#}"))?,
+            );
         }
-        Ok(lack(&self.left, &found))
+        Ok(found)
     }
 
     /// Checks every file, and says what is damaged or gone.
     pub fn verify(&self, Backup(backup, venue): Backup) -> Result<Option<String>> {
         let store = Store::new(&self.location(backup), venue)?;
         let own = lack(&self.blocks, &self.extent().found_in(&store, true)?);
-        if own.is_some() { Ok(own) } else { self.lack_in_buckets(venue) }
+        Ok(own.or_else(|| self.lack_in_buckets(venue)))
     }
 
     /// Gives a replica's store the files that it lacks. `[place, own]` say where from and where to.
@@ -158,6 +166,12 @@ impl SavedRecords {
                 Err(error) => {
                     lacks.push(format!("cannot copy its records from {bucket}: {error:#}"))
                 }
+            }
+        }
+        if has.is_none() && buckets.contains(&own) && !self.left.is_empty() {
+            match extent.found_in(&to, false) {
+                Ok(blocks) => has = Some(blocks),
+                Err(error) => lacks.push(format!("cannot list its records in {own}: {error:#}")),
             }
         }
         lacks.extend(has.and_then(|has| lack(&self.left, &has)));

@@ -167,3 +167,17 @@ async fn a_restore_does_not_pass_over_a_damaged_file_of_later_records() {
     let said = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
     assert_says(said, "key 0 of account 1 was revoked later");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_of_version_3_is_not_backed_up_without_its_records() {
+    let mut site = Site::with_an_old_fill().await;
+    site.venue.checkpoints_pass(NodeId(1), 2).await;
+    site.shelve(&ALL, "old");
+    let (data, store) = (site.path("old-1"), site.venue.cluster.records_dir(NodeId(1)));
+    for name in ["records_due", "records.json"] {
+        std::fs::remove_file(data.join(name)).unwrap();
+    }
+    let short = site.back_up(&data, "backup", &[]).await.unwrap_err();
+    assert_says(short, "records between blocks 1 and ");
+    site.back_up(&data, "backup", &["--records", text(&store)]).await.unwrap();
+}
