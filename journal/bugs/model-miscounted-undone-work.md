@@ -9,6 +9,6 @@ gas make later reads of the program's cash late.
 
 **Fix.** It follows the engine and the documents in both, and in the rounds after an unwinding that only cost too much.
 
-**Test.** `a_programs_failed_fill_or_kill_order_pays_for_the_protection_that_it_set_off`, and `deep_books` with `KESTREL_SEEDS=5043..5044`.
+**Test.** `a_programs_failed_fill_or_kill_order_undoes_the_protection_that_it_set_off`, and `deep_books` with `KESTREL_SEEDS=5043..5044`.
 
 **Cost.** None.

@@ -29,7 +29,7 @@ An independent test then found that a hashed id of rules 3, or a native one, can
 
 `an_old_orders_first_size_has_its_fills_from_after_a_step_back`, `test_an_old_orders_size_has_its_fills_from_before_a_modify`, and for the outage
 `test_a_bot_hears_of_its_fills_while_the_records_are_away`. The used-up search has no test here:
-the finder's script passes, but a test of the same steps did not fail without the fix, for a reason that was not found.
+the script that showed it passes, but a test of the same steps did not fail without the fix, for a reason that was not found.
 
 ## Cost
 
