@@ -1,5 +1,5 @@
 //! Rolling upgrades, rollbacks and activations. `--rules` makes this binary stand in for an older
-//! one; `scripts/upgrade.sh` does the same with builds that really differ.
+//! one; `scripts/upgrade/run` does the same with builds that really differ.
 
 use crate::traffic::*;
 use crate::user::{now, until};
