@@ -8,6 +8,6 @@
 
 **Fix.** The price is the one that settling would leave. Those who stay still bear a short that more than doubles, since no holdback bounds a short.
 
-**Test.** `an_advance_counts_for_no_more_than_its_shares_are_worth`.
+**Test.** `an_advance_counts_for_no_more_than_its_shares_are_worth`, and `known_stayer_bears_a_leavers_short_that_more_than_doubles` for what is left.
 
 **Cost.** One more number in the vault's state.

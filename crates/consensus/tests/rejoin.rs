@@ -73,6 +73,24 @@ fn a_replica_that_is_put_back_with_its_witness_does_not_vote_if_a_peer_saw_it_fu
     }
 }
 
+/// A known issue: nothing tells such a replica from one that was paused.
+#[test]
+#[should_panic(expected = "two entries committed at one index")]
+fn known_replica_put_back_with_its_memory_votes_if_no_peer_saw_it_further_on() {
+    let mut cluster = Cluster::new(0);
+    let [a, b, c, d, e] = cluster.roles();
+    [d, e].into_iter().for_each(|id| cluster.kill(id));
+    let snapshot = (cluster.node(c).disk.copy(), cluster.node(c).memory.copy());
+    cluster.forward(a, b"order");
+    cluster.run_until(|cluster| cluster.committed_items() == [b"order"]);
+    [a, b].into_iter().for_each(|id| cluster.kill(id));
+
+    let node = cluster.node(c);
+    (node.process, (node.disk, node.memory)) = (None, snapshot);
+    [c, d, e].into_iter().for_each(|id| cluster.start(id, Start::Resume));
+    cluster.run(5_000);
+}
+
 #[test]
 fn a_restart_does_not_launder_an_old_disk() {
     survives_amnesia(Start::Resume, |cluster, c, old| {

@@ -262,34 +262,43 @@ fn lost_on_undone_takeovers(Venue { world, marks, .. }: &Venue) -> i128 {
 
 /// Every loss is somebody's gain, and everybody begins with its margin. Some legs are jumps, and
 /// wait. Meanwhile their gains can back a deficit, whose own winners are then free to leave.
+fn one_crash_leaves_no_debt(excused: fn(i128, i128) -> i128, random: &mut Random) -> Verdict {
+    let mut venue = Venue::draw(Rules::NEWEST, random);
+    if random.random_ratio(1, 3) {
+        venue.set_halted(random.random_range(0..MARKETS), true);
+    }
+    if random.random() {
+        venue.world.set_jump_wait(Millis(0));
+    }
+    venue.marks = venue.prices(random, 45);
+    venue.feed(venue.marks);
+    venue.world.publish();
+    let is_waiting = (0..MARKETS).any(|it| venue.world.mark(it) != venue.marks[it]);
+    let waited = if is_waiting { venue.deficits() - venue.world.fund().min(0) } else { 0 };
+    venue.world.run_ms(4_000);
+    (0..MARKETS).for_each(|market| venue.set_halted(market, false));
+    venue.world.run_ms(CALM_MS);
+    let cover = venue.cover();
+    ensure!(
+        cover >= -excused(waited, lost_on_undone_takeovers(&venue)),
+        "the venue owes {} of {waited} at {:?}: {:?}",
+        -cover,
+        venue.marks,
+        venue.story
+    );
+    Ok(venue.accounts.iter().any(|&it| venue.world.had_fill(it, FillKind::Deleveraged)))
+}
+
 #[test]
 fn one_crash_leaves_no_debt_while_a_position_that_gained_can_pay() {
-    holds(1_000, 30, |random| {
-        let mut venue = Venue::draw(Rules::NEWEST, random);
-        if random.random_ratio(1, 3) {
-            venue.set_halted(random.random_range(0..MARKETS), true);
-        }
-        if random.random() {
-            venue.world.set_jump_wait(Millis(0));
-        }
-        venue.marks = venue.prices(random, 45);
-        venue.feed(venue.marks);
-        venue.world.publish();
-        let is_waiting = (0..MARKETS).any(|it| venue.world.mark(it) != venue.marks[it]);
-        let waited = if is_waiting { venue.deficits() - venue.world.fund().min(0) } else { 0 };
-        venue.world.run_ms(4_000);
-        (0..MARKETS).for_each(|market| venue.set_halted(market, false));
-        venue.world.run_ms(CALM_MS);
-        let cover = venue.cover();
-        ensure!(
-            cover >= -waited - lost_on_undone_takeovers(&venue),
-            "the venue owes {} of {waited} at {:?}: {:?}",
-            -cover,
-            venue.marks,
-            venue.story
-        );
-        Ok(venue.accounts.iter().any(|&it| venue.world.had_fill(it, FillKind::Deleveraged)))
-    });
+    holds(1_000, 30, |random| one_crash_leaves_no_debt(|waited, undone| waited + undone, random));
+}
+
+/// A known issue, in its two forms.
+#[test]
+fn known_crash_leaves_debt_behind_a_hedger_or_a_waiting_jump() {
+    breaks(1_000, "owes", |random| one_crash_leaves_no_debt(|waited, _| waited, random));
+    breaks(1_000, "owes", |random| one_crash_leaves_no_debt(|_, undone| undone, random));
 }
 
 #[test]

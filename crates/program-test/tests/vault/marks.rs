@@ -140,3 +140,19 @@ fn an_advance_counts_for_no_more_than_its_shares_are_worth() {
     world.run(world.alice, Command::Collect);
     assert!((world.worth(world.bob) - shown).abs() <= 1, "{shown}");
 }
+
+/// A known issue: no holdback bounds a short.
+#[test]
+fn known_stayer_bears_a_leavers_short_that_more_than_doubles() {
+    let stayer = |leaves: bool| {
+        let (mut world, alices, _) = two_holders(-25);
+        set_status(&mut world, MarketStatus::Halted);
+        if leaves {
+            world.redeem(world.alice, alices / 2);
+        }
+        world.venue.set_mark(world.market, Ticks(2_900));
+        set_status(&mut world, MarketStatus::Open);
+        world.worth(world.bob)
+    };
+    assert_eq!((stayer(false), stayer(true)), (5_250, 4_637));
+}
