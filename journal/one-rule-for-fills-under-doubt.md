@@ -22,7 +22,7 @@ It holds for each fill, and so for any run of them. The age of orders, the 1% fo
 | Stop the taker | Anyone with dust in each market could close a book during every jump |
 | Pass over it, without a limit | A mistyped price would send market orders deep into other books |
 
-It is passed over, and the taker goes on within 1% of the mark. Once the mark is stale or halted the doubt may last, and the order is removed when it is met.
+It is passed over, and the taker goes on within 1% of the mark, or [to its limit if it is a failing pool](bugs/mistyped-price-took-a-liquidations-rest.md). Once the mark is stale or halted the doubt may last, and the order is removed when it is met.
 
 ## What else lost
 

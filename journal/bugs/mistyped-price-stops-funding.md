@@ -12,4 +12,4 @@ It came with the fix for [void orders](void-orders-held-funding-at-zero.md).
 
 **Test.** `a_mistyped_price_elsewhere_changes_no_funding_rate`.
 
-**Cost.** An account with a position in a jumping market can keep another market from being sampled until that jump ends or its mark is stale.
+**Cost.** An account with a position in a jumping market can keep another market from being sampled until that jump ends or its mark is stale. That is [a known issue](waiting-lot-stops-funding-samples.md).

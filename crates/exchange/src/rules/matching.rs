@@ -83,7 +83,7 @@ impl Engine {
     fn next_to_meet(&mut self, taker: &Taker, passed: Option<Slot>) -> Option<Slot> {
         let Taker { market, side, limit, order, .. } = *taker;
         let next = self.next_alive(market, side, limit, passed);
-        if passed.is_some() && self.is_trusted(market) {
+        if passed.is_some() && self.is_trusted(market) && !self.faces_takeover(taker) {
             // A price that is mistyped in another market must not send it deep into this book.
             return next
                 .filter(|&it| self.market_row(market).is_near(side, self.books.get(it).price));
@@ -92,6 +92,14 @@ impl Engine {
             let rests = passed.is_none() && order.is_some_and(|it| !it.tif.is_immediate());
             self.books.facing(market, side, limit).filter(|_| rests)
         })
+    }
+
+    /// Whether the waterfall closes a failing pool. The fund takes what is left at the taker's
+    /// limit, so any order within that is better than stopping.
+    #[cold]
+    fn faces_takeover(&self, taker: &Taker) -> bool {
+        let owner = self.stakes.key(taker.stake).0;
+        taker.order.is_none() && self.action.is_none() && !self.is_fund(owner)
     }
 
     /// How much of an order its position lets it trade.

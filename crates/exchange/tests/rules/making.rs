@@ -328,6 +328,23 @@ fn a_mistyped_price_elsewhere_changes_no_funding_rate() {
     }
 }
 
+/// A known issue. The deep bid alone gives 2,500 throughout.
+#[test]
+fn known_waiting_lot_stops_funding_samples() {
+    let mut desk = sampled(&[20_000, RICH]);
+    desk.script("2 sell 500@100 m1\n 1 buy 500@100 m1\n 1 buy 1@103\n 2 buy 1000@102");
+    let (funding_interval, price_age_max) = (Millis(1_000), Limits::default().price_age_max);
+    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk.script("mark 1 100");
+    assert_eq!(next_rate(&mut desk), 2_500);
+    desk.script("mark 1 10");
+    let rates = [(); 6].map(|()| {
+        desk.script("mark 0 100");
+        next_rate(&mut desk)
+    });
+    assert_eq!(rates, [0, 0, 0, 0, 2_500, 2_500], "it ends when the other mark is stale");
+}
+
 #[test]
 fn nor_does_any_number_of_exits() {
     let mut desk = sampled(&[RICH; 211]);

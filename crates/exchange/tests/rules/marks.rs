@@ -158,6 +158,50 @@ fn nor_does_it_take_one_that_is_far_through_the_mark() {
     }
 }
 
+/// Account 1 is short in both markets, and has an exit in the second, where account 2 bids too.
+/// There account 3 is long, and fails at 9,600 with 190,000. Its cushion ends at 9,410.
+fn exit_ahead_of_a_bid(exit: u32, bid: u32) -> Desk {
+    let mut desk = Desk::guarded(Rules::NEWEST, &[10_000; 2], &[10_000_000, RICH, 590_000]);
+    desk.admin(Admin::FundInsurance(Atoms(1_000_000)));
+    desk.script(&format!(
+        "2 buy 2000@10000\n 1 sell 2000@10000\n 3 buy 1000@10000 m1\n 1 sell 1000@10000 m1
+         1 buy 1000@{exit} m1 reduce\n 2 buy 1000@{bid} m1"
+    ));
+    desk
+}
+
+/// What the long keeps if it fails while the other market has this price.
+fn kept_by_the_long(exit: u32, bid: u32, price: u32) -> i128 {
+    let mut desk = exit_ahead_of_a_bid(exit, bid);
+    desk.script(&format!("mark 0 {price}\n mark 1 9600\n mark 0 10000\n close"));
+    desk.account(3).equity.0
+}
+
+#[test]
+fn a_mistyped_price_elsewhere_keeps_no_failing_pool_from_a_bid_that_can_trade() {
+    for exit in [9_650, 9_750] {
+        let kept = [9_504, 9_495, 9_411].map(|bid| kept_by_the_long(exit, bid, 100_000));
+        assert_eq!(kept, [94_000, 85_000, 1_000], "an exit at {exit}");
+    }
+}
+
+/// A known issue. The long should keep as much as without the mistyped price.
+#[test]
+fn known_liquidation_passes_a_waiting_bid() {
+    let kept = [10_000, 100_000].map(|price| kept_by_the_long(9_750, 9_495, price));
+    assert_eq!(kept, [340_000, 85_000]);
+}
+
+#[test]
+fn an_order_that_waits_for_a_jump_delays_no_takeover() {
+    let mut desk = exit_ahead_of_a_bid(9_750, 9_300);
+    desk.script(
+        "mark 0 100000\n mark 1 9600\n 2 replace 1000@9504 m1 #0\n close
+         2 cancel #0\n mark 1 9200",
+    );
+    assert_eq!(desk.exchange.venue().insurance.0, 1_094_000);
+}
+
 #[test]
 fn money_that_is_in_doubt_cannot_leave_through_resting_orders() {
     let mut desk = Desk::guarded(Rules::NEWEST, &[1_000, 1_000], &[100_000, RICH]);

@@ -109,6 +109,7 @@ impl Exchange {
         let mark = self.market(market).mark;
         let near = move |side, price| is_near(mark, side, price);
         self.is_liquidating = client_id.is_none();
+        let is_failing = self.is_liquidating && !self.in_action && Some(who) != self.fund.account;
         sweep.stopped = loop {
             let taker = match client_id.map(|id| self.find(who, &OrderRef::Id(id))) {
                 Some(Some(live)) => Party::with_order(live, FillKind::Taker),
@@ -121,7 +122,7 @@ impl Exchange {
                 break Some(RemoveReason::ReduceOnly);
             }
             let rests = taker.order.is_some_and(|live| !orders::is_immediate(&live.order));
-            let is_held_near = !passed.is_empty() && self.is_trusted(market);
+            let is_held_near = !passed.is_empty() && self.is_trusted(market) && !is_failing;
             let mut reached = (self.within(market, side, limit))
                 .take_while(move |it| !is_held_near || near(side, it.order.price));
             let alive = reached.find(|it| !it.is_passed_over() && !passed.contains(&it.id));
