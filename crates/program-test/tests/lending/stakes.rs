@@ -193,6 +193,8 @@ fn no_supplier_or_borrower_moves_money_between_suppliers_or_stops_a_sound_line()
             if plot.idle_cash_is_gone() {
                 // Only a leaver who was paid can have emptied it, and the next atom is lent again.
                 assert!(moved > 0 || emptied.contains(&seed), "seed {seed}, step {step}");
+                let cash = plot.world.venue.account(plot.world.pool).collateral;
+                assert_eq!(cash, Atoms::ZERO, "seed {seed}, step {step}");
                 emptied.push(seed);
                 assert_eq!(plot.repay(sound, 1), 1);
             }
