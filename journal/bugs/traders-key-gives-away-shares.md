@@ -13,7 +13,11 @@ grant to spend lost, as every owner's pledge would have to offer money that it d
 lost, as deployed programs know its layout. Refusing traders all calls lost, as managing a vault is what such keys are
 for.
 
-**Test.** `a_key_that_may_only_trade_can_manage_a_vault_but_dispose_of_no_holding`,
+Reading every command of both programs again showed that the lender's `Claim` did not ask. It pays only the account itself, but it
+sells that account's stakes to the pool, and so changes a holding. It now asks. The other commands that do not ask need a grant to spend, only read, may be sent by anyone, or are a manager's trading.
+
+**Test.** `a_key_that_may_only_trade_cannot_cash_a_stake`,
+`a_key_that_may_only_trade_can_manage_a_vault_but_dispose_of_no_holding`,
 `a_key_that_may_only_trade_can_neither_borrow_nor_give_up_a_supply`,
 `a_replica_that_loads_a_traders_queued_call_still_knows_whose_key_sent_it`.
 

@@ -49,6 +49,7 @@ impl Lender<'_> {
     }
 
     pub fn claim(&self) -> Outcome {
+        require_owner();
         let has_stakes = !Holding::collect(self.context.sender).0.stakes.is_empty();
         let pool = if has_stakes { self.value() } else { Valuation::default() };
         let outcome = self.pay_out(pool, 0, 0);

@@ -170,10 +170,27 @@ fn a_key_that_may_only_trade_can_neither_borrow_nor_give_up_a_supply() {
         (world.alice, Command::Release),
         (world.supplier, Command::Withdraw { shares }),
         (world.supplier, Command::Abandon { shares, min_amount: 1 }),
+        (world.supplier, Command::WithdrawAtLeast { shares: 0, min_amount: 1 }),
     ] {
         let mut call = kestrel_examples::lender::call(world.pool, command, Default::default());
         call.grant.spend = Atoms::ZERO;
         let outcome = world.venue.run_as_trader(sender, call).outcome;
         assert_eq!(outcome, Err(Revert::Aborted("this takes an owner's key".into())));
     }
+}
+
+#[test]
+fn a_key_that_may_only_trade_cannot_cash_a_stake() {
+    let mut world = World::new();
+    world.open_pool(None, &[world.alice]);
+    let leaver = world.new_supplier(1_000_000);
+    world.run(world.alice, Command::Borrow { amount: 500_000 });
+    world.venue.send(world.alice, Op::SetViewer { viewer: world.pool, sees: false });
+    world.withdraw_all(leaver);
+    world.run(world.alice, Command::Repay);
+    let mut call = kestrel_examples::lender::call(world.pool, Command::Claim, Default::default());
+    call.grant.spend = Atoms::ZERO;
+    let outcome = world.venue.run_as_trader(leaver, call).outcome;
+    assert_eq!(outcome, Err(Revert::Aborted("this takes an owner's key".into())));
+    assert_about(world.run(leaver, Command::Claim).amount, 250_000);
 }
