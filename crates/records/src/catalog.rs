@@ -134,6 +134,8 @@ pub struct Records {
     pub(crate) nowhere: RwLock<Blocks>,
     /// Why files cannot be moved to the cheaper store.
     pub(crate) cold_failure: Mutex<Option<String>>,
+    /// When the step of moving began that is under way.
+    pub(crate) moving_since: Mutex<Option<Duration>>,
     /// Whether the catalog may no longer be what the stores have.
     pub(crate) must_list: AtomicBool,
     /// Without one, a read starts no thread and takes as long as it needs.
@@ -146,7 +148,7 @@ impl Records {
     /// Reaches nothing yet.
     pub fn new(store: Store, lineage: Lineage) -> Self {
         let (catalog, lost, excused, stopwatch, times) = Default::default();
-        let (nowhere, cold_failure, must_list) = Default::default();
+        let (nowhere, cold_failure, moving_since, must_list) = Default::default();
         Self {
             store,
             lineage,
@@ -155,6 +157,7 @@ impl Records {
             excused,
             nowhere,
             cold_failure,
+            moving_since,
             must_list,
             stopwatch,
             register: None,
@@ -273,17 +276,26 @@ impl Records {
 
     /// Sets aside a file of another run, with the index that may have been made of it.
     pub(crate) fn disown(&self, part: Part) -> Result<()> {
-        let (name, volume) = (part.name(), Span::of(part.first).volume());
+        let name = part.name();
         tracing::error!(name, "setting aside a file of the records that is of another run");
-        self.store.remove_everywhere(&volume.index_name(&self.lineage))?;
+        self.drop_index(part)?;
         let aside = self.store.disown(&name)?;
         self.change(|catalog, lineage| {
             catalog.remove(part, lineage);
-            catalog.indexed.remove(&volume);
-            catalog.own_indexes.remove(&volume);
             catalog.foreign = aside.or(catalog.foreign.take());
         });
         self.times.lock().clear();
+        Ok(())
+    }
+
+    /// Removes the index of a part's volume.
+    pub(crate) fn drop_index(&self, part: Part) -> Result<()> {
+        let volume = Span::of(part.first).volume();
+        self.store.remove_everywhere(&volume.index_name(&self.lineage))?;
+        self.change(|catalog, _| {
+            catalog.indexed.remove(&volume);
+            catalog.own_indexes.remove(&volume);
+        });
         Ok(())
     }
 

@@ -7,9 +7,12 @@ use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume};
 use crate::recorder::OWNER;
 use crate::store::{Store, unless_lost};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_types::{BLOCK_MS, Lineage, Millis};
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+/// A step that has neither ended nor failed for this long counts as a failure.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 /// A cheaper store, behind a replica's own.
 pub struct Cold {
@@ -28,18 +31,31 @@ enum Step {
 impl Records {
     /// Takes one step of moving, and says whether there was one to take. That store may hang, so this
     /// is for another thread than the recorder's.
-    pub fn move_next(&self, is_short_of_room: bool) -> bool {
+    pub fn move_next(&self, is_short_of_room: bool, now: Duration) -> bool {
         let is_listed = self.catalog.read().is_some();
         let Some(cold) = self.store.cold.as_ref().filter(|_| is_listed) else { return false };
+        *self.moving_since.lock() = Some(now);
         let step = cold.check(self).and_then(|()| cold.step(self, is_short_of_room));
-        let why =
-            |error| format!("cannot move its records to {}: {error:#}", cold.store.location());
-        *self.cold_failure.lock() = step.as_ref().err().map(why);
+        *self.moving_since.lock() = None;
+        *self.cold_failure.lock() = step.as_ref().err().map(|error| cold.failure(error));
         step.unwrap_or(false)
+    }
+
+    /// Speaks for a step that hangs.
+    pub(crate) fn watch_moving(&self, now: Duration) {
+        let since = self.moving_since.lock();
+        let is_stuck = since.is_some_and(|since| now > since + STUCK_AFTER);
+        if let Some(cold) = self.store.cold.as_ref().filter(|_| is_stuck) {
+            *self.cold_failure.lock() = Some(cold.failure(&anyhow!("it does not answer")));
+        }
     }
 }
 
 impl Cold {
+    fn failure(&self, error: &anyhow::Error) -> String {
+        format!("cannot move its records to {}: {error:#}", self.store.location())
+    }
+
     /// Fails unless it is still the store that was listed.
     pub(crate) fn check(&self, records: &Records) -> Result<()> {
         // A file would be read back from itself, and then removed.

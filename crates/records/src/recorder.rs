@@ -217,6 +217,7 @@ impl Recorder {
     /// Does a step of each kind of work, and says whether there is more to do at once. An error
     /// means that the store is away, and the next call tries again.
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
+        self.records.watch_moving(now);
         let has_more = self.step(source, now);
         self.due.add(&self.listed());
         self.due.update(source, source.level_from.map(|it| self.first_part_from(it)), now);

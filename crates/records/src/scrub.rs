@@ -98,7 +98,8 @@ impl Upkeep {
         if is_done {
             records.store.create(&name, indexing.into_file()?)?;
         } else if records.store.is_folder() || !records.store.has(&name)? {
-            let Some(part) = records.holder(indexing.next) else { return Ok(true) };
+            let whole = records.holder(indexing.next).filter(|part| !part.is_partial);
+            let Some(part) = whole else { return Ok(true) };
             let added = unless_lost(records.read(&part.name(), |file| indexing.add(part, file)))?;
             indexing.next = part.kept(&records.lineage).map_or(part.end, |kept| kept.end);
             self.indexing = added.map(|()| indexing);
@@ -112,7 +113,8 @@ impl Upkeep {
     }
 }
 
-/// The newest volume that has all its parts and no index.
+/// The newest volume that has all its parts whole, and no index. One made of a partial file would hide
+/// the rows of the file that replaces it.
 fn unindexed(records: &Records) -> Option<Volume> {
     let guard = records.catalog.read();
     let catalog = guard.as_ref()?;
@@ -120,7 +122,8 @@ fn unindexed(records: &Records) -> Option<Volume> {
         let volumes = Span::of(run.start).volume().through(Span::of(before(run.end)).volume());
         volumes.rev().find(|volume| {
             let is_full = run.start <= volume.blocks().start && volume.blocks().end <= run.end;
-            is_full && !catalog.indexed.contains(volume)
+            let has_partial = || catalog.partials().any(|it| volume.blocks().contains(&it.first));
+            is_full && !catalog.indexed.contains(volume) && !has_partial()
         })
     })
 }

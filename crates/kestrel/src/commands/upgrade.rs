@@ -17,7 +17,7 @@ const STATUS_AGE_MAX: Duration = Duration::from_millis(300);
 /// A replica that is further behind cannot stand in for one that is stopped.
 const LAG_MS_MAX: u32 = 1_000;
 /// With one of these a replica is not whole, or is not known to be.
-const GRAVE_ALARMS: [&str; 2] = [RECORDS_SHORT, "records_away"];
+const GRAVE_ALARMS: [&str; 3] = [RECORDS_SHORT, "records_away", "cold_records_away"];
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// The cluster as each gateway sees it, if that gateway answers.

@@ -64,6 +64,8 @@ impl Recorder {
     pub(super) fn undo_hopeless(&self, source: &Source) -> Result<()> {
         let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
         if let Some(part) = partial.filter(|it| source.confirmed.gaps(&it.blocks()).count() == 0) {
+            // An earlier release may have made one of this file.
+            self.records.drop_index(part)?;
             self.records.change(|catalog, lineage| catalog.remove(part, lineage));
             let store = &self.records.store;
             store.set_aside(&part.name())?;

@@ -3,7 +3,7 @@
 use crate::{SECOND_PART, all_of, fast, original, venue::*};
 use kestrel_records::Cold;
 use kestrel_types::*;
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, os::unix::fs::FileExt, path::Path, time::Duration};
 use tempfile::tempdir;
 
 /// A replica that keeps 200 blocks in its own folder.
@@ -61,7 +61,7 @@ fn no_file_leaves_before_the_cheaper_store_has_it_intact() {
     mover.append(late);
     let source = mover.source(&[]);
     (0..9).for_each(|_| _ = mover.recorder.work(&source, <_>::default()));
-    mover.records.move_next(false);
+    mover.records.move_next(false, <_>::default());
     let stock = mover.recorder.stock(&source, <_>::default());
     assert!(stock.cold_failure.is_some() && stock.stored.contains(&fast(600)));
     assert_eq!(parts(own), 5);
@@ -143,4 +143,40 @@ fn a_file_that_cannot_be_read_for_a_while_keeps_its_name_in_the_cheaper_store_an
     run(&mut [&mut aged], 40..60);
     assert_eq!(aged.safe(), whole);
     assert_eq!(aged.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
+}
+
+#[test]
+fn a_cheaper_store_that_hangs_is_away() {
+    let (venue, folders) = (Venue::new(2).run_to(100, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let [own, cold] = folders.each_ref().map(|it| it.path());
+    let mut mover = replica(1, own, cold, &original()).archiving(&venue.blocks);
+    run(&mut [&mut mover], 0..1);
+    // Opening a pipe hangs until it has a writer.
+    let (marker, away) = (cold.join("venue/_lineage.json"), cold.join("away"));
+    std::fs::rename(&marker, &away).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&marker).status().unwrap().success());
+    let records = mover.records.clone();
+    let step = std::thread::spawn(move || records.move_next(false, Duration::from_secs(1)));
+    let mut failure_at = |seconds| {
+        let (source, now) = (mover.source(&[]), Duration::from_secs(seconds));
+        mover.recorder.work(&source, now).unwrap();
+        mover.recorder.stock(&source, now).cold_failure
+    };
+    assert_eq!(failure_at(31), None);
+    let failure = (0..60_000).find_map(|_| {
+        std::thread::sleep(Duration::from_millis(1));
+        failure_at(32)
+    });
+    assert!(failure.unwrap().ends_with("it does not answer"));
+
+    let writer = File::options().read(true).write(true).open(&marker).unwrap();
+    std::fs::rename(&marker, cold.join("pipe")).unwrap();
+    std::fs::rename(away, marker).unwrap();
+    while !step.is_finished() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(writer);
+    mover.records.move_next(false, Duration::from_secs(33));
+    mover.recorder.work(&mover.source(&[]), Duration::from_secs(99)).unwrap();
+    assert_eq!(mover.recorder.stock(&mover.source(&[]), Duration::ZERO).cold_failure, None);
 }

@@ -335,3 +335,20 @@ fn a_file_that_no_voter_has_costs_no_later_page_and_counts_again_once_it_is_back
     run(&mut [&mut replica], 5..7);
     assert_eq!(replica.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
 }
+#[test]
+fn no_index_hides_the_records_of_blocks_that_were_put_back() {
+    let (venue, folder) = (Venue::new(1).run_to(25_700, 60), tempdir().unwrap());
+    let lost: Blocks = [fast(101)..fast(200)].into();
+    let held = venue.blocks.iter().filter(|it| !lost.contains(&it.block));
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(held);
+    replica.archive.set_lost(lost.clone());
+    run(&mut [&mut replica], 0..35);
+    assert_eq!(replica.safe(), [BlockId::FIRST..fast(25_701)].into());
+
+    replica.append(venue.blocks.iter().filter(|it| lost.contains(&it.block)));
+    run(&mut [&mut replica], 35..60);
+    assert!(folder.path().join("venue/history-0/_000000.index").exists());
+    for query in (0..ACCOUNTS).map(all_of) {
+        assert!(replica.read(query.clone(), venue.head()) == (venue.answer(&query), None));
+    }
+}

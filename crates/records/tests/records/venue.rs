@@ -330,7 +330,7 @@ pub fn run(replicas: &mut [&mut Replica], seconds: std::ops::Range<u64>) {
         for at in 0..replicas.len() {
             let source = replicas[at].source(&ids);
             while replicas[at].recorder.work(&source, now).unwrap() {}
-            while replicas[at].records.move_next(replicas[at].is_short_of_room) {}
+            while replicas[at].records.move_next(replicas[at].is_short_of_room, now) {}
             if let Some(news) = replicas[at].recorder.take_news() {
                 let others = replicas.iter_mut().filter(|it| it.id != ids[at]);
                 others.for_each(|it| it.recorder.hear(ids[at], news.clone(), now));

@@ -80,7 +80,8 @@ impl Logic for RecordsReader {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let Some(board) = &self.board else { return Ok(None) };
         let may_move = board.ordering.get().pulse.rules.moves_records();
-        let has_more = may_move && self.records.move_next(board.space.get().records.is_tight);
+        let is_tight = board.space.get().records.is_tight;
+        let has_more = may_move && self.records.move_next(is_tight, world.elapsed());
         Ok(if has_more { AGAIN } else { Some(world.elapsed() + MOVE_EVERY) })
     }
 }
