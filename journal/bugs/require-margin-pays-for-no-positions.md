@@ -1,14 +1,15 @@
-# `RequireMargin` pays for no positions
+# `RequireMargin` paid for no positions
 
-Open. No fix has been built.
+**Found by** the `large_accounts` example, which times host calls.
 
-**Found by.** The `large_accounts` example, which times host calls. The [manual](../../docs/programs.md#instructions) has its figures.
+**How it showed.** On accounts that are in 250 halted markets, with nothing to spare, a gas bought 2.7 to 4.9 ns, and not the 2 that it is meant to. No result was wrong.
 
-**How it shows.** On accounts that are in 250 markets, with nothing to spare, a gas buys more than the 2 ns that it is meant to. No result is wrong.
+**Cause.** The check adds up an account's positions once after each change of a mark, and its price was fixed at about 1,200.
 
-**Cause.** The check adds up an account's positions once after each change of a mark, and its price is fixed. So a call needs thousands of such accounts to spend its late gas in this way.
-The window is measured in time, and only the call that has begun overruns it.
+**Fix.** Under rules 4 it pays 50 more for every six markets that the boundary lists. With 250 that makes about 3,250, for the 5,900 ns at worst.
 
-**Why it stays.** A planner goes past this action because it knows the gas. A price for each position is known only at settling, so plans would fail, and calls with tight limits of late gas would revert.
+A price for each position lost. It is known only at settling, so plans would fail, and a lender's gas would tell of its borrowers' positions.
 
-**Test.** `known_require_margin_pays_for_no_positions`, which asserts that the gas does not grow.
+**Test.** `require_margin_pays_for_the_listed_markets_under_rules_4`.
+
+**Cost.** Small accounts pay it too: 2,050 of late gas with 250 markets.

@@ -146,7 +146,7 @@ impl<'a> Host<'a> {
                             if self.is_late(run.program(), &asked) {
                                 run.mark_late();
                             }
-                            self.walk_and_answer(run.program(), asked)
+                            self.walk_and_answer(&run, asked)
                         }
                     };
                     step = run.resume(reply);
@@ -222,12 +222,19 @@ impl<'a> Host<'a> {
         }
     }
 
-    fn walk_and_answer(&mut self, id: AccountId, asked: HostCall) -> Reply {
-        let walked = match asked {
-            HostCall::Liquidate { account, .. } => Some(account),
-            _ => asked.walks(id),
+    fn walk_and_answer(&mut self, run: &Run, asked: HostCall) -> Reply {
+        let (id, exchange) = (run.program(), &self.now.exchange);
+        let is_private = |who| exchange.check_account(who).is_ok() && !self.now.is_open(who, []);
+        let stakes = match asked {
+            HostCall::Liquidate { account, .. } => exchange.stake_count(account),
+            HostCall::RequireMargin { .. } => self.boundary.exchange.market_ids().len() / 6,
+            HostCall::Appraise { account, .. }
+                if account != run.sender() && is_private(account) =>
+            {
+                exchange.market_ids().len()
+            }
+            _ => asked.walks(id).map_or(0, |who| exchange.stake_count(who)),
         };
-        let stakes = walked.map_or(0, |who| self.now.exchange.stake_count(who));
         self.answer(id, asked).after_walking(stakes)
     }
 

@@ -74,6 +74,7 @@ impl<'a> Host<'a> {
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(program, to, amount)),
             HostCall::RequireMargin { account, free } => {
                 Reply::Acted(self.exchange.require_free_margin(account, free))
+                    .after_walking(self.snapshot.margin_stakes)
             }
             HostCall::CurrentAccount(account) => match self.exchange.account(account).ok() {
                 Some(info) if !self.exchange.can_value(&info) => UNPRICED,

@@ -22,6 +22,8 @@ pub(crate) struct Snapshot {
     pub time: Millis,
     /// How many accounts it has.
     pub accounts: u32,
+    /// What a check of margin pays for.
+    pub margin_stakes: usize,
     /// What its calls run under, whenever they were queued.
     pub rules: Rules,
     pub programs: Arc<RwLock<Programs>>,

@@ -148,11 +148,17 @@ impl Host<'_> {
                 self.snapshot.is_stranger(run, it) && !self.snapshot.was_open(it, program)
             });
             let stakes = target.map_or(0, |account| self.exchange.stake_count(account));
+            // Anyone may call a viewer's program, and is told the gas.
+            let hides_stakes = matches!(call, HostCall::Appraise { account, .. }
+                if self.snapshot.rules.prices_listed_markets()
+                    && self.snapshot.is_stranger(run, account)
+                    && self.is_hidden_from(account, None));
             let Response { reply, late } = self.answer(program, call, work_left)?;
-            return Some(Response {
-                reply: reply.after_walking(stakes),
-                late: late || is_newly_open,
-            });
+            let reply = match hides_stakes {
+                true => reply.as_if_walking(self.exchange.market_count()),
+                false => reply.after_walking(stakes),
+            };
+            return Some(Response { reply, late: late || is_newly_open });
         };
         run.charge_for_closed_account(self.exchange.market_count());
         if target.is_none() {
@@ -222,11 +228,15 @@ impl Host<'_> {
         self.snapshot.is_stranger(run, account) && self.is_closed_to(account, run.program())
     }
 
-    /// Beyond [`Snapshot::is_open`], it knows this block's new programs, and who does not exist.
     pub fn is_closed_to(&self, account: AccountId, program: AccountId) -> bool {
+        self.is_hidden_from(account, Some(program))
+    }
+
+    /// Beyond [`Snapshot::is_open`], it knows this block's new programs, and who does not exist.
+    fn is_hidden_from(&self, account: AccountId, viewer: Option<AccountId>) -> bool {
         let first_new = self.block.deployed.first().map(|it| it.program.0);
         account.0 < first_new.unwrap_or(self.exchange.account_count())
-            && !self.snapshot.is_open(account, Some(program))
+            && !self.snapshot.is_open(account, viewer)
     }
 }
 

@@ -157,6 +157,11 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// `RequireMargin` pays for the listed markets, and so does a viewer's `Appraise`.
+    pub fn prices_listed_markets(self) -> bool {
+        self >= Self(4)
+    }
+
     /// No change of viewers or accounts after its boundary gives a call long computing that could not be planned.
     /// Before, a read of another's account went only by the moment of settling.
     pub fn plans_reads_of_strangers(self) -> bool {

@@ -49,6 +49,8 @@ pub const ORDER: u64 = 400;
 pub const WORK: u64 = 700;
 /// The stakes that a cancel-all searches for one unit of [`WORK`].
 const STAKES_PER_WORK: usize = 64;
+/// The listed markets for which a check of margin pays one [`POSITION`].
+const MARKETS_PER_MARGIN_STAKE: usize = 6;
 
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
@@ -97,6 +99,12 @@ pub(crate) fn reply(reply: &Reply, rules: Rules) -> Gas {
 /// How many of an account's stakes a liquidator pays for, up to rules 3.
 pub fn private_stakes(stakes: usize) -> usize {
     stakes - stakes % 64
+}
+
+/// How many stakes a check of margin pays for. It goes by the listed markets, so that a plan knows the
+/// price and it tells nothing of the account.
+pub fn margin_stakes(markets: usize, rules: Rules) -> usize {
+    if rules.prices_listed_markets() { markets / MARKETS_PER_MARGIN_STAKE } else { 0 }
 }
 
 /// The work of an operation beyond the orders that it meets, for an account with so many stakes.

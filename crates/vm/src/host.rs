@@ -167,6 +167,14 @@ impl Reply {
         }
     }
 
+    /// Charges for so many stakes, in place of any that were walked.
+    pub fn as_if_walking(self, stakes: usize) -> Self {
+        match self {
+            Self::Walked(reply, _) => reply.after_walking(stakes),
+            reply => reply.after_walking(stakes),
+        }
+    }
+
     pub(crate) fn positions(&self) -> usize {
         match self {
             Self::Account(Some(account)) => account.positions.len(),

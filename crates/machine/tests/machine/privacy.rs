@@ -249,23 +249,29 @@ fn in_market(market: MarketId, mut op: Op) -> Op {
     op
 }
 
-/// A known issue. It may add up every position, so its gas should grow with them, as an appraisal's does.
+/// It may add up every position, so its gas grows with the markets that an account can be in.
 #[test]
-fn known_require_margin_pays_for_no_positions() {
-    let (mut venue, program) = with_probe(Rules::NEWEST);
-    let gas = |venue: &mut Venue| {
-        for look in [probe::require_margin(BOB, Atoms(1)), probe::appraise(BOB, false)] {
-            venue.queue_script(BOB, program, &[look]);
+fn require_margin_pays_for_the_listed_markets_under_rules_4() {
+    for (rules, more) in [(Rules(3), 0), (Rules::NEWEST, 7 * 50)] {
+        let (mut venue, program) = with_probe(rules);
+        let gas = |venue: &mut Venue| {
+            for look in [probe::require_margin(BOB, Atoms(1)), probe::appraise(BOB, false)] {
+                venue.queue_script(BOB, program, &[look]);
+            }
+            Vec::from_iter(venue.settle().iter().map(|it| it.gas.0))
+        };
+        let before = gas(&mut venue);
+        for number in 1..=42 {
+            let market = list(&mut venue, number);
+            venue.send(ALICE, [in_market(market, limit(1, Side::Sell, MARK, 1))]);
+            venue.send(BOB, [in_market(market, immediate(Side::Buy, MARK, 1))]);
         }
-        Vec::from_iter(venue.settle().iter().map(|it| it.gas.0))
-    };
-    let before = gas(&mut venue);
-    for number in 1..=40 {
-        let market = list(&mut venue, number);
-        venue.send(ALICE, [in_market(market, limit(1, Side::Sell, MARK, 1))]);
-        venue.send(BOB, [in_market(market, immediate(Side::Buy, MARK, 1))]);
+        venue.settle();
+        assert_eq!(gas(&mut venue), [before[0] + more, before[1] + 42 * 50]);
+        venue.queue_script(BOB, program, &[probe::require_margin(BOB, Atoms(1))]);
+        venue.seal_all();
+        assert_eq!(venue.seal_all()[0].gas.0, before[0] + more, "without a plan");
     }
-    assert_eq!(gas(&mut venue), [before[0], before[1] + 40 * 50]);
 }
 
 /// Everything that Carol can learn of Bob from queries, and from receipts of calls and dry runs.

@@ -130,3 +130,24 @@ fn anyone_reads_the_terms_and_lists_exactly_the_loans_that_can_be_enforced() {
     let terms: lender::Terms = output(&world.try_run(world.maker, Command::Terms));
     assert_eq!(terms.credit, lender::Credit::Accounts(vec![dead.0, live.0]));
 }
+
+#[test]
+fn gas_does_not_tell_in_how_many_markets_a_credit_borrower_is() {
+    let [few, many] = [1, 9].map(|held| {
+        let mut world = World::new();
+        let (alice, maker) = (world.alice, world.maker);
+        world.open_pool(None, &[alice]);
+        world.run(alice, Command::Borrow { amount: 500_000 });
+        // The same nine lots and a bid, together or apart.
+        let markets = [(); 10].map(|()| world.venue.list_market(Ticks(1_000)));
+        for lot in 0..9 {
+            world.venue.place(maker, markets[lot % held], Side::Sell, 1, 1_000);
+            world.venue.place(alice, markets[lot % held], Side::Buy, 1, 1_000);
+        }
+        world.venue.place(alice, markets[9 * usize::from(held > 1)], Side::Buy, 1, 1_000);
+        world.drain(alice, 499_000);
+        let it = world.try_run(maker, Command::Enforceable { from: 0 });
+        (it.gas, it.late_gas, it.outcome.unwrap())
+    });
+    assert_eq!(few, many);
+}

@@ -69,6 +69,7 @@ impl SlowLane {
             programs: Arc::default(),
             memory: Arc::default(),
             accounts: 1,
+            margin_stakes: 0,
             viewers: Arc::default(),
             paused: Arc::default(),
             storage: Storage::default(),
@@ -292,6 +293,8 @@ impl SlowLane {
         self.plan.close();
         (self.snapshot.boundary, self.snapshot.time) = (boundary, exchange.program_time());
         self.snapshot.accounts = exchange.account_count();
+        self.snapshot.margin_stakes =
+            kestrel_vm::gas::margin_stakes(exchange.market_count(), self.row.rules);
         self.snapshot.paused = self.stays.paused.clone();
         self.snapshot.rules = self.row.rules;
         let mut calls = self.queue.first(BLOCK_CALLS_MAX);

@@ -182,7 +182,9 @@ impl Ahead<'_> {
             }
             HostCall::Pay { to, amount } => self.act(Stop::Pay { program, to, amount }, meter)?,
             HostCall::RequireMargin { account, free } => {
-                self.act(Stop::RequireMargin { account, free }, meter)?
+                let (stop, Response { reply, .. }) =
+                    self.act(Stop::RequireMargin { account, free }, meter)?;
+                (stop, reply.after_walking(snapshot.margin_stakes).into())
             }
             HostCall::Add { ref key, ref amounts, prunes } => {
                 let key = StorageKey::new(program, key);
