@@ -1,6 +1,6 @@
 # Going home to a slow gateway pulled a healthy client's quotes
 
-It came with the fix for [leased clients that never went home](leased-clients-never-went-home.md).
+Fixed for a gateway whose reads are slow, and [open](#still-open) for one whose link to the leader alone is. It came with the fix for [leased clients that never went home](leased-clients-never-went-home.md).
 
 **Found by** an independent test of that change, three times of three.
 
@@ -17,3 +17,16 @@ Renewing on the old connection during the move lost: one session would send on t
 **Tests.** `a_client_with_a_lease_stays_away_until_its_home_can_log_it_on`, `the_time_is_that_of_the_welcome_and_not_of_what_was_missed`.
 
 **Cost.** A logon every 4 s while such a client is away. A scout takes 100 to 200 ms and its round trips, so a client with a lease of under a second can take several tries, or stay away if it is far off.
+
+## Still open
+
+A second independent test delayed only what the home gateway sends to the leader, by 2.2 s with a lease of 2 s. The quote was pulled, four times of four.
+A logon is a read, which any majority serves, so the scout was quick. A renewal needs the leader. Past 3 s the gateway redials, so a lease of 5 s outlasts it.
+
+It fails safe, and no fix was built. None that was thought of is small:
+
+- A scout that sends a request needs a session of its own, and would write to the log every 4 s for each client that is away.
+- A gateway that says it does not serve while its leader is slow would send off all its clients whenever the leader is overloaded.
+- Staying away with any lease under 5 s, which includes the default, would bring back the bug that going home mends.
+
+`lease_ends_at_a_home_far_from_the_leader` in `tests/known` shows it.
