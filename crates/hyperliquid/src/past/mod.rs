@@ -55,6 +55,8 @@ impl Past<'_> {
     /// Oldest first.
     pub async fn events(self, wanted: Activity) -> Result<Happenings> {
         match self.archived(wanted).await.map(|it| it.1) {
+            // The records have none, and their empty page would pass for whole.
+            archived if wanted.topic == Topic::Endings => archived,
             Err(error) if error.of_query() == Some(&QueryError::TooOld) => {
                 self.recorded(wanted).await
             }

@@ -13,6 +13,8 @@ pub struct OrderList {
     pub stories: Vec<OrderStory>,
     /// The block of the list. Only in one of several pages can a live order be as of an earlier one.
     pub head: BlockHead,
+    /// The block of the page on which each live order was last read.
+    read_at: HashMap<ClientOrderId, BlockId>,
     /// If a full page of endings has left older ones out, the time from which it has them all.
     pub cut: Option<Millis>,
     turn: Option<OwnedSemaphorePermit>,
@@ -22,6 +24,20 @@ impl OrderList {
     /// It keeps its turn until the last is taken.
     pub fn newest_first(self) -> impl Iterator<Item = OrderStory> {
         holding(self.turn, self.stories.into_iter().rev())
+    }
+
+    fn add_page(&mut self, block: BlockId, page: Vec<Option<OrderStory>>) {
+        self.read_at.extend(page.iter().flatten().map(|it| (it.id, block)));
+        self.stories.extend(page.into_iter().flatten());
+    }
+
+    /// An order of an early page may have ended before the last. An ending from before its page is
+    /// that of an earlier order with its id.
+    fn drop_ended(&mut self, ended: &[OrderStory]) {
+        let accepted = ended.iter().filter(|it| !it.fate.is_refusal());
+        let endings: HashMap<_, _> = accepted.map(|it| (it.id, block_of(it))).collect();
+        let read_at = std::mem::take(&mut self.read_at);
+        self.stories.retain(|it| endings.get(&it.id).is_none_or(|at| *at <= Some(read_at[&it.id])));
     }
 }
 
@@ -60,7 +76,7 @@ impl Past<'_> {
                     ask!(self.venue, Query::Account(self.account), Reply::Account(it) => it)?;
                 list.stories.reserve_exact(account.open_orders as usize + PAGE_ROWS);
             }
-            list.stories.extend(page.orders.into_iter().flatten());
+            list.add_page(head.id, page.orders);
         }
         // One that was replaced between two pages is in both.
         let mut seen = HashSet::new();
@@ -74,10 +90,7 @@ impl Past<'_> {
     pub async fn all_orders(self) -> Result<Partial<OrderList>> {
         let Partial { value: mut list, since: sizes_since } = self.open_orders().await?;
         let Partial { value: (mut ended, cut), since } = self.ended_by(list.head).await?;
-        // An order of an early page may have ended before the last.
-        let accepted = ended.iter().filter(|it| !it.fate.is_refusal());
-        let endings: HashMap<_, _> = accepted.map(|it| (it.id, block_of(it))).collect();
-        list.stories.retain(|it| endings.get(&it.id).is_none_or(|at| *at <= block_of(it)));
+        list.drop_ended(&ended);
         // Clients cannot read a list in which one order has no side or price.
         ended.retain(|it| it.terms.is_some());
         list.stories.splice(..0, ended);
@@ -147,5 +160,34 @@ impl Past<'_> {
             stories.since = None;
         }
         Ok((head, stories))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn block(number: u64) -> BlockId {
+        BlockId { number: BlockNumber(number), lane: Lane::Fast }
+    }
+
+    fn story(id: u64, fate: OrderFate, changed: Option<u64>) -> OrderStory {
+        let (id, market, lots) = (ClientOrderId(id), MarketId(0), Lots(1));
+        let changed = changed.map(|number| (block(number), Millis(number)));
+        OrderStory { id, market, fate, lots, terms: None, stated: None, changed }
+    }
+
+    #[test]
+    fn only_an_ending_after_its_page_takes_a_live_order_off_the_list() {
+        // An archive that has dropped an order's events does not know when it last changed.
+        for changed in [None, Some(5)] {
+            let page = |ids: [u64; 3]| ids.map(|id| Some(story(id, OrderFate::Open, changed)));
+            let mut list = OrderList::default();
+            list.add_page(block(10), page([1, 2, 3]).into());
+            list.add_page(block(20), page([4, 5, 6]).into());
+            let ended = [(1, 4), (4, 4), (2, 5), (3, 11)];
+            list.drop_ended(&ended.map(|(id, at)| story(id, OrderFate::Cancelled, Some(at))));
+            assert_eq!(Vec::from_iter(list.stories.iter().map(|it| it.id.0)), [1, 2, 4, 5, 6]);
+        }
     }
 }

@@ -24,8 +24,17 @@ pub fn traded(events: &[Happening], combine: bool) -> Vec<Traded> {
     let (mut all, mut places) = (Vec::new(), HashMap::new());
     for Happening { head, event, .. } in events {
         let Event::Filled(fill) = event else { continue };
-        let group = (head.id, fill.market, fill.client_id, fill.side, fill.kind as u8);
-        let at = if combine { *places.entry(group).or_insert(all.len()) } else { all.len() };
+        let mut at = all.len();
+        if combine {
+            // An id can recur. Before rules 4 only its size ties a fill to its order.
+            let goes_by_size = fill.client_id.is_some() && fill.order_id.is_none();
+            let group = |open: Lots| {
+                let order = (fill.client_id, fill.order_id, goes_by_size.then_some(open));
+                (head.id, fill.market, order, fill.side, fill.kind as u8)
+            };
+            at = places.remove(&group(fill.lots + fill.lots_left)).unwrap_or(at);
+            places.insert(group(fill.lots_left), at);
+        }
         if at == all.len() {
             let (lots, lot_ticks, fee, realised) = Default::default();
             all.push(Traded {
@@ -168,4 +177,35 @@ async fn delta(venue: &Venue, amount: Atoms, reason: TransferReason) -> Result<V
         }
         TransferReason::Gas => json!({"type": "kestrelGas", "usdc": usdc}),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fills_from_before_rules_4_are_combined_only_if_their_sizes_fit_one_order() {
+        let happening = |(lots, left)| {
+            let (order_id, tag, fee, realised, position) = Default::default();
+            let fill = Fill {
+                client_id: Some(ClientOrderId(5)),
+                order_id,
+                tag,
+                market: MarketId(0),
+                trade: TradeSeq(1),
+                side: Side::Buy,
+                price: Ticks(9),
+                lots: Lots(lots),
+                lots_left: Lots(left),
+                kind: FillKind::Taker,
+                fee,
+                realised,
+                position,
+            };
+            let event = Event::Filled(fill.into());
+            Happening { head: BlockHead::default(), update: UpdateSeq(1), place: 0, event }
+        };
+        let events = [(1, 2), (2, 0), (4, 6), (5, 1), (7, 0)].map(happening);
+        assert_eq!(Vec::from_iter(traded(&events, true).iter().map(|it| it.lots)), [3, 9, 7]);
+    }
 }

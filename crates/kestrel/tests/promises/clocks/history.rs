@@ -1,6 +1,7 @@
 //! An account's history goes by blocks, in the archive and in the records.
 
 use crate::{records::make_noise, user::*, venue::*};
+use futures_util::{SinkExt, StreamExt};
 use kestrel_check::Record;
 use kestrel_examples::probe;
 use kestrel_hyperliquid::Wallet;
@@ -8,6 +9,7 @@ use kestrel_local::Options;
 use kestrel_net::NodeName;
 use kestrel_types::*;
 use serde_json::{Value, json};
+use tokio_tungstenite::{connect_async, tungstenite::Message};
 
 const DAY: i64 = 86_400_000;
 
@@ -221,4 +223,70 @@ async fn an_old_tag_does_not_get_the_end_of_a_later_order_with_its_id() {
     let cloid = format!("0x{:032x}", 77);
     let read = json!({"type": "orderStatus", "user": wallet.address(), "oid": cloid});
     assert_eq!(info_with(206, &venue, read).await["order"]["status"], "filled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn combined_fills_keep_apart_the_orders_that_share_an_id_and_a_block() {
+    let venue = Venue::open(&[RICH; 2]).await;
+    let [maker, taker] = [0, 1].map(|at| venue.traders[at].clone());
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    let buy = |lots| place(5, Side::Buy, MARK, lots);
+    venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+    maker.run((1..=5).map(|id| place(id, Side::Sell, MARK, 1)).collect()).await;
+    taker.run(vec![Op::AddKey(grant.into()), buy(2), buy(3)]).await;
+    let user = wallet.address();
+    let read = json!({"type": "userFills", "user": user, "aggregateByTime": true});
+    let rows = info(&venue, read).await;
+    let sizes = Vec::from_iter(rows.as_array().unwrap().iter().map(|it| it["sz"].clone()));
+    assert_eq!(sizes, ["0.003", "0.002"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn user_events_that_wait_after_a_step_back_tell_what_was_removed_meanwhile() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel")).allowing_faults();
+    options.replica_args.push("--archive-mib=1".into());
+    let venue = Venue::open_with(&[RICH; 2], options).await;
+    let [maker, noisy] = [0, 1].map(|at| venue.traders[at].clone());
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+    maker.run(vec![Op::AddKey(grant.into()), place(7, Side::Buy, MARK, 1)]).await;
+    age_out_everywhere(&venue, &noisy).await;
+    set_clocks(&venue, -DAY).await;
+
+    let url = format!("ws://{}/ws", venue.cluster.config().gateways[0].http);
+    let (mut to, mut from) = connect_async(url).await.unwrap().0.split();
+    let mut hear = async |word: &str| {
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        loop {
+            let message = tokio::time::timeout_at(deadline, from.next()).await.expect(word);
+            let text = message.unwrap().unwrap().into_text().unwrap();
+            if text.contains(word) {
+                return serde_json::from_str::<Value>(&text).unwrap();
+            }
+        }
+    };
+    let majority = [1, 2, 3].map(|id| NodeName::Replica(NodeId(id)));
+    majority.iter().for_each(|it| venue.cluster.pause_fully(*it).unwrap());
+    let subscription = json!({"type": "userEvents", "user": wallet.address()});
+    let subscribe = json!({"method": "subscribe", "subscription": subscription});
+    to.send(Message::text(subscribe.to_string())).await.unwrap();
+    // A subscription starts in a task of its own, and says nothing while it waits.
+    for _ in 0..10 {
+        to.send(Message::text(r#"{"method":"ping"}"#)).await.unwrap();
+        hear("pong").await;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    venue.cluster.pause_fully(NodeName::Gateway(1)).unwrap();
+    majority.iter().for_each(|it| venue.cluster.resume(*it).unwrap());
+    until("the order to be removed", async || {
+        venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
+        let events = maker.run(vec![place(8, Side::Sell, MARK, 1)]).await;
+        events.iter().any(|it| matches!(it, Event::Removed { .. })).then_some(())
+    })
+    .await;
+    venue.cluster.resume(NodeName::Gateway(1)).unwrap();
+    let told = hear("nonUserCancel").await;
+    assert_eq!(told["data"], json!({"nonUserCancel": [{"coin": "BTC", "oid": 7}]}));
 }
