@@ -40,7 +40,7 @@ impl<'a> Venue<'a> {
     pub fn tell(&self, ledger: &mut Ledger, markets: Vec<MarketInfo>) {
         ledger.set_time(self.client.venue_time(), Instant::now());
         ledger.set_markets(markets);
-        ledger.hear_strangers(Instant::now());
+        ledger.hear_strangers();
     }
 
     /// Tells what an earlier feeder with this key has sent.

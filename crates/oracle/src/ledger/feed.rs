@@ -18,6 +18,8 @@ pub(super) struct Offer {
     pub time: Option<Millis>,
     /// How often the source's prices had changed by then.
     pub changes: u64,
+    /// How often the source may have begun to repeat itself by then.
+    pub resumptions: u64,
     pub expires: Instant,
 }
 
@@ -29,8 +31,8 @@ pub(super) struct Feed {
     is_waiting: bool,
     /// Since when its price has been the same.
     still_since: Option<Instant>,
-    /// Whether the next quote may be a copy of that one.
-    may_repeat: bool,
+    /// Those of the last offer. After one more, the next quote may be a copy.
+    resumptions: u64,
     /// Until the first quote: a wild price that this key sent before the feeder started, and the
     /// latest time that its quote can have had.
     earlier: Option<(Ticks, Millis)>,
@@ -52,9 +54,9 @@ pub(crate) struct MarketHealth {
 
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
-        let (newest, is_waiting, still_since, may_repeat, taken, failure) = Default::default();
+        let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
         let earlier = None;
-        Self { info, symbol, newest, is_waiting, still_since, may_repeat, earlier, taken, failure }
+        Self { info, symbol, newest, is_waiting, still_since, resumptions, earlier, taken, failure }
     }
 
     pub fn spec(&self) -> &MarketSpec {
@@ -76,10 +78,6 @@ impl Feed {
         }
     }
 
-    pub fn expect_repeat(&mut self) {
-        self.may_repeat = true;
-    }
-
     /// Keeps a quote for sending if it is new, and gives the one that it displaces. A mark's age
     /// counts from when it is set, and a second price confirms a jump, so a copy must not pass.
     pub fn offer(
@@ -88,7 +86,8 @@ impl Feed {
         quiet_max: Option<Duration>,
         now: Instant,
     ) -> Result<Option<Skip>, Skip> {
-        let may_repeat = std::mem::take(&mut self.may_repeat);
+        let may_repeat =
+            std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
         if let Some((price, latest)) = self.earlier.take()
             && price == offer.price
             && offer.time.map_or(quiet_max.is_some(), |time| time <= latest)
@@ -125,7 +124,7 @@ impl Feed {
     }
 
     /// The answer for a quote can come after a later one has been dropped.
-    fn note_fate(&mut self, number: u64, failure: Option<String>) {
+    pub fn note_fate(&mut self, number: u64, failure: Option<String>) {
         if self.failure.as_ref().is_none_or(|last| last.0 <= number) {
             self.failure = failure.map(|why| (number, why));
         }

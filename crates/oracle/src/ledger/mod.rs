@@ -15,7 +15,7 @@ use kestrel_types::{BLOCK_MS, KeyId, MarkInfo, MarketId, MarketInfo, MarketStatu
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
-use strangers::{Heard, Strangers};
+use strangers::Strangers;
 use tokio::time::Instant;
 
 /// A price to send now.
@@ -41,12 +41,25 @@ pub(crate) struct Ages {
     pub quiet_max: Option<Duration>,
 }
 
+/// How things stood when a message came. Its quotes are judged by that, however late.
+#[derive(Clone, Copy)]
+struct Arrival {
+    at: Instant,
+    /// As in [`Message`].
+    since: Instant,
+    /// The ledger's counts, with this message.
+    changes: u64,
+    resumptions: u64,
+}
+
 pub(crate) struct Ledger {
     symbols: Symbols,
     ages: Ages,
     changes: changes::Changes,
     /// How many quotes there have been.
     heard: u64,
+    /// How many messages there have been from which on the source may repeat its quotes.
+    resumptions: u64,
     /// The venue's time at some instant.
     clock: (Millis, Instant),
     /// By name, which outlasts a restore where a number may not.
@@ -84,6 +97,7 @@ impl Ledger {
             ages,
             changes,
             heard,
+            resumptions: 0,
             clock,
             feeds,
             markets,
@@ -110,7 +124,16 @@ impl Ledger {
             let Some(symbol) = self.symbols.of(&name) else { continue };
             self.markets.entry(symbol.clone()).or_default().push(name.clone());
             let known = old.remove(&name).filter(|feed| feed.is_of(&info));
-            self.feeds.insert(name, known.unwrap_or_else(|| Feed::new(info, symbol)));
+            let feed = known.unwrap_or_else(|| {
+                let may_lack = self.strangers.may_lack(&symbol);
+                let mut feed = Feed::new(info, symbol);
+                if may_lack {
+                    let why = "its quote may have been dropped among too many of other symbols";
+                    feed.note_fate(0, Some(why.into()));
+                }
+                feed
+            });
+            self.feeds.insert(name, feed);
         }
     }
 
@@ -120,15 +143,9 @@ impl Ledger {
     }
 
     /// After new markets: hears the quotes again that came before their markets were known.
-    pub fn hear_strangers(&mut self, now: Instant) {
-        let is_listed = |quote: &Quote| self.markets.contains_key(&quote.symbol.to_uppercase());
-        for Heard { quotes, since, may_repeat } in self.strangers.take_listed(is_listed) {
-            for quote in quotes.iter().filter(|_| may_repeat) {
-                for name in &self.markets[&quote.symbol.to_uppercase()] {
-                    self.feeds.get_mut(name).expect("each name has a feed").expect_repeat();
-                }
-            }
-            self.take(quotes.into_iter().map(Ok).collect(), since, now);
+    pub fn hear_strangers(&mut self) {
+        for heard in self.strangers.take_listed(|symbol| self.markets.contains_key(symbol)) {
+            self.take(heard.quotes.into_iter().map(Ok).collect(), heard.arrival);
         }
     }
 
@@ -150,25 +167,20 @@ impl Ledger {
 
     /// Takes the quotes of one message, and says whether any is to be sent.
     pub fn hear(&mut self, quotes: Vec<Result<Quote, Skip>>, of: &Message, now: Instant) -> bool {
-        if of.may_repeat {
-            self.feeds.values_mut().for_each(Feed::expect_repeat);
-        }
+        self.resumptions += u64::from(of.may_repeat);
         self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
+        let (changes, resumptions) = (self.changes.count, self.resumptions);
+        let arrival = Arrival { at: now, since: of.since, changes, resumptions };
         let is_stranger = |it: &&Quote| !self.markets.contains_key(&it.symbol.to_uppercase());
-        let strangers = quotes.iter().flatten().filter(is_stranger).cloned().collect();
-        self.strangers.keep(Heard {
-            quotes: strangers,
-            since: of.since,
-            may_repeat: of.may_repeat,
-        });
-        self.take(quotes, of.since, now)
+        self.strangers.keep(quotes.iter().flatten().filter(is_stranger), arrival);
+        self.take(quotes, arrival)
     }
 
-    fn take(&mut self, quotes: Vec<Result<Quote, Skip>>, since: Instant, now: Instant) -> bool {
+    fn take(&mut self, quotes: Vec<Result<Quote, Skip>>, arrival: Arrival) -> bool {
         let mut offers = Vec::new();
         for quote in quotes {
             match quote {
-                Ok(quote) => self.weigh(&quote, since, now, &mut offers),
+                Ok(quote) => self.weigh(&quote, arrival, &mut offers),
                 Err(skip) => self.skip(None, skip),
             }
         }
@@ -184,7 +196,7 @@ impl Ledger {
             let feed = self.feeds.get_mut(&name).expect("it was just weighed");
             let taken = match ambiguous.contains(&(name.clone(), offer.time)) {
                 true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
-                false => feed.offer(offer, self.ages.quiet_max, now),
+                false => feed.offer(offer, self.ages.quiet_max, arrival.at),
             };
             is_usable |= taken.is_ok();
             if let Err(skip) | Ok(Some(skip)) = taken {
@@ -195,25 +207,19 @@ impl Ledger {
     }
 
     /// Adds what a quote offers to each market of its symbol.
-    fn weigh(
-        &mut self,
-        quote: &Quote,
-        since: Instant,
-        now: Instant,
-        to: &mut Vec<(String, Offer)>,
-    ) {
+    fn weigh(&mut self, quote: &Quote, arrival: Arrival, to: &mut Vec<(String, Offer)>) {
         let Some(names) = self.markets.get(&quote.symbol.to_uppercase()).cloned() else {
             let detail = format!("no market has the symbol {}", excerpt(&quote.symbol));
             return self.skip(None, Reason::OtherSymbol.because(detail));
         };
         (self.source_failure, self.heard) = (None, self.heard + 1);
-        let number = self.heard;
+        let (number, Arrival { at, since, changes, resumptions }) = (self.heard, arrival);
         for name in names {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
-                let expires = self.expiry(time, since, now)?;
+                let expires = self.expiry(time, since, at)?;
                 let exact = quote.price.parse().unwrap_or_default();
-                Ok(Offer { number, price, exact, time, changes: self.changes.count, expires })
+                Ok(Offer { number, price, exact, time, changes, resumptions, expires })
             });
             match offer {
                 Ok(offer) => to.push((name, offer)),
@@ -224,8 +230,10 @@ impl Ledger {
 
     /// A quote is as old as its own time says, or else as long as it may have waited to be read.
     fn expiry(&self, time: Option<Millis>, since: Instant, now: Instant) -> Result<Instant, Skip> {
-        let elapsed = now.saturating_duration_since(self.clock.1);
-        let venue_time = self.clock.0 + Millis(elapsed.as_millis() as u64);
+        // The clock may have been read before or after.
+        let ms = |from, to: Instant| to.saturating_duration_since(from).as_millis() as u64;
+        let (Millis(read), read_at) = self.clock;
+        let venue_time = Millis((read + ms(read_at, now)).saturating_sub(ms(now, read_at)));
         let off = |time: Millis| Duration::from_millis(time.0.abs_diff(venue_time.0));
         let (age, reason, what) = match time {
             None => (now - since, Reason::TooOld, "it may have waited to be read for"),

@@ -1,60 +1,94 @@
 //! Quotes of symbols without a market, which may have been listed since the markets were read.
 
+use super::Arrival;
 use crate::quote::Quote;
-use std::collections::VecDeque;
-use tokio::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
 
-/// Past this many, the oldest messages' go.
+/// Past this many, each symbol keeps only its newest, up to an equal share of half as many.
 const QUOTES_MAX: usize = 1 << 17;
+/// How long they are kept. A reading that was under way when they came may be older than they are.
+const READINGS: u64 = 2;
 
-/// Those of one message, which are judged together.
+/// Those of one symbol in one message, which are judged together.
 pub(super) struct Heard {
     pub quotes: Vec<Quote>,
-    /// As in [`crate::source::Message`].
-    pub since: Instant,
-    pub may_repeat: bool,
+    pub arrival: Arrival,
+    /// The last reading of the markets that they wait for.
+    until: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Strangers {
-    /// Oldest first, each with whether the markets have been read since.
-    messages: VecDeque<(Heard, bool)>,
+    /// By symbol in upper case, oldest first.
+    symbols: BTreeMap<String, VecDeque<Heard>>,
     quotes: usize,
+    readings: u64,
+    /// If a symbol has lost even its newest for want of room, the last reading that those waited for.
+    lost_until: u64,
+}
+
+fn count(messages: &VecDeque<Heard>) -> usize {
+    messages.iter().map(|it| it.quotes.len()).sum()
 }
 
 impl Strangers {
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty()
+        self.symbols.is_empty() && self.lost_until <= self.readings
     }
 
-    pub fn keep(&mut self, heard: Heard) {
-        self.push(heard, false);
+    /// Whether this symbol's last quote may have been dropped for want of room.
+    pub fn may_lack(&self, symbol: &str) -> bool {
+        self.lost_until > self.readings && !self.symbols.contains_key(symbol)
     }
 
-    fn push(&mut self, heard: Heard, was_read_for: bool) {
-        if heard.quotes.is_empty() {
-            return;
+    /// Takes those of one message.
+    pub fn keep<'a>(&mut self, quotes: impl Iterator<Item = &'a Quote>, arrival: Arrival) {
+        let mut message = BTreeMap::<_, Vec<_>>::new();
+        for quote in quotes {
+            // Mostly a symbol has only one.
+            let own = message.entry(quote.symbol.to_uppercase());
+            own.or_insert_with(|| Vec::with_capacity(1)).push(quote.clone());
+            self.quotes += 1;
         }
-        self.quotes += heard.quotes.len();
-        while self.quotes > QUOTES_MAX
-            && let Some((oldest, _)) = self.messages.pop_front()
-        {
-            self.quotes -= oldest.quotes.len();
+        let until = self.readings + READINGS;
+        for (symbol, quotes) in message {
+            self.symbols.entry(symbol).or_default().push_back(Heard { quotes, arrival, until });
         }
-        self.messages.push_back((heard, was_read_for));
+        if self.quotes > QUOTES_MAX {
+            self.thin_out();
+        }
     }
 
-    /// After a reading of the markets: gives those that now have one, in the order of their arrival.
-    pub fn take_listed(&mut self, is_listed: impl Fn(&Quote) -> bool) -> Vec<Heard> {
-        let mut all = Vec::new();
-        for (heard, was_read_for) in std::mem::take(self).messages {
-            let (quotes, rest) = heard.quotes.into_iter().partition::<Vec<_>, _>(&is_listed);
-            all.extend((!quotes.is_empty()).then_some(Heard { quotes, ..heard }));
-            // A reading that was under way when they came may be older than they are.
-            if !was_read_for {
-                self.push(Heard { quotes: rest, ..heard }, true);
+    fn thin_out(&mut self) {
+        let share = QUOTES_MAX / 2 / self.symbols.len();
+        self.symbols.retain(|_, messages| {
+            let mut left = count(messages);
+            while left > share
+                && let Some(oldest) = messages.pop_front()
+            {
+                left -= oldest.quotes.len();
+                self.quotes -= oldest.quotes.len();
+                if left == 0 {
+                    self.lost_until = self.lost_until.max(oldest.until);
+                }
             }
-        }
-        all
+            messages.shrink_to_fit();
+            left > 0
+        });
+    }
+
+    /// After a reading of the markets: gives those that now have one, each symbol's in their order.
+    pub fn take_listed(&mut self, is_listed: impl Fn(&str) -> bool) -> Vec<Heard> {
+        self.readings += 1;
+        let mut listed = Vec::new();
+        self.symbols.retain(|symbol, messages| {
+            if is_listed(symbol) {
+                listed.extend(messages.drain(..));
+            }
+            messages.retain(|it| it.until > self.readings);
+            !messages.is_empty()
+        });
+        self.quotes = self.symbols.values().map(count).sum();
+        listed
     }
 }

@@ -73,6 +73,14 @@ impl Rig {
         all.collect::<Vec<_>>().join(" ")
     }
 
+    /// The markets are read, and have one more. It gives the next block, without other symbols.
+    fn lists_new(&mut self) -> String {
+        self.skips.lock().clear();
+        self.ledger.set_markets(vec![market(0, "BTC"), market(3, "NEW")]);
+        self.ledger.hear_strangers();
+        self.block()
+    }
+
     fn gives(&mut self, text: &str) -> String {
         self.hear_with(text, |_| {});
         self.block()
@@ -304,12 +312,58 @@ fn quotes_that_came_before_their_market_was_known_are_judged_like_any_others() {
                 assert!(rig.gives(message).starts_with("other_symbol"));
             }
             if has_missed_reading {
-                rig.ledger.hear_strangers(rig.now);
+                rig.ledger.hear_strangers();
             }
             rig.ledger.set_markets(vec![market(0, "NEW")]);
-            rig.ledger.hear_strangers(rig.now);
+            rig.ledger.hear_strangers();
             assert_eq!(rig.block(), gives, "{messages:?}");
             assert!(!rig.ledger.has_strangers());
         }
     }
+}
+
+#[test]
+fn a_new_markets_early_quotes_are_judged_as_of_their_arrival() {
+    for (messages, gives) in [
+        (["NEW 7 T+2900", "NEW 5 T+0"], "bad_time NEW=5"),
+        (["NEW 5 T+0", "NEW 7 T-1000"], "not_newer NEW=5"),
+        (["NEW 5 T-1100", "NEW 7 T-1000"], "superseded too_old"),
+    ] {
+        let mut rig = Rig::new("");
+        messages.iter().for_each(|it| rig.hear_with(it, |_| {}));
+        rig.now += Duration::from_millis(1_500);
+        rig.ledger.set_time(Millis(NOW + 1_500), rig.now);
+        assert_eq!(rig.lists_new(), gives, "{messages:?}");
+    }
+}
+
+#[test]
+fn a_new_markets_copy_is_known_after_a_reconnection_that_began_with_another_symbol() {
+    let mut rig = Rig::new("");
+    rig.gives("NEW 5");
+    rig.hear_with("BTC 9", |it| it.may_repeat = true);
+    rig.block();
+    assert_eq!(rig.lists_new(), "NEW=5");
+    assert_eq!(rig.gives("NEW 5"), "not_newer");
+}
+
+#[test]
+fn a_crowd_of_other_symbols_loses_no_new_markets_quote_in_silence() {
+    let one_symbol = vec!["OTHER 1"; 10_000].join("\n");
+    let mut rig = Rig::new("");
+    rig.gives("NEW 5");
+    (0..14).for_each(|_| rig.hear_with(&one_symbol, |_| {}));
+    assert_eq!(rig.lists_new(), "NEW=5");
+
+    let mut rig = Rig::new("");
+    rig.gives("NEW 5");
+    rig.gives(&Vec::from_iter((0..140_000).map(|n| format!("S{n} 1"))).join("\n"));
+    assert!(rig.ledger.has_strangers());
+    assert_eq!(rig.lists_new(), "");
+    let failure = rig.ledger.outcome().unwrap_err().to_string();
+    assert!(failure.starts_with("NEW: its quote may have been dropped"), "{failure}");
+    rig.hear_with("NEW 6", |_| {});
+    let due = rig.ledger.take_due(rig.now);
+    rig.ledger.answered(&due[0], None, rig.now);
+    rig.ledger.outcome().unwrap();
 }
