@@ -62,7 +62,7 @@ async fn ready(State(observer): State<Arc<Observer>>) -> (StatusCode, String) {
     match trouble::outage(&observer.handle.status()) {
         None if observer.gets_no_answers() => (
             StatusCode::SERVICE_UNAVAILABLE,
-            "the replicas answer none of its reads in time\n".into(),
+            "the replicas answer too few of its reads in time\n".into(),
         ),
         None => (StatusCode::OK, "ready\n".into()),
         Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),

@@ -21,10 +21,13 @@ const SECOND: Duration = Duration::from_secs(1);
 const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(3);
 /// How long an answer about the markets or another gateway stands without a newer one.
 const ANSWERS_LAST: Duration = Duration::from_secs(3);
-/// How long a gateway counts as ready while none of its reads is answered.
+/// How long a gateway counts as ready while its reads keep failing.
 const UNANSWERED_MAX: Duration = Duration::from_secs(10);
 /// More than a client's read is given, so that readiness goes by what clients get.
 const READ_PATIENCE: Duration = Duration::from_millis(node_wire::QUERY_TIMEOUT_MS + 500);
+/// After a slow read, so many more are made, so far apart. They span any round trip that lets one pass.
+const RETRIALS: u32 = 4;
+const RETRIAL_GAP: Duration = Duration::from_millis(node_wire::QUERY_TIMEOUT_MS / 8);
 /// Often enough to see any jump.
 const MARKETS_EVERY: Duration = Duration::from_millis(500);
 /// More than a block's time can be old or ahead without some other trouble.
@@ -54,7 +57,7 @@ pub struct Seen {
     /// When this gateway last refused a request for overload.
     refused_at: Option<Instant>,
     markets: Option<(Instant, Vec<Market>)>,
-    /// Since when it has asked for them in vain.
+    /// Since when its reads of them have failed, or been slow and not passed a retrial.
     unanswered_since: Option<Instant>,
     /// The other gateways, each with the time when it was last found to serve.
     gateways: BTreeMap<u32, Option<Instant>>,
@@ -212,13 +215,32 @@ impl Observer {
         let observer = &*self;
         loop {
             let ask = |query| async move { observer.ask_within(READ_PATIENCE, query).await.ok() };
+            let began = Instant::now();
             match (Market::read(ask).await, &mut *self.seen.lock()) {
-                (Some(markets), seen) => {
+                (Some(markets), seen) if began.elapsed() < SECOND => {
                     (seen.markets, seen.unanswered_since) = (Some((Instant::now(), markets)), None)
                 }
-                (None, seen) => _ = seen.unanswered_since.get_or_insert_with(Instant::now),
+                (markets, seen) => {
+                    seen.unanswered_since.get_or_insert_with(Instant::now);
+                    if let Some(markets) = markets {
+                        seen.markets = Some((Instant::now(), markets));
+                        tokio::spawn(self.clone().retry_reads());
+                    }
+                }
             }
             tokio::time::sleep(MARKETS_EVERY).await;
+        }
+    }
+
+    /// A read takes two to three round trips, by when it comes. So a slow one may just have been lucky.
+    async fn retry_reads(self: Arc<Self>) {
+        let observer = &*self;
+        let read = |number| async move {
+            tokio::time::sleep(RETRIAL_GAP * number).await;
+            observer.ask_within(READ_PATIENCE, Query::Markets).await.is_ok()
+        };
+        if !join_all((0..RETRIALS).map(read)).await.contains(&false) {
+            self.seen.lock().unanswered_since = None;
         }
     }
 

@@ -90,6 +90,20 @@ async fn a_gateway_whose_reads_are_slow_but_in_time_is_ready() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_reads_pass_only_by_luck_is_not_ready() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    slow_down(&*venue.relay_links().await?, 800).await;
+    let url = format!("http://{}/readyz", venue.cluster.config().gateway(1)?.http);
+    let is_not_ready = async {
+        while !reqwest::get(&url).await?.text().await?.contains("its reads") {
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, is_not_ready).await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     let delay_ms = venue.relay_links().await?;
