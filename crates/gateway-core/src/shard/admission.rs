@@ -32,7 +32,7 @@ pub(super) struct Load {
     pub ops: u64,
     /// Whether it goes first under overload.
     pub is_urgent: bool,
-    /// What would be in flight if every connection had as much as this one asks for.
+    /// What would be in flight if every connection that sends had as much as this one asks for.
     pub ops_if_all_alike: u64,
 }
 

@@ -73,6 +73,8 @@ pub(super) struct Connection {
     pub history: HistoryId,
     pub input: PartialFrame,
     pub last_seq: u64,
+    /// Whether it counts among [`Connections::senders`].
+    pub is_sender: bool,
     /// Whether it has ever asked for cancel on disconnect.
     pub has_lease: bool,
     /// Its unanswered requests, by rising number.
@@ -104,6 +106,7 @@ impl Connection {
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             last_seq: 0,
+            is_sender: false,
             has_lease: false,
             pending: VecDeque::new(),
             ops_in_flight: 0,
@@ -179,6 +182,8 @@ impl Connection {
 #[derive(Debug, Default)]
 pub(super) struct Connections {
     pub all: SlotMap<ConnId, Connection>,
+    /// Those that have sent a request under a key that may. Only they share the room for requests.
+    pub senders: usize,
     /// By urgency.
     dirty: [VecDeque<ConnId>; 2],
 }

@@ -126,7 +126,8 @@ impl Shard {
     pub fn disconnect(&mut self, conn: ConnId) {
         self.say_farewell(conn);
         self.detach(conn);
-        if self.connections.all.remove(conn).is_some() {
+        if let Some(connection) = self.connections.all.remove(conn) {
+            self.connections.senders -= usize::from(connection.is_sender);
             self.stats.counters.connections_closed += 1;
         }
     }

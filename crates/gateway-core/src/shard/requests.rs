@@ -33,7 +33,11 @@ impl Shard {
             self.connections.all[conn].has_lease |= asks_for_lease;
             return Ok(());
         }
-        let connection = &self.connections.all[conn];
+        let connection = &mut self.connections.all[conn];
+        let caller = connection.caller().filter(|caller| caller.role != Role::Reader);
+        if caller.is_some() && !std::mem::replace(&mut connection.is_sender, true) {
+            self.connections.senders += 1;
+        }
         // Cancels, prices and the operator's actions are what keeps an overloaded venue safe.
         let urgent = ops.iter().all(|op| match op {
             Op::SetPrices(_) | Op::Admin(_) => true,
@@ -43,9 +47,8 @@ impl Shard {
         let own_ops = connection.ops_in_flight + ops.len() as u64;
         let own_bytes = connection.bytes_in_flight + body.len();
         let is_full = self.lacks_bytes_for(own_bytes) || self.reads.is_full();
-        let connection = &self.connections.all[conn];
         let is_too_new = Rules::needed_for(ops) > self.route.rules;
-        let admitted = match connection.caller().filter(|caller| caller.role != Role::Reader) {
+        let admitted = match caller {
             // No gateway takes such a request, so even its resend cannot have run.
             _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
             None => Err(Refusal::NoKey),
@@ -95,7 +98,7 @@ impl Shard {
     /// The second half of the room is shared out equally, so that no client can take it from the others.
     fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
         let (all, half) = (self.in_flight.bytes(), self.settings.in_flight_bytes_max / 2);
-        all > 2 * half || all > half && own_bytes > half / self.connections.all.len()
+        all > 2 * half || all > half && own_bytes > half / self.connections.senders.max(1)
     }
 
     fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
@@ -105,7 +108,7 @@ impl Shard {
             age: self.now.saturating_sub(oldest).max(lag),
             ops: self.in_flight.ops(urgent),
             is_urgent: urgent,
-            ops_if_all_alike: own_ops * self.connections.all.len() as u64,
+            ops_if_all_alike: own_ops * self.connections.senders as u64,
         };
         self.admission.admits(&self.settings, self.now, load)
     }

@@ -178,7 +178,17 @@ fn a_backlog_that_the_venue_is_quickly_working_off_gets_nothing_refused() {
 
 #[test]
 fn one_clients_flood_gets_no_quiet_client_refused() {
+    flood_beside_a_quiet_client(0);
+}
+
+#[test]
+fn connections_that_only_listen_take_no_share_of_the_window() {
+    flood_beside_a_quiet_client(200);
+}
+
+fn flood_beside_a_quiet_client(listeners: usize) {
     let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    (0..listeners).for_each(|_| _ = rig.log_on(3, 0, Updates::FromNow));
     let [flooder, quiet] = [1, 2].map(|account| rig.log_on(account, 0, Updates::FromNow));
     rig.capacity = 10;
     for _ in 0..50 {
