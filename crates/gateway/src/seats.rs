@@ -151,12 +151,21 @@ impl AsyncRead for Seated {
 }
 
 impl AsyncWrite for Seated {
-    fn poll_write(
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
+    }
+
+    /// Otherwise hyper would copy each body into a buffer that it keeps, and that nobody counts.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
-        bytes: &[u8],
+        pieces: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.tcp).poll_write(cx, bytes);
+        let written = Pin::new(&mut self.tcp).poll_write_vectored(cx, pieces);
         if written.is_ready() {
             self.place.change(|seat| (seat.since, seat.unanswered_bytes) = (Instant::now(), 0));
         }

@@ -33,6 +33,10 @@ pub enum ApiError {
     NotKept(Millis),
     #[error("A page of combined fills would take over {0} fills; ask for a shorter time.")]
     TooMany(usize),
+    #[error(
+        "Your subscriptions follow too many live orders together; use fewer, or another gateway."
+    )]
+    TooManyFollowed,
     #[error(transparent)]
     Venue(#[from] ClientError),
 }
@@ -80,7 +84,7 @@ impl ApiError {
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::Busy | Self::Early => StatusCode::TOO_MANY_REQUESTS,
+            Self::Busy | Self::Early | Self::TooManyFollowed => StatusCode::TOO_MANY_REQUESTS,
             Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
             Self::Venue(ClientError::Read(ReadError::Query(
                 QueryError::Rejected(_)

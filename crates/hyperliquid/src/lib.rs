@@ -31,7 +31,7 @@ pub use signing::Wallet;
 
 use access::{Caller, Sender};
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, State, WebSocketUpgrade};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, response::Response};
 use error::{ApiError, Result};
@@ -53,8 +53,14 @@ const SOCKETS_MAX: usize = 4_096;
 const PUBLIC_MESSAGE_BYTES_MAX: usize = 192 << 10;
 const FEEDS_MAX: usize = 32_768;
 /// Subscriptions that read their accounts' pasts at once. More would take the places of other reads.
-const SNAPSHOTS_MAX: usize = 128;
-/// And those that have a coin or a cursor checked.
+const SNAPSHOTS_MAX: usize = 64;
+/// Subscriptions that send large messages at once, of about 1 MB each.
+const TURNS_MAX: usize = 64;
+/// Live orders that subscriptions keep copies of, at up to 400 bytes each.
+const FOLLOWED_ORDERS_MAX: usize = 1_000_000;
+/// Large answers that have yet to be read.
+const UNREAD_BYTES_MAX: usize = 256 << 20;
+/// Subscriptions of all callers that have a coin or a cursor checked at once.
 const CHECKS_MAX: usize = 64;
 
 struct Api {
@@ -68,7 +74,10 @@ struct Api {
     actions: Shares,
     sockets: Shares,
     feeds: Shares,
-    snapshots: Semaphore,
+    snapshots: Shares,
+    turns: Shares,
+    followed_orders: Shares,
+    unread_bytes: Shares,
     checks: Semaphore,
 }
 
@@ -84,7 +93,10 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         actions: Shares::new(ACTIONS_MAX),
         sockets: Shares::new(SOCKETS_MAX.min(kestrel_gateway::socket_seats() / 2)),
         feeds: Shares::new(FEEDS_MAX),
-        snapshots: Semaphore::new(SNAPSHOTS_MAX),
+        snapshots: Shares::new(SNAPSHOTS_MAX),
+        turns: Shares::new(TURNS_MAX),
+        followed_orders: Shares::new(FOLLOWED_ORDERS_MAX),
+        unread_bytes: Shares::new(UNREAD_BYTES_MAX),
         checks: Semaphore::new(CHECKS_MAX),
     };
     // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.
@@ -98,9 +110,10 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
     routes.layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX)).with_state(Arc::new(api))
 }
 
-async fn post_info(caller: Caller, body: Bytes) -> Result<past::Partial<info::Answer>> {
+async fn post_info(caller: Caller, body: Bytes) -> Result<Response> {
     let answer = info::answer(&caller, serde_json::from_slice(&body)?).await;
-    caller.check_live().await.and(answer)
+    let answer = caller.check_live().await.and(answer)?;
+    answer.into_response(caller.api.unread_bytes.nothing(caller.sender.party))
 }
 
 async fn post_exchange(
@@ -112,13 +125,12 @@ async fn post_exchange(
     Ok(Json(exchange::answer(&api, sender, signed, <_>::default()).await?))
 }
 
-async fn open_socket(caller: Caller, upgrade: WebSocketUpgrade) -> Result<Response> {
+async fn open_socket(caller: Caller, request: Request) -> Result<Response> {
     let is_public = caller.sender.scope == exchange::Scope::Named;
     let permit = caller.api.sockets.take(caller.sender.party)?;
     let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
-    let upgrade = upgrade.max_message_size(bytes).max_frame_size(bytes).read_buffer_size(4 << 10);
-    Ok(upgrade.on_upgrade(async move |socket| {
+    ws::open(request, bytes, async move |socket| {
         ws::serve(caller, socket).await;
         drop(permit);
-    }))
+    })
 }

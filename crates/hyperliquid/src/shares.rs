@@ -8,7 +8,8 @@ use crate::error::{ApiError, Result};
 use crate::exchange::Scope;
 use parking_lot::Mutex;
 use std::net::{IpAddr, Ipv6Addr};
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, sync::Weak};
+use tokio::sync::Notify;
 
 /// Whose share a place comes out of.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,46 +36,93 @@ impl Party {
 }
 
 #[derive(Clone)]
-pub struct Shares(Arc<Mutex<Room>>);
+pub struct Shares(Arc<Mutex<Room>>, Arc<Notify>);
 
+#[derive(Default)]
 struct Room {
     free: usize,
     held: HashMap<Party, usize>,
     held_by_strangers: usize,
+    /// Only the first of each party's waiters looks for a place.
+    lines: HashMap<Party, Weak<tokio::sync::Mutex<()>>>,
 }
 
-/// One place, until it is dropped.
-pub struct Share(Shares, Party);
+/// Some places, until it is dropped.
+pub struct Share {
+    shares: Shares,
+    party: Party,
+    places: usize,
+}
 
 impl Shares {
     /// Room of which one account alone gets so many places.
     pub fn new(own_max: usize) -> Self {
-        let room = Room { free: 2 * own_max, held: HashMap::new(), held_by_strangers: 0 };
-        Self(Arc::new(Mutex::new(room)))
+        Self(Arc::new(Mutex::new(Room { free: 2 * own_max, ..Room::default() })), Arc::default())
+    }
+
+    /// A share that has yet to grow.
+    pub fn nothing(&self, party: Party) -> Share {
+        Share { shares: self.clone(), party, places: 0 }
     }
 
     pub fn take(&self, party: Party) -> Result<Share> {
-        let room = &mut *self.0.lock();
+        self.take_many(party, 1)
+    }
+
+    pub fn take_many(&self, party: Party, places: usize) -> Result<Share> {
+        let mut share = self.nothing(party);
+        share.grow_to(places).map(|()| share)
+    }
+
+    /// Takes a place once there is one, after those of its party that came earlier.
+    pub async fn wait(&self, party: Party) -> Share {
+        let line = {
+            let lines = &mut self.0.lock().lines;
+            lines.retain(|_, line| line.strong_count() > 0);
+            let line = lines.get(&party).and_then(Weak::upgrade).unwrap_or_default();
+            lines.insert(party, Arc::downgrade(&line));
+            line
+        };
+        let _first = line.lock().await;
+        loop {
+            let freed = self.1.notified();
+            match self.take(party) {
+                Ok(share) => return share,
+                Err(_) => freed.await,
+            }
+        }
+    }
+}
+
+impl Share {
+    /// It never shrinks.
+    pub fn grow_to(&mut self, places: usize) -> Result<()> {
+        let more @ 1.. = places.saturating_sub(self.places) else { return Ok(()) };
+        let (room, party) = (&mut *self.shares.0.lock(), self.party);
         let own = room.held.get(&party).copied().unwrap_or(0);
         let alike = if party.is_stranger() { room.held_by_strangers } else { 0 };
-        if own + alike >= room.free {
+        if own + alike + more > room.free {
             return Err(ApiError::Busy);
         }
-        room.free -= 1;
-        room.held_by_strangers += usize::from(party.is_stranger());
-        room.held.insert(party, own + 1);
-        Ok(Share(self.clone(), party))
+        room.free -= more;
+        room.held_by_strangers += if party.is_stranger() { more } else { 0 };
+        room.held.insert(party, own + more);
+        self.places = places;
+        Ok(())
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        let room = &mut *self.0.0.lock();
-        room.free += 1;
-        room.held_by_strangers -= usize::from(self.1.is_stranger());
-        if let Some(own @ 2..) = room.held.remove(&self.1) {
-            room.held.insert(self.1, own - 1);
+        let Self { ref shares, party, places: places @ 1.. } = *self else { return };
+        let mut room = shares.0.lock();
+        room.free += places;
+        room.held_by_strangers -= if party.is_stranger() { places } else { 0 };
+        if let Some(own) = room.held.remove(&party).filter(|own| *own > places) {
+            room.held.insert(party, own - places);
         }
+        drop(room);
+        shares.1.notify_waiters();
     }
 }
 
@@ -95,6 +143,33 @@ mod tests {
         drop(held);
         assert!(shares.0.lock().held.is_empty());
         assert_eq!(all_of(&shares, Party::Known(Scope::Any)).len(), 512);
+    }
+
+    #[test]
+    fn a_share_of_many_places_grows_by_the_same_rule() {
+        let (shares, party) = (Shares::new(100), Party::Known(Scope::Any));
+        let mut share = shares.take_many(party, 60).unwrap();
+        assert!(share.grow_to(141).is_err() && shares.take_many(party, 81).is_err());
+        share.grow_to(100).unwrap();
+        share.grow_to(0).unwrap();
+        assert!(shares.take(party).is_err());
+        drop(share);
+        assert_eq!(all_of(&shares, party).len(), 100);
+    }
+
+    #[test]
+    fn a_freed_place_goes_to_a_newcomer_before_a_crowd_that_has_some() {
+        let shares = Shares::new(2);
+        let [crowd, second, third, newcomer] =
+            [1, 2, 3, 4].map(|it| Party::Known(Scope::Account(AccountId(it))));
+        let [mut crowds, _second, thirds] = [crowd, second, third].map(|it| all_of(&shares, it));
+        let mut waiters = [crowd, crowd, newcomer].map(|it| Box::pin(shares.wait(it)));
+        let mut look = |at: usize| futures_util::FutureExt::now_or_never(&mut waiters[at]);
+        assert!((0..3).all(|at| look(at).is_none()));
+        drop(thirds);
+        assert!(look(0).is_none() && look(1).is_none() && look(2).is_some());
+        crowds.pop();
+        assert!(look(1).is_none() && look(0).is_some());
     }
 
     #[test]

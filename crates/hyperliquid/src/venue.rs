@@ -5,6 +5,7 @@ use crate::directory::Directory;
 use crate::error::{ApiError, Result, invalid};
 use crate::past::FirstSizes;
 use crate::progress::{Progress, Reads};
+use crate::shares::{Party, Share, Shares};
 use kestrel_client::ClientError;
 use kestrel_gateway::Handle;
 use kestrel_types::*;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Lists of more than [`OPEN_PAGE_MAX`] orders or fills that are held at once.
+/// Lists of more than [`OPEN_PAGE_MAX`] orders or fills that are held for one caller at once.
 const LONG_LISTS_MAX: usize = 4;
 /// How long one waits for its turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
@@ -82,7 +83,7 @@ pub struct Venue {
     recent_contexts: Recent<Arc<[MarketContext]>>,
     pub directory: Directory,
     pub first_sizes: FirstSizes,
-    long_lists: Arc<Semaphore>,
+    long_lists: Shares,
     look_ups: Arc<Semaphore>,
     pages: Vec<Arc<Semaphore>>,
     pens: Vec<Pen>,
@@ -99,7 +100,7 @@ impl Venue {
             recent_contexts: Recent::default(),
             directory: Directory::default(),
             first_sizes: FirstSizes::default(),
-            long_lists: Arc::new(Semaphore::new(LONG_LISTS_MAX)),
+            long_lists: Shares::new(LONG_LISTS_MAX),
             look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
             pens: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pen::default())),
             pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Semaphore::new(PAGES_MAX).into())),
@@ -256,8 +257,9 @@ impl Venue {
     }
 
     /// A turn at the gateway's memory.
-    pub async fn long_list_turn(&self) -> Result<OwnedSemaphorePermit> {
-        turn_at(&self.long_lists).await
+    pub async fn long_list_turn(&self, party: Party) -> Result<Share> {
+        let waited = tokio::time::timeout(TURN_PATIENCE, self.long_lists.wait(party));
+        waited.await.or(Err(ApiError::Busy))
     }
 
     /// A turn to look up what no cache has. An earlier turn may have brought it meanwhile.
@@ -286,10 +288,7 @@ async fn turn_at(places: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
 }
 
 /// Rows that keep a turn until they are dropped.
-pub fn holding<T>(
-    turn: Option<OwnedSemaphorePermit>,
-    rows: impl Iterator<Item = T>,
-) -> impl Iterator<Item = T> {
+pub fn holding<T>(turn: Option<Share>, rows: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
     rows.inspect(move |_| {
         let _held = &turn;
     })

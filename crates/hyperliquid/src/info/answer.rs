@@ -3,16 +3,44 @@
 
 use crate::error::{Result, invalid};
 use crate::past::Partial;
-use crate::venue::Pen;
-use axum::body::Body;
+use crate::{shares::Share, venue::Pen};
+use axum::body::{Body, Bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use kestrel_types::OPEN_PAGE_MAX;
 use serde_json::Value;
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
 const ROWS_AT_ONCE: usize = 200;
+/// A body up to this size needs no room, so nobody else can have it refused.
+const SMALL_BYTES: usize = 64 << 10;
+/// About what a row takes as text, and before that.
+const ROW_TEXT_BYTES: usize = 400;
+const ROW_BYTES: usize = 160;
+/// The most rows of which the server buffers the text.
+const BUFFERED_ROWS: usize = 1_200;
+
+/// Text that keeps its answer's room until the server has written it.
+struct Piece {
+    text: Box<str>,
+    _room: Arc<Share>,
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
+fn piece(text: String, room: &Arc<Share>) -> Bytes {
+    Bytes::from_owner(Piece { text: text.into(), _room: room.clone() })
+}
+
+fn room_for(bytes: usize, mut room: Share) -> Result<Arc<Share>> {
+    room.grow_to(if bytes > SMALL_BYTES { bytes } else { 0 })?;
+    Ok(Arc::new(room))
+}
 
 pub enum Answer {
     Json(Value),
@@ -31,11 +59,18 @@ impl Answer {
         }
     }
 
-    fn into_body(self) -> Body {
+    fn into_body(self, room: Share) -> Result<Body> {
         let (mut rows, pen) = match self {
-            Self::Json(value) => return value.to_string().into(),
+            Self::Json(value) => {
+                let text = value.to_string();
+                let room = room_for(text.len(), room)?;
+                return Ok(piece(text, &room).into());
+            }
             Self::Rows(rows, pen) => (rows, pen),
         };
+        // A longer list has a turn for the rest.
+        let count = rows.size_hint().1.unwrap_or(usize::MAX).min(OPEN_PAGE_MAX as usize);
+        let room = room_for(count * ROW_BYTES + count.min(BUFFERED_ROWS) * ROW_TEXT_BYTES, room)?;
         let mut separator = "";
         let rows = std::iter::from_fn(move || {
             let mut text = String::new();
@@ -46,7 +81,8 @@ impl Answer {
             (!text.is_empty()).then_some(text)
         });
         let parts = ["[".to_owned()].into_iter().chain(rows).chain(["]".to_owned()]);
-        Body::from_stream(stream::unfold((parts, pen), |(mut parts, pen)| async move {
+        let parts = parts.map(move |text| piece(text, &room));
+        Ok(Body::from_stream(stream::unfold((parts, pen), |(mut parts, pen)| async move {
             // A body that is not being sent must not keep a place in the queue, so a task waits for it.
             let piece = tokio::spawn(async move {
                 let held = pen.lock().await;
@@ -56,27 +92,29 @@ impl Answer {
                 text.map(|text| (Ok::<_, Infallible>(text), (parts, pen)))
             });
             piece.await.expect("a panic ends the process")
-        }))
+        })))
     }
 }
 
-/// An answer that may lack its oldest part has a status of its own, which clients take for success.
-impl IntoResponse for Partial<Answer> {
-    fn into_response(self) -> Response {
-        let whole = ([(header::CONTENT_TYPE, "application/json")], self.value.into_body());
-        match self.since {
+impl Partial<Answer> {
+    /// One that may lack its oldest part has a status of its own, which clients take for success.
+    /// A large one is refused unless `room` can grow by its bytes.
+    pub fn into_response(self, room: Share) -> Result<Response> {
+        let whole = ([(header::CONTENT_TYPE, "application/json")], self.value.into_body(room)?);
+        Ok(match self.since {
             Some(time) => {
                 (StatusCode::PARTIAL_CONTENT, [("kestrel-since", time.0)], whole).into_response()
             }
             None => whole.into_response(),
-        }
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::{Arc, atomic::AtomicUsize, atomic::Ordering::Relaxed};
+    use crate::{exchange::Scope, shares::Party, shares::Shares};
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     #[tokio::test]
     async fn a_hundred_lists_of_one_account_delay_anothers_no_more_than_one() {
@@ -85,7 +123,9 @@ mod tests {
         let send = |pen| {
             let written = written.clone();
             let rows = (0..ROWS).map(move |_| written.fetch_add(1, Relaxed).into());
-            axum::body::to_bytes(Answer::Rows(Box::new(rows), pen).into_body(), usize::MAX)
+            let room = Shares::new(1 << 20).nothing(Party::Known(Scope::Any));
+            let body = Answer::Rows(Box::new(rows), pen).into_body(room).unwrap();
+            axum::body::to_bytes(body, usize::MAX)
         };
         (0..100).for_each(|_| drop(tokio::spawn(send(pen.clone()))));
         let text = send(Pen::default()).await.unwrap();

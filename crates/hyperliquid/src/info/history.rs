@@ -21,7 +21,8 @@ pub struct Range {
 }
 
 async fn past(caller: &Caller, user: Hex<20>) -> Result<Option<Past<'_>>> {
-    Ok(caller.account(user).await?.map(|account| Past { venue: &caller.api.venue, account }))
+    let (venue, party) = (&caller.api.venue, caller.sender.party);
+    Ok(caller.account(user).await?.map(|account| Past { venue, account, party }))
 }
 
 fn nothing() -> Partial<Answer> {
@@ -82,7 +83,7 @@ pub async fn fills(caller: &Caller, range: Range) -> Result<Partial<Answer>> {
         fills.reverse();
     }
     let is_long = fills.len() > OPEN_PAGE_MAX as usize;
-    let turn = if is_long { Some(past.venue.long_list_turn().await?) } else { None };
+    let turn = if is_long { Some(past.venue.long_list_turn(past.party).await?) } else { None };
     let rows = shapes::fills(past.venue, range.user, fills).await?;
     Ok(Partial {
         value: Answer::Rows(Box::new(holding(turn, rows)), past.venue.pen(past.account)),

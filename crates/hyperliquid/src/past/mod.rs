@@ -11,6 +11,7 @@ pub use orders::OrderList;
 
 use crate::error::{ApiError, Result};
 use crate::shapes::Traded;
+use crate::shares::Party;
 use crate::venue::{Venue, ask};
 use kestrel_types::*;
 use std::collections::{HashMap, HashSet};
@@ -49,6 +50,8 @@ pub fn page_of(topic: Topic, from: Option<Millis>, to: Option<Millis>) -> Activi
 pub struct Past<'a> {
     pub venue: &'a Venue,
     pub account: AccountId,
+    /// Who reads it.
+    pub party: Party,
 }
 
 impl Past<'_> {

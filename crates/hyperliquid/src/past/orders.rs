@@ -2,10 +2,10 @@
 
 use super::{PAGE_ROWS, Partial, Past};
 use crate::error::Result;
+use crate::shares::Share;
 use crate::venue::{ask, holding};
 use kestrel_types::*;
 use std::collections::{HashMap, HashSet};
-use tokio::sync::OwnedSemaphorePermit;
 
 /// Orders, with their turn at the gateway's memory if they are more than a page.
 #[derive(Default)]
@@ -17,10 +17,14 @@ pub struct OrderList {
     read_at: HashMap<ClientOrderId, BlockId>,
     /// If a full page of endings has left older ones out, the time from which it has them all.
     pub cut: Option<Millis>,
-    turn: Option<OwnedSemaphorePermit>,
+    turn: Option<Share>,
 }
 
 impl OrderList {
+    pub fn live(&self) -> usize {
+        self.stories.iter().filter(|it| it.fate.is_live()).count()
+    }
+
     /// It keeps its turn until the last is taken.
     pub fn newest_first(self) -> impl Iterator<Item = OrderStory> {
         holding(self.turn, self.stories.into_iter().rev())
@@ -70,7 +74,7 @@ impl Past<'_> {
             let (head, page) = self.stories(Orders::Open(after)).await?;
             (list.head, next, since) = (head, page.next, since.max(page.since));
             if next.is_some() && list.turn.is_none() {
-                list.turn = Some(self.venue.long_list_turn().await?);
+                list.turn = Some(self.venue.long_list_turn(self.party).await?);
                 // Growing by halves would leave as much memory behind again.
                 let (_, account) =
                     ask!(self.venue, Query::Account(self.account), Reply::Account(it) => it)?;

@@ -82,11 +82,11 @@ impl Feed {
         outbox: &Outbox,
         confirmed: &mut bool,
     ) -> Result<Infallible> {
-        let venue = &caller.api.venue;
+        let (venue, party) = (&caller.api.venue, caller.sender.party);
         crate::info::check_dex(&subscription)?;
         let mut echo = json!({"method": "subscribe", "subscription": subscription});
         let has_snapshot = self.is_of_user() && caller.reads_accounts();
-        let turn = if has_snapshot { Some(caller.api.snapshots.acquire().await) } else { None };
+        let turn = if has_snapshot { Some(caller.api.snapshots.wait(party).await) } else { None };
         let confirm = async move |since: Option<Millis>| {
             drop(turn);
             *confirmed = true;
@@ -102,7 +102,9 @@ impl Feed {
             if matches!(kind, Kind::Events | Kind::Orders) && !place.take(kind, account) {
                 return invalid(format!("Already subscribed: {subscription}"));
             }
-            UserFeed::new(kind, user, Past { venue, account }, outbox).run(asked, confirm).await
+            let (past, room) =
+                (Past { venue, account, party }, caller.api.followed_orders.nothing(party));
+            UserFeed::new(kind, user, past, outbox, room).run(asked, confirm).await
         };
         match self {
             Self::AllMids => {
@@ -159,7 +161,9 @@ impl Feed {
                 confirm(None).await;
                 loop {
                     let (head, item) = items.next().await?;
-                    outbox.send("kestrelStream", shapes::stream_item(head, &item)).await;
+                    outbox
+                        .send_any_size("kestrelStream", || shapes::stream_item(head, &item))
+                        .await;
                 }
             }
         }

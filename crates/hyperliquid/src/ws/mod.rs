@@ -1,31 +1,32 @@
 //! `/ws`: subscriptions, and requests posted over the socket.
 //!
-//! Each subscription is a task that writes to one small queue. While the client does not read,
-//! they all wait, so a stalled client holds a fixed amount of memory until it is dropped.
+//! Each subscription and each post is a task that writes to the socket's [`Outbox`].
 
 mod book;
 mod feeds;
+mod link;
 mod orders;
+mod outbox;
 mod posts;
 mod user;
 
 pub use book::Books;
+pub use link::open;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, progress::Progress};
-use axum::extract::ws::{Message, WebSocket};
 use feeds::{Feed, Place, Places};
 use futures_util::{SinkExt, StreamExt};
+use outbox::Outbox;
 use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, interval_at, sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
 use user::Asked;
 
-const QUEUED_MESSAGES_MAX: usize = 64;
 const FEEDS_MAX: usize = 1_000;
 /// A subscription is kept for as long as it lasts, and echoed.
 const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
@@ -55,27 +56,6 @@ enum Method {
     },
 }
 
-/// The way to one client. `None` closes its socket.
-#[derive(Clone)]
-struct Outbox(mpsc::Sender<Option<String>>);
-
-impl Outbox {
-    async fn send(&self, channel: &str, data: Value) {
-        let text = format!(r#"{{"channel":"{channel}","data":{data}}}"#);
-        drop(data);
-        self.send_text(text).await;
-    }
-
-    async fn send_text(&self, text: String) {
-        // It fails only once the socket is gone, and then this task is about to be aborted.
-        _ = self.0.send(Some(text)).await;
-    }
-
-    async fn fail(&self, error: &ApiError) {
-        self.send("error", error.to_string().into()).await;
-    }
-}
-
 struct Socket {
     caller: Caller,
     outbox: Outbox,
@@ -88,12 +68,12 @@ struct Socket {
     stuck_at: Arc<parking_lot::Mutex<Option<Progress>>>,
 }
 
-pub async fn serve(caller: Caller, socket: WebSocket) {
+pub async fn serve(caller: Caller, socket: link::Link) {
     let (mut sink, mut source) = socket.split();
-    let (outbox, mut queue) = mpsc::channel(QUEUED_MESSAGES_MAX);
+    let (outbox, mut queue) = Outbox::new(caller.api.turns.clone(), caller.sender.party);
     let mut socket = Socket {
         caller: caller.clone(),
-        outbox: Outbox(outbox),
+        outbox,
         tasks: JoinSet::new(),
         feeds: HashMap::new(),
         places: Arc::default(),
@@ -117,12 +97,15 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
     let write = async {
         let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         loop {
-            let message = tokio::select! {
-                text = queue.recv() => text.flatten().map(Message::text),
-                _ = pings.tick() => Some(Message::Ping(<_>::default())),
+            let written = tokio::select! {
+                queued = queue.recv() => {
+                    let Some(mut queued) = queued.flatten().filter(|_| caller.is_live()) else { return };
+                    let text = std::mem::take(&mut queued.text);
+                    timeout(STALL_TIMEOUT, link::write(&mut sink, text)).await
+                }
+                _ = pings.tick() => timeout(STALL_TIMEOUT, sink.send(Message::Ping(<_>::default()))).await,
             };
-            let Some(message) = message.filter(|_| caller.is_live()) else { return };
-            if !matches!(timeout(STALL_TIMEOUT, sink.send(message)).await, Ok(Ok(()))) {
+            if !matches!(written, Ok(Ok(()))) {
                 return;
             }
         }
@@ -137,7 +120,7 @@ pub async fn serve(caller: Caller, socket: WebSocket) {
         }
     };
     tokio::select!(biased; () = caller.lapsed() => {}, () = write => {}, () = read => {}, () = watch => {});
-    drop(socket);
+    drop((socket, queue));
     _ = timeout(STALL_TIMEOUT, sink.close()).await;
 }
 
@@ -209,6 +192,6 @@ async fn follow(caller: Caller, feed: Feed, subscription: Value, place: Place, o
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
     // would take an open, silent one for a quiet market.
     if confirmed {
-        _ = outbox.0.send(None).await;
+        outbox.close().await;
     }
 }

@@ -6,7 +6,8 @@ use std::collections::{HashMap, HashSet, VecDeque};
 
 #[derive(Default)]
 pub struct LiveOrders {
-    stories: HashMap<ClientOrderId, OrderStory>,
+    /// Boxed, since over half of a table can be empty.
+    stories: HashMap<ClientOrderId, Box<OrderStory>>,
     tags: HashSet<OrderTag>,
     /// The names of the last page of accepted orders that have ended.
     ended: VecDeque<(ClientOrderId, Option<OrderTag>)>,
@@ -19,6 +20,9 @@ pub struct LiveOrders {
 impl LiveOrders {
     pub fn new(list: &OrderList) -> Self {
         let mut this = Self { listed: list.head.id, ..Self::default() };
+        // Growing by halves would leave as much memory behind again.
+        this.stories.reserve(list.live());
+        this.told_to.reserve(list.live());
         for story in list.stories.iter().filter(|it| !it.fate.is_refusal()) {
             if story.fate.is_live() {
                 this.told_to.insert(story.id, story.changed.map(|it| it.0));
@@ -26,6 +30,10 @@ impl LiveOrders {
             this.note(*story);
         }
         this
+    }
+
+    pub fn count(&self) -> usize {
+        self.stories.len()
     }
 
     /// Whether the list was read at this block or later, and so may lack the orders of its fills.
@@ -37,7 +45,7 @@ impl LiveOrders {
     fn note(&mut self, story: OrderStory) {
         if story.fate.is_live() {
             self.tags.extend(story.tag());
-            self.stories.insert(story.id, story);
+            self.stories.insert(story.id, story.into());
             return;
         }
         if let Some(tag) = self.stories.remove(&story.id).and_then(|it| it.tag()) {
@@ -63,7 +71,7 @@ impl LiveOrders {
         } else if self.told_to.get(&id).is_none_or(|told| Some(head.id) <= *told) {
             return None;
         }
-        let story = OrderStory::after(self.stories.get(&id).copied(), *head, event)?;
+        let story = OrderStory::after(self.stories.get(&id).map(|it| **it), *head, event)?;
         if story.fate.is_refusal() {
             return Some(story).filter(|it| !self.has_namesake(it));
         }

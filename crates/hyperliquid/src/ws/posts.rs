@@ -1,6 +1,6 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
-use super::Outbox;
+use super::outbox::{Outbox, SMALL_BYTES};
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::{self, Line, Turn};
 use crate::{Caller, info};
@@ -50,11 +50,17 @@ impl Posts {
             Ok(Post::Action(_)) => (&self.actions, self.line.join()),
             _ => (&self.reads, Turn::default()),
         };
+        let is_read = matches!(post, Ok(Post::Info(_)));
         let place = places.clone().acquire_owned().await;
         async move {
             let answer = async { whole(message(id, answer(&caller, post?, turn).await?)) }.await;
+            let answer = answer.and_then(|text| {
+                // An action has run, so its answer cannot be refused.
+                let bytes = if is_read && text.len() > SMALL_BYTES { text.len() } else { 0 };
+                Ok((text, caller.api.unread_bytes.take_many(caller.sender.party, bytes)?))
+            });
             match answer {
-                Ok(text) => outbox.send_text(text).await,
+                Ok((text, room)) => outbox.keeping(room).send_text(text).await,
                 Err(error) => refuse(&outbox, id, &error).await,
             }
             drop(place);

@@ -3,10 +3,10 @@
 
 use super::Outbox;
 use super::orders::{LiveOrders, removed_unasked};
-use crate::error::Result;
-use crate::past::{PAGE_ROWS, Partial, Past, page_of};
+use crate::error::{ApiError, Result};
+use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, Traded};
-use crate::{Hex, Venue, venue::ask};
+use crate::{Hex, Venue, shares::Share, venue::ask};
 use futures_util::FutureExt;
 use kestrel_gateway::Subscription;
 use kestrel_types::*;
@@ -15,6 +15,9 @@ use std::{collections::HashMap, convert::Infallible, time::Instant};
 
 /// The most rows in one message, which is then about 1 MB. Clients drop a socket at a large one.
 const MESSAGE_ROWS: usize = PAGE_ROWS;
+/// So many rows or events are sent without a turn, and so many live orders followed without room.
+const FEW_ROWS: usize = 64;
+const FEW_ORDERS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -32,6 +35,8 @@ pub struct UserFeed<'a> {
     outbox: &'a Outbox,
     /// The orders that later events may be about, if the feed needs them.
     orders: Option<LiveOrders>,
+    /// For the most that those have been, since their tables do not shrink.
+    room: Share,
 }
 
 /// When a client subscribed. Clients order straight afterwards.
@@ -70,8 +75,8 @@ struct News {
 }
 
 impl<'a> UserFeed<'a> {
-    pub fn new(kind: Kind, user: Hex<20>, past: Past<'a>, outbox: &'a Outbox) -> Self {
-        Self { kind, user, past, outbox, orders: None }
+    pub fn new(kind: Kind, user: Hex<20>, past: Past<'a>, outbox: &'a Outbox, room: Share) -> Self {
+        Self { kind, user, past, outbox, orders: None, room }
     }
 
     /// `confirm` is given the time from which its first messages are whole, unless they are.
@@ -84,17 +89,31 @@ impl<'a> UserFeed<'a> {
         let (start, cursor) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
         let Partial { value: news, since } = self.recall(asked, start).await?;
         let cursor = news.first_removal.map_or(cursor, |update| update.0 - 1);
+        let rows = news.orders.len() + news.fills.len() + news.transfers.len();
+        let turn = if rows > FEW_ROWS { Some(self.outbox.turn().await) } else { None };
         let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
         confirm(since).await;
         let mut marks = json!({"isSnapshot": true});
         if since.is_some() {
             marks["kestrelSince"] = json!(since);
         }
-        self.send(news, Some(marks)).await?;
+        self.send(news, Some(marks), turn).await?;
+        let mut next = None;
         loop {
-            let news = self.follow(next_batch(&mut items).await?, start).await?;
-            self.send(news, None).await?;
+            let (events, turn) = next_batch(&mut items, &mut next, self.outbox).await?;
+            let news = self.follow(events, start).await?;
+            self.send(news, None, turn).await?;
         }
+    }
+
+    fn make_room(&mut self, orders: usize) -> Result<()> {
+        self.room.grow_to(orders.saturating_sub(FEW_ORDERS)).or(Err(ApiError::TooManyFollowed))
+    }
+
+    fn follow_from(&mut self, list: &OrderList) -> Result<()> {
+        self.make_room(list.live())?;
+        self.orders = Some(LiveOrders::new(list));
+        Ok(())
     }
 
     /// The past up to the end of block `start`, or of a later one for orders. The stream brings the rest.
@@ -116,13 +135,13 @@ impl<'a> UserFeed<'a> {
         );
         if self.kind == Kind::Orders {
             let list = past.all_orders().await?;
-            self.orders = Some(LiveOrders::new(&list.value));
+            self.follow_from(&list.value)?;
             (since, news.orders) = (list.since.max(list.value.cut), list.value.stories);
         }
         if matches!(self.kind, Kind::Events | Kind::Fills { .. }) {
             // Only for their tags, which newer fills have themselves.
             if past.venue.rules().await?.are_frozen() {
-                self.orders = Some(LiveOrders::new(&past.open_orders().await?.value));
+                self.follow_from(&past.open_orders().await?.value)?;
             }
             let traded = |events: Vec<_>| shapes::traded(&events, self.combines());
             Partial { value: news.fills, since } =
@@ -174,13 +193,15 @@ impl<'a> UserFeed<'a> {
             let early = fills.partition_point(|it| live.were_listed_after(it.head.id));
             self.past.tag(&mut fills[..early]).await?;
         }
+        self.make_room(self.orders.as_ref().map_or(0, LiveOrders::count))?;
         events.retain(|it| Topic::of(&it.event).any(|topic| Some(topic) == self.transfers()));
         Ok(News { orders, removed, first_removal: None, fills, transfers: events })
     }
 
     /// A snapshot, which has `marks`, is sent even if it is empty.
-    async fn send(&self, news: News, marks: Option<Value>) -> Result<()> {
-        let Past { venue, account } = self.past;
+    async fn send(&self, news: News, marks: Option<Value>, turn: Option<Outbox>) -> Result<()> {
+        let Past { venue, account, .. } = self.past;
+        let outbox = turn.as_ref().unwrap_or(self.outbox);
         let fills = || shapes::fills(venue, self.user, news.fills);
         let transfers = shapes::transfers(venue, account, &news.transfers).await?.into_iter();
         let is_snapshot = marks.is_some();
@@ -194,49 +215,52 @@ impl<'a> UserFeed<'a> {
         match self.kind {
             Kind::Events => {
                 for payment in transfers {
-                    self.outbox.send("user", json!({"funding": flat_funding(payment)})).await;
+                    outbox.send("user", json!({"funding": flat_funding(payment)})).await;
                 }
-                self.send_rows("user", fills().await?, false, |rows| json!({"fills": rows})).await;
+                send_rows(outbox, "user", fills().await?, false, |rows| json!({"fills": rows}))
+                    .await;
                 let markets = venue.listings(news.removed.iter().map(|it| it.0)).await?;
                 let cancel =
                     |(market, oid)| Ok(json!({"coin": markets.get(market)?.spec.name, "oid": oid}));
                 let rows = news.removed.into_iter().map(cancel).collect::<Result<Vec<_>>>()?;
-                self.send_rows("user", rows, false, |rows| json!({"nonUserCancel": rows})).await;
+                send_rows(outbox, "user", rows, false, |rows| json!({"nonUserCancel": rows})).await;
             }
             Kind::Orders => {
                 for orders in news.orders.chunks(MESSAGE_ROWS) {
                     let states = shapes::order_states(venue, orders).await?;
-                    self.send_rows("orderUpdates", states, false, |rows| rows).await;
+                    send_rows(outbox, "orderUpdates", states, false, |rows| rows).await;
                 }
             }
             Kind::Fills { .. } => {
-                self.send_rows("userFills", fills().await?, is_snapshot, in_field("fills")).await;
+                send_rows(outbox, "userFills", fills().await?, is_snapshot, in_field("fills"))
+                    .await;
             }
             Kind::Funding => {
                 let rows = transfers.map(flat_funding);
-                self.send_rows("userFundings", rows, is_snapshot, in_field("fundings")).await;
+                send_rows(outbox, "userFundings", rows, is_snapshot, in_field("fundings")).await;
             }
             Kind::Ledger => {
                 let data = in_field("nonFundingLedgerUpdates");
-                self.send_rows("userNonFundingLedgerUpdates", transfers, is_snapshot, data).await;
+                send_rows(outbox, "userNonFundingLedgerUpdates", transfers, is_snapshot, data)
+                    .await;
             }
         }
         Ok(())
     }
+}
 
-    async fn send_rows(
-        &self,
-        channel: &str,
-        rows: impl IntoIterator<Item = Value>,
-        mut even_if_none: bool,
-        data: impl Fn(Value) -> Value,
-    ) {
-        let mut rows = rows.into_iter().peekable();
-        while std::mem::take(&mut even_if_none) || rows.peek().is_some() {
-            let message = data(rows.by_ref().take(MESSAGE_ROWS).collect());
-            self.outbox.send(channel, message).await;
-            tokio::task::yield_now().await;
-        }
+async fn send_rows(
+    outbox: &Outbox,
+    channel: &str,
+    rows: impl IntoIterator<Item = Value>,
+    mut even_if_none: bool,
+    data: impl Fn(Value) -> Value,
+) {
+    let mut rows = rows.into_iter().peekable();
+    while std::mem::take(&mut even_if_none) || rows.peek().is_some() {
+        let message = data(rows.by_ref().take(MESSAGE_ROWS).collect());
+        outbox.send(channel, message).await;
+        tokio::task::yield_now().await;
     }
 }
 
@@ -252,15 +276,29 @@ fn flat_funding(mut transfer: Value) -> Value {
 }
 
 /// The events of the next update, and of those that have come with it, as all of one block do.
-async fn next_batch(items: &mut Subscription) -> Result<Vec<Happening>> {
-    let (mut events, mut next) = (Vec::new(), Some(items.next().await));
-    while let Some(item) = next {
-        if let (head, StreamItem::Update(update)) = item? {
+/// If they are many, the rest stay undecoded until it has a turn, which it gives too. After a page
+/// of them it ends with their block, and leaves the following item in `next`.
+async fn next_batch(
+    items: &mut Subscription,
+    next: &mut Option<(BlockHead, StreamItem)>,
+    outbox: &Outbox,
+) -> Result<(Vec<Happening>, Option<Outbox>)> {
+    let (mut events, mut turn) = (Vec::<Happening>::new(), None);
+    if next.is_none() {
+        *next = Some(items.next().await?);
+    }
+    while let Some(item) = next.take_if(|(head, _)| {
+        events.len() < MESSAGE_ROWS || events.last().is_some_and(|it| it.head.id == head.id)
+    }) {
+        if let (head, StreamItem::Update(update)) = item {
+            if turn.is_none() && events.len() + update.events.len() > FEW_ROWS {
+                turn = Some(outbox.turn().await);
+            }
             events.extend(Happening::all_of(head, update));
         }
-        next = items.next().now_or_never();
+        *next = items.next().now_or_never().transpose()?;
     }
-    Ok(events)
+    Ok((events, turn))
 }
 
 #[cfg(test)]
