@@ -26,6 +26,12 @@ last valid batch has lost something. The mark is erased once a later segment exi
 - A new segment version would keep 0.3.0 from going back. A segment says that it has marks by beginning with a record of the state, which earlier releases read and never wrote there. A tag
   in the salt would have been shorter, but weakens it.
 
+## What is left
+
+A log that an earlier release wrote last has no mark. Once a reboot has taken its witness, zeros over batches that the executor had not reached are
+byte for byte a shorter log. Refusing every such folder is possible, and was not built: each sound copy of an earlier release would then need `--partial`.
+`tests/known/backup_passes_an_old_logs_zeroed_end.py` shows it.
+
 ## Test
 
 `zeros_over_the_last_synced_batch_are_noticed_also_once_the_folder_is_moved`, `a_damaged_last_batch_is_in_doubt_with_a_witness_or_without` and

@@ -7,8 +7,10 @@
 **Cause.** A page was whole from the time of the first block after the gap, which after a step back is earlier than the gap's own.
 
 **Fix.** It is whole only after the latest time of the files on both sides of the gap. The times of the lost blocks themselves are lost with them, so a jump and
-its step back that both lie within the gap still cannot be seen.
+its step back that both lie within the gap still cannot be seen. Calling no page across a gap whole would be safe, but one lost block would then put every
+later query by time in doubt for good. That was not built.
 
-**Test.** `no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks`.
+**Test.** `no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks`. Beside it,
+`known_page_passes_for_whole_if_a_jump_and_its_step_back_are_both_lost` shows what is left.
 
 **Cost.** Up to two more footers for a page of a store with a gap.

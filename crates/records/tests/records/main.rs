@@ -249,6 +249,29 @@ fn no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks() {
 }
 
 #[test]
+fn known_page_passes_for_whole_if_a_jump_and_its_step_back_are_both_lost() {
+    let lost: Blocks = [fast(141)..fast(145)].into();
+    // In the control, the time steps back one block after the gap.
+    for (last_fast, passes_for_whole) in [(144, true), (145, false)] {
+        let mut venue = Venue::new(5).run_to(140, 1);
+        venue.delay = Millis(DAY_MS);
+        venue = venue.run_to(last_fast, 1);
+        venue.delay = Millis::ZERO;
+        let (venue, folder) = (venue.run_to(300, 1), tempdir().unwrap());
+        let held = venue.blocks.iter().filter(|it| !lost.contains(&it.block));
+        let mut replica = Replica::new(1, folder.path(), &original()).archiving(held);
+        replica.archive.set_lost(lost.clone());
+        run(&mut [&mut replica], 0..35);
+        let all = venue.answer(&all_of(1));
+        let gone = all.iter().find(|it| lost.contains(&it.place.block)).unwrap();
+        let query = RecordsQuery { from: gone.time, ..all_of(1) };
+        let (page, whole_since) = replica.read(query, venue.head());
+        assert!(!page.contains(gone));
+        assert_eq!(whole_since <= Some(gone.time), passes_for_whole, "{whole_since:?}");
+    }
+}
+
+#[test]
 fn giving_up_the_records_before_a_block_keeps_all_from_that_block_on() {
     let (venue, folders) = (Venue::new(5).run_to(300, 1), [(); 2].map(|()| tempdir().unwrap()));
     let [mut one, mut other] = [(1, 141), (2, 153)].map(|(id, start)| {
