@@ -31,7 +31,6 @@ RACES = {
     "lease_ends_at_a_home_far_from_the_leader",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
-    "stalled_action_runs_after_its_refusal",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.

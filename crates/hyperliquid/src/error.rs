@@ -17,6 +17,9 @@ pub enum ApiError {
     /// Well formed, but it cannot be done. It had no effect.
     #[error("{0}")]
     Invalid(String),
+    /// The same, but an earlier copy may yet run.
+    #[error("{0} This attempt had no effect.")]
+    NotNow(&'static str),
     #[error(
         "That account is private. Read it with its token in the base URL; see `kestrel token`."
     )]
@@ -81,6 +84,7 @@ impl ApiError {
     pub fn status(&self) -> StatusCode {
         match self {
             Self::Malformed(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::NotNow(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
             Self::BadToken => StatusCode::UNAUTHORIZED,

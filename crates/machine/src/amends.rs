@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const UNKNOWN_KEY: KeyGrant =
     KeyGrant { key: PublicKey::Address([0; 20]), role: Role::Reader };
 
-/// How far the last restore has made amends.
+/// How far a restore has made amends.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Known {
     to: Moment,
@@ -20,19 +20,21 @@ pub(crate) struct Known {
 }
 
 impl Known {
-    /// The part of later amends that is news, and is about what both histories have.
+    /// Whether it did not read that far in that history, and both histories have what the right is about.
+    pub fn has_missed(self, right: Right, at: Moment) -> bool {
+        (at.0 != self.to.0 || at > self.to)
+            && match right {
+                Right::View { account, viewer } => account.max(viewer).0 < self.accounts,
+                Right::Run(account) | Right::OwnLimits(account) => account.0 < self.accounts,
+                Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
+            }
+    }
+
+    /// Later amends, with only those keys that both histories have.
     fn news_in(self, amends: &Amends, keys: &Keys) -> Amends {
         let (mut news, is_shared) = (amends.clone(), |it: AccountId| it.0 < self.accounts);
         news.revoked.retain(|key| is_shared(key.0) && !amends.added.contains(key));
         news.sessions.retain(|it| is_shared(it.0) && !amends.added.contains(&(it.0, it.1)));
-        news.rights.retain(|&(right, at, _)| {
-            at > self.to
-                && match right {
-                    Right::View { account, viewer } => is_shared(account.max(viewer)),
-                    Right::Run(account) | Right::OwnLimits(account) => is_shared(account),
-                    Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
-                }
-        });
         let is_live = |it: &&(_, _)| keys.find(it.0, it.1).is_some_and(|(_, row)| !row.revoked);
         let mut losers = (news.revoked.iter().map(|key| key.0))
             .chain(news.barred.iter().filter(is_live).map(|key| key.0));
@@ -56,7 +58,8 @@ impl Machine {
                 || accounts < amends.accounts
                 || self.next_number(Series::Markets) < amends.markets
                 || amends.added.iter().any(is_free)
-                || amends.barred.iter().any(is_unbarred),
+                || amends.barred.iter().any(is_unbarred)
+                || amends.rights.iter().any(|it| self.forks.is_news(it)),
         )
     }
 
@@ -71,11 +74,15 @@ impl Machine {
         self.make_amends(amends);
         self.sessions.end_native();
         if self.rules().amends_restores() {
-            let time = self.forks.history().time();
+            let history = self.forks.history();
+            let time = history.time();
+            let known = Known { to: amends.known_to, accounts, markets: markets as u32 };
+            self.forks.rights.note_restore(history, known);
+            self.forks.rights.note_changes(amends);
             self.cut_off(CutoffRow {
                 address: SessionId(time.0),
                 native: SessionId::at(time, u64::MAX),
-                known: Some(Known { to: amends.known_to, accounts, markets: markets as u32 }),
+                known: Some(known),
             });
         }
     }
@@ -86,7 +93,10 @@ impl Machine {
         let cutoff = self.keys.cutoff;
         if let Some(known) = cutoff.known {
             let told = if known.to < amends.known_to { amends } else { &amends.lasting() };
-            self.make_amends(&known.news_in(told, &self.keys));
+            let mut news = known.news_in(told, &self.keys);
+            news.rights.retain(|it| self.forks.is_news(it));
+            self.forks.rights.note_changes(&news);
+            self.make_amends(&news);
             let known = Some(Known { to: known.to.max(amends.known_to), ..known });
             self.cut_off(CutoffRow { known, ..cutoff });
         }

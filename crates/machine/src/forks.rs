@@ -4,6 +4,7 @@
 //! two spans are those that abandoned histories may have used.
 
 use crate::Machine;
+use crate::rights::{RightEdits, Rights};
 use kestrel_types::{
     record::ChangeSink,
     table::{Edits, Key, Row},
@@ -80,10 +81,11 @@ pub struct Span {
 }
 
 #[derive(Default)]
-pub(crate) struct ForkEdits(Edits<ForkRow>, Edits<SpanRow>, Edits<CutoffRow>);
+pub(crate) struct ForkEdits(Edits<ForkRow>, Edits<SpanRow>, Edits<CutoffRow>, RightEdits);
 
 impl ForkEdits {
     pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.3.net(sink);
         self.2.net(sink);
         self.0.net(sink);
         self.1.net(sink);
@@ -95,12 +97,19 @@ pub(crate) struct Forks {
     forks: BTreeMap<HistoryId, ForkRow>,
     spans: BTreeMap<(StreamKey, HistoryId), SpanRow>,
     cutoff: Option<CutoffRow>,
+    pub rights: Rights,
     edits: ForkEdits,
 }
 
 impl Forks {
     pub fn history(&self) -> HistoryId {
         self.forks.last_key_value().map_or(HistoryId::ORIGINAL, |(history, _)| *history)
+    }
+
+    /// Whether a change of a right in an abandoned block has yet to count.
+    pub fn is_news(&self, &(right, at, _): &(Right, Moment, bool)) -> bool {
+        let successor = self.forks.keys().find(|history| **history > at.0);
+        successor.is_some_and(|it| self.rights.is_news(right, at, *it))
     }
 
     /// A stream's spans, oldest first. `counter` is where its numbering stands.
@@ -156,6 +165,7 @@ impl Forks {
     }
 
     pub fn take_edits(&mut self) -> ForkEdits {
+        self.edits.3 = self.rights.take_edits();
         std::mem::take(&mut self.edits)
     }
 
@@ -164,6 +174,7 @@ impl Forks {
             self.forks.clone().into_iter().collect(),
             self.spans.clone().into_iter().collect(),
             self.cutoff.map(|row| ((), row)).into_iter().collect(),
+            self.rights.all(),
         )
     }
 }

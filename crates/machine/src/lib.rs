@@ -25,6 +25,7 @@ mod piece;
 mod queries;
 mod records;
 mod requests;
+mod rights;
 mod roster;
 mod roster_3;
 mod sessions;

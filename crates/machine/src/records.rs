@@ -2,10 +2,12 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
+use crate::amends::Known;
 use crate::forgotten::BandRow;
 use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
 use crate::order_times::OrderTimeRow;
+use crate::rights::ChangeRow;
 use crate::{
     Machine, digest::RunningDigest, keeper::Tally, keys::KeyRow, movements::MovementRow,
     sessions::SessionRow, streams::StreamRow,
@@ -166,6 +168,7 @@ impl Machine {
                 self.forks.load(key, value)?;
                 self.take_floors();
             }
+            Known::TABLE | ChangeRow::TABLE => self.forks.rights.load(key, value)?,
             StreamRow::TABLE => {
                 let (account, row) = StreamRow::decode(key, value)?;
                 self.streams.load(account, row?);

@@ -122,7 +122,10 @@ impl Machine {
         let numbered = request.ops.iter().any(wants_number).then(|| self.number_orders(request));
         let request = numbered.as_deref().unwrap_or(request);
         let (account, call_before) = (request.account, self.slow.last_call());
-        let is_live = request.expires.is_none_or(|expires| self.head.time <= expires);
+        let is_live = request.expires.is_none_or(|expires| {
+            self.head.time <= expires
+                && (expires != EXPIRES_AT_RULES_4 || !self.rules().shares_addresses())
+        });
         self.leases.note_request(request);
         for (at, op) in request.ops.iter().enumerate() {
             self.exchange.look_ahead(ahead);

@@ -50,6 +50,8 @@ impl Model {
         let mut model = Self {
             cutoffs: None,
             amended: None,
+            restores: BTreeMap::new(),
+            counted: Vec::new(),
             now,
             slow,
             keys,
@@ -89,7 +91,10 @@ impl Model {
                 let movement = Movement { reference, funds };
                 self.moved.push((sender, Moved { movement, account, block, repeat: false }));
             }
-            0x0e => (self.now.exchange.history, _) = (key.key(), value.next::<BlockId>()),
+            0x0e => {
+                (self.now.exchange.history, _) = (key.key(), value.next::<BlockId>());
+                self.restores.insert(self.now.exchange.history, None);
+            }
             0x0f => _ = (key.rest(), value.rest()),
             _ => panic!("no release had table {table:#x}"),
         }

@@ -57,6 +57,10 @@ pub struct Model {
     cutoffs: Option<[SessionId; 2]>,
     /// The last abandoned block that it knew of, and how many accounts and markets it began with.
     amended: Option<(Moment, usize, usize)>,
+    /// The same of each history as it began, unless that was by a bare fork.
+    restores: BTreeMap<HistoryId, Option<(Moment, usize, usize)>>,
+    /// The abandoned changes of rights that have counted.
+    counted: Vec<(Right, Moment, bool)>,
     /// What the open fast block is to tell of the members and rules.
     lineup: Option<Lineup>,
     last: BlockHead,
@@ -85,6 +89,8 @@ impl Model {
             held: Held::default(),
             cutoffs: None,
             amended: None,
+            restores: BTreeMap::new(),
+            counted: Vec::new(),
             lineup: None,
             last,
             open: Block::default(),
@@ -100,6 +106,7 @@ impl Model {
     pub fn fork(&mut self, history: HistoryId) {
         self.run_held();
         self.now.exchange.fork(history);
+        self.restores.insert(history, None);
         self.slow.last_call = history.floor();
     }
 
@@ -238,6 +245,7 @@ impl Model {
     ) -> Result<(), Reject> {
         let (who, exchange) = (request.account, &mut self.now.exchange);
         need(request.expires.is_none_or(|expires| exchange.now <= expires), Reject::Expired)?;
+        need(request.expires != Some(EXPIRES_AT_RULES_4), Reject::Expired)?;
         let allowed = self.keys.get(who, request.id.key).is_some_and(|key| key.allows(op));
         need(allowed, Reject::NotPermitted)?;
         exchange.make_way(who, op);

@@ -23,6 +23,8 @@ impl Model {
         let time = exchange.history.time();
         self.amended =
             Some((amends.known_to, exchange.account_ids().len(), exchange.market_ids().len()));
+        self.restores.insert(exchange.history, self.amended);
+        self.counted.extend(&amends.rights);
         self.make_amends(amends);
         self.keys.end_native_sessions();
         self.cutoffs = Some([SessionId(time.0), SessionId::at(time, u64::MAX)]);
@@ -39,21 +41,29 @@ impl Model {
             amends.unnumbered = 0;
             amends.revoked.clear();
             amends.sessions.clear();
-            amends.rights.clear();
         }
         amends.revoked.retain(|(who, id)| is_old_key(*who, *id));
         amends.sessions.retain(|(who, id, _)| is_old_key(*who, *id));
-        amends.rights.retain(|(_, changed, _)| *changed > known);
-        amends.rights.retain(|(right, ..)| match *right {
-            Right::View { account, viewer } => was_there(account) && was_there(viewer),
-            Right::Run(who) | Right::OwnLimits(who) => was_there(who),
-            Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
-        });
+        amends.rights.retain(|(right, changed, _)| self.is_news(*right, *changed));
+        self.counted.extend(&amends.rights);
         let (venue, live) = (AccountId::VENUE, self.keys.live(AccountId::VENUE));
         let loses_a_key = amends.revoked.iter().any(|it| it.0 == venue)
             || live.iter().any(|(_, it)| amends.barred.contains(&(venue, it.key)));
         amends.operators.retain(|_| loses_a_key);
         self.make_amends(&amends);
+    }
+
+    fn is_news(&self, right: Right, changed: Moment) -> bool {
+        let abandoning = self.restores.iter().find(|it| *it.0 > changed.0);
+        let Some((_, &Some((known, accounts, markets)))) = abandoning else { return false };
+        let was_there = |who: AccountId| (who.0 as usize) < accounts;
+        let is_shared = match right {
+            Right::View { account, viewer } => was_there(account) && was_there(viewer),
+            Right::Run(who) | Right::OwnLimits(who) => was_there(who),
+            Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
+        };
+        let was_read = changed.0 == known.0 && changed.1 <= known.1;
+        is_shared && !was_read && !self.counted.iter().any(|it| it.0 == right && it.1 >= changed)
     }
 
     /// Moves the floor of nonces at a close.

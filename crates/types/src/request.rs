@@ -6,6 +6,8 @@ use smallvec::SmallVec;
 
 /// The most operations in one request.
 pub const REQUEST_OPS_MAX: usize = 1_000;
+/// The [expiry](Request::expires) of what only rules 1 to 3 may run. To them it is a time that never comes.
+pub const EXPIRES_AT_RULES_4: Millis = Millis(0x4b45_5354_0000_0004);
 /// The most bytes in one encoded request. A deployment's code must fit.
 pub const REQUEST_BYTES_MAX: usize = 512 << 10;
 

@@ -108,14 +108,27 @@ fn has_orders(ops: &[Op]) -> bool {
 
 type Submitted = std::result::Result<Ack, ClientError>;
 
+/// The refusal of an action that names no account. A gateway may have accepted it before rules 4, and
+/// stalled. That copy expires at the activation, unless it has an expiry of its own.
+#[derive(Clone, Copy)]
+struct Unnamed {
+    may_yet_run: bool,
+}
+
+impl Unnamed {
+    fn refuse<T>(self) -> Result<T> {
+        if self.may_yet_run { Err(ApiError::NotNow(UNNAMED)) } else { invalid(UNNAMED) }
+    }
+}
+
 /// An action that is ready to be sent.
 struct Checked {
     signer: Signer,
     nonce: u64,
     /// Whether its nonce lies so far ahead that it needs room.
     is_early: bool,
-    /// Whether it lacks its account's name, and is sent only to find an answer that it has had.
-    is_recalled: bool,
+    /// Set if it lacks its account's name, and is sent only to find an answer that it has had.
+    recalled: Option<Unnamed>,
     /// Why it must not run now, although it may have before.
     bar: Option<&'static str>,
     expires: Option<Millis>,
@@ -135,11 +148,13 @@ impl Checked {
         if !scope.lacks_name(&signed, rules) {
             return Self::within(venue, (scope, rules), signed).await;
         }
+        let now = venue.head().await?.time.0;
+        let unnamed = Unnamed { may_yet_run: signed.expires_after.is_some_and(|it| now <= it) };
         match Self::within(venue, (Scope::Any, rules), signed).await {
             Ok(it) if it.signer.has_spent(venue, it.nonce).await? => {
-                Ok(Self { is_recalled: true, ..it })
+                Ok(Self { recalled: Some(unnamed), ..it })
             }
-            Ok(_) | Err(ApiError::Invalid(_)) => invalid(UNNAMED),
+            Ok(_) | Err(ApiError::Invalid(_)) => unnamed.refuse(),
             Err(error) => Err(error),
         }
     }
@@ -184,8 +199,10 @@ impl Checked {
         // still finds that answer.
         let expires =
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
+        let needs_old_rules = scope.lacks_name(&signed, Rules::NEWEST);
+        let expires = expires.or(needs_old_rules.then_some(EXPIRES_AT_RULES_4));
         let is_early = nonce > now + NONCE_LEAD.0 && venue.rules().await?.spares_the_present();
-        Ok(Self { signer, nonce, is_early, is_recalled: false, bar, expires, ids, batch })
+        Ok(Self { signer, nonce, is_early, recalled: None, bar, expires, ids, batch })
     }
 
     fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
@@ -204,10 +221,10 @@ impl Checked {
         let had_name = |it: &Ack| {
             has_orders(&self.batch.ops()) && it.update.per_op().count() > self.batch.items.len()
         };
-        if self.is_recalled
+        if let Some(unnamed) = self.recalled
             && (never_ran(&submitted) || is_another || submitted.as_ref().is_ok_and(had_name))
         {
-            return invalid(UNNAMED);
+            return unnamed.refuse();
         }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {
             if !self.signer.find_new_home(venue).await? {

@@ -232,3 +232,40 @@ async fn a_gateway_that_was_paused_across_an_activation_runs_nothing_that_anothe
     assert_eq!(tokio::join!(late, meanwhile).0, ["err"; 20]);
     assert_eq!(status(1, &bodies[0]).await, "ok");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_action_without_a_name_expires_at_the_activation_or_gets_no_err_before_its_own_expiry() {
+    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    (options.local_accounts, options.replica_args) = (false, vec!["--rules=3".into()]);
+    let mut venue = Venue::open_with(&[RICH], options).await;
+    let wallet = Wallet::generate();
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    venue.traders[0].run(vec![Op::AddKey(grant.into())]).await;
+    let url = format!("http://{}/exchange", venue.cluster.config().gateways[0].http);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let post = async |body: &serde_json::Value| {
+        let answer = async || {
+            http.post(&url).json(body).send().await.ok().filter(|it| !it.status().is_server_error())
+        };
+        let answer = until("an answer", answer).await;
+        (answer.status().as_u16(), answer.text().await.unwrap())
+    };
+    let nonce = now().0;
+    assert!(post(&wallet.sign(json!({"type": "noop"}), nonce)).await.1.contains(r#""ok""#));
+
+    let mut logs = String::new();
+    for id in (1..=5).map(NodeId) {
+        tokio::task::block_in_place(|| venue.cluster.stop(NodeName::Replica(id))).unwrap();
+        logs += &kestrel(&["log", venue.cluster.data_dir(id).to_str().unwrap()]).await.unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &[&new()]).unwrap();
+        venue.command("cluster wait").await.unwrap();
+    }
+    assert!(logs.contains(&format!(r#""expires":{}"#, EXPIRES_AT_RULES_4.0)));
+    venue.activate().await;
+    let mut body = wallet.sign(json!({"type": "noop"}), nonce + 1);
+    for (expires, code) in [(nonce + DAY_MS, 429), (1, 200)] {
+        body["expiresAfter"] = json!(expires);
+        let (status, text) = post(&body).await;
+        assert!(status == code && text.contains("another venue"), "{status} {text}");
+    }
+}

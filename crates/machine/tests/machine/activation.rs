@@ -147,3 +147,19 @@ fn no_reply_names_a_block_of_the_old_rules_once_newer_ones_are_in_force() {
     venue.close();
     assert!(venue.machine.at_rest());
 }
+
+#[test]
+fn a_request_for_the_earlier_rules_expires_at_the_activation_of_rules_4() {
+    for rules in [1, 2, 3].map(Rules) {
+        let mut venue = Venue::under(rules, 1);
+        let bid = |venue: &mut Venue, id, expires| {
+            let request = venue.request(ALICE, KeyId(0), [limit(id, Side::Buy, MARK, 1_000)]);
+            rejection(&venue.run(&Request { expires: Some(expires), ..request }).unwrap().events)
+        };
+        assert_eq!(bid(&mut venue, 1, EXPIRES_AT_RULES_4), None);
+        venue.seal(0);
+        venue.apply(Entry::Activate(Rules::NEWEST));
+        assert_eq!(bid(&mut venue, 2, EXPIRES_AT_RULES_4), Some(Reject::Expired));
+        assert_eq!(bid(&mut venue, 3, Millis(u64::MAX)), None);
+    }
+}

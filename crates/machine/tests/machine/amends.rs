@@ -80,13 +80,56 @@ fn keys_and_numbers_are_news_from_below_the_mark_too_and_only_once() {
     assert_eq!(send(&mut venue, (ALICE, 0), withdraw()), Some(Reject::NotPermitted));
 }
 
-/// A known issue: the market should be halted.
+fn halt_at(at: Moment) -> Amends {
+    let mut amends = Amends { known_to: at, ..Amends::default() };
+    amends.note_status(MARKET, at, MarketStatus::Halted);
+    amends
+}
+
+/// Whether a latecomer that tells this to a reloaded state halts the market, which is then opened again.
+fn halts(venue: &mut Venue, amends: &Amends) -> bool {
+    venue.seal(0);
+    let mut loaded = kestrel_machine::Machine::new();
+    loaded.apply_records(&venue.machine.all_records()).unwrap();
+    loaded.finish_records(venue.machine.hash_from_scratch());
+    venue.machine = loaded;
+    venue.apply(Entry::Addendum(amends.clone().into()));
+    assert_eq!(venue.machine.is_news(amends), Some(false));
+    let bid = send(venue, (BOB, 0), immediate(Side::Buy, MARK, 1));
+    let open = Admin::SetStatus { market: MARKET, status: MarketStatus::Open };
+    assert_eq!(send(venue, (AccountId::VENUE, 0), admin(open)), None);
+    bid == Some(Reject::MarketNotOpen)
+}
+
 #[test]
-fn a_halt_from_below_the_mark_is_still_ignored() {
-    let (mut venue, mut late) = (restored_twice(), Amends { known_to: at(9), ..Amends::default() });
-    late.note_status(MARKET, at(7), MarketStatus::Halted);
-    venue.apply(Entry::Addendum(late.into()));
-    assert_eq!(send(&mut venue, (BOB, 0), limit(1, Side::Buy, MARK, 1)), None);
+fn a_halt_from_below_the_mark_counts_once_and_a_later_one_again() {
+    let mut venue = restored_twice();
+    assert_eq!(venue.machine.is_news(&halt_at(at(7))), Some(true));
+    let told = [7, 7, 6, 8].map(|block| halts(&mut venue, &halt_at(at(block))));
+    assert_eq!(told, [true, false, false, true]);
+}
+
+#[test]
+fn a_halt_that_the_first_of_two_restores_knew_of_or_could_not_place_is_no_news() {
+    let folder = Amends { known_to: at(9), ..Amends::default() };
+    let mut reopened = Amends { known_to: (HistoryId(1 << 35), at(1).1), ..Amends::default() };
+    reopened.note_status(MARKET, at(8), MarketStatus::Open);
+    let firsts = [Some(Amends::default()), Some(folder), Some(reopened), None];
+    let told = firsts.map(|first| {
+        let mut venue = Venue::new(2);
+        match first {
+            Some(first) => {
+                venue.apply(Entry::Branch(HistoryId(1 << 36)));
+                venue.apply(Entry::Amend(first.into()));
+            }
+            // As under rules 1 to 3.
+            None => venue.apply(Entry::Fork(HistoryId(1 << 36))),
+        }
+        venue.apply(Entry::Branch(HISTORY));
+        venue.apply(Entry::Amend(Amends::default().into()));
+        halts(&mut venue, &halt_at(at(7)))
+    });
+    assert_eq!(told, [true, false, false, false]);
 }
 
 #[test]

@@ -84,10 +84,10 @@ impl Amends {
     }
 
     /// The part that holds in any history and can be applied any number of times: no number is given back, and
-    /// neither is a key.
+    /// neither is a key. A state notes which changes of rights it has had.
     pub fn lasting(&self) -> Self {
-        let Self { accounts, markets, added, barred, operators, .. } = self.clone();
-        Self { accounts, markets, added, barred, operators, ..Self::default() }
+        let Self { accounts, markets, added, barred, rights, operators, .. } = self.clone();
+        Self { accounts, markets, added, barred, rights, operators, ..Self::default() }
     }
 
     /// Notes that an account exists.

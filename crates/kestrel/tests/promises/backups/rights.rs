@@ -132,8 +132,7 @@ async fn a_latecomer_to_two_restores_revokes_a_key(second: &str) {
     site.start(&[5]);
     let is_out = async || (!site.is_let_in(&site.keys[1], withdraw()).await).then_some(());
     until("the latecomer's records to count", is_out).await;
-    let listed = site.attempt(&site.operator(), list("SOL")).await;
-    assert_eq!(listed, Some(Event::MarketListed(MarketId(2))));
+    site.assert_rights_are_gone().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

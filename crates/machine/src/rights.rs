@@ -1,0 +1,116 @@
+//! Which changes of rights in abandoned blocks a state has heard of.
+//!
+//! A right can be given back, so each change counts once: only if it is later than the last one of
+//! that right. Since rules 4.
+
+use crate::amends::Known;
+use kestrel_types::{
+    record::ChangeSink,
+    table::{Edits, Key, Row},
+    *,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What the restore that began a history knew.
+impl Row for Known {
+    const TABLE: u8 = 0x0b;
+    type Key = HistoryId;
+}
+
+/// A right's last change in any abandoned block.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ChangeRow(Moment);
+
+impl Row for ChangeRow {
+    const TABLE: u8 = 0x0c;
+    type Key = RightKey;
+}
+
+/// A right's kind, its account or market, and its viewer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RightKey([u8; 9]);
+
+impl From<Right> for RightKey {
+    fn from(right: Right) -> Self {
+        let (kind, owner, viewer) = match right {
+            Right::View { account, viewer } => (0, account.0, viewer.0),
+            Right::Open(market) => (1, market.0.into(), 0),
+            Right::Unhalted(market) => (2, market.0.into(), 0),
+            Right::Run(program) => (3, program.0, 0),
+            Right::OwnLimits(account) => (4, account.0, 0),
+        };
+        let ([a, b, c, d], [e, f, g, h]) = (owner.to_be_bytes(), viewer.to_be_bytes());
+        Self([kind, a, b, c, d, e, f, g, h])
+    }
+}
+
+impl Key for RightKey {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let (key, rest) = bytes.split_first_chunk()?;
+        *bytes = rest;
+        Some(Self(*key))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RightEdits(Edits<Known>, Edits<ChangeRow>);
+
+impl RightEdits {
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.0.net(sink);
+        self.1.net(sink);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Rights {
+    restores: BTreeMap<HistoryId, Known>,
+    changes: BTreeMap<RightKey, ChangeRow>,
+    edits: RightEdits,
+}
+
+impl Rights {
+    /// Whether a change is news, given the history whose restore abandoned it.
+    pub fn is_news(&self, right: Right, at: Moment, successor: HistoryId) -> bool {
+        self.restores.get(&successor).is_some_and(|it| it.has_missed(right, at))
+            && self.changes.get(&right.into()).is_none_or(|it| it.0 < at)
+    }
+
+    pub fn note_restore(&mut self, history: HistoryId, known: Known) {
+        self.edits.0.note(history, self.restores.insert(history, known), Some(known));
+    }
+
+    pub fn note_changes(&mut self, amends: &Amends) {
+        for &(right, at, _) in &amends.rights {
+            let (key, row) = (right.into(), ChangeRow(at));
+            if self.changes.get(&key).is_none_or(|it| it.0 < at) {
+                self.edits.1.note(key, self.changes.insert(key, row), Some(row));
+            }
+        }
+    }
+
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        if let Some((history, row)) = Known::decode(key, value) {
+            self.restores.insert(history, row?);
+        } else {
+            let (key, row) = ChangeRow::decode(key, value)?;
+            self.changes.insert(key, row?);
+        }
+        Some(())
+    }
+
+    pub fn take_edits(&mut self) -> RightEdits {
+        std::mem::take(&mut self.edits)
+    }
+
+    pub fn all(&self) -> RightEdits {
+        RightEdits(
+            self.restores.clone().into_iter().collect(),
+            self.changes.clone().into_iter().collect(),
+        )
+    }
+}
