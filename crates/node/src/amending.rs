@@ -62,12 +62,12 @@ pub(crate) fn check_last_entries(
     let later = later.iter().filter(|it| comes_from(&it.0, (restored, sure)));
     let folders =
         later.map(|(state, log)| (state, (state.lineage == restored.lineage).then_some(log)));
-    let told = Testimony { records: (sure, &found.amends), folders: &Vec::from_iter(folders) };
+    let records = ((restored.lineage.history(), sure), &found.amends);
+    let told = Testimony { records, folders: &Vec::from_iter(folders) };
     let Some(contested) = first_contested(disk, load_threads(), told)? else { return Ok(()) };
     bail!(
-        "{contested}. Restore a newer folder if there is one. Otherwise restore every voter with \
-         --before-entry {}, which leaves out that entry and the later ones",
-        contested.entry
+        "{contested}. Restore a newer folder if there is one. Otherwise restore every voter with {}",
+        contested.remedy()
     )
 }
 
@@ -78,10 +78,11 @@ pub(crate) fn may_revive_a_viewer(
     later: &[Later],
 ) -> bool {
     let states = later.iter().map(|it| &it.0).filter(|it| comes_from(it, (restored, after)));
-    let told_to = states.fold(restored.extent().end, |end, it| end.max(it.extent().end));
+    let end = |it: &Verified| (it.lineage.history(), it.extent().end);
+    let told_to = states.map(end).fold(end(restored), Ord::max);
     !restored.end.cursor.rules.amends_restores()
         && restored.roster.has_viewers()
-        && found.blocks.iter().any(|run| run.end > told_to)
+        && found.end > told_to
 }
 
 /// The amends that a restored state needs, if any. `later` are states that it abandons.

@@ -28,6 +28,8 @@ pub struct Abandoned {
     last_added: Option<(Moment, AccountId, KeyId)>,
     /// The keys that each history revoked, and whether a memo has named their public halves.
     revoked: HashMap<(HistoryId, AccountId, KeyId), bool>,
+    /// The later histories that began before that block. Their draws are of other numbers.
+    siblings: HashSet<HistoryId>,
     /// What they tell.
     pub amends: Amends,
     /// If set, only histories before this one count.
@@ -36,6 +38,8 @@ pub struct Abandoned {
     pub settings: BTreeSet<String>,
     /// Those of them, in any history, that had a file.
     pub blocks: Blocks,
+    /// Where the files of the latest history end.
+    pub end: Moment,
 }
 
 impl Abandoned {
@@ -51,6 +55,8 @@ impl Abandoned {
             placeholders,
             last_added,
             revoked: HashMap::new(),
+            siblings: HashSet::new(),
+            end: Moment::default(),
             amends,
             before,
             settings,
@@ -68,6 +74,7 @@ impl Abandoned {
             let outcome = stores.try_for_each(|store| self.read_listed(store));
             let unnamed = self.revoked.iter().filter(|(_, is_named)| !**is_named);
             self.amends.revoked = unnamed.map(|((_, account, key), _)| (*account, *key)).collect();
+            self.amends.draws.retain(|it| !self.siblings.contains(&it.history));
             outcome?;
             fruitless = if self.read.len() == known { fruitless + 1 } else { 0 };
         }
@@ -105,10 +112,14 @@ impl Abandoned {
             if self.read.contains(&file.part) {
                 continue;
             }
+            if file.part.history != history && file.part.first <= after {
+                self.siblings.insert(file.part.history);
+            }
             match self.read_file(store, file) {
                 Ok(()) => {
                     self.read.insert(file.part);
                     self.blocks.insert(file.part.blocks());
+                    self.end = self.end.max((file.part.history, file.part.end));
                 }
                 Err(error) if is_absence(&error) => {}
                 Err(error) if is_loss(&error) => _ = self.damaged.insert(file.part),
@@ -146,9 +157,7 @@ impl Abandoned {
                 self.settings.extend(setting(&event));
                 self.note_revocation(&event, (at.0, account));
             }
-            if at.0 == self.lineage.history()
-                && let Some(draw) = draw(&event, account, cells)?
-            {
+            if let Some(draw) = draw(&event, (at.0, account), cells)? {
                 self.note_draw(draw);
             }
         }
@@ -158,7 +167,9 @@ impl Abandoned {
     /// Of a program's receipts it keeps only the first.
     fn note_draw(&mut self, mut draw: Draw) {
         let draws = &mut self.amends.draws;
-        if let (Series::Program(_), Some(known)) = (draw.series, Draw::next(draws, draw.series)) {
+        if let (Series::Program(_), Some(known)) =
+            (draw.series, Draw::next(draws, draw.history, draw.series))
+        {
             draws.remove(&known);
             draw = draw.min(known);
         }
@@ -204,7 +215,11 @@ impl Abandoned {
     }
 }
 
-fn draw(event: &Event, account: AccountId, cells: &Cells) -> Result<Option<Draw>> {
+fn draw(
+    event: &Event,
+    (history, account): (HistoryId, AccountId),
+    cells: &Cells,
+) -> Result<Option<Draw>> {
     let (RecordPlace { block, update, .. }, mut request) = (cells.place()?, cells.request()?);
     let series = match event {
         Event::Receipt(it) => {
@@ -215,7 +230,7 @@ fn draw(event: &Event, account: AccountId, cells: &Cells) -> Result<Option<Draw>
         Event::Administered(admin) => Series::of_action(admin),
         _ => None,
     };
-    Ok(series.map(|series| Draw { series, block: block.number, update, request }))
+    Ok(series.map(|series| Draw { history, series, block: block.number, update, request }))
 }
 
 fn setting(event: &Event) -> Option<String> {

@@ -9,7 +9,7 @@ use kestrel_log::{Options, Witness};
 use kestrel_net::Linker;
 use kestrel_records::Store;
 use kestrel_replica::{Testimony, first_contested, history::*};
-use kestrel_types::{Amends, BlockId, Millis, NodeId, Rules};
+use kestrel_types::{Amends, Millis, Moment, NodeId, Rules};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{path::Path, sync::Arc};
@@ -176,7 +176,14 @@ impl Settler<'_> {
                     let read = move || amending::from_records(&[store], at, &cluster);
                     let (found, failures) =
                         tokio::task::spawn_blocking(read).await.expect("it does not panic");
-                    if let Some(why) = failures.first() {
+                    let damage = found.damage().map(|why| {
+                        format!(
+                            "{why}. Put another replica's copy in its place, or if it is gone for \
+                             good, move it out of {}",
+                            self.records.location()
+                        )
+                    });
+                    if let Some(why) = failures.into_iter().chain(damage).next() {
                         tokio::time::sleep(REREAD_AFTER).await;
                         return Err(format!("its records, which may tell of revoked keys: {why}"));
                     }
@@ -188,8 +195,9 @@ impl Settler<'_> {
                 Step::Join(_, _, Some((Sequel { amends: Some(amends), .. }, _)))
                     if cleared.as_ref() != Some(&amends) =>
                 {
-                    let sure =
-                        trusted.amends.as_ref().expect("the decider has read its records").0.1;
+                    let ((lineage, block), _) =
+                        trusted.amends.as_ref().expect("the decider has read its records");
+                    let sure = (lineage.history(), *block);
                     if refused.as_ref().is_none_or(|it| it.0 != amends) {
                         match self.check_last_entries(sure, amends.clone()).await {
                             Ok(()) => (cleared, refused) = (Some(amends), None),
@@ -211,7 +219,7 @@ impl Settler<'_> {
     }
 
     /// Says what to wait for instead, if its log's last entries may take a number from another holder.
-    async fn check_last_entries(&self, sure: BlockId, amends: Box<Amends>) -> Result<()> {
+    async fn check_last_entries(&self, sure: Moment, amends: Box<Amends>) -> Result<()> {
         let disk = self.disk()?;
         let check = move || {
             let told = Testimony { records: (sure, &amends), folders: &[] };
@@ -223,8 +231,8 @@ impl Settler<'_> {
         };
         bail!(
             "a restore, since its {contested}. Stop every replica, back this folder up, and restore \
-             that with --before-entry {}",
-            contested.entry
+             that with {}",
+            contested.remedy()
         )
     }
 

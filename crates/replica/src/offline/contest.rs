@@ -14,8 +14,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// What is known of the run that a new history abandons.
 pub struct Testimony<'a> {
-    /// A block that is known to be committed, and what the records tell of all later ones.
-    pub records: (BlockId, &'a Amends),
+    /// A block of the log's history that is known to be committed, and what the records tell of all
+    /// later ones.
+    pub records: (Moment, &'a Amends),
     /// States that come from the log's sure part, each with its own log if that is of the same history.
     pub folders: &'a [(&'a Verified, Option<&'a Outline>)],
 }
@@ -26,6 +27,18 @@ pub struct Contested {
     /// Its index.
     pub entry: u64,
     own: Drawn,
+}
+
+impl Contested {
+    /// The flag that leaves it out, and what that risks. Nothing here proves that it was replaced.
+    pub fn remedy(&self) -> String {
+        format!(
+            "--before-entry {}, which leaves out that entry and the later ones. If the venue kept \
+             that entry after all, this drops acknowledged entries, so keep the backup and the old \
+             folders",
+            self.entry
+        )
+    }
 }
 
 impl std::fmt::Display for Contested {
@@ -57,7 +70,7 @@ struct Drawn {
 pub fn first_contested(
     disk: Arc<dyn Disk>,
     threads: usize,
-    Testimony { records: (sure_block, amends), folders }: Testimony,
+    Testimony { records: ((history, sure_block), amends), folders }: Testimony,
 ) -> Result<Option<Contested>> {
     let outline = Outline::read(disk.clone())?;
     let (sure, commit) = outline.sure_entries();
@@ -84,6 +97,8 @@ pub fn first_contested(
     replay(&mut machine, (start, &tail), threads, Saved::default(), |_, _| {})?;
 
     let (mut at, mut draws) = (sure, amends.draws.clone());
+    let mut later = BTreeSet::from_iter(draws.iter().map(|it| it.history));
+    later.remove(&history);
     let mut accounts = machine.next_number(Series::Accounts);
     for entry in entries {
         at.advance(&entry);
@@ -112,16 +127,21 @@ pub fn first_contested(
         while machine.take_output().is_some() {}
 
         for own in drawn.into_iter().filter(|it| it.id() > sure_block) {
-            if own.take_from(&mut draws) || entry.index <= commit {
+            // A history that comes from one which kept the entry has only the draws after it.
+            let is_kept_later =
+                later.iter().filter(|it| own.take_from(&mut draws, **it)).count() > 0;
+            if own.take_from(&mut draws, history) || entry.index <= commit {
                 continue;
             }
             let disagrees = |(state, log): &(&Verified, Option<&Outline>)| {
                 state.roster.next_number(own.series) > own.number
-                    && !log.is_some_and(|it| it.holds(&entry))
+                    && !log.map_or(is_kept_later, |it| it.holds(&entry))
             };
             // The records of these rules do not tell who opened an account or listed a market.
             let is_in_use = !machine.rules().keeps_ledger() && own.is_used_in(amends);
-            if own.has_a_rival(&draws) || is_in_use || folders.iter().any(disagrees) {
+            let has_a_rival = own.has_a_rival(&draws, history)
+                || (!is_kept_later && later.iter().any(|it| own.has_a_rival(&draws, *it)));
+            if has_a_rival || is_in_use || folders.iter().any(disagrees) {
                 return Ok(Some(Contested { entry: entry.index, own }));
             }
         }
@@ -135,16 +155,16 @@ impl Drawn {
         BlockId { number: self.block, lane }
     }
 
-    /// Whether the venue's next draw was this very one. If so, that is used up.
-    fn take_from(&self, draws: &mut BTreeSet<Draw>) -> bool {
+    /// Whether a history's next draw was this very one. If so, that is used up.
+    fn take_from(&self, draws: &mut BTreeSet<Draw>, history: HistoryId) -> bool {
         let series = self.request.map_or(Series::Program(AccountId(self.number)), |_| self.series);
         let is_own = |it: &Draw| (it.block, it.request) == (self.block, self.request);
-        Draw::next(draws, series).filter(is_own).is_some_and(|it| draws.remove(&it))
+        Draw::next(draws, history, series).filter(is_own).is_some_and(|it| draws.remove(&it))
     }
 
-    fn has_a_rival(&self, draws: &BTreeSet<Draw>) -> bool {
-        let program = Draw::next(draws, Series::Program(AccountId(self.number)));
-        Draw::next(draws, self.series).is_some()
+    fn has_a_rival(&self, draws: &BTreeSet<Draw>, history: HistoryId) -> bool {
+        let program = Draw::next(draws, history, Series::Program(AccountId(self.number)));
+        Draw::next(draws, history, self.series).is_some()
             || (self.series == Series::Accounts && program.is_some())
     }
 
@@ -168,7 +188,9 @@ mod tests {
     /// Whether account 7, drawn in block 10 by a request or else a deployment, is confirmed or else has a
     /// rival, given the venue's draws of (series, block, request).
     fn verdict(seq: u64, draws: &[(Series, u64, u64)]) -> Option<bool> {
+        let history = HistoryId(0);
         let draw = |(update, &(series, block, seq))| Draw {
+            history,
             series,
             block: BlockNumber(block),
             update: UpdateSeq(update),
@@ -177,10 +199,10 @@ mod tests {
         let mut draws = (0..).zip(draws).map(draw).collect();
         let (series, block) = (Series::Accounts, BlockNumber(10));
         let own = Drawn { series, number: 7, block, request: id(seq) };
-        if own.take_from(&mut draws) {
+        if own.take_from(&mut draws, history) {
             Some(true)
         } else {
-            own.has_a_rival(&draws).then_some(false)
+            own.has_a_rival(&draws, history).then_some(false)
         }
     }
 

@@ -47,6 +47,8 @@ impl Series {
 /// A request's drawing of one or more numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Draw {
+    /// In which history.
+    pub history: HistoryId,
     /// From where.
     pub series: Series,
     /// In which block.
@@ -58,9 +60,14 @@ pub struct Draw {
 }
 
 impl Draw {
-    /// The earliest of a series.
-    pub fn next(draws: &BTreeSet<Self>, series: Series) -> Option<Self> {
-        let first = Self { series, block: BlockNumber(0), update: UpdateSeq(0), request: None };
-        draws.range(first..).next().filter(|it| it.series == series).copied()
+    /// A history's earliest of a series.
+    pub fn next(draws: &BTreeSet<Self>, history: HistoryId, series: Series) -> Option<Self> {
+        let (block, update) = (BlockNumber(0), UpdateSeq(0));
+        let first = Self { history, series, block, update, request: None };
+        draws
+            .range(first..)
+            .next()
+            .filter(|it| (it.history, it.series) == (history, series))
+            .copied()
     }
 }

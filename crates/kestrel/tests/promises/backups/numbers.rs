@@ -198,6 +198,49 @@ async fn trusted_disks_wait_for_a_restore_if_the_best_logs_last_entries_would_ta
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_keeps_a_last_entry_that_the_first_one_kept() {
+    let (mut site, customer) = (Site::open().await, KeyFile::generate(AccountId(3)));
+    depose(&mut site, request(0, open(&customer)), None).await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&site.operator(), open(&KeyFile::generate(AccountId(4)))).await);
+    site.await_a_restored_historys_records().await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "first");
+
+    let (old, to) = (site.path("first-1"), site.data(1));
+    site.restore_to(1, &to, "backup", &["--abandoned", text(&old)]).await.unwrap();
+    site.start(&[1]);
+    site.restore(&[2, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&customer, withdraw()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_entries_take_no_number_that_a_later_historys_records_give_to_another() {
+    let mut site = Site::open().await;
+    let [stranger, customer] = [3, 3].map(|id| KeyFile::generate(AccountId(id)));
+    let (_, others) = depose(&mut site, request(0, open(&stranger)), None).await;
+    site.next_boundary(others[0]).await;
+    site.back_up_running(others[0], "successor").await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "successor", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&site.operator(), open(&customer)).await);
+    site.await_a_restored_historys_records().await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "later");
+
+    let refusal = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap_err();
+    assert_says(&refusal, "opens account 3");
+    assert_says(&refusal, "this drops acknowledged entries");
+    site.restore(&ALL, "backup", &remedy(&refusal)).await;
+    site.serving(&ALL).await;
+    assert!(!site.is_let_in(&stranger, withdraw()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn last_entries_that_the_venue_kept_keep_their_numbers() {
     let mut site = Site::open().await;
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));

@@ -94,6 +94,31 @@ async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn under_rules_3_only_a_folder_of_the_latest_history_vouches_for_viewers() {
+    let mut site = Site::under(3).await;
+    let view = |sees| Op::SetViewer { viewer: AccountId(2), sees };
+    assert!(site.is_let_in(&site.keys[0], view(true)).await);
+    site.back_up_running(1, "backup").await;
+    // The first history gets further than the second will, unless the machine is slow.
+    for _ in 0..20 {
+        site.next_boundary(1).await;
+    }
+    site.shelve(&ALL, "old");
+    let [old, new] = ["old-1", "new-1"].map(|it| site.path(it));
+    site.restore(&ALL, "backup", &["--partial"]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&site.keys[0], view(false)).await);
+    site.await_a_restored_historys_records().await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "new");
+
+    let refusal = site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&old)]).await;
+    assert_says(refusal.unwrap_err(), "it has viewers");
+    let said = site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&new)]).await;
+    assert_says(said.unwrap(), "viewer 2 of account 1 was removed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_records_of_a_replica_that_joins_later_count_too() {
     let mut site = Site::open().await;
     site.back_up_and_take_rights_away().await;

@@ -332,3 +332,39 @@ async fn a_decider_that_is_restarted_before_anybody_has_heard_its_decision_tells
     site.serving(&[3, 4, 5]).await;
     assert_eq!(site.sizes_after(0).await, [1, 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trusted_disks_wait_until_a_damaged_file_of_later_records_is_mended_or_gone() {
+    let mut site = Site::open().await;
+    site.next_boundary(1).await;
+    site.kill(&[1]);
+    site.serving(&[2, 3, 4, 5]).await;
+    site.replace_key(&site.keys[0], Role::Owner).await;
+    site.await_records(2).await;
+    site.await_records(3).await;
+    site.shelve(&[2, 3, 4, 5], "lost");
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let last_of = |id| {
+        let folder = site.venue.cluster.records_dir(NodeId(id)).join(&venue).join("history-0");
+        let files = folder.read_dir().unwrap().flatten().map(|it| it.path());
+        let files = files.filter(|it| it.is_dir()).flat_map(|it| it.read_dir().unwrap().flatten());
+        let files = files.map(|it| it.path());
+        files.filter(|it| it.extension().is_some_and(|it| it == "parquet")).max().unwrap()
+    };
+    let [mended, gone] = [2, 3].map(last_of);
+    let sound = std::fs::read(&mended).unwrap();
+    for file in [&mended, &gone] {
+        std::fs::write(file, vec![0; std::fs::read(file).unwrap().len()]).unwrap();
+    }
+    for id in [4, 5] {
+        std::fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(id))).unwrap();
+    }
+
+    site.start_with(&ALL, &["--trust-disk"]);
+    site.assert_waits(2, "damaged or unreadable. Put another replica's copy").await;
+    site.assert_waits(3, "damaged or unreadable. Put another replica's copy").await;
+    std::fs::write(&mended, sound).unwrap();
+    std::fs::remove_file(&gone).unwrap();
+    site.serving(&ALL).await;
+    assert!(!site.is_let_in(&site.keys[0], Op::Withdraw(Atoms(1).into())).await);
+}
