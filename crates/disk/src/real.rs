@@ -134,8 +134,11 @@ impl Disk for RealDisk {
     }
 
     fn free_inodes(&self) -> Option<u64> {
-        let volume = rustix::fs::statvfs(&self.root).ok()?;
-        (volume.f_files > 0).then_some(volume.f_favail)
+        let reported = || {
+            let volume = rustix::fs::statvfs(&self.root).ok()?;
+            (volume.f_files > 0).then_some(volume.f_favail)
+        };
+        believed_inodes(reported, || tempfile::tempfile_in(&self.root).map(drop))
     }
 }
 
@@ -158,6 +161,22 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+/// Some file systems make inodes on demand and report none free, so only a refused file proves a 0.
+fn believed_inodes(
+    reported: impl Fn() -> Option<u64>,
+    make_file: impl FnOnce() -> io::Result<()>,
+) -> Option<u64> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match reported()? {
+        0 => match make_file() {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Some(0),
+            // One may have just been freed.
+            _ => reported().filter(|free| *free > 0),
+        },
+        free => Some(free),
     }
 }
 
@@ -214,5 +233,19 @@ mod tests {
         }
         assert!((1..256 << 20).contains(&usable_bytes(free, Some(200))));
         assert_eq!(usable_bytes(free, Some(1)), 0);
+    }
+
+    #[test]
+    fn a_volume_is_out_of_inodes_only_if_it_refuses_a_file() {
+        use rustix::io::Errno;
+        assert_eq!(believed_inodes(|| Some(0), || Ok(())), None);
+        for (error, free) in [(Errno::NOSPC, Some(0)), (Errno::MFILE, None)] {
+            assert_eq!(believed_inodes(|| Some(0), || Err(error.into())), free);
+        }
+        let free = std::cell::Cell::new(0);
+        assert_eq!(believed_inodes(|| Some(free.replace(1)), || Ok(())), Some(1));
+        for free in [None, Some(1)] {
+            assert_eq!(believed_inodes(|| free, || panic!("no file is needed")), free);
+        }
     }
 }
