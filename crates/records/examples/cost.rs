@@ -28,6 +28,7 @@ fn main() -> Result<()> {
         level_from,
         has_all_on_offer: true,
         all_keep_records,
+        may_move: true,
         given_up_before,
         peers,
         voters,

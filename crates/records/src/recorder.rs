@@ -55,6 +55,8 @@ pub struct Source {
     pub has_all_on_offer: bool,
     /// Whether the rules in force rule out a voter that keeps no records.
     pub all_keep_records: bool,
+    /// Whether they let files move to a cheaper store.
+    pub may_move: bool,
     /// The operator has given up the records before this block, unless a peer has them.
     pub given_up_before: BlockId,
     /// The other members.
@@ -323,7 +325,7 @@ impl Recorder {
         safe.extend(stub.filter(|it| excused.contains(&it.first)).map(|it| BlockId::FIRST..it.end));
         let partial = self.records.catalog.read().as_ref().and_then(|it| it.last_partial());
         let partial = partial.map(Part::blocks).filter(|it| it.start >= source.given_up_before);
-        let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage());
+        let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage(source));
         let cold_failure = self.records.cold_failure.lock().clone();
         let foreign = self.records.catalog.read().as_ref().and_then(|it| it.foreign.clone());
         let (nowhere, unproven) =

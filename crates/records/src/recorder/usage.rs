@@ -1,6 +1,6 @@
 //! How much room the records take, and how fast that grows.
 
-use super::Recorder;
+use super::{Recorder, Source};
 use crate::part::Part;
 use kestrel_types::{BLOCK_MS, DAY_MS};
 use std::collections::VecDeque;
@@ -46,12 +46,13 @@ impl Growth {
 }
 
 impl Recorder {
-    pub(super) fn usage(&self) -> Usage {
+    pub(super) fn usage(&self, source: &Source) -> Usage {
         let (store, [blocks, bytes]) = (&self.records.store, self.growth.sums);
         if !store.is_folder() {
             return Usage::default();
         }
-        let stays = store.cold.is_none() || self.records.cold_failure.lock().is_some();
+        let stays =
+            store.cold.is_none() || !source.may_move || self.records.cold_failure.lock().is_some();
         Usage {
             bytes: self.records.catalog.read().as_ref().map_or(0, |it| it.own_bytes),
             bytes_a_day: bytes.checked_div(blocks).filter(|_| stays).unwrap_or(0)

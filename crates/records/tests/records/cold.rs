@@ -109,6 +109,20 @@ fn an_empty_replica_hides_no_file_of_a_shared_store_that_version_3_left() {
 }
 
 #[test]
+fn records_count_as_growing_until_the_rules_let_them_move() {
+    let (venue, folders) = (Venue::new(2).run_to(300, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let [own, cold] = folders.each_ref().map(|it| it.path());
+    let mut mover = replica(1, own, cold, &original()).archiving(&venue.blocks);
+    let mut source = mover.source(&[]);
+    while mover.recorder.work(&source, <_>::default()).unwrap() {}
+    for may_move in [false, true] {
+        source.may_move = may_move;
+        let usage = mover.recorder.stock(&source, <_>::default()).usage;
+        assert_eq!(usage.bytes_a_day == 0, may_move);
+    }
+}
+
+#[test]
 fn no_file_moves_to_its_own_folder() {
     let (venue, folder) = (Venue::new(2).run_to(600, 1), tempdir().unwrap());
     let mut mover = replica(1, folder.path(), folder.path(), &original()).archiving(&venue.blocks);

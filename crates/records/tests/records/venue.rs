@@ -288,6 +288,7 @@ impl Replica {
             level_from: archive.held().last().map(|run| run.start),
             has_all_on_offer: true,
             all_keep_records: true,
+            may_move: true,
             given_up_before: self.given_up_before,
             archive,
             voters: peers.clone(),

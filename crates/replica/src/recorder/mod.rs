@@ -103,6 +103,7 @@ pub(crate) fn stages(
             level_from: None,
             has_all_on_offer: false,
             all_keep_records: false,
+            may_move: false,
             given_up_before: settings.given_up_before,
             peers: Vec::new(),
             voters: Vec::new(),
@@ -131,6 +132,7 @@ impl Recorder {
         source.alive = self.board.notes.get().sound(now).map(|(peer, _)| peer).collect();
         // The records came with the ledger, and every voter has the rules in force.
         source.all_keep_records = facts.pulse.rules.keeps_ledger();
+        source.may_move = facts.pulse.rules.moves_records();
     }
 
     /// Begins to copy the file that is wished for, or gives up one whose source has gone.
