@@ -15,7 +15,7 @@ use kestrel_replica::{
     Copied, Copying, DUE_FILE, RULES_FILE, Verified,
     history::{Origin, Outline, Sequel},
 };
-use kestrel_types::{Boundary, NodeId, StateHash};
+use kestrel_types::{BlockId, Boundary, NodeId, StateHash};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -187,6 +187,12 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
                     (&args.data, verified),
                 )?);
                 job.accept(&copied.lacks)?;
+            } else if !args.no_records && copied.archive_from > BlockId::FIRST {
+                remark!(
+                    "it holds no records, and its archive begins at block {}; the replica will have \
+                     earlier records only if its store or a peer has them",
+                    copied.archive_from.number
+                );
             }
             args.standing(verified, &cluster).map(Kind::Data)
         })

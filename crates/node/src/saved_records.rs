@@ -101,7 +101,11 @@ impl SavedRecords {
         let mut due = copied.records_due.clone();
         // Version 3 did not note which gaps were never recorded, so all after the first file counts.
         if due.is_empty() && copied.archive_from > BlockId::FIRST {
-            let found = &this.blocks | &this.in_buckets(venue, extent.end).unwrap_or_default();
+            let mut found = &this.blocks | &this.in_buckets(venue, extent.end).unwrap_or_default();
+            // A damaged file counts too, though it was not copied.
+            for store in &from {
+                found.extend(extent.found_in(store, false)?);
+            }
             // Under its rules there is one, so finding none means that the store is elsewhere.
             let all = verified.end.cursor.rules.keeps_ledger().then_some(BlockId::FIRST);
             due.extend(found.first().map(|it| it.start).or(all).map(|it| it..extent.end));

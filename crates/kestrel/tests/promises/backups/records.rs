@@ -172,12 +172,23 @@ async fn a_restore_does_not_pass_over_a_damaged_file_of_later_records() {
 async fn a_folder_of_version_3_is_not_backed_up_without_its_records() {
     let mut site = Site::with_an_old_fill().await;
     site.venue.checkpoints_pass(NodeId(1), 2).await;
-    site.shelve(&ALL, "old");
     let (data, store) = (site.path("old-1"), site.venue.cluster.records_dir(NodeId(1)));
+    let first = store.join(hex::encode(site.venue.cluster.config().id)).join(FIRST_PART);
+    let second = first.with_file_name("000000000101-000000000200.parquet");
+    until("a second file", async || second.exists().then_some(())).await;
+    site.shelve(&ALL, "old");
     for name in ["records_due", "records.json"] {
         std::fs::remove_file(data.join(name)).unwrap();
     }
     let short = site.back_up(&data, "backup", &[]).await.unwrap_err();
     assert_says(short, "records between blocks 1 and ");
     site.back_up(&data, "backup", &["--records", text(&store)]).await.unwrap();
+
+    let said = site.restore_to(1, &site.data(1), "old-1", &[]).await.unwrap();
+    assert_says(said, "it holds no records, and its archive begins at block ");
+
+    // With a sound file after it, the damaged one could pass for blocks that were never recorded.
+    std::fs::write(first, "damaged").unwrap();
+    let short = site.back_up(&data, "short", &["--records", text(&store)]).await.unwrap_err();
+    assert_says(short, "records between blocks 1 and 101 ");
 }
