@@ -84,7 +84,8 @@ pub struct RestoreArgs {
     /// Leave out everything after this boundary [default: leave out nothing]
     #[arg(long)]
     boundary: Option<Boundary>,
-    /// Leave out this entry and the later ones, if `restore` has said that the venue replaced them
+    /// Leave out this entry and the later ones, if `restore` has named it. Should the venue have kept
+    /// that entry, this drops acknowledged ones
     #[arg(long, value_name = "INDEX", conflicts_with = "boundary")]
     before_entry: Option<u64>,
     /// A data folder that the restore abandons, such as the one that this replica had. Keys that it

@@ -241,6 +241,45 @@ async fn last_entries_take_no_number_that_a_later_historys_records_give_to_anoth
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn known_second_restore_without_records_refuses_a_kept_entry() {
+    let (mut site, customer) = (Site::open().await, KeyFile::generate(AccountId(3)));
+    depose(&mut site, request(0, open(&customer)), None).await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&customer, withdraw()).await);
+    site.next_boundary(1).await;
+    site.shelve(&ALL, "first");
+    std::fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(1))).unwrap();
+
+    let (old, to) = (site.path("first-1"), site.data(1));
+    let refusal = site.restore_to(1, &to, "backup", &["--abandoned", text(&old)]).await;
+    assert_says(refusal.unwrap_err(), "this drops acknowledged entries");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_taker_in_a_history_that_began_earlier_is_overlooked() {
+    let mut site = Site::open().await;
+    let [stranger, customer] = [3, 3].map(|id| KeyFile::generate(AccountId(id)));
+    site.back_up_running(1, "early").await;
+    for _ in 0..3 {
+        site.next_boundary(1).await;
+    }
+    depose(&mut site, request(0, open(&stranger)), None).await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "early", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&site.operator(), open(&customer)).await);
+    site.await_a_restored_historys_records().await;
+    site.await_records(1).await;
+    site.shelve(&ALL, "sibling");
+
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert!(site.is_let_in(&stranger, withdraw()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn last_entries_that_the_venue_kept_keep_their_numbers() {
     let mut site = Site::open().await;
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));
