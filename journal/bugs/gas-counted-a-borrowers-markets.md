@@ -6,7 +6,7 @@
 
 **Cause.** The pool is the borrower's viewer, and appraises it. That was priced by the account's stakes, and every command that values the pool does it.
 
-**Fix.** Under rules 4, `Appraise` of an account that is neither a program's nor the sender's costs 50 for each listed market, as it already did for a closed one.
+**Fix.** Under rules 4, `Appraise` of an account that is neither a program's nor the sender's costs 50 for each listed market, as it already did for a closed one, [up to 256](many-markets-locked-a-lender.md).
 The lender could not pad its own gas: the reply does not say how many stakes were paid for.
 
 Gas still follows the lender's own branches, which the [manual](../../docs/lender.md#credit-lines) says.

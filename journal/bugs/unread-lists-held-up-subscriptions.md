@@ -8,6 +8,9 @@
 
 **Fix.** Both are [shared by caller](one-caller-took-all-of-a-gateways-places.md), as the other places are. Each caller waits in a line of its own, so a crowd of one account's is ahead of nobody else.
 
+**Still open.** An independent test of this fix found that a subscription keeps its place while it waits for its socket's turn to send. So one slow socket that follows over 64 accounts, as an operator's can,
+delays its caller's other subscriptions: 38 s in `tests/known/one_slow_socket_holds_up_subscriptions.py`. A limit of places for each socket should mend that, and was not built.
+
 **Tests.** `test_unread_long_lists_hold_up_no_other_account`, and `a_freed_place_goes_to_a_newcomer_before_a_crowd_that_has_some`.
 
 **Cost.** A gateway holds up to 8 long lists in place of 4. One caller reads 64 snapshots at once in place of 128. Four accounts that all leave long lists unread can still take every turn.

@@ -31,6 +31,7 @@ RACES = {
     "lease_ends_at_a_home_far_from_the_leader",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
+    "one_slow_socket_holds_up_subscriptions",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.

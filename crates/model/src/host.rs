@@ -231,7 +231,7 @@ impl<'a> Host<'a> {
             HostCall::Appraise { account, .. }
                 if account != run.sender() && is_private(account) =>
             {
-                exchange.market_ids().len()
+                (exchange.stake_count(account) / 64 * 64).max(exchange.market_ids().len().min(256))
             }
             _ => asked.walks(id).map_or(0, |who| exchange.stake_count(who)),
         };

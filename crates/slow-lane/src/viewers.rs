@@ -149,14 +149,21 @@ impl Host<'_> {
             });
             let stakes = target.map_or(0, |account| self.exchange.stake_count(account));
             // Anyone may call a viewer's program, and is told the gas.
-            let hides_stakes = matches!(call, HostCall::Appraise { account, .. }
-                if self.snapshot.rules.prices_listed_markets()
-                    && self.snapshot.is_stranger(run, account)
-                    && self.is_hidden_from(account, None));
+            let padded = match call {
+                HostCall::Appraise { account, .. }
+                    if self.snapshot.rules.prices_listed_markets()
+                        && self.snapshot.is_stranger(run, account)
+                        && self.is_hidden_from(account, None) =>
+                {
+                    let held = self.exchange.stake_count(account);
+                    Some(kestrel_vm::gas::viewed_stakes(held, self.exchange.market_count()))
+                }
+                _ => None,
+            };
             let Response { reply, late } = self.answer(program, call, work_left)?;
-            let reply = match hides_stakes {
-                true => reply.as_if_walking(self.exchange.market_count()),
-                false => reply.after_walking(stakes),
+            let reply = match padded {
+                Some(stakes) => reply.as_if_walking(stakes),
+                None => reply.after_walking(stakes),
             };
             return Some(Response { reply, late: late || is_newly_open });
         };

@@ -51,6 +51,8 @@ pub const WORK: u64 = 700;
 const STAKES_PER_WORK: usize = 64;
 /// The listed markets for which a check of margin pays one [`POSITION`].
 const MARKETS_PER_MARGIN_STAKE: usize = 6;
+/// A lender appraises dozens of borrowers in one call, which must fit however many markets are listed.
+const PADDED_STAKES_MAX: usize = 256;
 
 /// Deploying, before the constructor runs.
 pub fn deploy(code_bytes: usize) -> Gas {
@@ -96,9 +98,14 @@ pub(crate) fn reply(reply: &Reply, rules: Rules) -> Gas {
     Gas(rest.saturating_add(POSITION * reply.positions() as u64))
 }
 
-/// How many of an account's stakes a liquidator pays for, up to rules 3.
+/// An account's stakes, too coarse to tell much. Up to rules 3 a liquidator pays for these.
 pub fn private_stakes(stakes: usize) -> usize {
     stakes - stakes % 64
+}
+
+/// How many stakes a viewer's appraisal pays for, so that its gas hides how many are `held`.
+pub fn viewed_stakes(held: usize, markets: usize) -> usize {
+    private_stakes(held).max(markets.min(PADDED_STAKES_MAX))
 }
 
 /// How many stakes a check of margin pays for. It goes by the listed markets, so that a plan knows the

@@ -151,3 +151,20 @@ fn gas_does_not_tell_in_how_many_markets_a_credit_borrower_is() {
     });
     assert_eq!(few, many);
 }
+
+#[test]
+fn hiding_a_borrowers_markets_costs_no_more_with_thousands_listed() {
+    let [some, thousands] = [300, 3_000].map(|listed| {
+        let mut world = World::new();
+        let (alice, maker) = (world.alice, world.maker);
+        world.open_pool(None, &[alice]);
+        world.run(alice, Command::Borrow { amount: 500_000 });
+        let markets = Vec::from_iter((0..listed).map(|_| world.venue.list_market(Ticks(1_000))));
+        world.venue.place(maker, markets[0], Side::Sell, 9, 1_000);
+        world.venue.place(alice, markets[0], Side::Buy, 10, 1_000);
+        world.drain(alice, 499_000);
+        world.try_run(maker, Command::Enforceable { from: 0 }).gas.0
+    });
+    // Only its two checks of margin grow, by every sixth market.
+    assert_eq!(thousands - some, 2 * 2_700 / 6 * 50);
+}
