@@ -173,6 +173,17 @@ mod tests {
     }
 
     #[test]
+    fn known_four_accounts_take_every_turn_for_long_lists() {
+        // As many as a gateway has for long lists.
+        let shares = Shares::new(4);
+        let [newcomer, four @ ..] =
+            [1, 2, 3, 4, 5].map(|it| Party::Known(Scope::Account(AccountId(it))));
+        let held = four.map(|it| all_of(&shares, it));
+        assert_eq!(held.each_ref().map(Vec::len), [4, 2, 1, 1]);
+        assert!(matches!(shares.take(newcomer), Err(ApiError::Busy)));
+    }
+
+    #[test]
     fn strangers_leave_room_for_other_networks_and_half_for_accounts() {
         let shares = Shares::new(512);
         let from = |ip: &str| all_of(&shares, Party::of(Scope::Named, ip.parse().unwrap()));

@@ -183,9 +183,9 @@ async fn delta(venue: &Venue, amount: Atoms, reason: TransferReason) -> Result<V
 mod tests {
     use super::*;
 
-    #[test]
-    fn fills_from_before_rules_4_are_combined_only_if_their_sizes_fit_one_order() {
-        let happening = |(lots, left)| {
+    /// The rows' sizes, for one block's fills of one id, each as its lots and those that it left.
+    fn combined_before_rules_4(fills: &[(u64, u64)]) -> Vec<u64> {
+        let happening = |&(lots, left)| {
             let (order_id, tag, fee, realised, position) = Default::default();
             let fill = Fill {
                 client_id: Some(ClientOrderId(5)),
@@ -205,7 +205,18 @@ mod tests {
             let event = Event::Filled(fill.into());
             Happening { head: BlockHead::default(), update: UpdateSeq(1), place: 0, event }
         };
-        let events = [(1, 2), (2, 0), (4, 6), (5, 1), (7, 0)].map(happening);
-        assert_eq!(Vec::from_iter(traded(&events, true).iter().map(|it| it.lots)), [3, 9, 7]);
+        let events = Vec::from_iter(fills.iter().map(happening));
+        Vec::from_iter(traded(&events, true).iter().map(|it| it.lots))
+    }
+
+    #[test]
+    fn fills_from_before_rules_4_are_combined_only_if_their_sizes_fit_one_order() {
+        assert_eq!(combined_before_rules_4(&[(1, 2), (2, 0), (4, 6), (5, 1), (7, 0)]), [3, 9, 7]);
+    }
+
+    #[test]
+    fn known_orders_of_one_id_are_combined_before_rules_4_if_their_sizes_chain() {
+        // An order of 3 trades 1 and is cancelled. Another, of 2, takes its id and is filled.
+        assert_eq!(combined_before_rules_4(&[(1, 2), (2, 0)]), [3], "[1, 2] would be right");
     }
 }

@@ -153,6 +153,29 @@ fn gas_does_not_tell_in_how_many_markets_a_credit_borrower_is() {
 }
 
 #[test]
+fn known_gas_tells_that_a_credit_line_is_drawn_or_short_of_margin() {
+    let [unused, drawn, short] =
+        [(false, false), (true, false), (true, true)].map(|(draws, loses)| {
+            let mut world = World::new();
+            let (alice, stranger) = (world.alice, world.maker);
+            world.open_pool(None, &[alice]);
+            if draws {
+                world.run(alice, Command::Borrow { amount: 500_000 });
+            }
+            if loses {
+                let market = world.venue.list_market(Ticks(1_000));
+                world.venue.place(stranger, market, Side::Sell, 9, 1_000);
+                world.venue.place(alice, market, Side::Buy, 9, 1_000);
+                world.drain(alice, 499_900);
+            }
+            let it = world.try_run(stranger, Command::Enforceable { from: 0 });
+            assert!(output::<Loans>(&it).borrowers.is_empty(), "the answer itself tells nothing");
+            it.gas + it.late_gas
+        });
+    assert!(unused < drawn && drawn < short, "{unused}, {drawn}, {short}");
+}
+
+#[test]
 fn hiding_a_borrowers_markets_costs_no_more_with_thousands_listed() {
     let [some, thousands] = [300, 3_000].map(|listed| {
         let mut world = World::new();
