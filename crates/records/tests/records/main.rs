@@ -1,6 +1,7 @@
 //! Recorders and readers on real folders, with simulated archives and time.
 
 mod cold;
+mod due;
 mod durability;
 mod pages;
 mod restores;
