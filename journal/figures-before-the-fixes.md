@@ -153,3 +153,45 @@ Heavy cases, from `cargo bench -p kestrel-exchange` with `--stalls`, `--crowds`,
 | 100 halted markets get prices, and 10,000 of their makers quote another | 11 to 16 ms, against 5 |
 | 10,000 accounts of 1,000 positions fail at once | 130 to 430 ms by the clock; later blocks 20 to 40, at most 95 |
 | The longest block of a crash under 400,000 holders, with bids or without | 45 to 56 ms |
+
+# At `cc0569c`
+
+A star marks a run in which the host kept the cores waiting for over 40 s in all.
+
+## Beside 0.3.0
+
+That build took turns with 0.3.0, each with its own load generator, whose lateness is part of the waits. Markets do not [hold takers](#held-takers) here.
+
+| Scenario | Measure | This build | 0.3.0 | Goal |
+|---|---|---|---|---|
+| `peak` | Order p99, ms | 415*, 136, 124 | 122, 121, 121 | 104: **missed** |
+| | Its p99.9 | 524*, 172, 155 | 143, 141, 139 | 108: **missed** |
+| | Call p99, s | 7.8*, 2.2, 2.2 | 2.1, 2.1, 2.1 | |
+| | Refused | None | None | |
+| | Median settling, ms | 69*, 55, 57 | 51, 48, 50 | |
+| | The replicas' cores | 14.9*, 15.1, 14.4 | 15.3, 13.2, 14.2 | 10: **missed** |
+| `panic` | Order p99, ms | 394*, 555, 455 | 2,109, 1,896, 1,601 | 150: **missed** |
+| | Operations refused | None | 6.5, 8.7, 5.7% | None: met |
+| | Call p99, s | 11.8*, 12.8, 9.6 | 18, 19, 18 | 2.5: **missed** |
+| | Calls refused | None | 36, 40, 38% | None: met |
+| | Longest from a price to its last liquidation, s | 0.62*, 0.85, 0.68 | 17, 17, 17 | 1: met |
+| `crash-day` | Order p99, ms | 301*, 331, 269 | 1,404, 1,871, 1,610 | 125: **missed** |
+| | Operations refused | None | 2.8, 4.6, 3.6% | None: met |
+| | Call p99, s | 3.6*, 6.2, 5.1 | 5.1, 8.0, 5.9 | 2.5: **missed** |
+| | Calls refused | None | 1.3, 2.7, 1.9% | None: met |
+| | Longest from a price to its last liquidation, s | 0.69*, 0.59, 0.57 | 3.7, 3.8, 3.7 | |
+
+So a calm day is a little slower, and in a crash orders wait about a quarter as long. A read also costs a round trip to a majority, which no row shows.
+
+## Held takers
+
+A new market [holds takers](../docs/makers.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
+That overloads the venue in `panic`, which is its worst day:
+
+| Measure | `panic`, with takers held |
+|---|---|
+| Order p99, ms | 1,884*, 1,098, 1,306 |
+| Operations refused | 13.5*, 3.0, 7.2% |
+| Call p99, s | 21*, 20, 20 |
+| Calls refused | 4.9*, 0.9, 2.0% |
+| Longest from a price to its last liquidation, s | 2.2*, 1.4, 1.3 |

@@ -1,6 +1,6 @@
 # Under 20 minutes of faults at peak load, throughput collapses
 
-Open until `scenarios/chaos.toml` has passed at full load. It has not run since the fixes below.
+The collapse did not recur after the fixes below. The scenario has still not passed, since its HTTP clients gave up.
 
 ## Found by
 
@@ -33,3 +33,20 @@ Smaller copies of its worst moment showed four faults, each with its own entry:
 A fifth of the load, with the first 590 s of faults, passed at `16b25a03`. Its resting orders grew fivefold, which explains part of the slower loads. The replicas' 12 GB are not explained.
 
 The gateway that ran out of files was not reproduced. Clients that are dropped together move to the next gateway, and 40,100 do not fit in one. It then turns the rest away, as it should.
+
+## After the fixes
+
+One full run at `c7e8162e` shared its 32 cores with builds and small venues, at a higher priority than theirs. An earlier start without that priority acknowledged next to nothing, and was stopped after a minute.
+
+| Measure | Result |
+|---|---|
+| Operations | 360.0 million offered, 323.3 acknowledged, 36.7 refused, none unanswered |
+| The last 100 s | Over 220,000 a second, but for one stretch of 20 s |
+| Longest gap | 14 s, with 133 elections |
+| Peak memory | 4.2 GB a replica, 1.1 a gateway, 1.9 a load process |
+| Clients dropped as stuck | None |
+| The native checker | No violation |
+| `beside.py` | **Failed, with no verdict** |
+
+Three HTTP traders got no answer to `orderStatus` for a minute, and later a reader of history fell behind the archive. Between outages that read took 0.6 to 2.3 s, and those clients wait 2 s.
+Whether they would last on a machine of their own has not been tried.

@@ -17,6 +17,7 @@ acknowledged entries, since gaps in the records leave no refusal a proof.
 - The guard goes by where the files end, not by their last row: under rules 3 a removal leaves no row.
 - A history that began before the backup's last sure block is left out. A draw does not say which number it got, and such a history's are of others.
   Counting it would refuse a sound backup after a trial with `--boundary`. So a taker in such a history is still overlooked: `known_taker_in_a_history_that_began_earlier_is_overlooked`.
+  That is no rare form of case 2: followers are often sure of one block less than their leader, and an independent test of this fix met it in three runs of three.
 - The entry of case 1 is still refused if no records of the first restored history have its block: `known_second_restore_without_records_refuses_a_kept_entry`.
 
 **Test.** In `crates/kestrel/tests/promises/backups`: `a_second_restore_keeps_a_last_entry_that_the_first_one_kept`,

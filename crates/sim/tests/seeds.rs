@@ -170,3 +170,11 @@ fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
 fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
     assert!(run_script(Script::DamagedLogs, 50, "path: mended its damaged log from its peers") > 0);
 }
+
+/// A known issue. If this fails because the seeds were reshuffled, find another that shows it.
+#[test]
+fn known_restored_log_is_called_damaged() {
+    let violations = kestrel_sim::run(913_306, &[]).violations;
+    let shows = |it: &String| it.contains("its log has been damaged since");
+    assert!(violations.iter().any(shows), "{violations:?}");
+}
