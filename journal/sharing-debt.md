@@ -21,6 +21,24 @@ nine accounts that own 1,000,000 of a venue that holds 900,000 each get 90%, and
 
 The waterfall does not count that money as the fund's. Otherwise withdrawals would change who is deleveraged, and the operator could take it out as fees.
 
+## Late deposits
+
+At first a deposit [bore older debt](bugs/late-deposit-bore-older-debt.md) like any money. Again only the chosen way was built.
+
+| Option | Why not |
+|---|---|
+| Refuse deposits while there is debt | Debt comes with a crash, which is when accounts need to add margin. Custody already has the money |
+| Spare late money all debt | At one atom of debt everyone could withdraw and deposit again, and the next loss would fall on those who had not |
+| Pay the share into the account, as a withdrawal in reverse | It would have to be taken back when the debt is covered, and may be gone by then |
+| Note the share as a credit, and add all credits to the debt | Right while the debt stays or grows. If the operator covers half of 100,000 after a deposit of 9,000,000, the first old account still leaves 9.6% where 5% is due |
+| **The same, but at most the rate at which older money alone bears the debt** | Chosen |
+
+The exact rate `r` solves `r × N = debt + Σ min(credit, late money × r)`, which takes a walk through all late accounts. The sum is at most `C` and at most `L × r`, and each bound gives a rate from
+two totals. The lower of them is exact when the rate has moved the same way for all late deposits, and otherwise too high.
+
+It is also too high while an account keeps a credit for money that it has lost. I had missed that: a test expected 860,465 and got 858,247. Both errors favour those who wait, so neither starts a run,
+and no withdrawal leaves more than the debt. A venue that holds nothing has no rate, so a credit is at most 10^9 times its deposit, which then bears a billionth of the debt.
+
 ## What it does not do
 
 Shares return only once the whole debt is covered. If the operator covers half, later withdrawals leave less behind than earlier ones did, or nothing.

@@ -11,4 +11,4 @@ Treating old stops alike lost, as it brings the earlier bug back: a sound accoun
 
 **Test.** `a_pool_that_a_halt_may_have_bankrupted_gives_a_friend_no_more_than_a_spread`, `a_friends_program_gets_no_more_by_liquidating_such_a_pool`.
 
-**Cost.** A sound account in that state cannot close into a wide book by hand. One that laid a stop before the halt can still give 2% away, if its friend has the best bid when that fires.
+**Cost.** A sound account in that state cannot close into a wide book by hand. One that laid a stop before the halt can still give 2% away, if its friend has the best bid when that fires. [The ways that we found to prevent that are worse](../stops-from-before-a-halt.md).

@@ -187,7 +187,7 @@ impl Rules {
         self >= Self(5)
     }
 
-    /// A takeover, a fill-or-kill order that runs out of steps, and an account's limit that would have no
+    /// A takeover, what stopped a fill-or-kill order, and an account's limit that would have no
     /// effect are told as such. Before, they passed for a sale, a thin book and a success.
     pub fn tells_true_outcomes(self) -> bool {
         self >= Self(5)

@@ -63,7 +63,7 @@ fn wide_portion(amount: Atoms, part: i64, whole: i64) -> Atoms {
     Atoms(each * i128::from(part) + ceil(rest * i128::from(part), whole))
 }
 
-/// `ceil(amount × part / whole)` for `0 ≤ amount` and `0 ≤ part ≤ whole`. No part gets nothing.
+/// `ceil(amount × part / whole)`, if none is negative and the result fits. No part gets nothing.
 pub fn pro_rata(amount: Atoms, part: Atoms, whole: Atoms) -> Atoms {
     if part == Atoms::ZERO {
         return Atoms::ZERO;
@@ -71,13 +71,22 @@ pub fn pro_rata(amount: Atoms, part: Atoms, whole: Atoms) -> Atoms {
     if part == whole {
         return amount;
     }
-    Atoms(match amount.0.checked_mul(part.0) {
-        Some(product) => -(-product).div_euclid(whole.0),
-        None => {
-            let share = (num_bigint::BigInt::from(amount.0) * part.0 + whole.0 - 1i128) / whole.0;
-            share.try_into().expect("a share is at most the amount")
-        }
-    })
+    match amount.0.checked_mul(part.0) {
+        Some(product) => Atoms(-(-product).div_euclid(whole.0)),
+        None => wide_pro_rata(amount, part, whole, whole.0 - 1),
+    }
+}
+
+/// The same, rounded down.
+pub fn pro_rata_down(amount: Atoms, part: Atoms, whole: Atoms) -> Atoms {
+    let small = amount.0.checked_mul(part.0).map(|product| Atoms(product / whole.0));
+    small.unwrap_or_else(|| wide_pro_rata(amount, part, whole, 0))
+}
+
+#[cold]
+fn wide_pro_rata(amount: Atoms, part: Atoms, whole: Atoms, rounding: i128) -> Atoms {
+    let share = (num_bigint::BigInt::from(amount.0) * part.0 + rounding) / whole.0;
+    Atoms(share.try_into().expect("the caller bounds the share"))
 }
 
 /// Hands out an amount in proportion to parts of a whole, so that the shares add up to it exactly.

@@ -160,9 +160,7 @@ impl Machine {
                 Reply::Accounts(page)
             }
             Query::Directory { from_slot } => Reply::Directory(self.directory(*from_slot)?),
-            Query::Withdrawals => {
-                Reply::Withdrawals(self.withdrawals.info(self.exchange.venue().net_deposits))
-            }
+            Query::Withdrawals => Reply::Withdrawals(self.withdrawals_info()),
             Query::Permissions(account) => {
                 Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
             }

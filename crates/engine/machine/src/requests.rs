@@ -204,7 +204,7 @@ impl Machine {
         let numbers = may_ask.then(|| self.streams[account].next(account));
         let mut numbering = Numbering::default();
         let is_live = is_live(request, self.rules(), self.head.time);
-        let is_plain = is_live && !self.withdrawals.owes(account);
+        let is_plain = is_live && !self.exchange.owes(account);
         self.leases[account].note_request(request);
         let turns_before = self.exchange.turns_left();
         ahead.skip(&request.ops[..ops_done]);
@@ -241,7 +241,7 @@ impl Machine {
             Err(Reject::Expired)
         } else if !permits(role, op) {
             Err(Reject::NotPermitted)
-        } else if self.withdrawals.owes(account) && op.class().purpose == Purpose::AddsRisk {
+        } else if self.exchange.owes(account) && op.class().purpose == Purpose::AddsRisk {
             Err(Reject::OwesWithdrawal)
         } else {
             self.run_permitted(request, op, call_before)
@@ -381,7 +381,7 @@ impl Machine {
                 self.exchange.number_above(self.forks.history().floor());
             }
             Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
-                self.withdrawals.check(account)?;
+                self.withdrawals.check(self.exchange.owes(account))?;
                 self.exchange.withdraw_fees(amount, self.slow.fees(), out)?;
             }
             Op::Admin(admin) if let Admin::HoldWithdrawals { held } = **admin => {
@@ -396,7 +396,7 @@ impl Machine {
                 }
             }
             Op::Withdraw(_) => {
-                self.withdrawals.check(account)?;
+                self.withdrawals.check(self.exchange.owes(account))?;
                 self.exchange.apply(account, op, out);
                 self.slow.note_withdrawal(account);
             }

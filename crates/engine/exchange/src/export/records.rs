@@ -22,6 +22,8 @@
 //! | `0x14` | `f`, account, market | [`Funded`] |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
+//! | `0x14` | `n`, account, `0xffff` | [`crate::state::LateMoney`]; for account 0, the sums |
+//! | `0x14` | `o`, account, `0xffff` | What it owes the venue |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
 //! | `0x14` | `0xfe`, order id, account, client id | version: that order is due |
@@ -182,6 +184,7 @@ impl Plain for AccountLimits {}
 impl Plain for crate::state::Guard {}
 impl Plain for Funded {}
 impl Plain for ExitDoom {}
+impl Plain for crate::state::LateMoney {}
 impl Plain for Atoms {}
 impl Plain for Millis {}
 impl Plain for Levying {}

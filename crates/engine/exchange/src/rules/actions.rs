@@ -60,10 +60,10 @@ impl Engine {
 
             // It may be the owner's friend, and so may give away no more than the owner could.
             let doubts = [this.loss_in_doubt(pool), this.loss_seen(pool)];
-            let is_bounded = this.rules.shares_debt();
+            let (is_bounded, owed) = (this.rules.shares_debt(), this.owed(target));
             let allowance = |pool: &Standing, market: &Market, held, closed| {
                 let most = pool.allowance(doubts, market, held, closed);
-                let bound = market.spread_in_doubt(closed).max(pool.equity - doubts[0]);
+                let bound = market.spread_in_doubt(closed).max(pool.equity - doubts[0] - owed);
                 if is_bounded { most.min(bound) } else { most }
             };
             let mut totals = this.judge(pool).at_marks;

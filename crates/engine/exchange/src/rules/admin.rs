@@ -100,6 +100,7 @@ impl Engine {
         );
         out.events.push((operator, result));
         if let Some((account, amount)) = deposited {
+            self.note_late_money(account, amount);
             self.add_collateral(Pool::Cross(account), amount);
             self.venue.net_deposits += amount;
             out.transfer(account, amount, TransferReason::Deposit);

@@ -244,8 +244,11 @@ impl Engine {
     /// A deployed program expects `CannotFill`, and would revert on any other reason.
     fn why_killed(&self, incoming: &Incoming, stop: Option<RemoveReason>) -> Reject {
         let is_told = self.rules.tells_true_outcomes() && self.is_requested(incoming);
-        match stop {
-            Some(RemoveReason::WorkLimit) if is_told => Reject::TooManyMatches,
+        match stop.filter(|_| is_told) {
+            Some(RemoveReason::WorkLimit) => Reject::TooManyMatches,
+            Some(RemoveReason::StalePrice) => Reject::StalePrice,
+            Some(RemoveReason::MarginShort) => Reject::MarginShort,
+            Some(RemoveReason::ReduceOnly) => Reject::WouldIncrease,
             _ => Reject::CannotFill,
         }
     }

@@ -6,9 +6,10 @@ use crate::{Engine, Output};
 use kestrel_types::*;
 
 impl Engine {
-    /// Takes a positive amount from a pool, if that much is withdrawable.
+    /// Takes a positive amount from a pool, if that much is withdrawable besides what is to be collected there.
     pub(super) fn draw(&mut self, pool: Pool, amount: Atoms) -> Result<(), Reject> {
-        self.check_withdrawable(pool, amount)?;
+        let owed = if let Pool::Cross(account) = pool { self.owed(account) } else { Atoms::ZERO };
+        self.check_withdrawable(pool, amount + owed)?;
         self.add_collateral(pool, -amount);
         Ok(())
     }
@@ -29,24 +30,13 @@ impl Engine {
         let pool = Pool::Cross(account);
         self.check_withdrawable(pool, amount)?;
         let share = self.share_of_debt(pool, amount)?;
+        self.use_late_money(account, amount);
         self.add_collateral(pool, -amount);
         self.venue.net_deposits -= amount;
         out.done(account);
         out.transfer(account, -amount, TransferReason::Withdrawal);
         self.withhold(account, share, out);
         Ok(())
-    }
-
-    /// Takes up to `owed`, which has been paid out already, as far as it is withdrawable. Says how much.
-    pub fn take_again(&mut self, account: AccountId, owed: Atoms, out: &mut Output) -> Atoms {
-        if self.collateral(Pool::Cross(account)) <= Atoms::ZERO {
-            return Atoms::ZERO;
-        }
-        let taken = self.account(account).map_or(Atoms::ZERO, |it| it.withdrawable.min(owed));
-        self.add_collateral(Pool::Cross(account), -taken);
-        self.venue.net_deposits -= taken;
-        out.transfer(account, -taken, TransferReason::Withdrawal);
-        taken
     }
 
     /// Takes fees that have been paid out already. Later fees make up for any that are lacking.
@@ -99,7 +89,7 @@ impl Engine {
         let initial = |stake: Stake| stake.initial(self.market_row(market));
         let needed = initial(Stake { position, ..old }) - initial(old);
         if needed > Atoms::ZERO {
-            self.check_free(self.pool_of(id), needed)?;
+            self.check_free(self.pool_of(id), needed + self.owed(account))?;
         }
         self.set_position(id, position);
         self.add_collateral(Pool::Cross(account), returned);

@@ -27,6 +27,7 @@ mod matching;
 mod modify;
 mod names;
 mod orders;
+mod owing;
 mod piece;
 mod prices;
 mod protection;

@@ -132,6 +132,12 @@ impl<'a> Accepting<'a> {
         self.0.shard.orders.expect_name(kestrel_book::Hash::of_order(account, id));
     }
 
+    /// Whether an account owes the venue anything.
+    #[inline(always)]
+    pub fn owes(&self, account: AccountId) -> bool {
+        self.0.shard.common.owes(account)
+    }
+
     /// Whether an account exists.
     #[inline(always)]
     pub fn has_account(&self, account: AccountId) -> bool {

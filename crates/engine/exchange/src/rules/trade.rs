@@ -65,6 +65,9 @@ impl Engine {
         let margin = self.more_margin(party, deal, open);
         let pool = self.pool_of(party.stake);
         let doubt = self.shard_mut(pool).doubt_if(doubts, pool);
+        if !self.owed.is_empty() && !self.spares_what_is_owed(party, deal, margin, doubt) {
+            return false;
+        }
         if self.has_free(pool, margin + loss + fee + doubt) {
             return true;
         }
@@ -81,7 +84,10 @@ impl Engine {
             return self.can_back(party.stake, margin + loss + fee, most, doubts);
         }
         let (held, cost) = (self.position(party.stake).size(), loss + fee);
-        if doubt > Atoms::ZERO && self.gives_too_much_away(party, deal, [loss, fee], doubt) {
+        if doubt > Atoms::ZERO
+            && self.is_held_to_spread(party, deal)
+            && self.gives_too_much_away(party, deal, doubt)
+        {
             return false;
         }
         let seen = if doubt > Atoms::ZERO { doubt.min(self.loss_seen(pool)) } else { doubt };
@@ -96,24 +102,42 @@ impl Engine {
             && (standing.equity >= seen || may_recover())
     }
 
-    /// Whether a close costs more than a small spread, and more than its pool has at the worst. The
-    /// owner may know that the pool is lost, and be trading with a friend.
+    /// Whether a close costs more than a small spread, and more than its pool has beyond what may be
+    /// `others`' money. The owner may know that the pool is lost, and be trading with a friend.
     #[cold]
-    fn gives_too_much_away(
+    fn gives_too_much_away(&mut self, party: &Party, deal: &Deal, others: Atoms) -> bool {
+        let market = self.market_row(deal.market);
+        let (loss, fee) = (party.loss(deal, market), party.fee(deal, market));
+        loss + fee > (fee + market.spread_in_doubt(deal.lots)).max(Atoms::ZERO)
+            && loss + fee > self.solvency(self.pool_of(party.stake)).equity - others
+    }
+
+    /// Whether that counts against a pool in doubt. Nobody chose the moment at which an older trigger fires.
+    #[cold]
+    fn is_held_to_spread(&self, party: &Party, deal: &Deal) -> bool {
+        let is_exempt = self.block.is_firing_older && party.kind == FillKind::Taker;
+        self.rules.shares_debt() && !is_exempt && self.is_trusted(deal.market)
+    }
+
+    /// Whether a fill that needs so much more margin neither risks nor gives away what its account owes.
+    #[cold]
+    fn spares_what_is_owed(
         &mut self,
         party: &Party,
         deal: &Deal,
-        [loss, fee]: [Atoms; 2],
+        margin: Atoms,
         doubt: Atoms,
     ) -> bool {
-        // Nobody chose the moment at which an older trigger fires.
-        let is_exempt = self.block.is_firing_older && party.kind == FillKind::Taker;
-        let spread = self.market_row(deal.market).spread_in_doubt(deal.lots);
-        self.rules.shares_debt()
-            && !is_exempt
-            && self.is_trusted(deal.market)
-            && loss + fee > (fee + spread).max(Atoms::ZERO)
-            && loss + fee > self.solvency(self.pool_of(party.stake)).equity - doubt
+        let owed = self.owed(self.key_of(party.stake).0);
+        if owed == Atoms::ZERO {
+            return true;
+        }
+        if deal.lots <= self.position(party.stake).closable(party.side) {
+            return !self.gives_too_much_away(party, deal, doubt + owed);
+        }
+        let market = self.market_row(deal.market);
+        let cost = party.loss(deal, market) + party.fee(deal, market);
+        self.has_free(self.pool_of(party.stake), margin + cost + doubt + owed)
     }
 
     /// Whether a resting order lacks margin only for a doubt that may be a mistyped price.

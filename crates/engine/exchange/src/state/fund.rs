@@ -28,6 +28,14 @@ pub struct Reserves {
     pub peak: Atoms,
 }
 
+/// What an account has deposited while the venue was in debt, and has not withdrawn since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateMoney {
+    pub amount: Atoms,
+    /// Its share of the debt that was there before it, which it is spared.
+    pub credit: Atoms,
+}
+
 /// A market's part. It is the default under the frozen rules, and is then not stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Risk {

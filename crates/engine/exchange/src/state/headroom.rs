@@ -128,7 +128,7 @@ impl<S: Reads> Shard<'_, S> {
             true => Atoms::ZERO,
             false => (line.doubt_version == markets.doubt_version).then_some(line.loss_in_doubt)?,
         };
-        Some((bounds.free_at_least - doubt, bounds.exposed_at_most))
+        Some((bounds.free_at_least - doubt - self.common.owed(account), bounds.exposed_at_most))
     }
 
     pub(super) fn exact_headroom(&self, account: AccountId) -> Headroom {
@@ -238,7 +238,7 @@ impl ShardMut<'_> {
     #[inline(always)]
     pub(crate) fn free_at_worst(&mut self, account: AccountId) -> Atoms {
         let doubt = self.loss_in_doubt(Pool::Cross(account));
-        self.headroom(account).free_at_least - doubt
+        self.headroom(account).free_at_least - doubt - self.common.owed(account)
     }
 
     /// Changes the size that one side of a stake has open.

@@ -44,7 +44,7 @@ pub use accounts::{AccountRow, Pool, StakeId, stake_key};
 pub use deal::{Deal, Party};
 pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
-pub use fund::{Fund, LastFunding, Reserves, Risk};
+pub use fund::{Fund, LastFunding, LateMoney, Reserves, Risk};
 pub use funded::Counting;
 pub use headroom::Opening;
 pub use held::HeldOrder;
@@ -152,6 +152,8 @@ pub struct Common {
     pub(crate) markets: Markets,
     pub(crate) account_ids: AccountIds,
     pub(crate) own_limits: VenueTable<AccountLimits>,
+    /// What accounts have been paid beyond their due, and have yet to give up.
+    pub(crate) owed: VenueTable<Atoms>,
     pub(crate) block: BlockUse,
     pub(crate) action: Option<Action>,
 }
@@ -173,6 +175,8 @@ pub struct Engine {
     generation: Generation,
     /// The shares of the debt that each account's withdrawals have left behind.
     pub(crate) withheld: VenueTable<Atoms>,
+    /// Account 0, which gets no deposits, has the sums.
+    pub(crate) late_money: VenueTable<LateMoney>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
     pub(crate) discredited: VenueTable<Millis>,
     /// What gains have paid into the fund, and may yet get back.
@@ -220,6 +224,7 @@ impl Engine {
             markets: Markets::default(),
             account_ids: AccountIds::default(),
             own_limits: Table::new(Some(b'm')),
+            owed: Table::new(Some(b'o')),
             block: BlockUse::default(),
             action: None,
         };
@@ -232,6 +237,7 @@ impl Engine {
             has_several_oracles: false,
             generation: Generation::FIRST,
             withheld: Table::new(Some(b'w')),
+            late_money: Table::new(Some(b'n')),
             discredited: Table::new(Some(b'd')),
             levies: Table::new(Some(b'l')),
             levying: Levying::default(),

@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 6;
-pub const VENUE_TABLES: usize = 4;
+pub const VENUE_TABLES: usize = 6;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -35,12 +35,26 @@ impl AccountShard {
 impl Engine {
     #[inline(always)]
     pub(crate) fn tables(&self) -> [&dyn AnyTable; VENUE_TABLES] {
-        [&self.discredited, &self.levies, &self.own_limits, &self.withheld]
+        [
+            &self.discredited,
+            &self.levies,
+            &self.own_limits,
+            &self.withheld,
+            &self.owed,
+            &self.late_money,
+        ]
     }
 
     #[inline(always)]
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; VENUE_TABLES] {
-        [&mut self.discredited, &mut self.levies, &mut self.common.own_limits, &mut self.withheld]
+        [
+            &mut self.discredited,
+            &mut self.levies,
+            &mut self.common.own_limits,
+            &mut self.withheld,
+            &mut self.common.owed,
+            &mut self.late_money,
+        ]
     }
 
     /// The table that has an account's rows under a letter.

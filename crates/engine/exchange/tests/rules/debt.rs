@@ -9,15 +9,23 @@ const SAVERS: std::ops::RangeInclusive<u32> = 3..=10;
 /// for it. Nine accounts own 1,000,000, and the venue holds 900,000.
 fn in_debt(rules: Rules) -> Desk {
     let deposits = [[50_000; 2].as_slice(), &[100_000; 8]].concat();
-    let mut desk = Desk::guarded(rules, &[1_000; 2], &deposits);
-    desk.script("2 sell 750@1000\n 1 buy 750@1000\n 2 sell 250@1000 m1\n 1 buy 250@1000 m1");
-    desk.script("mark 0 800 1 2000\n mark 1 1000");
-    for (market, price) in [(0, 800), (1, 1_000)] {
+    let mut desk = Desk::guarded(rules, &[1_000; 4], &deposits);
+    lose(&mut desk, 1, [0, 1]);
+    assert_eq!(desk.exchange.venue().debt(), Atoms(100_000));
+    desk
+}
+
+/// An account of 50,000 loses 150,000 to account 2, in two markets that are then settled.
+fn lose(desk: &mut Desk, loser: u32, [falls, jumps]: [u16; 2]) {
+    desk.script(&format!(
+        "2 sell 750@1000 m{falls}\n {loser} buy 750@1000 m{falls}
+         2 sell 250@1000 m{jumps}\n {loser} buy 250@1000 m{jumps}
+         mark {falls} 800 {jumps} 2000\n mark {jumps} 1000"
+    ));
+    for (market, price) in [(falls, 800), (jumps, 1_000)] {
         desk.admin(Admin::SettleMarket { market: MarketId(market), price: Ticks(price) });
     }
     desk.script("close\n close");
-    assert_eq!(desk.exchange.venue().debt(), Atoms(100_000));
-    desk
 }
 
 fn withdraw(desk: &mut Desk, account: u32, amount: i128) -> String {
@@ -44,12 +52,59 @@ fn the_last_to_withdraw_gets_as_much_as_the_first() {
     assert_eq!(left, [(100_000, 100_000, -100_000), (90_000, 90_000, 0)]);
 }
 
+fn newcomer(desk: &mut Desk, deposit: i128) -> u32 {
+    desk.admin(Admin::OpenAccount { owners: Vec::new(), deposit: Atoms(deposit) });
+    desk.exchange.account_count() - 1
+}
+
 #[test]
-fn known_late_deposit_bears_a_share_of_older_debt() {
+fn a_late_deposit_bears_no_older_debt_whoever_leaves_first() {
+    for place in 0..=9 {
+        let mut desk = in_debt(Rules::NEWEST);
+        let late = newcomer(&mut desk, 450_000);
+        desk.admin(Admin::Deposit { account: AccountId(3), amount: Atoms(9_000) });
+        let mut due = vec![(2, 180_000), (3, 99_000)];
+        due.extend(SAVERS.skip(1).map(|it| (it, 90_000)));
+        due.insert(place, (late, 450_000));
+        let paid = Vec::from_iter(due.iter().map(|it| (it.0, withdraw_all(&mut desk, it.0))));
+        assert_eq!((paid, desk.exchange.venue().net_deposits), (due, Atoms::ZERO));
+    }
+}
+
+#[test]
+fn a_late_deposit_leaves_whole_in_pieces_and_going_round_gains_nothing() {
     let mut desk = in_debt(Rules::NEWEST);
-    let account = desk.exchange.open_account().unwrap();
-    desk.admin(Admin::Deposit { account, amount: Atoms(100_000) });
-    assert!((90_000..91_000).contains(&withdraw_all(&mut desk, account.0)));
+    let late = newcomer(&mut desk, 7_000);
+    (0..1_000).for_each(|_| assert!(withdraw(&mut desk, late, 7).ends_with("Withdrawal -7")));
+    for _ in 0..5 {
+        assert_eq!(withdraw_all(&mut desk, 3), 90_000);
+        desk.admin(Admin::Deposit { account: AccountId(3), amount: Atoms(90_000) });
+    }
+}
+
+#[test]
+fn a_late_deposit_keeps_nobody_from_a_debt_that_is_partly_covered() {
+    let mut desk = in_debt(Rules::NEWEST);
+    let late = newcomer(&mut desk, 9_000_000);
+    desk.admin(Admin::FundInsurance(Atoms(50_000)));
+    assert_eq!([3, late, 4].map(|it| withdraw_all(&mut desk, it)), [95_000, 9_000_000, 95_000]);
+}
+
+#[test]
+fn a_late_deposit_shares_newer_debt_and_its_credit_ends_with_the_older() {
+    // With credits, the loser's too, it has 1,000,000 of claims of 2,155,556 on 1,850,000.
+    // Without, it has 900,000 of 2,050,000 on 1,950,000.
+    for (is_covered, paid) in [(false, 858_247), (true, 856_097)] {
+        let mut desk = in_debt(Rules::NEWEST);
+        let late = newcomer(&mut desk, 900_000);
+        if is_covered {
+            desk.admin(Admin::FundInsurance(Atoms(100_000)));
+        }
+        desk.close(100);
+        let loser = newcomer(&mut desk, 50_000);
+        lose(&mut desk, loser, [2, 3]);
+        assert_eq!(withdraw_all(&mut desk, late), paid);
+    }
 }
 
 #[test]
@@ -90,4 +145,13 @@ fn the_fund_remembers_its_peak_until_it_is_insured_again() {
     assert_eq!(level(&desk), [10_000, 100_000]);
     desk.admin(Admin::FundInsurance(Atoms(5)));
     assert_eq!(level(&desk), [10_005; 2]);
+}
+
+#[test]
+fn deposits_into_a_venue_that_has_only_debt_left_lose_only_a_rounding() {
+    let mut desk = in_debt(Rules(4));
+    [2].into_iter().chain(SAVERS.skip(1)).for_each(|it| _ = withdraw_all(&mut desk, it));
+    let mut desk = desk.under(Rules::NEWEST);
+    let [small, large] = [1_000, 99_000].map(|it| newcomer(&mut desk, it));
+    assert_eq!([3, large, small].map(|it| withdraw_all(&mut desk, it)), [0, 98_999, 999]);
 }

@@ -225,14 +225,21 @@ fn friends_leave_what_stays_open_as_much_of_its_maintenance_margin_as_it_had() {
 }
 
 /// The giver has 100,000, and is long 400,000 in a halted market and in an open one, where it has lost
-/// 8,000. `before` runs ahead of the halt. Gives what `after` then gains its friend.
-fn gift_in_a_halt(rules: Rules, before: &str, after: &str) -> i128 {
+/// 8,000. `before` runs ahead of the halt.
+fn in_a_halt(rules: Rules, before: &str) -> Desk {
     let mut desk = Desk::guarded(rules, &[10_000; 2], &[100_000, RICH, RICH]);
     desk.script(&format!(
         "3 sell 40@10000\n 1 buy 40@10000\n 3 sell 40@10000 m1\n 1 buy 40@10000 m1\n {before}"
     ));
     desk.set_status(1, MarketStatus::Halted);
-    desk.script(&format!("close\n mark 0 9800\n {after}\n close"));
+    desk.script("close\n mark 0 9800");
+    desk
+}
+
+/// What `after` then gains its friend.
+fn gift_in_a_halt(rules: Rules, before: &str, after: &str) -> i128 {
+    let mut desk = in_a_halt(rules, before);
+    desk.script(&format!("{after}\n close"));
     desk.account(FRIEND).equity.0 - RICH
 }
 
@@ -258,6 +265,42 @@ fn a_stop_from_before_the_halt_still_takes_the_price_that_the_book_has() {
     assert_eq!(gift_in_a_halt(Rules::NEWEST, stop, "2 buy 40@9680"), 4_800);
     let tiny = "1 sell 1@9000 reduce ioc stop=9800";
     assert_eq!(gift_in_a_halt(Rules::NEWEST, tiny, "2 buy 40@9680\n 1 replace 40@9000"), 0);
+}
+
+/// The open market goes on falling, and the halted one ends where it was or 30% lower. A stop that is
+/// laid after the halt shows what holding up an older one would do.
+#[test]
+fn holding_such_a_stop_up_would_cost_its_owner_or_the_fund_far_more() {
+    let stop = "1 sell 40@8000 reduce ioc stop=9800";
+    for (end, left) in [(10_000, [[87_200, 0], [60_000, 0]]), (7_000, [[0, -32_800], [0, -60_000]])]
+    {
+        let worth = [(stop, ""), ("", stop)].map(|(before, after)| {
+            let mut desk = in_a_halt(Rules::NEWEST, before);
+            desk.admin(Admin::FundInsurance(Atoms(RICH)));
+            desk.script(&format!("{after}\n 2 buy 40@9680\n close\n 2 cancel-all\n mark 0 9000"));
+            desk.admin(Admin::SettleMarket { market: MarketId(1), price: Ticks(end) });
+            desk.script("close\n close");
+            [desk.account(GIVER).equity.0, desk.exchange.venue().insurance.0 - RICH]
+        });
+        assert_eq!(worth, left);
+    }
+}
+
+#[test]
+fn a_fill_or_kill_order_is_told_what_stopped_it() {
+    for (bid, order, reason) in [
+        ("40@9500", "40@9000", "StalePrice"),
+        ("40@7000", "40@7000", "MarginShort"),
+        ("50@9800", "41@9000", "WouldIncrease"),
+        ("39@9800", "40@9000", "CannotFill"),
+    ] {
+        let told = since_4(|rules| {
+            let mut desk = in_a_halt(rules, "");
+            desk.script(&format!("2 buy {bid}"));
+            desk.apply(GIVER, op(&format!("sell {order} reduce fok")))
+        });
+        assert_eq!(told, ["1 CannotFill".to_owned(), format!("1 {reason}")]);
+    }
 }
 
 #[test]

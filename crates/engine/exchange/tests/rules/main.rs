@@ -23,6 +23,7 @@ mod marks;
 mod matching;
 mod operator;
 mod oracles;
+mod owing;
 mod stages;
 mod stops;
 mod time;

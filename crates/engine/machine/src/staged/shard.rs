@@ -10,7 +10,6 @@ use crate::{
     leases::Leases,
     numbering::{Numbering, likely_ids},
     streams::ShardStreams,
-    withdrawals::Withdrawals,
 };
 use foldhash::HashSet;
 use kestrel_exchange::{Accepting, At, LookAhead, Output, prefetch, prefetch_line};
@@ -56,7 +55,6 @@ pub(super) struct Answers {
 pub(super) struct Shared<'a> {
     pub requests: &'a [Request],
     pub admitting: Admitting<'a>,
-    pub withdrawals: &'a Withdrawals,
     pub markets: usize,
     /// The last order id before the section.
     pub last_id: OrderId,
@@ -116,7 +114,7 @@ impl ShardRun<'_> {
 
     #[inline(always)]
     fn run_request(&mut self, account: AccountId, start: Start, ahead: &mut LookAhead) -> Outcome {
-        let Shared { requests, admitting, withdrawals, last_id, .. } = self.shared;
+        let Shared { requests, admitting, last_id, .. } = self.shared;
         let request = &requests[start.requests as usize];
         if self.answers.parked_accounts.contains(&account) {
             ahead.skip(request.ops.len());
@@ -139,7 +137,7 @@ impl ShardRun<'_> {
         let is_usual = admitted.ahead_until.is_none()
             && trades(role)
             && is_live(request, admitting.rules, admitting.now)
-            && !withdrawals.owes(account);
+            && !self.exchange.owes(account);
         if is_usual {
             let numbers = is_address.then_some(due);
             admitted.ops_done = self.run_ops(request, start.at(*last_id), numbers, ahead);

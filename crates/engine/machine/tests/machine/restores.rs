@@ -190,3 +190,19 @@ fn a_customer_who_left_after_the_backup_cannot_trade_its_money_to_a_friend() {
     let exit = send(&mut venue, ALICE, Op::place(Order { reduce_only: true, ..order }));
     assert!(matches!(exit, Event::Placed { .. }), "{exit:?}");
 }
+
+#[test]
+fn an_account_that_owes_closes_near_the_mark_and_not_at_a_friends_price() {
+    let mut venue = Venue::new(2);
+    venue.send(ALICE, [limit(1, Side::Buy, MARK, 100)]);
+    venue.send(BOB, [immediate(Side::Sell, MARK, 100)]);
+    let paid = vec![paid(ALICE, FUNDS, "all")];
+    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
+    for (price, held) in [(MARK - 40, 100), (MARK - 1, 0)] {
+        send(&mut venue, BOB, limit(price.into(), Side::Buy, price, 100));
+        let Op::Place { order, .. } = immediate(Side::Sell, price, 100) else { panic!() };
+        send(&mut venue, ALICE, Op::place(Order { reduce_only: true, ..order }));
+        let positions = venue.account(ALICE).positions;
+        assert_eq!(positions.iter().map(|it| it.lots.0).sum::<i64>(), held);
+    }
+}
