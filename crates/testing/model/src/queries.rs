@@ -9,9 +9,7 @@ impl Model {
     pub fn query(&self, query: &Query) -> Option<Reply> {
         let (exchange, programs) = (&self.now.exchange, &self.now.programs);
         Some(match *query {
-            Query::Account(who) => {
-                Reply::Account(exchange.less_its_share(exchange.account_info(who)?))
-            }
+            Query::Account(who) => Reply::Account(exchange.less_its_share(who)?),
             Query::Keys(who) => {
                 Reply::Keys(exchange.check_account(who).ok().map(|()| self.keys.live(who))?)
             }
@@ -21,7 +19,7 @@ impl Model {
                 Reply::Orders(later.take(limit as usize).collect())
             }
             Query::ShownAccount { account, viewer } => {
-                let info = exchange.less_its_share(exchange.account_info(account)?);
+                let info = exchange.less_its_share(account)?;
                 Reply::Account(if viewer == Some(account) || self.now.is_open(account, None) {
                     info
                 } else if self.now.is_open(account, viewer) {

@@ -16,6 +16,10 @@ impl Withdrawals {
         need(self.hold.is_none() && !self.owed.contains_key(&who), Reject::WithdrawalsHeld)
     }
 
+    pub fn owed_by(&self, who: AccountId) -> i128 {
+        self.owed.get(&who).copied().unwrap_or(0)
+    }
+
     /// An account that owes may add no risk.
     pub fn check_risk(&self, who: AccountId, op: &Op) -> Result<(), Reject> {
         let adds_risk = match op {

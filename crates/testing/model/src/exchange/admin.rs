@@ -146,7 +146,7 @@ impl Exchange {
         );
         self.tell(operator, result);
         if let Some((account, amount)) = deposit {
-            self.bring_in(account, amount.0, TransferReason::Deposit);
+            self.deposit(account, amount.0);
         }
         Ok(())
     }

@@ -114,9 +114,12 @@ impl Exchange {
         };
         let (is_program, at_marks) = (self.in_action, self.backing_open_markets(who, pool));
         let doubts = [self.doubt(who, pool).loss, self.seen_doubt(who, pool).loss];
+        let owed = self.withdrawals.owed_by(who);
         let cushion = |left: Health, value| match is_program {
             true => {
-                at_marks.allowance(doubts, left, value, at_marks.relief_max(doubts[0], value, 0))
+                let bound = |owed| at_marks.relief_max(doubts[0] + owed, value, 0);
+                let allowance = at_marks.allowance(doubts, left, value, bound(0));
+                if owed > 0 { allowance.min(bound(owed)) } else { allowance }
             }
             false => before.cushion(left.backstop, value),
         };

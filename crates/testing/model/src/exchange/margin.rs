@@ -239,7 +239,7 @@ impl Exchange {
         let rises = wallet.stake(id).initial(market) > before.initial(market);
         let free = wallet.health(wallet.pool_of(id), &self.markets).free();
         if rises {
-            self.check_free(who, wallet.pool_of(id), free)?;
+            self.check_free(who, wallet.pool_of(id), free - self.withdrawals.owed_by(who))?;
         }
         self.account_mut(who).wallet = wallet;
         Ok(())
@@ -255,7 +255,8 @@ impl Exchange {
         check_amount(amount.saturating_abs())?;
         need(self.stake(who, market).isolated.is_some(), Reject::MarginMode)?;
         let source = if amount > 0 { Pool::Cross } else { Pool::Isolated(market) };
-        self.check_withdrawable(who, source, amount.abs())?;
+        let owed = if amount > 0 { self.withdrawals.owed_by(who) } else { 0 };
+        self.check_withdrawable(who, source, amount.abs() + owed)?;
         let wallet = &mut self.account_mut(who).wallet;
         wallet.collateral -= amount;
         *wallet.collateral_mut(Pool::Isolated(market)) += amount;

@@ -288,6 +288,13 @@ impl Exchange {
         }
         let after = wallet.health(pool, &self.markets);
         let value = market.1.value(deal.lots, market.1.mark);
+        if let owed @ 1.. = self.withdrawals.owed_by(party.who) {
+            let bound = before.relief_max(doubt(pool) + owed, value, self.fee(party, deal));
+            let is_cheap = only_shrinks && before.equity - after.equity <= bound;
+            if after.free() < doubt(pool) + owed && !is_cheap {
+                return false;
+            }
+        }
         let is_exempt = self.is_older_than_doubt && party.kind == FillKind::Taker;
         let relief_max = match self.is_trusted(deal.market) && !is_exempt {
             true => before.relief_max(doubt(pool), value, self.fee(party, deal)),

@@ -398,7 +398,7 @@ impl Exchange {
         if amount != 0 {
             check_amount(amount.abs())?;
             if amount < 0 {
-                self.check_withdrawable(who, Pool::Cross, -amount)?;
+                self.check_withdrawable(who, Pool::Cross, self.withdrawals.owed_by(who) - amount)?;
             }
             self.transfer(who, Pool::Cross, amount, reason);
         }

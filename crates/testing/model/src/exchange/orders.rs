@@ -213,7 +213,11 @@ impl Exchange {
             self.count_in_vain(new.owner, met);
             return Err(match stopped {
                 _ if is_cut_short => Reject::StalePrice,
-                Some(RemoveReason::WorkLimit) if self.is_in_request() => Reject::TooManyMatches,
+                _ if !self.is_in_request() => Reject::CannotFill,
+                Some(RemoveReason::WorkLimit) => Reject::TooManyMatches,
+                Some(RemoveReason::ReduceOnly) => Reject::WouldIncrease,
+                Some(RemoveReason::StalePrice) => Reject::StalePrice,
+                Some(RemoveReason::MarginShort) => Reject::MarginShort,
                 _ => Reject::CannotFill,
             });
         }

@@ -21,6 +21,7 @@ pub struct Fund {
     pub held: i128,
     /// What withdrawals have left behind, by account. It is owed to them.
     pub withheld: BTreeMap<AccountId, i128>,
+    pub late: BTreeMap<AccountId, debt::Late>,
     /// Whether the last run left bankrupt pools, deleveraging or failing pools for want of work.
     pub is_behind: bool,
     /// Whether the waterfall runs after the open request, or else the next.
