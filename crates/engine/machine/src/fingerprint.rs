@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x18dad649c1d22656a82dadc542d2c425;
+    const OPEN: u128 = 0x2a69275d7d818e4332e112e34809f804;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -97,7 +97,7 @@ fn a_deficit_that_is_open_at_the_activation_falls_on_the_fund_and_on_no_earlier_
     let dir = tempfile::tempdir().unwrap();
     let _founded = crate::found_under(dir.path(), 2);
     let up = Up::start(dir.path());
-    set_up(&up, &["X"], &[600_000, 1_000_000]);
+    set_up(&up, &["X"], &[600_000, 1_000_000, 1_000]);
     up.play(
         "order sell 100000 X 100 --key b => accepted
          order buy 100000 X 100 --key a => bought
@@ -111,12 +111,13 @@ fn a_deficit_that_is_open_at_the_activation_falls_on_the_fund_and_on_no_earlier_
          account --key b => equity 3000000
          venue => insurance fund 0 debt 400000
          admin deposit 13 1000 => deposit
-         withdraw 1000 --key a !> must leave its share behind
-         withdraw 900 --key a => 900
-         account --key a => withheld for debt 2
+         withdraw 1000 --key a => 1000
+         withdraw 1000 --key c !> must leave its share behind
+         withdraw 900 --key c => 900
+         account --key c => withheld for debt 2
          status ~> repay 400000 with
          admin insure 400000 => done
-         account --key a ~> withdrawable 100 withheld for debt -",
+         account --key c ~> withdrawable 100 withheld for debt -",
     );
 }
 
