@@ -240,7 +240,8 @@ impl Subscriber {
         }
         let mut items = api.venue.handle.subscribe(stream, cursor.map(|it| it.after)).await?;
         self.confirmation()(None);
-        let mut lag = if cursor.is_some() { Lag::Starting } else { Lag::Current };
+        let mut lag =
+            cursor.map_or(Lag::Current, |_| Lag::from_cursor(tokio::time::Instant::now()));
         loop {
             let (head, item) = items.next().await?;
             lag.check(head, &api.venue, &self.outbox).await;

@@ -15,15 +15,18 @@ const TELL_EVERY: Duration = Duration::from_secs(10);
 /// How one subscription keeps up.
 #[derive(Default)]
 pub enum Lag {
-    /// It has never been current, as when it began from an old cursor.
     #[default]
-    Starting,
     Current,
     /// It is behind, and is told so at this time.
     Behind(Instant),
 }
 
 impl Lag {
+    /// Its client has asked for old items, so it has some time to catch up.
+    pub fn from_cursor(now: Instant) -> Self {
+        Self::Behind(now + TELL_EVERY)
+    }
+
     /// Takes the block of what is about to be sent.
     pub async fn check(&mut self, block: BlockHead, venue: &Venue, outbox: &Outbox) {
         let blocks =
@@ -41,7 +44,7 @@ impl Lag {
                 *self = Self::Behind(now + TELL_EVERY);
                 return true;
             }
-            Self::Starting | Self::Behind(_) => {}
+            Self::Behind(_) => {}
         }
         false
     }
@@ -74,15 +77,27 @@ impl Stalls {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_a_subscription_that_was_current_and_stays_behind_is_told() {
-        let (mut lag, start) = (Lag::default(), Instant::now());
-        // At each of these seconds it is so many behind.
-        let steps =
-            [(0, 60), (5, 30), (9, 0), (10, 6), (11, 0), (20, 6), (21, 7), (30, 9), (31, 9)];
-        let told = steps.into_iter().filter(|&(at, behind)| {
+    /// At each of these seconds it is so many behind. Gives those at which it is told.
+    fn told(mut lag: Lag, start: Instant, steps: &[(u64, u64)]) -> Vec<u64> {
+        let told = steps.iter().filter(|&&(at, behind)| {
             lag.is_to_be_told(Duration::from_secs(behind), start + Duration::from_secs(at))
         });
-        assert_eq!(Vec::from_iter(told.map(|it| it.0)), [21, 31]);
+        told.map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn a_subscription_that_stays_behind_is_told_though_it_was_never_current() {
+        let steps = [(0, 6), (1, 7), (10, 9), (11, 9), (12, 0), (30, 0)];
+        assert_eq!(told(Lag::default(), Instant::now(), &steps), [1, 11]);
+        let (start, steps) = (Instant::now(), [(0, 60), (9, 50), (10, 50), (19, 60), (20, 60)]);
+        assert_eq!(told(Lag::from_cursor(start), start, &steps), [10, 20]);
+    }
+
+    #[test]
+    fn a_subscription_that_soon_catches_up_is_not_told() {
+        let start = Instant::now();
+        let steps =
+            [(0, 60), (5, 30), (9, 0), (10, 6), (11, 0), (20, 6), (21, 7), (30, 9), (31, 9)];
+        assert_eq!(told(Lag::from_cursor(start), start, &steps), [21, 31]);
     }
 }
