@@ -147,6 +147,24 @@ def test_quotes_stay_while_their_client_reads_and_go_when_it_hangs(maker: Maker)
     eventually(lambda: maker.coins() == [])
 
 
+def test_a_maker_that_moves_from_a_frozen_gateway_keeps_the_quotes_that_it_covers_again(
+    venue: Venue,
+) -> None:
+    gateway = venue.pid("gateway-2")
+    with closing(Maker(venue, gateway=1)) as old, closing(Maker(venue)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        old.bid_in_both()
+        os.kill(gateway, signal.SIGSTOP)
+        try:
+            old.close()
+            new.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
+        finally:
+            os.kill(gateway, signal.SIGCONT)
+        eventually(lambda: "SOL" not in new.coins())
+        assert new.coins() == ["ETH"]
+    eventually(lambda: new.coins() == [])
+
+
 def test_a_socket_that_closes_in_an_outage_has_its_quotes_pulled_after_it(
     maker: Maker, venue: Venue
 ) -> None:

@@ -429,6 +429,11 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// A wallet's lease pulls no quotes that a later lease of that wallet covers.
+    pub fn hands_leases_over(self) -> bool {
+        self >= Self(5)
+    }
+
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
     pub fn time_steps_back(self) -> bool {
         self >= Self(2)

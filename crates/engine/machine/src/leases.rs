@@ -3,6 +3,9 @@
 //! A gateway says when a connection ends. A gateway can die too, so the wish is a lease, which
 //! also ends unless its session renews it. One that has run out is remembered, as requests that
 //! were sent under it may yet arrive.
+//!
+//! A native session takes its lease to another gateway. A wallet cannot, as each lease that it signs is a
+//! new session. So its later leases stand in for its earlier ones, whatever their gateways still send.
 
 use crate::{
     Machine,
@@ -14,6 +17,7 @@ use kestrel_types::table::{Edits, Row};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
 use std::ops::RangeInclusive;
 
 const WITHIN: RangeInclusive<Millis> = Millis(500)..=Millis(60_000);
@@ -21,6 +25,7 @@ const PER_ACCOUNT_MAX: usize = 64;
 const MARKETS_MAX: usize = 256;
 /// The operations' worth of leases that one close ends.
 const CLOSE_WORK: u32 = 5_000;
+const MARKETS_PER_UNIT: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LeaseRow {
@@ -86,6 +91,12 @@ impl Leases {
     /// Whether a session has one that has not run out.
     pub fn is_running(&self, session: SessionRef) -> bool {
         self.rows.get(&session).is_some_and(|row| row.until.is_some())
+    }
+
+    /// The markets of each running lease in a later session of the same key.
+    fn successors(&self, (key, id): SessionRef) -> impl Iterator<Item = &[MarketId]> {
+        let later = self.rows.range((Excluded((key, id)), Included((key, SessionId(u64::MAX)))));
+        later.filter(|(_, row)| row.until.is_some()).map(|(_, row)| &row.markets[..])
     }
 
     /// Has the next close end those of a key.
@@ -212,9 +223,35 @@ impl Machine {
         }
     }
 
+    /// Gives the work that this counts for.
     fn pull_quotes_of(&mut self, session: SessionRef) -> u32 {
-        let (account, markets) = (session.0.0, &self.leases[session.0.0].rows[&session].markets);
-        self.held.cut_off.push((account, markets.clone()));
-        self.exchange.pull_quotes(account, markets)
+        let (account, leases) = (session.0.0, &self.leases[session.0.0]);
+        let hands_over = self.rules().hands_leases_over()
+            && self.keys.get(session.0).is_some_and(|key| key.is_address());
+        let successors = if hands_over { leases.successors(session).collect() } else { Vec::new() };
+        let looks = (successors.iter().map(|it| it.len()).sum::<usize>() / MARKETS_PER_UNIT) as u32;
+        let own = &leases.rows[&session].markets;
+        let Some(markets) = uncovered(own, &successors, self.exchange.market_count()) else {
+            return looks + 1;
+        };
+        let work = self.exchange.pull_quotes(account, &markets);
+        self.held.cut_off.push((account, markets));
+        looks + work
     }
+}
+
+/// Those of a lease's markets that no other list has, if there are any. An empty list means all.
+fn uncovered(own: &[MarketId], others: &[&[MarketId]], count: usize) -> Option<Vec<MarketId>> {
+    if others.is_empty() {
+        return Some(own.to_vec());
+    } else if others.iter().any(|it| it.is_empty()) {
+        return None;
+    }
+    let covered: HashSet<_> = others.iter().copied().flatten().collect();
+    let mut left = match own {
+        [] => (0..count as u16).map(MarketId).collect(),
+        listed => listed.to_vec(),
+    };
+    left.retain(|it| !covered.contains(it));
+    (!left.is_empty()).then_some(left)
 }

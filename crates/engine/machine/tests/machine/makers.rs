@@ -243,6 +243,66 @@ fn word_of_a_lost_connection_beats_takers_unless_the_session_is_back() {
     }
 }
 
+/// Alice has her offer, and wallets as keys 1 and 2.
+fn with_wallets(rules: Rules) -> Venue {
+    let mut venue = with_offer_under(rules, true);
+    let grant = |it| KeyGrant { key: PublicKey::Address([it; 20]), role: Role::Trader };
+    venue.send(ALICE, [1, 2].map(|it| Op::AddKey(grant(it).into())));
+    venue
+}
+
+fn run_in(venue: &mut Venue, (key, session): (u32, u64), op: Op) {
+    let mut request = venue.request(ALICE, KeyId(key), [op]);
+    request.id.session = SessionId(session);
+    venue.run(&request).expect("it runs");
+}
+
+fn offers_a_second_later(venue: &mut Venue) -> bool {
+    venue.seal(0);
+    venue.account(ALICE).open_orders == 1
+}
+
+#[test]
+fn only_a_later_lease_of_the_same_wallet_takes_over_from_one_that_runs_out() {
+    for (rules, dead, alive, stays) in [
+        (Rules::NEWEST, (1, 10), (1, 11), true),
+        (Rules::NEWEST, (1, 11), (1, 10), false),
+        (Rules::NEWEST, (1, 10), (2, 11), false),
+        (Rules::NEWEST, (0, 10), (0, 11), false),
+        (Rules(4), (1, 10), (1, 11), false),
+    ] {
+        let mut venue = with_wallets(rules);
+        run_in(&mut venue, dead, lease(500));
+        run_in(&mut venue, alive, lease(1_500));
+        assert_eq!(offers_a_second_later(&mut venue), stays, "{rules} {dead:?} {alive:?}");
+        assert!(!offers_a_second_later(&mut venue));
+    }
+}
+
+#[test]
+fn a_successor_that_has_ended_covers_nothing() {
+    for end in [lease(500), Op::CancelOnDisconnect(None)] {
+        let mut venue = with_wallets(Rules::NEWEST);
+        run_in(&mut venue, (1, 10), lease(1_500));
+        run_in(&mut venue, (1, 11), lease(60_000));
+        run_in(&mut venue, (1, 11), end);
+        venue.seal(0);
+        venue.send(ALICE, [cancel(1), limit(2, Side::Sell, 1_001, 10)]);
+        assert_eq!(venue.account(ALICE).open_orders, 1);
+        assert!(!offers_a_second_later(&mut venue));
+    }
+}
+
+#[test]
+fn late_word_from_the_gateway_that_a_wallet_has_left_pulls_nothing() {
+    let mut venue = with_wallets(Rules::NEWEST);
+    [10, 11, 10].into_iter().for_each(|it| run_in(&mut venue, (1, it), lease(60_000)));
+    for (nonce, stays) in [(10, true), (11, false)] {
+        run_in(&mut venue, (1, nonce), Op::Disconnect { session: SessionId(nonce), seq: u64::MAX });
+        assert_eq!(offers_a_second_later(&mut venue), stays);
+    }
+}
+
 #[test]
 fn a_program_sets_a_ladder_and_keeps_what_is_unchanged() {
     let mut venue = Venue::new(1);
