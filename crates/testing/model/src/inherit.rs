@@ -71,7 +71,7 @@ impl Model {
                 let movement = Movement { reference, funds };
                 self.moved.push((sender, Moved { movement, account, block, repeat: false }));
             }
-            0x06 => self.now.exchange.inherit_lease(key.key(), value.next()),
+            0x06 => self.now.exchange.inherit_lease(key.key(), value.next(), &self.keys),
             0x09 => self.keys.inherit_band(key.key(), value.next()),
             0x0b => _ = self.restores.insert(key.key(), Some(value.next())),
             0x0c => self.counted.push((inherit_right(key), value.next(), false)),

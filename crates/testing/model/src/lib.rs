@@ -306,7 +306,12 @@ impl Model {
                 need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
                 self.pause(program, paused);
             }
-            Op::CancelOnDisconnect(lease) => exchange.lease(who, request.id, lease.as_deref())?,
+            Op::CancelOnDisconnect(lease) => exchange.lease(
+                who,
+                request.id,
+                lease.as_deref(),
+                self.keys.is_address(who, request.id.key),
+            )?,
             Op::Disconnect { session, seq } => {
                 exchange.disconnect((who, request.id.key, *session), *seq)
             }

@@ -25,6 +25,7 @@ pub struct Leased {
     markets: Vec<MarketId>,
     pub ends: Option<Millis>,
     seq: u64,
+    is_wallets: bool,
 }
 
 impl Guard {
@@ -189,6 +190,7 @@ impl Exchange {
         who: AccountId,
         id: RequestId,
         lease: Option<&Lease>,
+        is_wallets: bool,
     ) -> Result<(), Reject> {
         let session = (who, id.key, id.session);
         if let Some(Lease { within, markets }) = lease {
@@ -204,8 +206,12 @@ impl Exchange {
                     self.leases.remove(&oldest);
                 }
             }
-            let leased =
-                Leased { markets: markets.clone(), ends: Some(self.now + *within), seq: id.seq };
+            let leased = Leased {
+                markets: markets.clone(),
+                ends: Some(self.now + *within),
+                seq: id.seq,
+                is_wallets,
+            };
             self.leases.insert(session, leased);
         } else {
             self.leases.remove(&session);
@@ -218,8 +224,10 @@ impl Exchange {
         &mut self,
         ((who, key), session): ((AccountId, KeyId), SessionId),
         (ends, seq, markets): (Option<Millis>, u64, Vec<MarketId>),
+        keys: &crate::keys::Keys,
     ) {
-        self.leases.insert((who, key, session), Leased { markets, ends, seq });
+        let is_wallets = keys.is_address(who, key);
+        self.leases.insert((who, key, session), Leased { markets, ends, seq, is_wallets });
     }
 
     pub fn disconnect(&mut self, session: (AccountId, KeyId, SessionId), seq: u64) {
@@ -250,8 +258,11 @@ impl Exchange {
         let mut spent = 0;
         for (_, session) in due.into_iter().filter(|(ends, _)| *ends <= time) {
             if spent < LEASES_WORK {
-                let listed = self.leases[&session].markets.len();
-                spent += 1 + if listed > 0 { listed } else { self.stake_count(session.0) } / 8;
+                let looked_at = match self.markets_to_pull(session) {
+                    Some(markets) if markets.is_empty() => self.stake_count(session.0),
+                    markets => markets.map_or(0, |it| it.len()),
+                };
+                spent += 1 + looked_at / 8 + self.successors(session).concat().len() / 8;
                 self.cut_off(session);
             }
         }
@@ -269,9 +280,32 @@ impl Exchange {
         }
     }
 
+    /// The lists of markets of the same wallet's later leases.
+    fn successors(
+        &self,
+        session @ (who, key, nonce): (AccountId, KeyId, SessionId),
+    ) -> Vec<Vec<MarketId>> {
+        let later = self
+            .leased(who, key)
+            .into_iter()
+            .filter(|it| *it > nonce && self.leases[&session].is_wallets);
+        later.map(|it| self.leases[&(who, key, it)].markets.clone()).collect()
+    }
+
+    /// What the end of a lease pulls, if anything. An empty list is all markets.
+    fn markets_to_pull(&self, session: (AccountId, KeyId, SessionId)) -> Option<Vec<MarketId>> {
+        let (own, successors) = (self.leases[&session].markets.clone(), self.successors(session));
+        if successors.is_empty() {
+            return Some(own);
+        }
+        let mut left = if own.is_empty() { self.market_ids() } else { own };
+        left.retain(|id| !successors.iter().any(|it| it.is_empty() || it.contains(id)));
+        (!left.is_empty()).then_some(left)
+    }
+
     fn cut_off(&mut self, session: (AccountId, KeyId, SessionId)) {
-        let lease = self.leases.get_mut(&session).expect("it has one");
-        if let Some(markets) = lease.ends.take().map(|_| lease.markets.clone()) {
+        let ends = self.leases.get_mut(&session).expect("it has one").ends.take();
+        if let Some(markets) = ends.and(self.markets_to_pull(session)) {
             self.pull_quotes(session.0, &markets, RemoveReason::Disconnected);
             self.clear_leftovers();
         }
