@@ -275,6 +275,17 @@ impl Client {
         }
     }
 
+    /// The table of fee tiers, and the tier of an account that this key may read.
+    pub async fn fees(&self, account: Option<AccountId>) -> Result<FeesInfo> {
+        if !self.rules().await?.has_fee_tiers() {
+            return Ok(FeesInfo::default());
+        }
+        match self.query(Query::Fees(account)).await?.1 {
+            Reply::Fees(fees) => Ok(fees),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
     /// What an account's owner allows. [`Op::Permit`] changes that.
     pub async fn permissions(&self, account: AccountId) -> Result<Permissions> {
         match self.query(Query::Permissions(account)).await?.1 {

@@ -42,6 +42,18 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
             let what = if holds { "wait for the close" } else { "match on arrival" };
             format!("had takers in {} {what}", markets.name(market))
         }
+        Admin::SetFeeTiers(ref tiers) if tiers.is_empty() => "removed the fee tiers".into(),
+        Admin::SetFeeTiers(ref tiers) => {
+            let tiers = (1..).zip(tiers).map(|(tier, it)| {
+                format!(
+                    "tier {tier} makes at {} and takes at {}",
+                    percent(it.maker),
+                    percent(it.taker)
+                )
+            });
+            format!("set the fee tiers: {}", Vec::from_iter(tiers).join("; "))
+        }
+        Admin::SetFeeTier { account, tier } => format!("put account {account} in fee tier {tier}"),
         Admin::SetLimits(it) => format!(
             "set the limits: {} open orders, {} operations a block, marks stale after {} ms, funding every {} ms",
             it.open_orders_max, it.ops_per_block_max, it.price_age_max, it.funding_interval
@@ -91,6 +103,6 @@ fn describe_terms(terms: &MarketTerms, position_max: String) -> String {
     )
 }
 
-fn percent(rate: Ppm) -> String {
+pub fn percent(rate: Ppm) -> String {
     Scale::places(4).format(rate.0) + "%"
 }

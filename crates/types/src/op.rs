@@ -226,4 +226,8 @@ pub enum Admin {
     GrantReader { account: AccountId, key: PublicKey },
     /// Stops all money from leaving the venue, or lets it leave again, also after a restore.
     HoldWithdrawals { held: bool },
+    /// Replaces the table of fee tiers, which begins with tier 1.
+    SetFeeTiers(Vec<crate::FeeRates>),
+    /// Puts an account in a fee tier. Tier 0 pays each market's own fees.
+    SetFeeTier { account: AccountId, tier: FeeTier },
 }

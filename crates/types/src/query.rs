@@ -121,6 +121,8 @@ pub enum Query {
     Receipt(CallId),
     /// From the candles: market history. Each kind names its reply.
     Chart(crate::ChartQuery),
+    /// The table of fee tiers, and perhaps an account's tier. Gives [`Reply::Fees`].
+    Fees(Option<AccountId>),
 }
 
 /// The accounts in which to look for a key.
@@ -173,6 +175,7 @@ impl Query {
             DryRun { .. } | TradersDryRun { .. } => 4,
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
+            Fees(_) => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
         })
@@ -232,6 +235,7 @@ pub enum Reply {
     Candles(crate::Candles),
     /// In market order.
     Days(Vec<crate::MarketDay>),
+    Fees(crate::FeesInfo),
 }
 
 impl Reply {

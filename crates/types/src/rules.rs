@@ -88,6 +88,7 @@ impl Rules {
                 Admin::GrantOwner { .. } => Self::FIRST_WITH_AMENDS,
                 Admin::GrantReader { .. } => Self::FIRST_WITH_PERMISSIONS,
                 Admin::HoldWithdrawals { .. } => Self::FIRST_WITH_HOLDS,
+                Admin::SetFeeTiers(_) | Admin::SetFeeTier { .. } => Self::FIRST_WITH_TIERS,
             },
         }
     }
@@ -104,6 +105,7 @@ impl Rules {
     const FIRST_FOR_MAKERS: Self = Self(4);
     const FIRST_WITH_DEPOSITS: Self = Self(4);
     const FIRST_WITH_AMENDS: Self = Self(4);
+    const FIRST_WITH_TIERS: Self = Self(5);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
 
@@ -129,6 +131,11 @@ impl Rules {
     /// one, although it can change no keys.
     pub fn needs_native_owners(self) -> bool {
         self >= Self::FIRST_WITH_PERMISSIONS
+    }
+
+    /// There are [fee tiers](crate::FeesInfo).
+    pub fn has_fee_tiers(self) -> bool {
+        self >= Self::FIRST_WITH_TIERS
     }
 
     /// Records may move to a cheaper store. Before, a replica may go back to a release that knows of none.

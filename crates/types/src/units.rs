@@ -93,6 +93,8 @@ unit! {
     FundingIndex(#[serde(with = "wide")] i128);
     /// A rate, in parts per million.
     Ppm(i32);
+    /// A row of the table of fees.
+    FeeTier(u8);
     /// The name that an account gives an order. Unique among its live orders, and kept by a replace.
     ClientOrderId(u64);
     /// An optional second name for an order, for clients whose ids need 128 bits.

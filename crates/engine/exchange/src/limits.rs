@@ -109,6 +109,14 @@ pub fn check_terms(terms: &MarketTerms) -> Result<(), Reject> {
     check(valid, Reject::SettingOutOfRange)
 }
 
+pub fn check_fee_tiers(tiers: &[FeeRates]) -> Result<(), Reject> {
+    let lowest = FeeRates::lowest_taker(tiers);
+    let is_valid =
+        |it: &FeeRates| it.taker <= FEE_MAX && (Ppm(-lowest.0)..=FEE_MAX).contains(&it.maker);
+    let valid = tiers.len() <= FEE_TIERS_MAX && lowest >= Ppm(0) && tiers.iter().all(is_valid);
+    check(valid, Reject::SettingOutOfRange)
+}
+
 pub fn check_spec(spec: &MarketSpec) -> Result<(), Reject> {
     let valid = (1..=MARKET_NAME_BYTES_MAX).contains(&spec.name.len())
         && spec.name.bytes().all(|byte| byte.is_ascii_graphic())

@@ -125,10 +125,13 @@ fn stricter(own: &Admin, later: &Admin) -> Admin {
 }
 
 impl Machine {
-    /// The actions that would set what it has, in the order of [`Admin::setting`].
+    /// The actions that would set what it has, in the order of [`Admin::setting`]. Fee tier 0 is left out.
     pub(crate) fn settings(&self) -> Vec<Admin> {
         let venue = [Amendment::Limits(<_>::default()), Amendment::Guards(<_>::default())];
         let mut all = Vec::from_iter(venue.into_iter().flat_map(|it| self.exchange.spell_out(it)));
+        all.extend(self.exchange.fees(None).map(|it| Admin::SetFeeTiers(it.tiers)));
+        let tiered = self.exchange.tiered_accounts();
+        all.extend(tiered.map(|(account, tier)| Admin::SetFeeTier { account, tier }));
         let holding =
             self.exchange.maker(AccountId::VENUE).map(|it| it.holding).unwrap_or_default();
         let caps = self.exchange.fund().position_caps;
@@ -237,8 +240,18 @@ impl Machine {
     fn changed_settings(&self, findings: &Findings) -> Vec<Setting> {
         let own = BTreeMap::from_iter(self.settings().into_iter().map(|it| (it.setting(), it)));
         let compare = |(_, later): &(Moment, Admin)| {
-            let own = own.get(&later.setting()).filter(|own| *own != later)?;
-            Some(Setting { kept: stricter(own, later), own: own.clone(), later: later.clone() })
+            let own = match *later {
+                Admin::SetFeeTier { account, .. } => Admin::SetFeeTier {
+                    account,
+                    tier: self.exchange.fees(Some(account)).ok()?.tier,
+                },
+                _ => own.get(&later.setting())?.clone(),
+            };
+            (own != *later).then(|| Setting {
+                kept: stricter(&own, later),
+                own,
+                later: later.clone(),
+            })
         };
         findings.settings.iter().filter_map(compare).collect()
     }

@@ -164,6 +164,7 @@ impl Machine {
             Query::Permissions(account) => {
                 Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
             }
+            Query::Fees(account) => Reply::Fees(self.exchange.fees(*account)?),
             Query::Fund => Reply::Fund(self.exchange.fund()),
             Query::Withheld(account) => {
                 let account = account.map(|it| self.known(it)).transpose()?;

@@ -161,8 +161,14 @@ impl Roster {
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);
         }
-        let settings = later.settings.iter().map(|it| (at, it.clone())).collect();
-        Findings { amends, settings, ..Findings::default() }
+        let mut findings = Findings { amends, ..Findings::default() };
+        for own in &self.settings {
+            if let Admin::SetFeeTier { account, .. } = *own {
+                findings.note_setting(at, &Admin::SetFeeTier { account, tier: FeeTier(0) });
+            }
+        }
+        later.settings.iter().for_each(|it| findings.note_setting(at, it));
+        findings
     }
 
     /// What these amends would change.

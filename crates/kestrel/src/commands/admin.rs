@@ -122,6 +122,25 @@ pub enum AdminCommand {
         #[command(flatten)]
         terms: TermsArgs,
     },
+    /// Replace the table of fee tiers, which `kestrel fees` shows
+    ///
+    /// For example: kestrel admin fee-tiers --tier 0.005%/0.035% --tier -0.01%/0.03%
+    FeeTiers {
+        /// The next tier's rates, from tier 1 on. A negative maker's rate is a rebate
+        #[arg(long, value_name = "MAKER/TAKER", value_parser = fees::parse_tier)]
+        #[arg(allow_hyphen_values = true, required_unless_present = "none")]
+        tier: Vec<FeeRates>,
+        /// Have no tiers
+        #[arg(long, conflicts_with = "tier")]
+        none: bool,
+    },
+    /// Put an account in a fee tier
+    FeeTier {
+        /// The account
+        account: AccountId,
+        /// Its tier, or 0 for each market's own fees
+        tier: FeeTier,
+    },
     /// Change the most that one account's position in a market may be worth
     Cap {
         /// A market's name or number
@@ -355,6 +374,11 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let market = markets.find(&market)?;
             let terms = terms.given(&market.spec)?;
             set(Admin::Amend(Amendment::Terms { market: market.id, terms })).await
+        }
+        AdminCommand::FeeTiers { tier, .. } => return fees::set_table(&sender, tier, output).await,
+        AdminCommand::FeeTier { account, tier } => {
+            let tier = fees::check_tier(tier, &sender.client.fees(None).await?)?;
+            set(Admin::SetFeeTier { account, tier }).await
         }
         AdminCommand::Cap { market, value } => {
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod certs;
 pub mod cluster;
 mod directory;
+mod fees;
 pub mod gateway;
 mod import;
 pub mod init;

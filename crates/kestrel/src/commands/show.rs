@@ -36,6 +36,13 @@ pub enum ShowCommand {
         #[command(flatten)]
         common: Plain,
     },
+    /// Show the fee tiers, and what an account pays in each market
+    Fees {
+        /// The account [default: the key's]
+        account: Option<AccountId>,
+        #[command(flatten)]
+        common: Plain,
+    },
     /// Show the venue's totals and limits
     Venue(Plain),
     /// Show the insurance fund's positions, and each market's cap on anyone else's
@@ -48,6 +55,7 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             let markets = Markets::load(&common.connect.connect_guest().await?).await?;
             common.output.print(&markets.0, || market_table(&markets))
         }
+        ShowCommand::Fees { account, common } => fees::show(account, common).await,
         ShowCommand::Marks(common) => marks::show(common).await,
         ShowCommand::Book { market, depth, common } => {
             let client = common.connect.connect_guest().await?;

@@ -1,6 +1,7 @@
 //! The command line, as a user drives it against `kestrel up`.
 
 mod doubts;
+mod fees;
 mod files;
 mod import;
 mod lending;

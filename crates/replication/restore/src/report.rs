@@ -200,6 +200,12 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::HoldTakers { market, holds } => {
             (format!("market {market}"), json!({"holds_takers": holds}))
         }
+        Admin::SetFeeTiers(tiers) => {
+            ("the fee tiers".into(), json!({"table in millionths": tiers}))
+        }
+        Admin::SetFeeTier { account, tier } => {
+            (format!("account {account}"), json!({"fee_tier": tier}))
+        }
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
         _ => Default::default(),

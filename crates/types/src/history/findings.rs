@@ -116,10 +116,12 @@ fn paid_in(paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>) -> impl Iterat
 
 impl Admin {
     /// Tells apart the settings that actions set, if it sets one that a restore compares.
-    pub fn setting(&self) -> Option<(Option<MarketId>, u8)> {
+    pub fn setting(&self) -> Option<(Option<MarketId>, u64)> {
         match *self {
             Self::SetLimits(_) => Some((None, 0)),
             Self::SetGuards(_) => Some((None, 1)),
+            Self::SetFeeTiers(_) => Some((None, 2)),
+            Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
             Self::SetTerms { market, .. } => Some((Some(market), 0)),
             Self::SetPositionCap { market, .. } => Some((Some(market), 1)),
             Self::HoldTakers { market, .. } => Some((Some(market), 2)),

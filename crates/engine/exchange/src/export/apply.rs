@@ -87,6 +87,7 @@ impl Engine {
                 let Venue { for_programs, turns, fund, reserves, .. } = self.venue;
                 self.venue = Venue { for_programs, turns, fund, reserves, ..read_venue(value?)? };
             }
+            Key::FeeTable => self.fee_table = read_versioned(value)?,
             Key::Fund => self.venue.fund = value.map(decode).transpose().ok()?.unwrap_or_default(),
             Key::ForPrograms => self.venue.for_programs = decode(value?).ok()?,
             Key::Turns => self.venue.turns = value.map_or(Some(<_>::default()), read_turns)?,
@@ -143,6 +144,7 @@ impl Engine {
                 self.table_for(key.0, letter)?.load(key, value)?;
                 self.discount_doomed(key, doomed);
                 self.note_protections(key.0);
+                self.note_fee_tier(key.0);
             }
             Key::Order(..) => unreachable!("orders are applied apart"),
         }

@@ -37,6 +37,7 @@ impl Engine {
     pub(super) fn small_tables(&self) -> Arc<SmallTables> {
         Arc::new(SmallTables {
             venue: Some(self.venue),
+            fee_table: self.fee_table,
             guards: self.guards,
             levying: self.levying.clone(),
             markets: self.markets.clone(),
@@ -64,6 +65,8 @@ impl Changes {
 
     fn net_small_tables(&self, writer: &mut Writer) {
         writer.put(Key::Venue, self.before.venue.as_ref(), self.after.venue.as_ref());
+        let [was, is] = [&self.before, &self.after].map(|it| Versioned::stored(it.fee_table));
+        writer.put(Key::FeeTable, was.as_ref(), is.as_ref());
         writer.put(Key::Guards, stored(&self.before.guards), stored(&self.after.guards));
         let [was, is] = [&self.before, &self.after].map(|it| it.venue.unwrap_or_default());
         writer.put(Key::Fund, stored(&was.fund), stored(&is.fund));

@@ -16,5 +16,5 @@ pub use changes::Changes;
 pub use mirror::Mirror;
 pub use queries::Money;
 pub use records::TABLES;
-pub(crate) use records::Value;
+pub(crate) use records::{Value, Versioned};
 pub use view::{VIEW_DEPTH, View};

@@ -3,6 +3,7 @@
 //! | Table | Key after the table byte | Value (`postcard`) |
 //! |---|---|---|
 //! | `0x10` | | version, [`Venue`]; [`SteppedBack`] and then [`Round`], up to the last that is not the default |
+//! | `0x10` | `f` | version, the [`FeeRates`] of the tiers from 1 on, unless there are none |
 //! | `0x10` | `g` | [`Guards`], unless they are the default |
 //! | `0x10` | `i` | [`Fund`], unless it is the default |
 //! | `0x10` | `p` | [`ForPrograms`], unless it is the default |
@@ -25,6 +26,7 @@
 //! | `0x14` | `n`, account, `0xffff` | [`crate::state::LateMoney`]; for account 0, the sums |
 //! | `0x14` | `o`, account, `0xffff` | What it owes the venue |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
+//! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
 //! | `0x14` | `0xfe`, order id, account, client id | version: that order is due |
 //! | `0x14` | `0xff`, account | [`Meter`] |
@@ -48,6 +50,7 @@ pub const TABLES: std::ops::Range<u8> = 0x10..0x80;
 
 const VERSION: u8 = 1;
 const VENUE: u8 = 0x10;
+const FEE_TABLE: u8 = b'f';
 const GUARDS: u8 = b'g';
 const FUND: u8 = b'i';
 const FOR_PROGRAMS: u8 = b'p';
@@ -73,6 +76,7 @@ type OrderValue = (MarketId, Side, u8, Ticks, Lots);
 #[derive(Clone, Copy, Debug)]
 pub enum Key {
     Venue,
+    FeeTable,
     Guards,
     Fund,
     ForPrograms,
@@ -100,6 +104,7 @@ impl Key {
         };
         match self {
             Self::Venue => out.push(VENUE),
+            Self::FeeTable => out.extend([VENUE, FEE_TABLE]),
             Self::Guards => out.extend([VENUE, GUARDS]),
             Self::Fund => out.extend([VENUE, FUND]),
             Self::ForPrograms => out.extend([VENUE, FOR_PROGRAMS]),
@@ -138,6 +143,7 @@ impl Key {
         };
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
+            VENUE if rest == [FEE_TABLE] => Some(Self::FeeTable),
             VENUE if rest == [GUARDS] => Some(Self::Guards),
             VENUE if rest == [FUND] => Some(Self::Fund),
             VENUE if rest == [FOR_PROGRAMS] => Some(Self::ForPrograms),
@@ -202,6 +208,7 @@ impl<T: Plain + DeserializeOwned + Copy + Send + Sync + 'static> Note for T {
 }
 
 /// A value that is stored behind the version.
+#[derive(Clone, Copy)]
 pub struct Versioned<T>(pub T);
 
 impl<T: Default + PartialEq> Versioned<T> {
@@ -214,6 +221,12 @@ impl<T: Default + PartialEq> Versioned<T> {
 impl<T: Serialize> Value for Versioned<T> {
     fn write(&self, out: &mut Vec<u8>) {
         encode_into(&(VERSION, &self.0), out);
+    }
+}
+
+impl Note for Versioned<FeeTier> {
+    fn read(value: &[u8]) -> Option<Self> {
+        read_versioned(Some(value)).map(Self)
     }
 }
 
@@ -368,6 +381,7 @@ impl Engine {
         };
         let accounts = || self.account_ids.iter();
         put(Key::Venue, &self.venue);
+        Versioned::stored(self.fee_table).inspect(|it| put(Key::FeeTable, it));
         stored(&self.guards).into_iter().for_each(|guards| put(Key::Guards, guards));
         stored(&self.venue.fund).into_iter().for_each(|it| put(Key::Fund, it));
         stored(&self.venue.for_programs).into_iter().for_each(|it| put(Key::ForPrograms, it));

@@ -35,6 +35,8 @@ impl Frozen {
             }
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::SetPositionCap { .. }
+            | Admin::SetFeeTiers(_)
+            | Admin::SetFeeTier { .. }
             | Admin::HoldTakers { .. }
             | Admin::GrantOwner { .. }
             | Admin::GrantReader { .. }

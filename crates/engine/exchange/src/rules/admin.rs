@@ -68,6 +68,8 @@ impl Engine {
                 check_terms(&terms)?;
                 self.revalue(|markets| markets.market(market).spec.terms = terms);
             }
+            Admin::SetFeeTiers(ref tiers) => self.set_fee_table(tiers)?,
+            Admin::SetFeeTier { account, tier } => self.set_fee_tier(account, tier)?,
             Admin::SetPositionCap { market, value } => {
                 self.known_market(market)?;
                 check_amount(value)?;

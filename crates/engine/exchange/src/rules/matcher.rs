@@ -58,7 +58,7 @@ impl Engine {
         let Taker { account, market, side, .. } = *taker;
         let mut next = self.next_maker(taker, None);
         let Some(mut run) = next.and_then(|_| self.start_run(taker, matched.left)) else { return };
-        let (fee, band) = (self.makers_fee(taker), self.band(market, side.opposite()));
+        let band = self.band(market, side.opposite());
         self.unbooked.done.boxes.take_all(&mut out.boxes);
         let first_leg = self.unbooked.shards[account].legs.len();
         while let Some(met @ Met { ref resting, .. }) = next
@@ -71,6 +71,7 @@ impl Engine {
                 break;
             }
             let deal = &Deal::with(resting, resting.lots.min(matched.left));
+            let fee = self.makers_fee(resting.account, taker);
             let (maker, row) =
                 (&Party::maker(resting, None, fee, deal.lots), self.market_row(market));
             let (loss, fees) =
@@ -231,10 +232,8 @@ impl Engine {
     /// price. It only reads, and every fill must be booked.
     pub(super) fn is_surely_fit(&self, resting: &Resting, lots: Lots) -> bool {
         let (shard, market) = (self.shard(resting), self.market_row(resting.market));
-        let (maker, deal) = (
-            &Party::maker(resting, None, market.terms().maker_fee, lots),
-            &Deal::with(resting, lots),
-        );
+        let fee = self.fee_rates(resting.account, resting.market).maker;
+        let (maker, deal) = (&Party::maker(resting, None, fee, lots), &Deal::with(resting, lots));
         let Some((free, exposed)) = shard.bounds_at_worst(resting.account) else { return false };
         !self.unbooked.ignores_bounds
             && free >= maker.loss(deal, market) + maker.fee(deal, market)

@@ -166,7 +166,7 @@ impl Engine {
             lots = lots.min(self.tradable_in_doubt(StakeId(resting.group), resting.side));
         }
         let (maker, deal) = self.offer(slot, &resting, lots);
-        let maker = Party { fee: self.makers_fee(taker), ..maker };
+        let maker = Party { fee: self.makers_fee(resting.account, taker), ..maker };
         let fit = self.check_fit(&resting, &maker, &deal);
         let waits = fit == Err(RemoveReason::MarginShort)
             && is_trusted
@@ -194,14 +194,14 @@ impl Engine {
 
     /// A resting order's side of a fill of some lots.
     pub(super) fn offer(&self, slot: Slot, resting: &Resting, lots: Lots) -> (Party, Deal) {
-        let fee = self.market_row(resting.market).terms().maker_fee;
+        let fee = self.fee_rates(resting.account, resting.market).maker;
         (Party::maker(resting, self.extras_of(slot).tag, fee, lots), Deal::with(resting, lots))
     }
 
     /// Makers get no rebate where nobody pays a taker's fee.
     #[inline(always)]
-    pub(super) fn makers_fee(&self, taker: &Taker) -> Ppm {
-        let fee = self.market_row(taker.market).terms().maker_fee;
+    pub(super) fn makers_fee(&self, maker: AccountId, taker: &Taker) -> Ppm {
+        let fee = self.fee_rates(maker, taker.market).maker;
         if taker.order.is_some() { fee } else { fee.max(Ppm(0)) }
     }
 
@@ -230,7 +230,7 @@ impl Engine {
     #[inline(always)]
     pub(super) fn party_of(&self, taker: &Taker, lots_left: Lots) -> Party {
         let (kind, fee) = match taker.order {
-            Some(_) => (FillKind::Taker, self.market_row(taker.market).terms().taker_fee),
+            Some(_) => (FillKind::Taker, self.fee_rates(taker.account, taker.market).taker),
             None => (FillKind::Liquidated, Ppm(0)),
         };
         Party {

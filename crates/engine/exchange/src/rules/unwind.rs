@@ -371,8 +371,8 @@ impl Engine {
     /// Trades lots to another account at the mark, with the usual fees, if both can afford it.
     fn hand_over(&mut self, stake: StakeId, heir: AccountId, lots: Lots, out: &mut Output) {
         let (market, side) = (self.key_of(stake).1, self.position(stake).closing_side());
-        let (price, terms) = (self.market_row(market).mark, *self.market_row(market).terms());
-        let deal = Deal { market, price, lots, taker_side: side };
+        let [its, heirs] = [self.key_of(stake).0, heir].map(|it| self.fee_rates(it, market));
+        let deal = Deal { market, price: self.market_row(market).mark, lots, taker_side: side };
         let party = |stake, side, kind, fee| Party {
             stake,
             side,
@@ -384,8 +384,8 @@ impl Engine {
             lots_left: Lots::ZERO,
         };
         let maker =
-            party(self.stake_id(heir, market), side.opposite(), FillKind::Maker, terms.maker_fee);
-        let taker = party(stake, side, FillKind::Taker, terms.taker_fee);
+            party(self.stake_id(heir, market), side.opposite(), FillKind::Maker, heirs.maker);
+        let taker = party(stake, side, FillKind::Taker, its.taker);
         if self.affords(&maker, &deal, 0) && self.affords(&taker, &deal, 0) {
             self.trade(&deal, &maker, &taker, out);
             self.clear_leftovers(out);

@@ -71,6 +71,8 @@ pub struct Headroom {
     /// The account's last booking that is yet to be done. The bounds allow for what all those cost, but not
     /// for the margin that they free, and must not be measured meanwhile.
     pub unbooked: Option<BookingId>,
+    /// What its fills cost depends on this. It is a copy, kept where the matcher looks anyway.
+    pub fee_tier: FeeTier,
 }
 
 impl Headroom {
@@ -138,6 +140,7 @@ impl<S: Reads> Shard<'_, S> {
             exposed += market.value(stake.exposure(), market.mark);
         }
         Headroom {
+            fee_tier: self.accounts[account].headroom.fee_tier,
             free_at_least: free,
             exposed_at_most: exposed,
             as_of: self.common.markets.drift,

@@ -7,6 +7,7 @@ mod deal;
 mod dooms;
 mod examine;
 mod feed;
+mod fees;
 mod filing;
 mod forwards;
 mod fund;
@@ -44,6 +45,7 @@ pub use accounts::{AccountRow, Pool, StakeId, stake_key};
 pub use deal::{Deal, Party};
 pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
+pub use fees::FeeTable;
 pub use fund::{Fund, LastFunding, LateMoney, Reserves, Risk};
 pub use funded::Counting;
 pub use headroom::Opening;
@@ -85,6 +87,7 @@ const TREE_ENTRY_BYTES: usize = 64;
 #[derive(Default)]
 pub struct SmallTables {
     pub venue: Option<Venue>,
+    pub fee_table: FeeTable,
     pub guards: Guards,
     pub levying: Levying,
     pub markets: Vec<Market>,
@@ -182,6 +185,9 @@ pub struct Engine {
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: VenueTable<Atoms>,
     pub(crate) levying: Levying,
+    pub(crate) fee_table: FeeTable,
+    /// Those of the accounts that are not in tier 0.
+    pub(crate) fee_tiers: VenueTable<crate::export::Versioned<FeeTier>>,
 
     /// The number of live orders.
     pub(crate) order_count: usize,
@@ -241,6 +247,8 @@ impl Engine {
             discredited: Table::new(Some(b'd')),
             levies: Table::new(Some(b'l')),
             levying: Levying::default(),
+            fee_table: FeeTable::default(),
+            fee_tiers: Table::new(Some(b't')),
             order_count: 0,
             newest_loaded: OrderId(0),
             waiting: waiting::Triggers::default(),

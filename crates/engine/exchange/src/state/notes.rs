@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 6;
-pub const VENUE_TABLES: usize = 6;
+pub const VENUE_TABLES: usize = 7;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -42,6 +42,7 @@ impl Engine {
             &self.withheld,
             &self.owed,
             &self.late_money,
+            &self.fee_tiers,
         ]
     }
 
@@ -54,6 +55,7 @@ impl Engine {
             &mut self.withheld,
             &mut self.common.owed,
             &mut self.late_money,
+            &mut self.fee_tiers,
         ]
     }
 

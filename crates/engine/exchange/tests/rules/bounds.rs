@@ -108,6 +108,18 @@ impl Friends {
                 let terms = MarketTerms { position_max, maker_fee, ..<_>::default() };
                 return admin(Admin::SetTerms { market, terms });
             }
+            80 => {
+                let tiers = [(); 3].map(|()| {
+                    (self.dice.pick(&[-300, 0, 150, 9_000]), self.dice.pick(&[300, 350, 9_000]))
+                });
+                return admin(crate::fees::table(&tiers));
+            }
+            81..85 => {
+                return admin(Admin::SetFeeTier {
+                    account,
+                    tier: FeeTier(self.dice.below(4) as u8),
+                });
+            }
             29..45 if self.is_rare() => {
                 let mode = self.dice.pick(&[MarginMode::Cross, MarginMode::Isolated]);
                 Op::SetLeverage { market, leverage: self.dice.pick(&[3, 20]), mode }
@@ -247,7 +259,10 @@ fn a_crowd_with_thin_margins_tags_stops_and_protection_needs_no_exact_check_and_
         let mut desk = holding(&[1_000; 3], &[810; CROWD as usize]);
         let protection =
             Protection { window: Millis(1_000), size: Some(Atoms(9_000)), net: None, freeze: None };
+        desk.admin(crate::fees::table(&[(50, 350), (-100, 300)]));
         for account in 1..=CROWD {
+            let tier = Op::Admin(crate::fees::tier(account, (account % 3) as u8).into());
+            desk.exchange.apply(AccountId::VENUE, &tier, &mut desk.out);
             let ops = [
                 Op::Protect { market: None, protection: Some(protection.into()) },
                 Op::SetLeverage { market: MarketId(2), leverage: 5, mode: MarginMode::Isolated },

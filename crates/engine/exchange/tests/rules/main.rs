@@ -8,6 +8,7 @@ mod debt;
 mod desk;
 mod dooms;
 mod dust;
+mod fees;
 mod friends;
 mod funding;
 mod histories;

@@ -218,6 +218,8 @@ fn venue(seed: u64, accounts: u32) -> Exchange {
         desk.admin(Admin::SetLimits(Limits { price_age_max: Millis(400), ..limits }));
     }
     (0..17).for_each(|at| _ = desk.admin(Admin::HoldTakers { market: MarketId(at), holds: true }));
+    desk.admin(crate::fees::table(&[(50, 350), (-100, 300)]));
+    (1..=accounts).for_each(|it| _ = desk.admin(crate::fees::tier(it, (it % 3) as u8)));
     desk.close(0);
     desk.exchange
 }

@@ -6,14 +6,16 @@ use crate::commands::key::{parse_public_key, public_text};
 use crate::output::describe_moved;
 use std::collections::HashMap;
 
-const COLUMNS: Columns = Columns { required: &["reference", "owner"], optional: &["deposit"] };
+const COLUMNS: Columns =
+    Columns { required: &["reference", "owner"], optional: &["deposit", "fee_tier"] };
 const OWNERS_MAX: usize = 16;
 const QUESTIONS_AT_ONCE: usize = 64;
 
 pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<Item>>> {
     let (mut references, mut keys) = (HashMap::new(), HashMap::new());
+    let fees = client.fees(None).await?;
     let mut read_once = |line, row: Row| {
-        let opening = Opening::read(&row)?;
+        let opening = Opening::read(&row, &fees)?;
         if let Some(first) = references.insert(opening.reference.clone(), line) {
             bail!("line {first} has the same reference");
         }
@@ -36,7 +38,13 @@ pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<It
             Ok(it) => client.movement(AccountId::VENUE, it.reference.clone()).await?,
             Err(_) => None,
         };
-        anyhow::Ok((line, row.and_then(|it| it.check(first, owned))))
+        let tier = match (&row, &first) {
+            (Ok(it), Some(first)) if it.tier != FeeTier(0) => {
+                ask!(client, Query::Fees(Some(first.account)), Reply::Fees(it) => it.tier)
+            }
+            _ => FeeTier(0),
+        };
+        anyhow::Ok((line, row.and_then(|it| it.check(first, tier, owned))))
     };
     let mut checked = stream::iter(rows).map(check).buffered(QUESTIONS_AT_ONCE);
     while let Some(item) = checked.next().await {
@@ -50,22 +58,37 @@ struct Opening {
     reference: Reference,
     owners: Vec<PublicKey>,
     deposit: Atoms,
+    tier: FeeTier,
 }
 
 impl Opening {
-    fn read(row: &Row) -> Result<Self> {
+    fn read(row: &Row, fees: &FeesInfo) -> Result<Self> {
         let owners = row.text("owner")?.split_whitespace().map(parse_public_key);
         let owners = owners.collect::<Result<Vec<_>>>().context("in `owner`")?;
         ensure!(owners.len() <= OWNERS_MAX, "it has over {OWNERS_MAX} owners");
         let deposit = row.optional("deposit", parse_money)?.unwrap_or_default();
         let amounts = Atoms::ZERO..=kestrel_exchange::AMOUNT_MAX;
         ensure!(amounts.contains(&deposit), "`deposit` is negative, or too large");
-        Ok(Self { reference: row.text("reference")?.parse()?, owners, deposit })
+        let tier = row.optional("fee_tier", |it| {
+            fees::check_tier(FeeTier(Scale::places(0).parse(it)?), fees)
+        })?;
+        Ok(Self {
+            reference: row.text("reference")?.parse()?,
+            owners,
+            deposit,
+            tier: tier.unwrap_or_default(),
+        })
     }
 
-    /// `first` is what has run under its reference.
-    fn check(self, first: Option<Moved>, owned: &HashMap<PublicKey, AccountId>) -> Result<Item> {
-        let Self { reference, owners, deposit } = self;
+    /// `first` is what has run under its reference, and `has` is that account's tier.
+    fn check(
+        self,
+        first: Option<Moved>,
+        has: FeeTier,
+        owned: &HashMap<PublicKey, AccountId>,
+    ) -> Result<Item> {
+        let Self { reference, owners, deposit, tier } = self;
+        ensure!([FeeTier(0), tier].contains(&has), "its account is in fee tier {has} by now");
         // A spreadsheet may have changed a reference since an earlier run, as by dropping its zeros.
         let taken = owners.iter().find_map(|owner| Some((*owner, owned.get(owner)?)));
         let movement = Movement { reference, funds: Funds::OpenAccount { owners, deposit } };
@@ -84,6 +107,7 @@ impl Opening {
             (None, None) => ensure!(!movement.reference.is_reserved(), "its reference is reserved"),
         }
         let (name, number) = (movement.reference.to_string(), first.map(|it| it.account.0));
-        Ok(Item::new(name, number, Op::Move(movement.into())))
+        let new_tier = (tier != has).then_some(tier);
+        Ok(Item { new_tier, ..Item::new(name, number, Op::Move(movement.into())) })
     }
 }

@@ -38,7 +38,7 @@ pub struct ImportArgs {
 enum Kind {
     /// The columns name, lot_decimals, tick and mark, and any of the terms that `admin list` takes
     Markets,
-    /// The columns reference and owner, and perhaps deposit
+    /// The columns reference and owner, and perhaps deposit and fee_tier
     Accounts,
 }
 
@@ -52,11 +52,14 @@ struct Item {
     repeat: bool,
     #[serde(skip)]
     op: Op,
+    /// The fee tier that its account has yet to be put in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    new_tier: Option<FeeTier>,
 }
 
 impl Item {
     fn new(name: String, number: Option<u32>, op: Op) -> Self {
-        Self { name, number, repeat: number.is_some(), op }
+        Self { name, number, repeat: number.is_some(), op, new_tier: None }
     }
 
     fn deposit(&self) -> Atoms {
@@ -72,10 +75,11 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
         }
     };
     let mut items = all_good(rows)?;
-    let mut new = Vec::from_iter(items.iter_mut().filter(|it| !it.repeat));
+    let tiers = items.iter().filter(|it| it.new_tier.is_some()).count();
+    let new = Vec::from_iter(items.iter().filter(|it| !it.repeat));
     let (count, deposits) = (new.len(), Atoms(new.iter().map(|it| it.deposit().0).sum()));
     if !args.dry_run {
-        let sent = unless_interrupted(send(client, &mut new)).await?;
+        let sent = unless_interrupted(add(client, &mut items)).await?;
         sent.ok_or_else(|| InDoubt::harmless("interrupted"))??;
     }
     let added = if args.dry_run { "would be added" } else { "added" };
@@ -86,8 +90,13 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
             Kind::Markets => String::new(),
             Kind::Accounts => format!(", with deposits of {}", crate::output::money(deposits)),
         };
+        let tiers = match (tiers, args.dry_run) {
+            (0, _) => String::new(),
+            (_, true) => format!("; {tiers} would be put in a fee tier"),
+            (_, false) => format!("; {tiers} put in a fee tier"),
+        };
         format!(
-            "{}\n{count} {added}{money}; {} already there",
+            "{}\n{count} {added}{money}; {} already there{tiers}",
             table(header, rows),
             items.len() - count
         )
@@ -105,9 +114,20 @@ fn all_good(rows: Vec<Numbered<Item>>) -> Result<Vec<Item>> {
     rows.into_iter().map(|(_, row)| row).collect()
 }
 
+/// A tier can be given only once its account has a number.
+async fn add(client: &Client, items: &mut [Item]) -> Result<()> {
+    send(client, "added", items.iter_mut().filter(|it| !it.repeat).collect()).await?;
+    let tiered = items.iter_mut().filter_map(|item| {
+        let action = Admin::SetFeeTier { account: AccountId(item.number?), tier: item.new_tier? };
+        item.op = Op::Admin(action.into());
+        Some(item)
+    });
+    send(client, "set the fee tiers of", tiered.collect()).await
+}
+
 /// Sends them in order, and gives each its number.
-async fn send(client: &Client, items: &mut [&mut Item]) -> Result<()> {
-    let mut progress = Progress::new("added", items.len());
+async fn send(client: &Client, verb: &'static str, mut items: Vec<&mut Item>) -> Result<()> {
+    let mut progress = Progress::new(verb, items.len());
     let requests = items.chunks_mut(ROWS_PER_REQUEST).map(async |chunk| {
         (client.request(chunk.iter().map(|it| it.op.clone()).collect()).await, chunk)
     });
@@ -115,16 +135,17 @@ async fn send(client: &Client, items: &mut [&mut Item]) -> Result<()> {
     while let Some((ack, chunk)) = answers.next().await {
         let ack = ack.map_err(InDoubt::harmless)?;
         for (item, events) in chunk.iter_mut().zip(ack.update.per_op()) {
-            item.number = Some(match &events[0] {
-                Event::AccountOpened(account) => account.0,
-                Event::MarketListed(market) => market.0.into(),
+            item.number = match &events[0] {
+                Event::AccountOpened(account) => Some(account.0),
+                Event::MarketListed(market) => Some(market.0.into()),
+                Event::Done => item.number,
                 other => bail!(
                     "`{}` was {}, as the venue has changed since the file was checked. Other rows \
                      may have been added. Run this again to check the rest",
                     item.name,
                     crate::output::describe(other, &Markets(Vec::new()))
                 ),
-            });
+            };
             progress.count_one();
         }
     }

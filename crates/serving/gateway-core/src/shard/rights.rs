@@ -78,7 +78,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::QueuePlace(_)
         | Query::Liquidatable(_) => None,
         Query::ShownAccount { viewer, .. } => viewer,
-        Query::Withheld(account) => account,
+        Query::Withheld(account) | Query::Fees(account) => account,
         Query::Directory { .. } => Some(AccountId::VENUE),
         Query::Account(account)
         | Query::Viewers(account)

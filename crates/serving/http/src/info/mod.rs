@@ -3,6 +3,7 @@
 mod account;
 mod answer;
 mod charts;
+mod fees;
 mod grouping;
 mod history;
 mod market;
@@ -70,6 +71,9 @@ pub enum Info {
     ActiveAssetData {
         user: Hex<20>,
         coin: String,
+    },
+    UserFees {
+        user: Hex<20>,
     },
     KestrelProtections {
         user: Hex<20>,
@@ -168,6 +172,7 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::ClearinghouseState { user } => account::state(caller, user).await?,
         Info::BatchClearinghouseStates { users } => states(caller, &users).await?,
         Info::ActiveAssetData { user, coin } => account::asset_data(caller, user, &coin).await?,
+        Info::UserFees { user } => fees::user_fees(caller, user).await?,
         Info::KestrelProtections { user } => account::protections(caller, user).await?,
         Info::OpenOrders { user } => return history::open_orders(caller, user).await,
         Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,

@@ -75,6 +75,7 @@ impl Exchange {
                 unreachable!("it needs the slow lane")
             }
             Admin::HoldWithdrawals { held } => self.withdrawals.hold_for_operator(held),
+            Admin::SetFeeTiers(_) | Admin::SetFeeTier { .. } => return Err(Reject::NotPermitted),
             Admin::Amend(_) => unreachable!("it runs as another action"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {
