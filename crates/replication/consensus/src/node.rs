@@ -374,6 +374,17 @@ impl Consensus {
         self.engine.executed = block;
     }
 
+    /// How far the venue's time must have got by now, even if no block has closed of late.
+    pub fn least_time(&self, now: Now) -> kestrel_types::Millis {
+        let committed = self.engine.committed().cursor.time;
+        self.pace.least_after(committed, now.elapsed).max(committed)
+    }
+
+    /// Reports an earlier process's [`Self::least_time`], and how long ago that was.
+    pub fn recall_time(&mut self, now: Now, time: kestrel_types::Millis, age: Duration) {
+        self.pace.recall(time, age, now.elapsed);
+    }
+
     /// Reports the index of the newest durable checkpoint, behind which the log may be trimmed.
     pub fn set_checkpoint(&mut self, index: u64) {
         self.engine.health.checkpoint = index;

@@ -2,6 +2,7 @@
 //!
 //! A hole holds up nothing that is executed after it, and nothing is ever deleted because of one.
 
+mod confirmations;
 mod holes;
 mod records;
 mod trust;
@@ -12,11 +13,13 @@ use crate::recorder::{Recordable, Report, ToRecorder};
 use crate::{
     Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
 };
+use confirmations::Confirmations;
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks, Slice};
+use kestrel_disk::Disk;
 use kestrel_types::{BlockId, BlockNumber, Boundary, Chunk, NodeId};
 use records::Recorded;
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use trust::Trust;
 
 /// For this long no peer must offer a block before the log is executed again for it, which takes the
@@ -55,6 +58,7 @@ pub(crate) struct Archivist {
     told_debts: Option<Debts>,
     asker: Asker,
     trust: Trust,
+    confirmations: Confirmations,
     records: Option<Recorded>,
     executed: VecDeque<Vec<Chunk>>,
     executed_before: BlockId,
@@ -76,13 +80,20 @@ pub(crate) struct Archivist {
 }
 
 impl Archivist {
-    pub fn new(config: &Config, board: &Board, mut archive: Archive, room: Room) -> Result<Self> {
+    pub fn new(
+        config: &Config,
+        board: &Board,
+        disk: Arc<dyn Disk>,
+        mut archive: Archive,
+    ) -> Result<Self> {
+        let room = Room::new(config, board, disk.clone());
         archive.set_segment_bytes(config.archive_segment_bytes);
         archive.set_start(archive.reader().start())?;
         let checkpoint = board.saving.get().checkpoint;
         let trust = Trust::new(checkpoint, &archive.reader().held());
         let mut this = Self {
             trust,
+            confirmations: Confirmations::read(disk),
             records: config.records.as_ref().map(Recorded::new),
             id: config.id(),
             archive,
@@ -120,6 +131,9 @@ impl Archivist {
         // A read may have found the stored copy damaged, and this one must not be ignored for it.
         self.archive.isolate_damage()?;
         let was_there = self.archive.reader().has(id);
+        if !was_there {
+            self.confirmations.withdraw(id, &self.archive)?;
+        }
         self.archive.append(block)?;
         Ok(was_there)
     }
@@ -159,6 +173,7 @@ impl Archivist {
         let holes = Holes::survey(peers, self.id, now, &held, start..end);
         let needs_log = holes.owed.last().is_some_and(|run| run.end.number > ordering.log_start.1);
         self.trust.in_records = self.records.as_ref().map(Recorded::reachable).unwrap_or_default();
+        self.trust.confirmed_earlier.clone_from(&self.confirmations.blocks);
         let offered =
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
         let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
@@ -385,6 +400,7 @@ impl Logic for Archivist {
             world.send(ToOrderer::Owes(debts));
         }
         self.tell_recorder(&holes, world);
+        self.confirmations.add(&self.board.archiving.get().offered, &self.archive, now)?;
         self.resolve_doubts(world)?;
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;
@@ -402,7 +418,6 @@ mod tests {
     use super::{Recorded, *};
     use kestrel_disk::SimDisk;
     use kestrel_types::{node_wire::FromReplica, *};
-    use std::sync::Arc;
 
     fn block(count: u32) -> [Chunk; 1] {
         let head = BlockHead { id: BlockId::FIRST, count, ..BlockHead::default() };
@@ -415,10 +430,13 @@ mod tests {
     }
 
     fn with_one_block(board: &Board) -> Archivist {
-        let (disk, config) = (Arc::new(SimDisk::new(0)), config());
+        started_on(Arc::new(SimDisk::new(0)), board)
+    }
+
+    fn started_on(disk: Arc<SimDisk>, board: &Board) -> Archivist {
         let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
         archive.append(&block(1)).unwrap();
-        Archivist::new(&config, board, archive, Room::new(&config, board, disk)).unwrap()
+        Archivist::new(&config(), board, disk, archive).unwrap()
     }
 
     #[test]
@@ -460,6 +478,31 @@ mod tests {
         archivist.handle(ToArchivist::Recorded(report.into()), &mut Idle).unwrap();
         archivist.work(&mut Idle).unwrap();
         assert_eq!(archivist.archive.reader().held(), Blocks::new());
+    }
+
+    #[test]
+    fn the_last_copy_of_a_confirmed_block_outlives_a_restart_but_one_that_replaced_it_does_not() {
+        for is_replaced in [false, true] {
+            let (disk, board) = (Arc::new(SimDisk::new(0)), Board::default());
+            let mut archivist = started_on(disk.clone(), &Board::default());
+            archivist.store_fetched(&block(1)).unwrap();
+            archivist.work(&mut Idle).unwrap();
+            if is_replaced {
+                archivist = started_on(disk.clone(), &Board::default());
+                archivist.store_executed(&block(2), &mut Idle).unwrap();
+                archivist.archive.sync().unwrap();
+            }
+            disk.lose_power();
+
+            // Its log has been cut, and the other voter lacks the block.
+            board.ordering.take_pen().post(|it| it.membership.voters = [1, 2].map(NodeId).into());
+            board.notes.take_pen().post(|it| it.0.insert(NodeId(2), Default::default()));
+            archivist = started_on(disk, &board);
+            archivist.handle(ToArchivist::Skipped(Boundary(1)), &mut Idle).unwrap();
+            archivist.work(&mut Idle).unwrap();
+            assert_eq!(archivist.archive.reader().has(BlockId::FIRST), !is_replaced);
+            assert_eq!(board.archiving.get().offered.contains(&BlockId::FIRST), !is_replaced);
+        }
     }
 
     /// Keeps what was sent to a peer.

@@ -7,8 +7,10 @@
 //!
 //! A clock is kept as its *offset* from this process's monotonic clock, in milliseconds.
 
+mod ahead;
 mod steady;
 
+pub(crate) use ahead::{Ahead, AheadWriter, WriteAhead};
 pub(crate) use steady::SteadyClock;
 
 use crate::Now;

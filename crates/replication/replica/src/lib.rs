@@ -43,6 +43,7 @@ mod planner;
 mod publisher;
 mod recorder;
 mod room;
+mod small_file;
 mod stage;
 mod wrong;
 
@@ -118,7 +119,6 @@ pub fn open(
     }
     let positions = [&recovered.base, &checkpointer.position()?];
     orderer::check_rules(positions, &recovered.entries, config.consensus.rules)?;
-    let room = room::Room::new(&config, &board, disk.clone());
     let consensus = founding::consensus_config(&config, &recovered, &board);
     let consensus = Consensus::new(consensus, recovered, &checkpointer.position()?, now);
     let records = config.records.as_ref();
@@ -126,7 +126,8 @@ pub fn open(
         records.map(|it| recorder::stages((&config, it), &board, disk.clone(), &archive.reader()));
     let relief = room::Relief::new(archive.reader());
     let mut stages: Vec<Stage> = vec![
-        orderer::Orderer::new(consensus, &config, &board).into(),
+        orderer::Orderer::new(consensus, clock::Ahead::read(&*disk), &config, &board).into(),
+        clock::AheadWriter(disk.clone()).into(),
         decoder::Decoder::new(log.reader(), config.workers.clone()).into(),
         executor::Executor::new(&config, &board).into(),
         helpers::LogFetcher(log.reader()).into(),
@@ -139,7 +140,7 @@ pub fn open(
         librarian::Librarian::new(archive.reader(), config.records.is_some())
             .with_candles(config.keeps_candles)
             .into(),
-        archivist::Archivist::new(&config, &board, archive, room)?.into(),
+        archivist::Archivist::new(&config, &board, disk.clone(), archive)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, relief, now).into(),
     ];

@@ -19,6 +19,7 @@ pub(crate) use wholeness::{Debts, Lack};
 use crate::{
     Config, Now, Result,
     board::{Board, Ordering, Pen},
+    clock::Ahead,
     decoder::*,
     executor::*,
     helpers::FetchEntries,
@@ -102,6 +103,7 @@ pub(crate) struct Orderer {
     admission: Admission,
     closes: Closes,
     timekeeper: Timekeeper,
+    ahead: Ahead,
     commands: Vec<(Caller, Outcome, Duration)>,
     handovers: Vec<(Caller, Handover, Cause)>,
     steering: Steering,
@@ -115,7 +117,7 @@ pub(crate) struct Orderer {
 }
 
 impl Orderer {
-    pub fn new(consensus: Consensus, config: &Config, board: &Board) -> Self {
+    pub fn new(consensus: Consensus, ahead: Ahead, config: &Config, board: &Board) -> Self {
         let facts = board.ordering.take_pen();
         facts.post(|it| (it.log_start, it.lacks) = (consensus.log_start(), Some(Lack::State)));
         Self {
@@ -128,6 +130,7 @@ impl Orderer {
             admission: Admission::default(),
             closes: Closes::default(),
             timekeeper: Timekeeper::new(config, board),
+            ahead,
             commands: Vec::new(),
             handovers: Vec::new(),
             steering: Steering::new(board),
@@ -411,6 +414,7 @@ impl Logic for Orderer {
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let now = self.timekeeper.tick(self.consensus.committed_position(), world);
+        self.ahead.tick(&mut self.consensus, now).into_iter().for_each(|write| world.send(write));
         self.admit(now);
         self.offer_addendum(world);
         self.pursue_handovers(now, world);
@@ -456,7 +460,7 @@ mod tests {
         (config.start, config.limits.retain_entries) = (kestrel_consensus::Start::Create, 5);
         let (_, log) = Log::open(disk(), Witness::on(disk()), Options::new(id, 0)).unwrap();
         let consensus = Consensus::new(config.clone(), log, &Position::default(), Now::default());
-        let mut orderer = Orderer::new(consensus, &Config::new(config), &board);
+        let mut orderer = Orderer::new(consensus, Ahead::default(), &Config::new(config), &board);
 
         for (millis, needs_log) in [(0..5_000, true), (5_000..6_000, false)] {
             orderer.wholeness.debts.needs_log = needs_log;

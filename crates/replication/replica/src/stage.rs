@@ -1,7 +1,7 @@
 //! What a driver sees: stages, their inputs, and the world that they act on.
 
 use crate::{
-    Now, PeerMessage, Result, archivist::*, checkpointer::*, decoder::*, executor::*,
+    Now, PeerMessage, Result, archivist::*, checkpointer::*, clock::*, decoder::*, executor::*,
     head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*, planner::*,
     publisher::*, recorder::*,
 };
@@ -183,6 +183,8 @@ stages! {
     Monitor(ToMonitor),
     /// Sums trades up as candles, and answers from those.
     Charter(ToCharter),
+    /// Stores how far the venue's time is ahead.
+    AheadWriter(WriteAhead),
 }
 
 /// Names a stage within its replica.

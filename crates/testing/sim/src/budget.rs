@@ -3,8 +3,7 @@
 //! - At most two disks at a time are lost, old or damaged, and they are no majority of any
 //!   membership that a replica may take to be in force.
 //!   One that computes wrong results counts too.
-//! - Any number of archives may rot, while each block keeps a good copy with a voter. Where that harms
-//!   more disks than the promises cover, a copy that only a peer could confirm is not good enough.
+//! - Any number of archives may rot, while each block keeps a good copy with a voter.
 
 use crate::{
     Trouble,
@@ -75,14 +74,7 @@ impl Simulation {
         let mut sound: Vec<_> = self.hosts.values_mut().collect();
         sound.retain(|host| keepers.contains(&host.id) && !harmed.contains(&host.id));
         rotten.iter().all(|&(_, block)| {
-            let is_spared = |host: &Host| !rotten.contains(&(host.id, block));
-            let lost = keepers.len() - sound.iter().filter(|host| is_spared(host)).count();
-            let is_promised = lost <= HARMED_MAX || lost <= keepers.len() / 2;
-            sound.iter_mut().any(|host| {
-                is_spared(host)
-                    && host.has_had(block)
-                    && (is_promised || !host.needs_witness(block))
-            })
+            sound.iter_mut().any(|host| !rotten.contains(&(host.id, block)) && host.has_had(block))
         })
     }
 
@@ -135,14 +127,6 @@ impl Host {
             self.note_intact();
         }
         self.intact.contains(&block)
-    }
-
-    /// Whether, after a restart, only a peer could confirm its copy of a block: its checkpoint has
-    /// not passed the block, and its log begins too late to be executed from there.
-    fn needs_witness(&self, block: BlockId) -> bool {
-        let Ok(manifest) = Manifest::read(&self.disk.copy()) else { return false };
-        let passed = manifest.map(|it| it.stamp.boundary.block()).unwrap_or_default();
-        block.number > passed && self.log_start().number > passed
     }
 
     pub(crate) fn note_intact(&mut self) {

@@ -356,11 +356,6 @@ impl Host {
         (last_closed(&end), log.state.doubt)
     }
 
-    /// The last block that was closed before its log begins.
-    pub fn log_start(&self) -> BlockId {
-        last_closed(&self.log().base)
-    }
-
     /// The first place in a disk's log at which a block is closed, which may be the log's start.
     /// That case comes with `true`.
     pub fn closing(&self, block: BlockId) -> Option<(Position, bool)> {

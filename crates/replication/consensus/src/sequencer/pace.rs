@@ -24,12 +24,22 @@ impl Pace {
         }
     }
 
+    /// Takes in that the time had got to `time` a while ago, as an earlier process saw.
+    pub fn recall(&mut self, time: Millis, age: Duration, now: Duration) {
+        if after(time, age) > self.least_after(self.committed, now) {
+            self.best = Some((after(time, age), now));
+        }
+    }
+
     /// The least time for a block after one of the time `last`, which may be a step back that has yet to commit.
     pub fn least_after(&self, last: Millis, now: Duration) -> Millis {
-        self.best.filter(|_| last >= self.committed).map_or(Millis::ZERO, |(time, seen)| {
-            time + Millis(now.saturating_sub(seen).as_millis() as u64 * GAIN / 100)
-        })
+        let best = self.best.filter(|_| last >= self.committed);
+        best.map_or(Millis::ZERO, |(time, seen)| after(time, now.saturating_sub(seen)))
     }
+}
+
+fn after(time: Millis, passed: Duration) -> Millis {
+    time + Millis(passed.as_millis() as u64 * GAIN / 100)
 }
 
 #[cfg(test)]

@@ -5,7 +5,8 @@
 //! before a checkpoint passes them: all that lies before the checkpoint counts as confirmed.
 //!
 //! If no peer has a copy, the log is the last witness: a block stands if executing it a second time
-//! gives the same. One that the log cannot give again goes. No block stands because time has passed.
+//! gives the same, or if it was confirmed before the restart. Any other that the log cannot give
+//! again goes. No block stands because time has passed.
 
 use crate::board::{BOUNDARIES_KEPT, Notes, last_block};
 use kestrel_archive::Blocks;
@@ -27,6 +28,8 @@ pub(super) struct Trust {
     executed: Blocks,
     /// Those of them that came out as an earlier execution had archived them.
     repeated: Blocks,
+    /// Those whose copies were confirmed at some time, perhaps before a restart.
+    pub confirmed_earlier: Blocks,
 }
 
 impl Trust {
@@ -74,8 +77,8 @@ impl Trust {
             let aged_out = &self.in_records & &before(note.archive_start);
             (&note.archive | &aged_out).into_iter().for_each(|run| self.unwitnessed.remove(run));
         }
-        for run in &self.unwitnessed & &self.repeated {
-            tracing::warn!("no peer has some archived blocks, but the log gave them twice");
+        for run in &self.unwitnessed & &(&self.repeated | &self.confirmed_earlier) {
+            tracing::warn!("no peer has some archived blocks, but two executions gave them");
             self.unwitnessed.remove(run.clone());
             self.doubtful.remove(run.clone());
             self.confirmed.insert(run);

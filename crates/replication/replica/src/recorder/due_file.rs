@@ -1,14 +1,12 @@
 //! Remembers in the data folder which blocks the records should have, for when their store is lost.
 
+use crate::small_file;
 use kestrel_archive::Blocks;
 use kestrel_disk::Disk;
-use kestrel_types::codec;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Its name in a data folder or a backup.
 pub const DUE_FILE: &str = "records_due";
-const VERSION: u32 = 1;
 
 /// What a folder says of them.
 #[derive(Clone, PartialEq, Eq)]
@@ -29,11 +27,7 @@ pub(crate) struct DueFile {
 impl DueFile {
     pub fn read(disk: Arc<dyn Disk>) -> Self {
         let decode = |bytes: Vec<u8>| {
-            let (checksum, body) = bytes.split_first_chunk()?;
-            let is_intact = *checksum == xxh3_64(body).to_le_bytes();
-            let (version, blocks): (u32, Blocks) =
-                codec::decode(is_intact.then_some(body)?).ok()?;
-            (version == VERSION && !blocks.is_empty()).then_some(Noted::Blocks(blocks))
+            small_file::decode(&bytes).filter(|it: &Blocks| !it.is_empty()).map(Noted::Blocks)
         };
         let noted = match disk.read(DUE_FILE) {
             Ok(None) => Noted::Nothing,
@@ -58,13 +52,9 @@ impl DueFile {
             Some(blocks) if blocks.is_empty() => Noted::Nothing,
             Some(blocks) => Noted::Blocks(blocks),
         };
-        let write = || {
-            let body = codec::encode(&(VERSION, due.unwrap_or_default()));
-            let bytes = [&xxh3_64(&body).to_le_bytes(), &body[..]].concat();
-            match noted {
-                Noted::Nothing => self.disk.remove(DUE_FILE),
-                _ => self.disk.replace(DUE_FILE, &bytes),
-            }
+        let write = || match noted {
+            Noted::Nothing => self.disk.remove(DUE_FILE),
+            _ => self.disk.replace(DUE_FILE, &small_file::encode(&due.unwrap_or_default())),
         };
         if noted != self.noted && write().is_ok() {
             self.noted = noted;
