@@ -189,5 +189,5 @@ fn a_lost_site_refuses_nothing_and_the_lead_then_moves_to_the_gateways_once() {
 
 #[test]
 fn a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it() {
-    assert_eq!(run_script(Script::SlowLeader, 8, MOVED_NEARER), 8);
+    assert_eq!(run_script(Script::SlowLeader, 16, MOVED_NEARER), 16);
 }
