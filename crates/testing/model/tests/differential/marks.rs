@@ -112,7 +112,7 @@ fn a_side_is_shown_down_to_its_thousandth_level() {
 #[test]
 fn more_accounts_leave_a_share_of_the_debt_than_one_close_repays() {
     let mut log = venue(0);
-    (0..2_100).for_each(|_| _ = log.open_account(1_000));
+    (0..2_100).for_each(|_| log.open_account(1_000));
     log.fall_into_debt(1_000, 1, [RICH, 5_100]);
     for account in 1..=2_100 {
         log.ops(account, [1_000, 900].map(|it| Op::Withdraw(Atoms(it).into())));
