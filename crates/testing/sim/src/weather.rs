@@ -273,7 +273,8 @@ impl Weather {
         if matches!(script, Script::LostSite | Script::SlowLeader) {
             (self.is_far_apart, self.ways, self.second_gateway_site) =
                 (true, [[ms(35); SITES]; SITES], 0);
-            (self.delay, self.drift) = (self.delay.min(ms(5)), self.drift.min(10));
+            // These count the moves of the lead, and clocks that are a quarter off can add one.
+            self.drift = self.drift.min(10);
         }
         self.bars_narrow_log = self.is_far_apart;
         Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
