@@ -52,6 +52,7 @@ impl Model {
                 from.map_or(Ok(()), |who| exchange.check_account(who)).ok()?;
                 Reply::Withheld(Atoms(exchange.withheld(from)))
             }
+            Query::Fees(who) => Reply::Fees(exchange.fees_info(who)?),
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
@@ -96,6 +97,7 @@ impl Model {
                 Query::ShownAccount { account, viewer: Some(AccountId(1)) },
                 Query::Viewers(account),
                 Query::Funded(account),
+                Query::Fees(Some(account)),
                 Query::Memory(account),
                 Query::Maker(account),
                 Query::Keys(account),

@@ -75,7 +75,8 @@ impl Exchange {
                 unreachable!("it needs the slow lane")
             }
             Admin::HoldWithdrawals { held } => self.withdrawals.hold_for_operator(held),
-            Admin::SetFeeTiers(_) | Admin::SetFeeTier { .. } => return Err(Reject::NotPermitted),
+            Admin::SetFeeTiers(ref tiers) => self.set_tiers(tiers)?,
+            Admin::SetFeeTier { account, tier } => self.set_tier(account, tier)?,
             Admin::Amend(_) => unreachable!("it runs as another action"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {

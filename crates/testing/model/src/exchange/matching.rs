@@ -253,12 +253,11 @@ impl Exchange {
     pub(super) fn fee(&self, party: Party, deal: Deal) -> i128 {
         let market = self.market(deal.market);
         let value = market.value(deal.lots, deal.price);
+        let FeeRates { maker, taker } = self.rates(party.who, deal.market);
         match party.kind {
-            FillKind::Maker if self.is_liquidating => {
-                share(value, market.spec.terms.maker_fee).max(0)
-            }
-            FillKind::Maker => share(value, market.spec.terms.maker_fee),
-            FillKind::Taker => share(value, market.spec.terms.taker_fee),
+            FillKind::Maker if self.is_liquidating => share(value, maker).max(0),
+            FillKind::Maker => share(value, maker),
+            FillKind::Taker => share(value, taker),
             _ => 0,
         }
     }

@@ -18,6 +18,7 @@ mod making;
 mod margin;
 mod matching;
 mod orders;
+mod tiers;
 mod triggers;
 mod trust;
 mod unwind;
@@ -48,6 +49,7 @@ pub struct Exchange {
     round: ledger::Round,
     pub limits: Limits,
     guards: Guards,
+    tiers: Vec<FeeRates>,
     /// How many live oracle keys the venue has, as of the running operation.
     pub oracle_keys: usize,
     accounts: BTreeMap<AccountId, Account>,
@@ -122,6 +124,7 @@ struct Account {
     dead_man: Option<Millis>,
     meter: Option<loss_limit::Meter>,
     limits: AccountLimits,
+    tier: FeeTier,
     guards: BTreeMap<Option<MarketId>, making::Guard>,
     ops_in_block: usize,
     met_in_vain: u64,

@@ -147,6 +147,14 @@ impl World {
             let amount = self.amount();
             self.log.admin(Admin::FundInsurance(amount));
         }
+        if self.chance(40) {
+            let tiers = self.fee_tiers();
+            self.log.admin(tiers);
+            for account in self.traders.clone() {
+                let tier = FeeTier(self.range(0..3));
+                self.log.admin(Admin::SetFeeTier { account, tier });
+            }
+        }
         if self.mix.calls > 0 {
             self.set_up_programs();
         }

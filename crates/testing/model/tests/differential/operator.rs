@@ -71,6 +71,17 @@ impl World {
         }
     }
 
+    pub fn fee_tiers(&mut self) -> Admin {
+        let count = self.range(1..4);
+        let tiers = (0..self.or_extreme(count, &[0, 31, 32])).map(|_| {
+            let rates = self.pick(&[(50, 350), (-100, 300), (-250, 250), (10_000, 15_000)]);
+            let (maker, taker) =
+                self.or_extreme(rates, &[(0, 0), (i32::MIN, 0), (0, -1), (0, 100_001)]);
+            FeeRates { maker: Ppm(maker), taker: Ppm(taker) }
+        });
+        Admin::SetFeeTiers(tiers.collect())
+    }
+
     pub fn listing(&mut self) -> Admin {
         let count = self.markets().len();
         let names = [
@@ -146,7 +157,9 @@ impl World {
     fn whole_action(&mut self) -> Admin {
         use MarketStatus::*;
         let (market, mark) = self.market();
-        match self.range(0..36) {
+        match self.range(0..39) {
+            38 => self.fee_tiers(),
+            36.. => Admin::SetFeeTier { account: self.account(), tier: FeeTier(self.range(0..4)) },
             35 => Admin::HoldWithdrawals { held: self.chance(40) },
             33.. => Admin::GrantReader { account: self.grantee(), key: self.public_key() },
             31.. => Admin::GrantOwner { account: self.grantee(), key: self.public_key() },
