@@ -71,6 +71,9 @@ pub fn history_after(prelude: fn(&mut World), seed: u64, mix: Mix) -> Vec<Step> 
         for _ in 0..requests {
             if world.chance(5) { world.take_amid_trouble() } else { world.request() }
         }
+        if seed % 3 == 0 {
+            world.lease_by_wallet();
+        }
         if world.chance(60) {
             world.oracles_vote();
         }
@@ -471,9 +474,9 @@ impl World {
             }
             _ if self.chance(self.mix.admin * 12) => self.privileged_op(),
             _ if let Some(Reply::Account(info)) = self.log.model.query(&Query::Account(trader))
-                && self.chance(8) =>
+                && self.chance(12) =>
             {
-                Op::Withdraw(info.withdrawable.into())
+                Op::Withdraw(Atoms(info.withdrawable.0 + self.pick(&[0, 0, 1])).into())
             }
             _ => Op::Withdraw(self.amount().into()),
         }

@@ -29,6 +29,22 @@ impl World {
         }
     }
 
+    /// A wallet quotes, and takes a lease or gives one up.
+    pub fn lease_by_wallet(&mut self) {
+        let (account, now) = (self.trader(), self.log.model.head().time.0);
+        let markets = (0..self.range(0..3)).map(|_| self.market().0).collect();
+        let op = match self.chance(70) {
+            true => Op::CancelOnDisconnect(Some(Lease { within: Millis(900), markets }.into())),
+            false => {
+                Op::Disconnect { session: SessionId(now - 100 * self.range(0..9)), seq: u64::MAX }
+            }
+        };
+        let ops = vec![self.ladder(account), op];
+        let mut request = self.log.fresh(account, KeyId(2), ops);
+        request.id.session = SessionId(now);
+        self.log.log(request);
+    }
+
     fn protection(&mut self) -> Protection {
         let [window, freeze] = [(); 2].map(|()| {
             let time = self.pick(&[100, 300, 5_000]);
