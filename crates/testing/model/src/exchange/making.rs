@@ -96,7 +96,7 @@ impl Exchange {
             self.make_way(who, &op);
             self.run_or_reject(who, &op, Ok(()));
             self.decline_if_rejected(who, &op);
-            if !self.in_action {
+            if !self.in_action && ids > 0 {
                 self.use_up_order_ids(last);
             }
         }

@@ -474,9 +474,9 @@ impl World {
             }
             _ if self.chance(self.mix.admin * 12) => self.privileged_op(),
             _ if let Some(Reply::Account(info)) = self.log.model.query(&Query::Account(trader))
-                && self.chance(12) =>
+                && self.chance(25) =>
             {
-                Op::Withdraw(Atoms(info.withdrawable.0 + self.pick(&[0, 0, 1])).into())
+                Op::Withdraw(Atoms(info.withdrawable.0 + self.range(0..2)).into())
             }
             _ => Op::Withdraw(self.amount().into()),
         }

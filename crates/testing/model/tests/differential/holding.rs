@@ -88,3 +88,23 @@ fn a_held_order_is_refused_in_its_turn_once_its_account_has_matched_in_vain() {
     let seen = log.agree();
     assert_eq!((seen["TooManyMatches"], seen["RateLimit"]), (1, 2));
 }
+
+/// The quote is held because it reaches an offer that a lease's end has doomed.
+#[test]
+fn a_held_quote_that_a_ladder_shrinks_gets_an_id_of_its_own() {
+    let mut log = venue(2);
+    log.admin(Admin::HoldTakers { market: MARKET, holds: true });
+    let lease = Lease { within: Millis(500), markets: vec![] };
+    let end = Op::Disconnect { session: log.session, seq: u64::MAX };
+    let offer = Op::place(order(0, Side::Sell, 1_000, 5));
+    log.ops(1, [Op::CancelOnDisconnect(Some(lease.into())), offer, end]);
+    for bids in [&[(1_000, 5)][..], &[(1_000, 4), (999, 4)]] {
+        let bids = bids.iter().map(|it| Level { price: Ticks(it.0), lots: Lots(it.1) }).collect();
+        let ladder = Ladder { market: MARKET, first_id: ClientOrderId(0), bids, asks: vec![] };
+        log.ops(2, [Op::Quote(ladder.into())]);
+    }
+    log.close(100, 0);
+    for seed in 0..12 {
+        assert_eq!(crate::compare::run(&log.steps, seed).unwrap()["Replaced"], 1);
+    }
+}
