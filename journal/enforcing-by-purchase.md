@@ -40,7 +40,7 @@ The auction by itself saves 3,700 of 5,957 when buyers compete, and a defaulter 
 
 The limit is a real trade-off, since a defaulter's second account cannot be told from an honest buyer with high costs. At 5% a lone defaulter takes as much as before. At 2% nobody buys
 if every buyer's cost is higher, and a slide of two hours then takes the whole loan. We chose 2%. The mark is the price elsewhere, so a buyer of shares can hedge there, and no longer
-pays for a wide book here. A supplier can always buy too. A deployer who expects worse sets `reward_ppm` to 5%, and suppliers can read that before they join.
+pays for a wide book here. A supplier can always buy too. A deployer who expects worse sets `reward_ppm` to 5%, and suppliers can read that before they join. The limit [now sinks in a slide](selling-in-a-slide.md).
 
 The price falls for ten minutes, so that a person can answer. Other lengths were not measured.
 
@@ -58,7 +58,7 @@ The vault's new `Transfer` starts no lock-up. Pledged shares have done theirs, a
 
 **Wrong guess.** Crediting the buyer as any other holder seemed harmless. But anybody can be a lender and send one share to any account, and the call used 2 more gas
 if that account already held shares. `no_command_of_the_vault_tells_a_stranger_who_holds_or_has_pledged_shares` showed it once it sent a share. The balance is now added to without a read.
-The vault's deployer can still see whether its programs' memory grew by a row. Closing that needs a second call, in which the buyer accepts the shares, and was not built.
+The vault's deployer could still see whether its programs' memory grew by a row. That seemed to need a second call, in which the buyer accepts the shares, but [padding closed it](bugs/memory-named-a-vaults-holders.md).
 
 `Seize` and `Foreclose` stay. They are ordinary redemptions, and a lender of 0.4.0 that is deployed on a new vault falls back on them.
 A new lender refuses an old vault, where it could enforce nothing.

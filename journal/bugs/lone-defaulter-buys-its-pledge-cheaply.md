@@ -33,4 +33,4 @@ account and an honest maker leave the same book, so whatever sells to the one se
 **Test.** `a_defaulter_whom_nobody_outbids_gains_at_most_the_pools_discount`, `defaulters_and_their_friends_take_no_more_than_the_discount`,
 `nobody_gets_a_discount_at_suppliers_cost_that_others_could_not_outbid`.
 
-**Cost.** If no buyer is content with 2%, the pool keeps the pledge and its risk.
+**Cost.** If no buyer is content with 2%, the pool keeps the pledge [until it falls further](../selling-in-a-slide.md).

@@ -8,10 +8,12 @@ use alloc::vec::Vec;
 
 /// The highest [`Collateral::seize_ppm`].
 pub const SEIZE_MAX_PPM: u32 = 970_000;
-/// How long the price of a pledge that does not cover its loan takes to fall to its sale value: ten minutes.
+/// How long an auction's price takes to fall by the discount of [`Collateral::reward_ppm`]: ten minutes.
 pub const AUCTION_FALL_MS: u64 = 600_000;
-/// After this long, such an auction begins afresh: an hour.
+/// After this long, an auction begins afresh: an hour.
 pub const AUCTION_MS: u64 = 3_600_000;
+/// A short loan's fall counts from its first auction, until none has opened for this long: a day.
+pub const SLIDE_MS: u64 = 24 * 3_600_000;
 /// How many accounts one `Enforceable` looks at.
 pub const LISTED_ACCOUNTS: u32 = 512;
 /// Credit must be repaid in full within this time of being drawn: 30 days.
@@ -44,8 +46,8 @@ messages! {
         /// Past this much debt, they can be seized. At most [`SEIZE_MAX_PPM`].
         #[cfg_attr(feature = "serde", serde(default = "default_ppm::<SEIZE_PPM>"))]
         pub seize_ppm: u32,
-        /// The largest discount that the caller of `Enforce` gets. It is a ratio of the shares' part of the
-        /// vault's positions, or of their value if that is more.
+        /// The discount that the caller of `Enforce` is offered, as a ratio of the shares' part of the vault's
+        /// positions, or of their value if that is more. Suppliers give more only if the value falls while nobody buys.
         #[cfg_attr(feature = "serde", serde(default = "default_ppm::<REWARD_PPM>"))]
         pub reward_ppm: u32,
     }
@@ -76,7 +78,7 @@ messages! {
         Release,
         /// Pays the debt of a borrower who owes too much from the sender's margin, up to what the call grants, and
         /// gives the sender pledged shares at a discount. What is owed once those are gone is written off. Even without
-        /// a grant it closes a dead credit line, counts a new pledge, and opens the auction of a short loan.
+        /// a grant it closes a dead credit line, counts a new pledge, and opens an auction.
         Enforce { borrower: u32 },
         /// Tells an account, or its viewer, its pool shares, what they, its stakes and its claims count for, and its debt.
         Balance { account: u32 },

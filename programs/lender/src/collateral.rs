@@ -1,6 +1,7 @@
 //! Pledged vault shares. The vault refuses to price them on a mark that cannot be trusted, which
 //! reverts the call: nothing here is lent, seized or valued on such a mark.
 
+use crate::auction::{self, PerShare};
 use crate::ladder::{self, Secured};
 use crate::{Lender, UNPRICED};
 use kestrel_example_messages::lender::Collateral;
@@ -22,25 +23,45 @@ pub struct Pledge {
 /// How far a pledge counts for less than its value.
 #[derive(Clone, Copy, Default)]
 pub struct Haircut {
-    /// The largest discount that an enforcer gets.
+    /// What the sale value lacks.
     discount_ppm: u32,
+    borrow_ppm: u32,
     seize_ppm: u32,
+    highest_start: PerShare,
 }
 
 impl Haircut {
     /// A buyer must close or hedge the shares' part of the positions, so the discount grows with the vault's leverage.
     /// It never passes what was held back in lending, or a manager could borrow, lever up, and buy the
     /// collateral for less than its loan.
-    fn new(terms: &Collateral, notional: Atoms, assets: Atoms) -> Self {
+    fn new(terms: &Collateral, notional: Atoms, assets: Atoms, now: u64) -> Self {
         let assets = assets.max(1);
         let discount = mul_div(terms.reward_ppm.into(), notional.max(assets), assets, Round::Up);
         let held_back = MILLION - i128::from(terms.borrow_ppm);
-        Self { discount_ppm: discount.min(held_back) as u32, seize_ppm: terms.seize_ppm }
+        let Collateral { borrow_ppm, seize_ppm, .. } = *terms;
+        Self {
+            discount_ppm: discount.min(held_back) as u32,
+            borrow_ppm,
+            seize_ppm,
+            highest_start: auction::highest_start(now),
+        }
     }
 
-    /// What the books count collateral of this value as: the least that it will be sold for.
+    /// The sale value: the most debt that collateral of this value surely repays.
     pub fn after_sale(self, value: Atoms) -> Atoms {
         value - ppm(value, self.discount_ppm, Round::Up)
+    }
+
+    /// The least that a short loan's shares are sold for. The longer the fall since `start`, the more of what is left
+    /// is given up to stop it. That too stays within what was held back, so no default pays back the fall.
+    pub fn floor(self, value: Atoms, shares: i128, start: PerShare) -> Atoms {
+        let fall = (start.times(shares) - value).max(0);
+        (self.after_sale(value) - fall / 2).max(ppm(value, self.borrow_ppm, Round::Down))
+    }
+
+    /// What the books count short loans' shares as. No sale brings less.
+    pub fn counted(self, value: Atoms, shares: i128) -> Atoms {
+        self.floor(value, shares, self.highest_start)
     }
 
     /// The most that may be owed against it before it is seized.
@@ -71,7 +92,7 @@ impl Lender<'_> {
         let question = Input::from(vault::Command::Assets);
         let assets: vault::Outcome =
             kestrel_program::try_call(terms.vault, &question, Grant::default())?;
-        Some(Haircut::new(terms, account.notional, assets.amount))
+        Some(Haircut::new(terms, account.notional, assets.amount, self.context.time))
     }
 
     pub fn haircut(&self) -> Haircut {

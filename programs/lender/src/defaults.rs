@@ -113,6 +113,11 @@ impl Lender<'_> {
         UNPAID.get(&debt.account).iter().flatten().map(|it| self.with_interest(it)).sum()
     }
 
+    /// Whether there is any, which saves the gas of its interest.
+    pub fn has_unpaid(&self, debt: &Debt) -> bool {
+        debt.loan.defaulted && UNPAID.get(&debt.account).iter().flatten().any(|it| it.amount > 0)
+    }
+
     /// A borrower's debt, on the books and written off.
     pub fn all_owed(&self, debt: &Debt) -> Atoms {
         debt.owed + self.unpaid(debt)

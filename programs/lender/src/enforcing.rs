@@ -7,7 +7,7 @@ use crate::Lender;
 use crate::auction;
 use crate::collateral::{Haircut, Pledge};
 use crate::pool::{Debt, Loan};
-use kestrel_example_messages::lender::{Outcome, WrittenOff};
+use kestrel_example_messages::lender::{AUCTION_FALL_MS, Outcome, WrittenOff};
 use kestrel_example_messages::vault;
 use kestrel_program::math::{Round, mul_div};
 use kestrel_program::{AccountId, Atoms, abort, act, emit, require};
@@ -42,7 +42,7 @@ impl Lender<'_> {
             let outcome = Outcome { debt: if has_died { owed } else { 0 }, ..Outcome::default() };
             return if has_died || is_uncounted { Ok(outcome) } else { Err(COVERED) };
         }
-        let (price, is_new) = self.price(debt.account, owed, (&pledge, haircut));
+        let (price, is_new) = self.price(debt.account, owed, (&pledge, haircut), spend);
         if spend == 0 && price > 0 {
             let has_changed = has_died || is_uncounted || is_new;
             return has_changed
@@ -56,20 +56,32 @@ impl Lender<'_> {
         !debt.loan.on_line && self.credit(debt) == 0
     }
 
-    /// What the whole pledge costs now, and whether this call opened its auction. The discount comes at once
-    /// as far as the borrower can spare it. The rest is the suppliers' money, and so is auctioned.
+    /// What the whole pledge costs now, and whether this call opened its auction. The sale value's discount comes
+    /// at once as far as the borrower can spare it. Any more is auctioned, whoever pays for it.
     fn price(
         &self,
         borrower: AccountId,
         owed: Atoms,
         (pledge, haircut): (&Pledge, Haircut),
+        spend: Atoms,
     ) -> (Atoms, bool) {
-        let floor = haircut.after_sale(pledge.value);
-        if owed <= floor {
-            return (floor, false);
+        let (now, sale_value) = (self.context.time, haircut.after_sale(pledge.value));
+        let drop = |age: Option<u64>| {
+            let age = age.unwrap_or(0).into();
+            mul_div(pledge.value - sale_value, age, AUCTION_FALL_MS.into(), Round::Down)
+        };
+        if owed > sale_value {
+            let (start, age) = auction::of_short(borrower, now, pledge);
+            let floor = haircut.floor(pledge.value, pledge.shares, start);
+            return ((pledge.value - drop(age)).min(owed).max(floor), age.is_none());
         }
-        let (asked, is_new) = auction::ask(borrower, self.context.time, pledge.value, floor);
-        (asked.min(owed), is_new)
+        let age = auction::of_covered(borrower, now, owed, pledge);
+        // Whoever pays is content with the sale value.
+        let opens = age.is_none() && spend == 0;
+        if opens {
+            auction::open_covered(borrower, now, owed, pledge);
+        }
+        ((sale_value - drop(age)).max(owed), opens)
     }
 
     /// Takes `paid` from the sender, for that part of a pledge whose whole costs `price`.
@@ -91,7 +103,7 @@ impl Lender<'_> {
         }
         let owed = self.all_owed(&debt);
         if left == 0 || owed == 0 {
-            auction::close(holder);
+            auction::close(holder, self.context.time);
         }
         Outcome { shares, amount: paid, debt: owed }
     }

@@ -1,7 +1,7 @@
 //! Credit lines: who has one, and when it is dead.
 
 use crate::Lender;
-use crate::collateral::Haircut;
+use crate::collateral::{Haircut, Pledge};
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::Credit;
 use kestrel_program::{Atoms, act};
@@ -10,8 +10,8 @@ use kestrel_program::{Atoms, act};
 pub enum Line {
     /// With the debt that is not surely covered now. That is also a borrower without a line, or whose line is closed.
     Standing { uncovered: Atoms },
-    /// With its pledged shares, and the debt that those do not cover.
-    Dead { pledged: i128, bare: Atoms },
+    /// With its pledged shares, the debt beyond their sale value, and how much more a slide has put in doubt.
+    Dead { pledged: i128, bare: Atoms, doubt: Atoms },
 }
 
 impl Lender<'_> {
@@ -31,10 +31,9 @@ impl Lender<'_> {
 
     pub fn line(&self, debt: &Debt) -> Line {
         if debt.loan.defaulted && debt.loan.on_line && debt.owed > 0 {
-            let worth = |it: Haircut| it.after_sale(self.pledge(debt.account).value);
-            return Line::Standing {
-                uncovered: (debt.owed - self.try_haircut().map_or(0, worth)).max(0),
-            };
+            let backing =
+                self.try_haircut().map(|it| self.backing(it, debt, &self.pledge(debt.account)));
+            return Line::Standing { uncovered: (debt.owed - backing.unwrap_or(0)).max(0) };
         }
         let (overdue, watches) = (self.context.time > debt.loan.due, self.watches_lines());
         let is_rich = || !watches || act::try_require_margin(debt.account, debt.owed).is_ok();
@@ -54,12 +53,20 @@ impl Lender<'_> {
         };
         let pledge = self.pledge(debt.account);
         let bare = (debt.owed - haircut.after_sale(pledge.value)).max(0);
+        let unbacked = (debt.owed - self.backing(haircut, debt, &pledge)).max(0);
         // A dip can pass. But no move of prices brings back money that is gone.
         let is_gone = means.is_some_and(|it| 2 * (it.best + it.notional).max(0) < bare);
         match is_gone || overdue && debt.owed > haircut.cover(pledge.value) {
-            true => Line::Dead { pledged: pledge.shares, bare },
-            false => Line::Standing { uncovered: lacks(bare) },
+            true => Line::Dead { pledged: pledge.shares, bare, doubt: unbacked - bare },
+            false => Line::Standing { uncovered: lacks(unbacked) },
         }
+    }
+
+    /// The most of a line's debt that its pledge surely repays.
+    fn backing(&self, haircut: Haircut, debt: &Debt, pledge: &Pledge) -> Atoms {
+        let sale_value = haircut.after_sale(pledge.value);
+        let may_be_short = debt.owed > sale_value || self.has_unpaid(debt);
+        if may_be_short { haircut.counted(pledge.value, pledge.shares) } else { sale_value }
     }
 
     /// Closes a credit line if it is dead. From then on the loan stands on its collateral alone.
@@ -68,9 +75,9 @@ impl Lender<'_> {
         match self.line(debt) {
             Line::Standing { uncovered } => (*debt, uncovered),
             // At once, so that whatever is repaid of it belongs to those who bear it.
-            Line::Dead { pledged, bare } => {
+            Line::Dead { pledged, bare, doubt } => {
                 let pledged = if debt.loan.on_line { 0 } else { pledged };
-                (self.write_off(debt, Loan { pledged, defaulted: true, ..debt.loan }, bare), 0)
+                (self.write_off(debt, Loan { pledged, defaulted: true, ..debt.loan }, bare), doubt)
             }
         }
     }

@@ -17,6 +17,7 @@ const DUST_PPM: u32 = 100;
 const REVIEWS_MAX: usize = 4;
 
 /// One asset, with the leavers' parts.
+#[derive(Clone, Copy)]
 pub struct Valued {
     pub asset: Asset,
     pub split: Split,
@@ -87,14 +88,21 @@ fn is_dust(amount: Atoms, of: Atoms) -> bool {
 impl Lender<'_> {
     /// Closes the credit lines that are dead, and values the pool.
     pub fn value(&self) -> Valuation {
-        let lines: Vec<Valued> = match &self.terms.credit {
+        self.value_with(&self.value_lines())
+    }
+
+    fn value_lines(&self) -> Vec<Valued> {
+        match &self.terms.credit {
             Credit::Accounts(all) => all.iter().filter_map(|&it| self.value_line(it)).collect(),
             Credit::Everyone => Vec::new(),
-        };
+        }
+    }
+
+    fn value_with(&self, lines: &[Valued]) -> Valuation {
         let totals @ Totals { idle, debt_units, shares, .. } = self.pool.totals();
         let assets = idle + self.pool.atoms(debt_units, Round::Down);
         let mut pool = Valuation { idle, assets, shares, ..Valuation::default() };
-        pool.uncovered = lines.into_iter().map(|line| pool.note(line)).sum();
+        pool.uncovered = lines.iter().map(|&line| pool.note(line)).sum();
         match pool.note(self.value_secured(&totals)) {
             0 => {}
             doubt if self.try_haircut().is_some() => pool.shortfall = doubt,
@@ -126,7 +134,8 @@ impl Lender<'_> {
 
     /// The same, once the shortest loans have had new pledges counted, or their auctions opened.
     pub fn review_and_value(&self) -> Valuation {
-        let pool = self.value();
+        let lines = self.value_lines();
+        let pool = self.value_with(&lines);
         let is_short = pool.loans.iter().any(|it| it.asset == Asset::Secured && !it.is_sure);
         if !is_short || self.try_haircut().is_none() {
             return pool;
@@ -135,13 +144,13 @@ impl Lender<'_> {
         for borrower in ladder::worst(just_covered, REVIEWS_MAX) {
             _ = self.act_on(&self.pool.debt(borrower), 0);
         }
-        self.value()
+        self.value_with(&lines)
     }
 
-    /// The debt that all the pledges would just cover, and their sale value.
+    /// The debt that all the pledges would just cover, and their value.
     fn just_covered(&self, Secured { shares, .. }: Secured, haircut: Haircut) -> (Secured, Atoms) {
-        let worth = haircut.after_sale(self.worth(shares));
-        (Secured { units: self.pool.units(worth, Round::Down), shares }, worth)
+        let worth = self.worth(shares);
+        (Secured { units: self.pool.units(haircut.after_sale(worth), Round::Down), shares }, worth)
     }
 
     /// One borrower's spare collateral does not cover another's loan, so only short ones count.
@@ -149,7 +158,8 @@ impl Lender<'_> {
         let (just_covered, worth) = self.just_covered(all, haircut);
         let short =
             if just_covered.units == 0 { all } else { ladder::no_better_than(just_covered) };
-        let backing = mul_div(worth, short.shares, all.shares, Round::Down);
+        let backing =
+            mul_div(haircut.counted(worth, all.shares), short.shares, all.shares, Round::Down);
         (self.pool.atoms(short.units, Round::Down) - backing).max(0)
     }
 }

@@ -97,6 +97,6 @@ pub fn transfer(
         left => LIENS.set(&(holder, context.sender), &left),
     }
     fund.set_aside(holder, -shares);
-    holders::give(to, shares);
+    fund.give(to, shares);
     Outcome::of_shares(shares)
 }

@@ -200,8 +200,8 @@ fn a_leaver_takes_and_sells_a_stake_in_every_line_in_one_call() {
     assert!(world.run(leaver, sale).amount <= own);
 }
 
-#[test]
-fn a_leaver_takes_and_sells_every_stake_behind_a_crowd_and_beside_a_large_short_pledge() {
+/// Every line is short, and so is a large secured loan. Gives the lines, a supplier, and what a crowd left with.
+fn all_in_doubt() -> (World, Vec<AccountId>, AccountId, i128) {
     let mut world = World::new();
     let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
     world.open_secured_pool(&lines);
@@ -217,6 +217,24 @@ fn a_leaver_takes_and_sells_every_stake_behind_a_crowd_and_beside_a_large_short_
         it.move_mark(700);
         lines.iter().for_each(|&line| it.drain(line, 7_000));
     });
+    (world, lines, leaver, crowd_paid)
+}
+
+#[test]
+fn a_supplier_leaves_in_the_call_in_which_every_line_dies_during_a_slide() {
+    let (mut world, lines, leaver, _) = all_in_doubt();
+    let shares = world.balance(leaver).shares / 20;
+    lines.iter().for_each(|&line| world.drain(line, 0));
+    for mark in [680, 690] {
+        world.wait(Millis(AUCTION_FALL_MS));
+        world.move_mark(mark);
+        assert!(world.run(leaver, Command::Withdraw { shares }).amount > 25_000);
+    }
+}
+
+#[test]
+fn a_leaver_takes_and_sells_every_stake_behind_a_crowd_and_beside_a_large_short_pledge() {
+    let (mut world, lines, leaver, crowd_paid) = all_in_doubt();
     let paid = world.withdraw_all(leaver);
     assert_about(paid, (4_000_000 + CROWD - crowd_paid - 640_000 - 1_080_000) / 4);
     lines.iter().for_each(|&line| world.drain(line, 0));

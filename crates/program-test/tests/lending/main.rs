@@ -10,5 +10,6 @@ mod loans;
 mod obstacles;
 mod privacy;
 mod releases;
+mod slides;
 mod stakes;
 mod world;

@@ -94,26 +94,6 @@ fn a_defaulter_whom_nobody_outbids_gains_at_most_the_pools_discount() {
     assert_about(left[1], 42_000 - 290 * 36);
 }
 
-/// The only buyer needs 3% of the positions to close them, and the pool gives 2%.
-#[test]
-fn known_slide_takes_a_loan_whose_buyers_want_more_than_the_discount() {
-    let (mut world, _) = beside_a_holder(NEWEST, 0);
-    world.vault_buys(290);
-    world.move_mark(820);
-    world.open_auction(world.alice);
-    for mark in [820, 780, 740, 700] {
-        world.move_mark(mark);
-        world.wait(Millis(AUCTION_FALL_MS));
-        let (value, positions) =
-            (100_000 - 290 * (1_000 - i128::from(mark)), 290 * i128::from(mark));
-        let all = Command::EnforceAtLeast { borrower: world.alice.0, min_shares: 100_000_000_000 };
-        let bid = world.spend(world.maker, all, value - positions * 3 / 100).outcome;
-        assert_eq!(bid, Err(Revert::Aborted("the money buys too few shares".into())), "{mark}");
-    }
-    world.move_mark(660);
-    assert_about(world.value(world.supplier), 1_000_000 - 49_000);
-}
-
 #[test]
 fn a_lock_up_stops_no_enforcer_and_buying_starts_none() {
     let mut world = World::new();

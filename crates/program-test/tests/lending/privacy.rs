@@ -4,6 +4,7 @@ use crate::world::*;
 use kestrel_examples::lender::{self, Command, LISTED_ACCOUNTS, Loans, Outcome};
 use kestrel_examples::{Load, vault};
 use kestrel_program_test::*;
+use std::fmt::Debug;
 
 const PRIVATE: &str = "that account has not made the sender its viewer";
 
@@ -40,6 +41,18 @@ fn a_refused_enforcement_tells_nothing_of_a_loan_not_even_by_its_gas() {
     assert_eq!(borrower, other);
 }
 
+/// All that the vault's deployer, who is Alice, and a stranger learn together from the stranger's call.
+fn watch(world: &mut World, command: vault::Command) -> impl PartialEq + Debug + Clone + use<> {
+    let used = |world: &mut World| match world.venue.query(&Query::Memory(world.alice)) {
+        Reply::Memory(memory) => i128::from(memory.used),
+        other => panic!("{other:?}"),
+    };
+    let before = used(world);
+    let call = world.venue.queue(world.maker, vault::call(world.vault, command, Load::default()));
+    let it = world.venue.settle(call);
+    (it.gas, it.late_gas, it.outcome, used(world) - before, world.venue.why_slow(call).cloned())
+}
+
 #[test]
 fn no_command_of_the_vault_tells_a_stranger_who_holds_or_has_pledged_shares() {
     let mut world = World::new();
@@ -53,28 +66,73 @@ fn no_command_of_the_vault_tells_a_stranger_who_holds_or_has_pledged_shares() {
     // So that the stranger has shares to give.
     let giver = world.venue.open_account(RICH);
     let deposit = vault::Command::Deposit { amount: 1_000, min_shares: 0 };
-    let shares = world.ask_vault(giver, deposit).shares;
+    let shares = world.ask_vault(giver, deposit.clone()).shares;
+    let leaver = world.venue.open_account(RICH);
+    world.ask_vault(leaver, deposit);
     world.wait(DAY);
+    world.ask_vault(leaver, vault::Command::Redeem { shares, min_amount: 0 });
     world.ask_vault(giver, vault::Command::Pledge { lender: stranger.0, shares });
-    let [first, others @ ..] = [nobody, holder, pledger].map(|AccountId(holder)| {
-        let (amount, cost_ppm) = (1, 1);
-        let commands = [
-            vault::Command::Release { holder },
-            vault::Command::Lien { holder },
-            vault::Command::Secure { holder, value: 1 },
-            vault::Command::Seize { holder, amount },
-            vault::Command::Foreclose { holder, amount, cost_ppm },
-            vault::Command::Transfer { holder, to: stranger.0, shares: 1 },
-            vault::Command::Transfer { holder: giver.0, to: holder, shares: 1 },
-            vault::Command::Balance { account: holder },
-            vault::Command::Report { account: holder },
-        ];
-        commands.map(|command| {
-            let it = world.venue.run(stranger, vault::call(world.vault, command, Load::default()));
-            (it.gas, it.late_gas, it.outcome)
-        })
+    let receiver = world.venue.open_account(RICH);
+    world.ask_vault(
+        stranger,
+        vault::Command::Transfer { holder: giver.0, to: receiver.0, shares: 1 },
+    );
+    let [first, others @ ..] =
+        [nobody, holder, pledger, leaver, receiver].map(|AccountId(holder)| {
+            let (amount, cost_ppm) = (1, 1);
+            let commands = [
+                vault::Command::Release { holder },
+                vault::Command::Lien { holder },
+                vault::Command::Secure { holder, value: 1 },
+                vault::Command::Seize { holder, amount },
+                vault::Command::Foreclose { holder, amount, cost_ppm },
+                vault::Command::Transfer { holder, to: stranger.0, shares: 1 },
+                vault::Command::Transfer { holder: giver.0, to: holder, shares: 1 },
+                vault::Command::Balance { account: holder },
+                vault::Command::Report { account: holder },
+            ];
+            commands.map(|command| watch(&mut world, command))
+        });
+    others.iter().for_each(|other| assert_eq!(*other, first));
+}
+
+#[test]
+fn a_transfer_does_not_tell_who_moved_shares_in_its_block() {
+    let deposit = vault::Command::Deposit { amount: 1_000, min_shares: 0 };
+    for command in [deposit.clone(), vault::Command::Pledge { lender: 1, shares: 1 }] {
+        let [mover, other] = [0, 1].map(|named| {
+            let mut world = World::secured();
+            let holders = [world.supplier, world.alice];
+            holders.iter().for_each(|holder| _ = world.ask_vault(*holder, deposit.clone()));
+            // For a closed account the call already waits, to learn that it exists.
+            holders.iter().for_each(|holder| world.venue.add_viewer(*holder, world.vault));
+            let (holder, lender) = (world.alice, world.maker.0);
+            world.ask_vault(holder, vault::Command::Pledge { lender, shares: 1 });
+            world
+                .venue
+                .queue(holders[0], vault::call(world.vault, command.clone(), Load::default()));
+            watch(
+                &mut world,
+                vault::Command::Transfer { holder: holder.0, to: holders[named].0, shares: 1 },
+            )
+        });
+        assert_eq!(mover, other);
+    }
+}
+
+#[test]
+fn a_gift_to_an_empty_vault_does_not_tell_whether_its_manager_held_shares() {
+    let [manager, other] = [0, 1].map(|leaver| {
+        let mut world = World::new();
+        world.open_secured_pool(&[]);
+        let leaver = [world.alice, world.supplier][leaver];
+        let deposit = vault::Command::Deposit { amount: 1_000, min_shares: 0 };
+        let shares = world.ask_vault(leaver, deposit.clone()).shares;
+        world.ask_vault(leaver, vault::Command::Redeem { shares, min_amount: 0 });
+        world.venue.admin(Admin::Deposit { account: world.vault, amount: Atoms(5) });
+        watch(&mut world, deposit)
     });
-    assert_eq!(others, [first.clone(), first]);
+    assert_eq!(manager, other);
 }
 
 #[test]

@@ -3,15 +3,21 @@
 use super::{Fund, State};
 use crate::math::Round;
 use crate::script::{Bool, Field, Map, Num, require, when};
-use crate::storage::Tallies;
-use crate::{AccountId, Atoms};
+use crate::storage::{Cell, Tallies};
+use crate::{AccountId, Atoms, act, encode, host};
 
-const BALANCES: Map<Num> = Map::new(242);
+const BALANCES_TAG: u8 = 242;
+const BALANCES: Map<Num> = Map::new(BALANCES_TAG);
 /// The same values, to add to without reading them.
-const UNSEEN_BALANCES: Tallies<AccountId, 1> = Tallies::new(242);
+const UNSEEN_BALANCES: Tallies<AccountId, 1> = Tallies::new(BALANCES_TAG);
 const LOCKS: Map<Lock> = Map::new(243);
 /// Shares that are out of a holder's balance and still its own. Only a fund with a lock-up counts them.
 const ASIDE: Map<Num> = Map::new(245);
+/// Values as large as a balance, by the number of the gift that left each.
+const PADDING: Tallies<u32, 1> = Tallies::new(246);
+/// No account has a value under this tag.
+const GIFTS_TAG: u8 = 247;
+const GIFTS: Cell<u32> = Cell::new(GIFTS_TAG);
 
 /// What a deposit can lose to rounding alone, in atoms.
 const ROUNDING: Atoms = 2;
@@ -40,10 +46,10 @@ pub fn credit(holder: impl Into<Field>, shares: impl Into<Num>) {
     BALANCES.update(holder, |balance| *balance += shares);
 }
 
-/// [`credit`] for an account that the sender has named, whose shares the call's gas must not give away.
-/// It is for plain code.
-pub fn give(holder: AccountId, shares: i128) {
-    crate::require(UNSEEN_BALANCES.add(&holder, [shares]), "the number of shares is out of range");
+/// 1 if an account has a value under this tag, and otherwise 0. It takes no branch on that.
+fn count_rows(tag: u8, holder: AccountId) -> u8 {
+    let status = host::call(host::Op::Get as u32, &encode(&(tag, holder)), &[], &mut []);
+    core::hint::black_box(u8::from(status >= 0))
 }
 
 /// Whether a holder owns all of so many shares.
@@ -52,6 +58,20 @@ fn owns(holder: AccountId, shares: Num) -> Bool {
 }
 
 impl Fund<'_> {
+    /// [`credit`] for an account that the sender has named. The call's gas, the memory that it adds and the cause
+    /// of its slowness are the same whether or not that account ever held shares. It is for plain code, and waits for settling.
+    pub fn give(&self, holder: AccountId, shares: i128) {
+        // Otherwise the call would wait only if the holder had just moved shares, and the venue reports that.
+        _ = act::appraise(self.context.program);
+        let held = count_rows(BALANCES_TAG, holder);
+        let is_added = UNSEEN_BALANCES.add(&holder, [shares]);
+        // Exactly one row is new: the balance, or else padding.
+        let is_padded = PADDING.add(&GIFTS.update(|count| *count += 1), [held.into()]);
+        // A read that finds a value costs more, so exactly one of the two does.
+        count_rows([BALANCES_TAG, GIFTS_TAG][usize::from(held)], holder);
+        crate::require(is_added && is_padded, "the number of shares is out of range");
+    }
+
     /// Notes that a holder still owns shares that were debited, as when they are pledged or queued. Undo it
     /// with a negative number once they are redeemed or credited.
     pub fn set_aside(&self, holder: impl Into<Field>, shares: impl Into<Num>) {

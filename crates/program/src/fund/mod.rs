@@ -68,6 +68,8 @@ impl<'a> Fund<'a> {
             Some(markets) => markets.into_iter().for_each(allow),
             None => (0..markets_listed()).for_each(allow),
         }
+        // Otherwise whoever makes the first deposit after a gift could tell whether the manager ever held shares.
+        holders::credit(manager, 0);
         MARKETS.init(&bits);
         CHARTER.init(&(manager, limits));
     }
