@@ -275,6 +275,14 @@ impl Client {
         }
     }
 
+    /// The operators' keys, the safeguards and the proposals that [`Admin::Approve`] can run.
+    pub async fn operators(&self) -> Result<OperatorsInfo> {
+        match self.query(Query::Operators).await?.1 {
+            Reply::Operators(operators) => Ok(operators),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
     /// The table of fee tiers, and the tier of an account that this key may read.
     pub async fn fees(&self, account: Option<AccountId>) -> Result<FeesInfo> {
         if !self.rules().await?.has_fee_tiers() {
@@ -483,6 +491,7 @@ async fn welcome(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
 fn accepted(ack: Ack) -> Result<Ack> {
     match ack.update.events.first() {
         Some(Event::Rejected { reason, .. }) => Err(ClientError::Rejected(*reason)),
+        Some(Event::Proposed(proposal)) => Err(ClientError::Proposed(proposal.id)),
         _ => Ok(ack),
     }
 }

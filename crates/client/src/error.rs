@@ -1,7 +1,7 @@
 //! What can go wrong for a [`crate::Client`].
 
 use crate::SessionError;
-use kestrel_types::{Reject, client_wire::*};
+use kestrel_types::{ProposalId, Reject, client_wire::*};
 
 /// Why a client's call gave no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +15,9 @@ pub enum ClientError {
     /// The engine turned the operation down, in a durable block.
     #[error("rejected: {0}")]
     Rejected(Reject),
+    /// The operation has not run, and does once a second operator's key approves it.
+    #[error("not done yet: it waits for a second key's approval, as proposal {0}")]
+    Proposed(ProposalId),
     /// A query or a subscription failed.
     #[error(transparent)]
     Read(#[from] ReadError),

@@ -86,8 +86,62 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
         Admin::HoldWithdrawals { held } => {
             format!("{} withdrawals", if held { "held" } else { "released" })
         }
+        Admin::SetOperator { key, ref roles } => {
+            format!("gave the key {} the roles: {}", public_text(key), roles_text(roles))
+        }
+        Admin::SetSafeguards(it) => format!("set the safeguards: {}", safeguards_text(it)),
+        Admin::Approve(id) => format!("approved proposal {id}"),
+        Admin::Retract(id) => format!("took back proposal {id}"),
         // The venue tells the whole action that this comes to.
         Admin::Amend(_) => "changed some settings".into(),
+    }
+}
+
+pub fn roles_text(roles: &OperatorRoles) -> String {
+    if roles.is_empty() { "none".into() } else { Vec::from_iter(roles.iter().map(word)).join(",") }
+}
+
+pub fn safeguards_text(safeguards: Option<Safeguards>) -> String {
+    let Some(Safeguards { daily_cap, approval_above }) = safeguards else { return "off".into() };
+    let above = approval_above.map(|it| format!(", for amounts above {}", money(it)));
+    let cap = daily_cap.map(|it| format!(", and beyond {} a day for each key", money(it)));
+    format!("approval for changes of keys{}{}", above.unwrap_or_default(), cap.unwrap_or_default())
+}
+
+/// What a proposal would do, as it follows "to".
+pub fn describe_proposed(op: &Op) -> String {
+    match op {
+        Op::Move(it) => {
+            format!(
+                "{}, under the reference {}",
+                describe_proposed(&it.funds.unreferenced()),
+                it.reference
+            )
+        }
+        Op::AddKey(it) => format!("add the {}'s key {}", word(it.role), public_text(it.key)),
+        Op::RevokeKey(key) => format!("revoke key {key}"),
+        Op::Admin(admin) => match **admin {
+            Admin::OpenAccount { ref owners, deposit } => {
+                let owners = Vec::from_iter(owners.iter().map(|owner| public_text(*owner)));
+                format!("open an account with {} for {}", money(deposit), owners.join(" and "))
+            }
+            Admin::Deposit { account, amount } => {
+                format!("deposit {} to account {account}", money(amount))
+            }
+            Admin::FundInsurance(amount) => format!("add {} to the insurance fund", money(amount)),
+            Admin::WithdrawFees(amount) => {
+                format!("withdraw {} of the venue's fees", money(amount))
+            }
+            Admin::GrantOwner { account, key } => {
+                format!("give account {account} the owner {}", public_text(key))
+            }
+            Admin::SetOperator { key, ref roles } => {
+                format!("give the key {} the roles: {}", public_text(key), roles_text(roles))
+            }
+            Admin::SetSafeguards(it) => format!("set the safeguards: {}", safeguards_text(it)),
+            _ => word(admin),
+        },
+        _ => word(op),
     }
 }
 

@@ -164,6 +164,12 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
                 format!("key {} of account {account} has a fast clock", key.0)
             }
         },
+        Event::Proposed(ref it) => format!(
+            "proposal {0}, to {1}, waits for a second key to run `kestrel admin approve {0}`",
+            it.id,
+            crate::actions::describe_proposed(&it.op)
+        ),
+        Event::Approved(ref it) => format!("proposal {} of key {} is approved", it.id, it.key),
         Event::Marked(ref marks) => format!("{} market(s) marked", marks.len()),
         Event::Administered(ref admin) => {
             format!("the operator {}", crate::actions::describe(admin, markets))

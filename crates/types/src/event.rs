@@ -174,6 +174,10 @@ pub enum Reject {
         "the account still owes a withdrawal from before a restore, and may only cancel and reduce"
     )]
     OwesWithdrawal,
+    #[error("that takes a second operator's key with the same roles")]
+    NeedsSecondKey,
+    #[error("no such proposal is waiting; it may have been approved, or have expired")]
+    UnknownProposal,
 }
 
 /// Something that happened to an account.
@@ -247,6 +251,10 @@ pub enum Event {
     Unknown(Box<crate::envelope::Envelope>),
     /// Consequence: what an order has traded that has just been replaced, or is about to be removed.
     FilledSoFar(Box<FilledSoFar>),
+    /// Result, for the venue's account: the operation has not run, and waits for a second key.
+    Proposed(Box<crate::Proposal>),
+    /// Consequence, for the venue's account: the operation that has just run was this proposal's.
+    Approved(Box<crate::Proposal>),
 }
 
 /// What an order has traded in all. With it, the order's last events are enough to tell its size.
@@ -276,6 +284,7 @@ impl Event {
                 | Self::Balance(_)
                 | Self::Marked(_)
                 | Self::Administered(_)
+                | Self::Approved(_)
                 | Self::Custody(_)
                 | Self::Lineup(_)
                 | Self::Memo(_)

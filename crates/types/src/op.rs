@@ -230,4 +230,12 @@ pub enum Admin {
     SetFeeTiers(Vec<crate::FeeRates>),
     /// Puts an account in a fee tier. Tier 0 pays each market's own fees.
     SetFeeTier { account: AccountId, tier: FeeTier },
+    /// Gives an operator's key just these roles, and adds the key if it is new.
+    SetOperator { key: PublicKey, roles: crate::OperatorRoles },
+    /// Changes what one operator's key may do alone, or lets each do all that its roles allow.
+    SetSafeguards(Option<crate::Safeguards>),
+    /// Runs what another key has proposed.
+    Approve(ProposalId),
+    /// Takes back what this key has proposed.
+    Retract(ProposalId),
 }

@@ -123,6 +123,10 @@ pub enum Query {
     Chart(crate::ChartQuery),
     /// The table of fee tiers, and perhaps an account's tier. Gives [`Reply::Fees`].
     Fees(Option<AccountId>),
+    /// The operators' keys, safeguards and proposals. Gives [`Reply::Operators`].
+    Operators,
+    /// As `Records`, with the key whose request caused each. Gives [`Reply::KeyedRecords`].
+    KeyedRecords(Box<crate::RecordsQuery>),
 }
 
 /// The accounts in which to look for a key.
@@ -148,6 +152,7 @@ impl Query {
             History { limit, .. } | Orders { limit, .. } | Book { depth: limit, .. } => {
                 *limit > 100
             }
+            KeyedRecords(_) => true,
             Chart(query) => matches!(query, crate::ChartQuery::Candles { .. }),
             _ => matches!(self, Activity { .. } | Stories { .. } | Records(_) | Directory { .. }),
         }
@@ -175,7 +180,7 @@ impl Query {
             DryRun { .. } | TradersDryRun { .. } => 4,
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
-            Fees(_) => 5,
+            Fees(_) | Operators | KeyedRecords(_) => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
         })
@@ -236,6 +241,9 @@ pub enum Reply {
     /// In market order.
     Days(Vec<crate::MarketDay>),
     Fees(crate::FeesInfo),
+    Operators(crate::OperatorsInfo),
+    /// One key for each record, or none if no request of its subject caused it.
+    KeyedRecords(crate::RecordsPage, Vec<Option<KeyId>>),
 }
 
 impl Reply {
@@ -254,7 +262,7 @@ impl Reply {
             Self::History(it) => it.iter().map(|(_, item)| item.rows()).sum(),
             Self::Activity(it) => it.items.len(),
             Self::Stories(it) => it.orders.len(),
-            Self::Records(it) => it.records.len(),
+            Self::Records(it) | Self::KeyedRecords(it, _) => it.records.len(),
             _ => 1,
         }
     }

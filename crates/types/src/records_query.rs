@@ -48,6 +48,7 @@ impl RecordKind {
             Event::Balance(_) => Self::Balance,
             Event::KeyAdded(_) | Event::KeyRevoked(_) | Event::Memo(_) => Self::Key,
             Event::Administered(_) | Event::Lineup(_) => Self::Action,
+            Event::Proposed(_) | Event::Approved(_) => Self::Action,
             Event::FilledSoFar(it) if it.removed.is_some() => Self::Removal,
             Event::Custody(_) => Self::Custody,
             Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,

@@ -89,6 +89,10 @@ impl Rules {
                 Admin::GrantReader { .. } => Self::FIRST_WITH_PERMISSIONS,
                 Admin::HoldWithdrawals { .. } => Self::FIRST_WITH_HOLDS,
                 Admin::SetFeeTiers(_) | Admin::SetFeeTier { .. } => Self::FIRST_WITH_TIERS,
+                Admin::SetOperator { .. }
+                | Admin::SetSafeguards(_)
+                | Admin::Approve(_)
+                | Admin::Retract(_) => Self::FIRST_WITH_ROLES,
             },
         }
     }
@@ -106,6 +110,7 @@ impl Rules {
     const FIRST_WITH_DEPOSITS: Self = Self(4);
     const FIRST_WITH_AMENDS: Self = Self(4);
     const FIRST_WITH_TIERS: Self = Self(5);
+    const FIRST_WITH_ROLES: Self = Self(5);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
 
@@ -131,6 +136,11 @@ impl Rules {
     /// one, although it can change no keys.
     pub fn needs_native_owners(self) -> bool {
         self >= Self::FIRST_WITH_PERMISSIONS
+    }
+
+    /// Operators' keys have [roles](crate::OperatorRole) and safeguards. Before, each could do everything alone.
+    pub fn has_operator_roles(self) -> bool {
+        self >= Self::FIRST_WITH_ROLES
     }
 
     /// There are [fee tiers](crate::FeesInfo).

@@ -27,6 +27,7 @@ macro_rules! big_endian {
 }
 
 big_endian!(AccountId(u32), KeyId(u32), SessionId(u64), CallId(u64), HistoryId(u64));
+big_endian!(ProposalId(u64));
 
 impl Key for () {
     fn write(&self, _: &mut Vec<u8>) {}

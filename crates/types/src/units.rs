@@ -95,6 +95,8 @@ unit! {
     Ppm(i32);
     /// A row of the table of fees.
     FeeTier(u8);
+    /// The number of an operation that waits for a second operator's key.
+    ProposalId(u64);
     /// The name that an account gives an order. Unique among its live orders, and kept by a replace.
     ClientOrderId(u64);
     /// An optional second name for an order, for clients whose ids need 128 bits.

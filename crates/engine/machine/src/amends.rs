@@ -31,6 +31,7 @@ impl Known {
                 Right::Permitted(account, Permission::UnboundActions)
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,
+                Right::Holds(..) => true,
                 Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
             }
     }
@@ -115,6 +116,8 @@ impl Machine {
 
     fn amend_knowing(&mut self, amends: &Amends, known: Known) {
         self.make_amends(amends);
+        // They may have been approved or taken back since.
+        self.operators.drop_proposals(|_| true);
         self.keys.sessions.iter_mut().for_each(|sessions| sessions.end_native());
         if self.rules().amends_restores() {
             let history = self.forks.history();

@@ -104,6 +104,9 @@ fn stricter(own: &Admin, later: &Admin) -> Admin {
             terms.leverage_max = terms.leverage_max.min(later.leverage_max);
             terms.position_max = terms.position_max.min(later.position_max);
         }
+        (Admin::SetSafeguards(own), Admin::SetSafeguards(later)) => {
+            *own = Safeguards::stricter(*own, *later);
+        }
         (Admin::SetPositionCap { value, .. }, Admin::SetPositionCap { value: later, .. }) => {
             *value = *later.min(value);
         }
@@ -130,6 +133,7 @@ impl Machine {
         let venue = [Amendment::Limits(<_>::default()), Amendment::Guards(<_>::default())];
         let mut all = Vec::from_iter(venue.into_iter().flat_map(|it| self.exchange.spell_out(it)));
         all.extend(self.exchange.fees(None).map(|it| Admin::SetFeeTiers(it.tiers)));
+        all.push(Admin::SetSafeguards(self.operators.safeguards()));
         let tiered = self.exchange.tiered_accounts();
         all.extend(tiered.map(|(account, tier)| Admin::SetFeeTier { account, tier }));
         let holding =
@@ -166,7 +170,7 @@ impl Machine {
             ..findings.amends.clone().under(rules)
         };
 
-        let granted = committed.map(|it| roster.granted_since(it, &amends.operators));
+        let granted = committed.map(|it| roster.granted_since(it, &amends));
         let (unsure_keys, unsure_rights): (BTreeSet<KeyRef>, _) = granted.unwrap_or_default();
         (amends.accounts, amends.unnumbered) = (0, 0);
         if rules.holds_withdrawals() {
@@ -177,6 +181,10 @@ impl Machine {
         let first = self.generation().account(roster.accounts.count()).0;
         amended.reserved = first..first + set_aside;
 
+        if let Some(sure) = committed.and_then(|it| it.safeguards) {
+            let kept = Safeguards::stricter(roster.safeguards, Some(sure));
+            self.operators.set_safeguards(kept);
+        }
         let settings = self.changed_settings(findings);
         let stricter = settings.iter().filter(|it| it.kept != it.own);
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));

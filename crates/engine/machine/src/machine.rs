@@ -28,6 +28,7 @@ pub struct Machine {
     pub(crate) exchange: Exchange,
     pub(crate) slow: SlowLane,
     pub(crate) keys: Keys,
+    pub(crate) operators: crate::operators::Operators,
     pub(crate) held: HeldRequests,
     pub(crate) leases: Sharded<Leases>,
     pub(crate) movements: Movements,
@@ -93,6 +94,7 @@ impl Machine {
             exchange: first_exchange(Millis(0)),
             slow: SlowLane::new(keeper.views.clone()),
             keys: Keys::default(),
+            operators: <_>::default(),
             held: HeldRequests::default(),
             is_closing: false,
             leases: Sharded::default(),
@@ -362,6 +364,7 @@ impl Machine {
     /// The size of the state in memory.
     pub fn state_bytes(&self) -> u64 {
         let own = self.keys.bytes()
+            + self.operators.bytes()
             + self.leases.iter().map(Leases::bytes).sum::<usize>()
             + self.movements.bytes()
             + self.order_times.bytes()

@@ -20,6 +20,7 @@ impl Machine {
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
+            | Query::KeyedRecords(_)
             | Query::Records(_) => Err(QueryError::Unavailable),
             _ if !self.at_rest() => Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
@@ -164,6 +165,7 @@ impl Machine {
             Query::Permissions(account) => {
                 Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
             }
+            Query::Operators => Reply::Operators(self.operators_info()),
             Query::Fees(account) => Reply::Fees(self.exchange.fees(*account)?),
             Query::Fund => Reply::Fund(self.exchange.fund()),
             Query::Withheld(account) => {
@@ -194,6 +196,7 @@ impl Machine {
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
+            | Query::KeyedRecords(_)
             | Query::Records(_) => unreachable!("`query` deals with these"),
         })
     }

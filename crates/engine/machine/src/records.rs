@@ -5,6 +5,7 @@
 use crate::amends::Known;
 use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
+use crate::operators::{OPERATOR_TABLES, OperatorEdits};
 use crate::order_times::OrderTimeRow;
 use crate::permissions::PermissionsRow;
 use crate::rights::ChangeRow;
@@ -64,6 +65,7 @@ pub(crate) struct OwnChanges {
     shards: Vec<ShardChanges>,
     forks: ForkEdits,
     movements: Edits<MovementRow>,
+    operators: OperatorEdits,
     order_times: Edits<OrderTimeRow>,
     permissions: Edits<PermissionsRow>,
     withdrawals: WithdrawalEdits,
@@ -92,6 +94,7 @@ impl OwnChanges {
         self.order_times.net(sink);
         joined(&mut self.shards, |it| &mut it.leases).net(sink);
         self.withdrawals.net(sink);
+        self.operators.net(sink);
         joined(&mut self.shards, |it| &mut it.sessions.bands).net(sink);
         self.permissions.net(sink);
         self.forks.net(sink);
@@ -120,6 +123,7 @@ impl Machine {
             shards,
             forks: self.forks.take_edits(),
             movements: self.movements.take_edits(),
+            operators: self.operators.take_edits(),
             order_times: self.order_times.take_edits(),
             withdrawals: self.withdrawals.take_edits(),
             permissions: self.keys.permissions.take_edits(),
@@ -141,6 +145,7 @@ impl Machine {
             shards: ShardId::all().map(all_of).collect(),
             forks: self.forks.all(),
             movements: self.movements.all(),
+            operators: self.operators.all(),
             order_times: self.order_times.all(),
             withdrawals: self.withdrawals.all(),
             permissions: self.keys.permissions.all(),
@@ -219,6 +224,7 @@ impl Machine {
                 let (name, row) = MovementRow::decode(key, value)?;
                 self.movements.load(name, row?)?;
             }
+            OPERATOR_TABLES => self.operators.load(key, value)?,
             OrderTimeRow::TABLE => {
                 let (at, row) = OrderTimeRow::decode(key, value)?;
                 self.order_times.load(at, row);

@@ -5,6 +5,7 @@ use crate::{
     decoding::{Requests, Section, Sorted, foresee},
     keys::{Keys, permits, trades},
     numbering::{Numbering, likely_ids},
+    operators::is_about_operators,
     sessions::{Admission, Admitting, PREFETCH_AHEAD, Slot},
 };
 use kestrel_exchange::{Exchange, Foresight, LookAhead, Output, prefetch};
@@ -289,8 +290,11 @@ impl Machine {
             }
             Op::CancelOnDisconnect(ref lease) => self.set_lease(request, lease.as_deref())?,
             Op::Disconnect { session, seq } => self.disconnect(((account, key), session), seq),
-            Op::Admin(_) => {
-                self.run_op(account, op, None)?;
+            _ if account == AccountId::VENUE => {
+                match self.rules().has_operator_roles() {
+                    true => self.operate(key, op)?,
+                    false => self.run_op(account, op, None)?,
+                }
                 self.note_holding_markets();
             }
             _ => self.run_op(account, op, None)?,
@@ -302,6 +306,7 @@ impl Machine {
         if account == AccountId::VENUE {
             self.exchange.note_oracles(self.keys.oracles());
             self.exchange.forget_oracle(id);
+            self.operators.forget(id);
         }
         self.emit(account, Event::KeyRevoked(id));
     }
@@ -343,6 +348,10 @@ impl Machine {
             }
             Op::Admin(admin) if let Admin::GrantReader { account, key } = **admin => {
                 self.grant_key(account, KeyGrant { key, role: Role::Reader })?
+            }
+            Op::Admin(admin) if is_about_operators(admin) => {
+                let result = self.govern(admin)?;
+                self.emit(account, result);
             }
             Op::Permit { permission, allowed } => self.permit(account, *permission, *allowed)?,
             Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {

@@ -35,6 +35,12 @@ impl From<Right> for RightKey {
     fn from(right: Right) -> Self {
         let (kind, owner, viewer) = match right {
             Right::View { account, viewer } => (0, account.0, viewer.0),
+            Right::Holds(key, role) => {
+                // Eight bytes tell the venue's few keys apart.
+                let (PublicKey::Ed25519([a, b, c, d, e, f, g, h, ..])
+                | PublicKey::Address([a, b, c, d, e, f, g, h, ..])) = key;
+                return Self([8 + role as u8, a, b, c, d, e, f, g, h]);
+            }
             Right::Open(market) => (1, market.0.into(), 0),
             Right::Unhalted(market) => (2, market.0.into(), 0),
             Right::Run(program) => (3, program.0, 0),

@@ -18,6 +18,9 @@ pub struct Roster {
     /// Those that hold.
     rights: BTreeSet<Right>,
     settings: Vec<Admin>,
+    /// Those of the live operators' keys.
+    roles: BTreeMap<PublicKey, OperatorRoles>,
+    pub(crate) safeguards: Option<Safeguards>,
     /// Whether it comes from a restore whose unknowns the operator has yet to accept.
     pub has_unknown_past: bool,
 }
@@ -125,7 +128,7 @@ impl Roster {
     pub(crate) fn granted_since(
         &self,
         earlier: &Self,
-        operators: &BTreeSet<PublicKey>,
+        amends @ Amends { operators, .. }: &Amends,
     ) -> (BTreeSet<KeyRef>, Vec<(AccountId, Op)>) {
         let new =
             self.keys.iter().filter(|(key, it)| it.is_live && !earlier.keys.contains_key(key));
@@ -141,7 +144,28 @@ impl Roster {
             Right::Permitted(account, Permission::UnboundActions) => earlier.accounts.has(account),
             _ => true,
         });
-        (keys, self.withdrawals(&rights))
+        let mut ops = self.withdrawals(&rights);
+        for (&key, sure) in &earlier.roles {
+            if self.roles.get(&key).is_some_and(|it| !it.is_subset(sure)) {
+                let roles = sure & &self.roles_after(key, amends);
+                ops.push(by_operator(Admin::SetOperator { key, roles }));
+            }
+        }
+        let kept = Safeguards::stricter(self.safeguards, earlier.safeguards);
+        ops.extend((kept != self.safeguards).then(|| by_operator(Admin::SetSafeguards(kept))));
+        (keys, ops)
+    }
+
+    /// What a live operator's key holds, or what one from the cluster file begins with.
+    fn roles_of(&self, key: PublicKey) -> OperatorRoles {
+        self.roles.get(&key).cloned().unwrap_or(OperatorRole::ALL.into())
+    }
+
+    /// The same, less what it is known to have lacked in the end.
+    fn roles_after(&self, key: PublicKey, amends: &Amends) -> OperatorRoles {
+        let is_lost =
+            |role| amends.rights.iter().any(|it| it.0 == Right::Holds(key, role) && !it.2);
+        self.roles_of(key).into_iter().filter(|role| !is_lost(*role)).collect()
     }
 
     /// What takes these rights away, as far as its rules can.
@@ -157,6 +181,12 @@ impl Roster {
         let given_back = known.rights.iter().filter(|it| later.rights.contains(&it.0));
         amends.rights.extend(given_back.map(|it| (it.0, at, true)));
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
+        if later.rules.has_operator_roles() {
+            later.roles.iter().for_each(|(key, roles)| amends.note_roles(*key, at, roles));
+            // What has always been held is no news.
+            let was_told = |right| known.rights.iter().any(|it| it.0 == right);
+            amends.rights.retain(|it| !matches!(it, (Right::Holds(..), _, true)) || was_told(it.0));
+        }
         // Records end earlier, and may have a halt without its end.
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);
@@ -205,21 +235,35 @@ impl Roster {
         };
         let new = Vec::from_iter(amends.operators.iter().copied().filter(is_new));
         let dropped = self.managers(venue).filter(|(_, key)| !amends.operators.contains(key));
+        // The file lists only the keys that give controls.
+        let dropped = dropped.filter(|it| self.roles_of(it.1).contains(&OperatorRole::Cluster));
+        let is_full = |key| OperatorRole::are_all(&self.roles_after(key, amends));
         let dropped = Vec::from_iter(dropped.map(|(key, _)| key));
         let has_none = |account, revoked: &BTreeSet<_>| {
-            self.managers(account).all(|(key, _)| revoked.contains(&key))
+            let is_gone =
+                |(key, public)| revoked.contains(&key) || account == venue && !is_full(public);
+            self.managers(account).all(is_gone)
         };
         if !new.is_empty() && (!dropped.is_empty() || has_none(venue, &amended.revoked)) {
             amended.revoked.extend(dropped);
             amended.operators = new;
         }
         let losers = amended.revoked.iter().map(|key| key.0).chain([venue]);
-        let losers = losers.filter(|it| *it != venue || amended.operators.is_empty());
+        let losers =
+            losers.filter(|it| *it != venue || !amended.operators.iter().copied().any(is_full));
         amended.orphans = losers.filter(|it| has_none(*it, &amended.revoked)).collect();
 
         let lost = amends.rights.iter().filter(|(it, _, holds)| !holds && self.rights.contains(it));
         let lost = BTreeSet::from_iter(lost.map(|it| it.0));
         amended.ops = self.withdrawals(&lost);
+        let kept =
+            self.managers(venue).filter(|it| !amended.revoked.contains(&it.0)).map(|it| it.1);
+        for key in BTreeSet::from_iter(kept.chain(amended.operators.iter().copied())) {
+            let roles = self.roles_after(key, amends);
+            if roles != self.roles_of(key) && self.rules.has_operator_roles() {
+                amended.ops.push(by_operator(Admin::SetOperator { key, roles }));
+            }
+        }
         let unlisted = self.markets.len() as u32..amends.markets;
         amended.ops.extend(unlisted.flat_map(|id| use_up(MarketId(id as u16))));
         amended
@@ -235,6 +279,8 @@ fn withdrawal(right: Right, lost: &BTreeSet<Right>) -> Option<(AccountId, Op)> {
         Right::Permitted(account, permission) => {
             return Some((account, Op::Permit { permission, allowed: false }));
         }
+        // A key's roles are taken together.
+        Right::Holds(..) => return None,
         Right::Open(market) if lost.contains(&Right::Unhalted(market)) => return None,
         Right::Open(market) => Admin::SetStatus { market, status: MarketStatus::CancelOnly },
         Right::Unhalted(market) => Admin::SetStatus { market, status: MarketStatus::Halted },
@@ -268,6 +314,8 @@ impl Machine {
             keys: self.keys.iter().map(listed).collect(),
             rights,
             settings: self.settings(),
+            roles: self.operator_keys().map(|it| (it.key, it.roles)).collect(),
+            safeguards: self.operators.safeguards(),
             has_unknown_past: self.withdrawals.unknown_after().is_some(),
         }
     }

@@ -79,6 +79,8 @@ pub enum AdminCommand {
         #[command(subcommand)]
         change: Option<withdrawals::Change>,
     },
+    #[command(flatten)]
+    Operator(operators::OperatorCommand),
     /// Show whether money has moved under a reference
     Reference {
         /// The reference
@@ -349,6 +351,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             move_money(Funds::WithdrawFees(amount), reference).await
         }
         AdminCommand::Import(args) => return import::run(&sender.client, args, output).await,
+        AdminCommand::Operator(it) => return operators::run(&sender, it, &connect, output).await,
         AdminCommand::Accounts => return directory::accounts(&sender.client, output).await,
         AdminCommand::Programs => return directory::programs(&sender.client, output).await,
         AdminCommand::Withdrawals { change } => {

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::output::{describe, table, word};
+use crate::sending::Answered;
 use kestrel_client::{ClientError, Goodbye, SessionError};
 use kestrel_net::remark;
 use kestrel_net::{Authority, ClusterConfig, KeyFile, OperatorKey, REREAD_EVERY, SETTLE_TIME};
@@ -60,15 +61,23 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         }
         (sender, _) => sender?,
     };
+    change_keys(&sender, &op, sender.once(op.clone()), &connect, output).await
+}
+
+/// Reports a request that runs `op`, and has the cluster file follow if that changes who gives controls.
+pub async fn change_keys(
+    sender: &Sender,
+    op: &Op,
+    send: impl Future<Output = Result<Answered>>,
+    connect: &ConnectArgs,
+    output: Output,
+) -> Result<()> {
     let config = connect.config()?;
-    let operators = operators_after(&op, config.operators(), &sender).await?;
-    let may_change_operators = sender.key.role == Role::Operator
-        && !matches!(&op, Op::AddKey(grant) if grant.role != Role::Operator);
-    let answered = sender.once(op).await?;
+    let after = operators_after(op, config.operators(), sender).await?;
+    let answered = send.await?;
     // An earlier run may have been stopped between the cluster file and the hosts' copies.
-    let is_due = operators != config.operators() || (answered.is_old && may_change_operators);
-    if answered.rejection().is_none()
-        && is_due
+    if answered.has_run()
+        && let Some(operators) = after.filter(|it| *it != config.operators() || answered.is_old)
         && let Err(error) = record_operators(config, operators).await
     {
         anyhow::bail!(answered.doubt(format!("the cluster file does not show it yet: {error:#}")));
@@ -101,20 +110,24 @@ async fn finish_revoking_itself(
     note.remove()
 }
 
-/// The keys that should sign controls once `op` has run. None is taken from the venue's account,
-/// where a gateway could have put it.
-async fn operators_after(
+/// The keys that should sign controls once `op` has run, unless it cannot change them. No key is taken from
+/// the venue's account, where a gateway could have put it.
+pub async fn operators_after(
     op: &Op,
     mut operators: Vec<OperatorKey>,
     sender: &Sender,
-) -> Result<Vec<OperatorKey>> {
+) -> Result<Option<Vec<OperatorKey>>> {
+    let mut list = |key, is_listed: bool| match key {
+        PublicKey::Ed25519(key) if !is_listed => operators.retain(|it| it.0 != key),
+        PublicKey::Ed25519(key) if !operators.contains(&OperatorKey(key)) => {
+            operators.push(OperatorKey(key))
+        }
+        _ => {}
+    };
     match op {
-        Op::AddKey(grant) if grant.role == Role::Operator => {
-            if let PublicKey::Ed25519(key) = grant.key
-                && !operators.contains(&OperatorKey(key))
-            {
-                operators.push(OperatorKey(key));
-            }
+        Op::AddKey(grant) if grant.role == Role::Operator => list(grant.key, true),
+        Op::Admin(admin) if let Admin::SetOperator { key, roles } = &**admin => {
+            list(*key, roles.contains(&OperatorRole::Cluster));
         }
         Op::RevokeKey(revoked) if sender.key.role == Role::Operator => {
             let live = ask!(sender.client, Query::Keys(AccountId::VENUE), Reply::Keys(it) => it);
@@ -123,9 +136,9 @@ async fn operators_after(
                 live.iter().any(|(id, grant)| id != revoked && grant.key == key)
             });
         }
-        _ => {}
+        _ => return Ok(None),
     }
-    Ok(operators)
+    Ok(Some(operators))
 }
 
 /// Replicas take controls only from the keys in their cluster file, so it has to follow.

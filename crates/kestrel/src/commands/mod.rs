@@ -12,6 +12,7 @@ pub mod key;
 pub mod making;
 mod marks;
 mod new_key;
+mod operators;
 pub mod permission;
 pub mod privacy;
 pub mod program;

@@ -76,6 +76,9 @@ pub async fn open_account(
                     .doubt(format!("account {account} is open; make room for its key ({error:#})"))
             );
         }
+    } else if answered.is_proposed() {
+        kestrel_net::remark!("Once it is approved, run this command again to get the key file.");
+        return answered.report(&markets, output);
     } else if !is_first_try && answered.rejection() == Some(Reject::NotPermitted) {
         // That comes before the reference is looked up, so the account may be open.
         return answered.report(&markets, output);

@@ -140,6 +140,10 @@ async fn ask_for_token(
         return Ok((answered, None));
     }
     let token = answered.sent.secret.clone().context("the token's note lacks its secret")?;
+    if answered.is_proposed() {
+        remark!("The token is {token}, and works once it is approved.");
+        return Ok((answered, None));
+    }
     let id = match answered.ack.update.events.first() {
         Some(&Event::KeyAdded(id)) => id,
         // Only the account itself was told the number.

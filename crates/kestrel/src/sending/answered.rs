@@ -33,9 +33,19 @@ impl Answered {
         }
     }
 
+    /// Whether its operation waits for a second operator's key.
+    pub fn is_proposed(&self) -> bool {
+        matches!(self.ack.update.events.first(), Some(Event::Proposed(_)))
+    }
+
+    /// Whether its operation has had its effect.
+    pub fn has_run(&self) -> bool {
+        self.rejection().is_none() && !self.is_proposed()
+    }
+
     /// Leaves the rest of the command to a later run, since this one cannot finish it.
     pub fn doubt(self, cause: impl ToString) -> InDoubt {
-        InDoubt { has_run: self.rejection().is_none(), ..self.advice.doubt(cause) }
+        InDoubt { has_run: self.has_run(), ..self.advice.doubt(cause) }
     }
 
     /// Prints the acknowledgement, and fails if its operation had no effect.
@@ -72,7 +82,9 @@ impl Answered {
         let (fields, text) = more.unzip();
         let (block, events) = (self.ack.head, self.ack.update.events.clone());
         let repeat = self.is_old || matches!(events.last(), Some(Event::Moved(it)) if it.repeat);
-        let is_failure = |event: &Event| matches!(event, Event::Rejected { .. } | Event::Gone(_));
+        let is_failure = |event: &Event| {
+            matches!(event, Event::Rejected { .. } | Event::Gone(_) | Event::Proposed(_))
+        };
         // A ladder has a result for each of its changes.
         let failure = events.iter().find(|it| is_failure(it));
         let failure = failure.map(|event| anyhow!(describe(event, markets)));

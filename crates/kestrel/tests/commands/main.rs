@@ -7,6 +7,7 @@ mod import;
 mod lending;
 mod losses;
 mod marks;
+mod operators;
 mod oracle;
 mod outputs;
 mod ports;

@@ -67,9 +67,12 @@ pub(crate) enum Wanted {
         orders: Orders,
         live: Vec<OrderInfo>,
     },
-    Records(Box<RecordsQuery>),
+    Records(Box<RecordsQuery>, RecordsReply),
     Chart(ChartQuery),
 }
+
+/// Makes the reply that was asked for from a page and its keys.
+pub(crate) type RecordsReply = fn(RecordsPage, Vec<Option<KeyId>>) -> Reply;
 
 pub(crate) struct Librarian {
     archive: ArchiveReader,
@@ -78,7 +81,7 @@ pub(crate) struct Librarian {
     charter_room: Option<usize>,
     idle_readers: Vec<usize>,
     /// The queries that wait for one of those, each with its deadline.
-    for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsQuery>)>,
+    for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsQuery>, RecordsReply)>,
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,
@@ -113,14 +116,16 @@ impl Librarian {
     /// A store may be slow, so the records are read by stages of their own.
     fn hand_to_readers(&mut self, world: &mut dyn World) {
         while let Some(&reader) = self.idle_readers.last()
-            && let Some((deadline, caller, head, query)) = self.for_records.pop_front()
+            && let Some((deadline, caller, head, query, reply)) = self.for_records.pop_front()
         {
             if world.elapsed() > deadline {
                 caller.reply(world, Err(QueryError::Busy));
                 continue;
             }
             self.idle_readers.pop();
-            world.post(Input::from(ToRecordsReader::Query(caller, head, query)).numbered(reader));
+            world.post(
+                Input::from(ToRecordsReader::Query(caller, head, query, reply)).numbered(reader),
+            );
         }
     }
 
@@ -152,7 +157,7 @@ impl Librarian {
                     .stories(&orders, &live)
                     .map(Reply::Stories)
             }
-            Wanted::Records(_) | Wanted::Chart(_) => Err(QueryError::Unavailable),
+            Wanted::Records(..) | Wanted::Chart(_) => Err(QueryError::Unavailable),
         }
     }
 }
@@ -200,11 +205,11 @@ impl Logic for Librarian {
         };
         let reply = match wanted {
             _ if now > deadline => Err(QueryError::Busy),
-            Wanted::Records(_) if self.for_records.len() >= FOR_RECORDS_MAX => {
+            Wanted::Records(..) if self.for_records.len() >= FOR_RECORDS_MAX => {
                 Err(QueryError::Busy)
             }
-            Wanted::Records(query) if self.has_records => {
-                self.for_records.push_back((deadline + PATIENCE, caller, head, query));
+            Wanted::Records(query, reply) if self.has_records => {
+                self.for_records.push_back((deadline + PATIENCE, caller, head, query, reply));
                 return Ok(AGAIN);
             }
             Wanted::Chart(_) if self.charter_room == Some(0) => Err(QueryError::Busy),

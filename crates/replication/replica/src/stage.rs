@@ -46,6 +46,8 @@ pub trait World {
     fn exit(&mut self) {}
     /// Says who the committed members are, whenever they change.
     fn set_members(&mut self, _members: &kestrel_log::Membership) {}
+    /// Says, at each seal, which operators' keys lack the role for controls.
+    fn refuse_controls_of(&mut self, _keys: Vec<kestrel_types::PublicKey>) {}
     /// Tells the venue's time, as far as the log is committed.
     fn set_venue_time(&mut self, _time: kestrel_types::Millis) {}
     /// Trouble that only the driver can see, for the status.

@@ -144,6 +144,13 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
                 format!("market {market} was set to cancels only")
             }
             Admin::SetStatus { market, .. } => format!("market {market} was halted"),
+            Admin::SetOperator { key, ref roles } => {
+                let (PublicKey::Ed25519([a, b, c, d, ..]) | PublicKey::Address([a, b, c, d, ..])) =
+                    key;
+                let start = u32::from_be_bytes([a, b, c, d]);
+                format!("the operator's key {start:08x}... was left with the roles {roles:?}")
+                    .to_lowercase()
+            }
             Admin::PauseProgram { program, .. } => format!("program {program} was paused"),
             Admin::SetAccountLimits { account, .. } => {
                 format!("account {account} was put back to the venue's limits")
@@ -199,6 +206,15 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         }
         Admin::HoldTakers { market, holds } => {
             (format!("market {market}"), json!({"holds_takers": holds}))
+        }
+        Admin::SetSafeguards(on) => {
+            let Safeguards { daily_cap, approval_above } = on.unwrap_or_default();
+            let [cap, above] =
+                [daily_cap, approval_above].map(|it| it.map_or("none".into(), money));
+            (
+                "the safeguards".into(),
+                json!({"on": on.is_some(), "daily_cap": cap, "approval_above": above}),
+            )
         }
         Admin::SetFeeTiers(tiers) => {
             ("the fee tiers".into(), json!({"table in millionths": tiers}))

@@ -44,7 +44,10 @@ async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
             }
             ended
         }
-        None => serve_link(Rights::new(name, &linker), from, reader, writer, &wiring).await,
+        None => {
+            let rights = Rights::new(name, &linker, &wiring.keys_without_controls);
+            serve_link(rights, from, reader, writer, &wiring).await
+        }
     };
     match ended {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {

@@ -251,6 +251,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
         rest: <_>::default(),
+        keys_without_controls: <_>::default(),
         holds_forwards: false.into(),
         loads: kestrel_net::priority::Loads::watch(threads::JOBS)?,
     });

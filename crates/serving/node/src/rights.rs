@@ -6,13 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signature, VerifyingKey};
 use kestrel_net::{ClusterConfig, Linker, NodeName, OperatorKey};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ToReplica};
-use kestrel_types::{Challenge, SignedControl, codec};
+use kestrel_types::{Challenge, PublicKey, SignedControl, codec};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const CHALLENGE_LIFE: Duration = Duration::from_secs(10);
 /// The most that one link may leave unanswered. The oldest makes way.
 const CHALLENGES_MAX: usize = 256;
+
+/// The operators' keys that lack the `cluster` role, as far as this replica has executed the log.
+pub(crate) type RefusedKeys = parking_lot::Mutex<Vec<PublicKey>>;
 
 /// What becomes of a message.
 #[derive(Debug, PartialEq)]
@@ -27,12 +30,13 @@ pub(crate) enum Verdict {
 pub(crate) struct Rights<'a> {
     pub caller: NodeName,
     linker: &'a Linker,
+    refused: &'a RefusedKeys,
     challenges: VecDeque<(Challenge, Instant)>,
 }
 
 impl<'a> Rights<'a> {
-    pub fn new(caller: NodeName, linker: &'a Linker) -> Self {
-        Self { caller, linker, challenges: VecDeque::new() }
+    pub fn new(caller: NodeName, linker: &'a Linker, refused: &'a RefusedKeys) -> Self {
+        Self { caller, linker, refused, challenges: VecDeque::new() }
     }
 
     /// An error ends the link.
@@ -80,6 +84,8 @@ impl<'a> Rights<'a> {
         let given = at.and_then(|at| self.challenges.remove(at));
         let is_fresh = given.is_some_and(|(_, given)| now < given + CHALLENGE_LIFE);
         ensure!(is_fresh, "the signature is for a challenge that is spent or late; try again");
+        let is_refused = self.refused.lock().contains(&PublicKey::Ed25519(signed.key));
+        ensure!(!is_refused, "that needs an operator's key with the cluster role");
         let config = self.linker.credentials().config().clone();
         let control = verify(&signed, &config)?;
         tracing::info!(?control, key = hex::encode(signed.key), "the operator gave a control");
@@ -129,13 +135,14 @@ mod tests {
         let linker = Linker::new(&config, NodeName::Replica(NodeId(1))).unwrap();
         let [operator, oracle] = [config.operator_key(), config.oracle_key()]
             .map(|path| KeyFile::load(&path).unwrap().signing_key());
-        let rights = &mut Rights::new(NodeName::Gateway(1), &linker);
+        let refused = RefusedKeys::default();
+        let rights = &mut Rights::new(NodeName::Gateway(1), &linker, &refused);
         let sign = |rights: &mut Rights, key, id, control| {
             sign_control(key, id, rights.challenge(now), &control)
         };
 
         let good = sign(rights, &operator, &config.id, REMOVE);
-        let elsewhere = &mut Rights::new(NodeName::Gateway(2), &linker);
+        let elsewhere = &mut Rights::new(NodeName::Gateway(2), &linker, &refused);
         assert!(!passes(elsewhere, good.clone(), now), "on another link");
         assert!(passes(rights, good.clone(), now));
         assert!(!passes(rights, good, now), "a second time");
@@ -153,5 +160,9 @@ mod tests {
         };
         altered.control = codec::encode(&REMOVE);
         assert!(!passes(rights, Control::Signed(altered), now), "altered");
+
+        refused.lock().push(PublicKey::Ed25519(operator.verifying_key().to_bytes()));
+        let without_role = sign(rights, &operator, &config.id, REMOVE);
+        assert!(!passes(rights, without_role, now), "by a listed key that has lost its role");
     }
 }

@@ -49,6 +49,7 @@ pub(crate) struct Wiring {
     pub links: Links,
     pub rest: Rest,
     pub holds_forwards: AtomicBool,
+    pub keys_without_controls: crate::rights::RefusedKeys,
     pub loads: kestrel_net::priority::Loads,
 }
 
@@ -116,6 +117,10 @@ impl World for &Wiring {
     fn set_members(&mut self, members: &kestrel_log::Membership) {
         self.peers.set_members(members);
         self.links.set_members(members);
+    }
+
+    fn refuse_controls_of(&mut self, keys: Vec<kestrel_types::PublicKey>) {
+        *self.keys_without_controls.lock() = keys;
     }
 
     fn set_venue_time(&mut self, time: Millis) {

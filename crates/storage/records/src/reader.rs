@@ -25,6 +25,9 @@ const FOLDER_THREADS: usize = 8;
 const BUCKET_THREADS: usize = 32;
 const SHORT: &str = "the store lacks some of the blocks";
 
+/// A record, and the key whose request caused it.
+type Keyed = (Recorded, Option<KeyId>);
+
 /// One query's search.
 struct Search<'a> {
     records: &'a Records,
@@ -38,7 +41,7 @@ struct Search<'a> {
 
 /// Records, up to a page of them.
 struct Found {
-    records: Vec<Recorded>,
+    records: Vec<Keyed>,
     limit: usize,
     bytes: usize,
 }
@@ -52,10 +55,10 @@ impl Found {
         self.records.len() >= self.limit || self.bytes >= PAGE_BYTES_MAX
     }
 
-    fn extend(&mut self, records: impl IntoIterator<Item = Recorded>) {
+    fn extend(&mut self, records: impl IntoIterator<Item = Keyed>) {
         for record in records {
             if !self.is_full() {
-                self.bytes += codec::encode(&record).len();
+                self.bytes += codec::encode(&record.0).len();
                 self.records.push(record);
             }
         }
@@ -71,6 +74,16 @@ impl Records {
         head: BlockId,
         archive: &ArchiveReader,
     ) -> Result<RecordsPage> {
+        Ok(self.keyed_page(query, head, archive)?.0)
+    }
+
+    /// The same for [`Query::KeyedRecords`].
+    pub fn keyed_page(
+        &self,
+        query: &RecordsQuery,
+        head: BlockId,
+        archive: &ArchiveReader,
+    ) -> Result<(RecordsPage, Vec<Option<KeyId>>)> {
         // In this order, since the archive drops a block only after the catalog has it.
         let archived = archive.held().get(&head).cloned().context("the archive lacks the block")?;
         let catalog = self.catalog.read().clone().context("the store has yet to be listed")?;
@@ -119,8 +132,9 @@ impl Records {
             search.archive(archive, unstored)?;
         }
         ensure!(!is_short || search.is_full(), SHORT);
-        let next = search.found.records.last().filter(|_| search.is_full()).map(|it| it.place);
-        Ok(RecordsPage { records: search.found.records, next, whole_since })
+        let next = search.found.records.last().filter(|_| search.is_full()).map(|it| it.0.place);
+        let (records, keys) = search.found.records.into_iter().unzip();
+        Ok((RecordsPage { records, next, whole_since }, keys))
     }
 
     /// The time after the last blocks that have no records anywhere, of those that begin by `last`.
@@ -211,14 +225,15 @@ impl Search<'_> {
         archive: &ArchiveReader,
         account: AccountId,
         blocks: Range<BlockId>,
-    ) -> Result<Vec<Recorded>> {
+    ) -> Result<Vec<Keyed>> {
         let (limit, mut found) = (self.found.limit, Vec::new());
-        let keep_first = |found: &mut Vec<Recorded>| {
-            found.sort_unstable_by_key(|record| record.place);
+        let keep_first = |found: &mut Vec<Keyed>| {
+            found.sort_unstable_by_key(|record| record.0.place);
             *found = self.in_order(std::mem::take(found));
             found.truncate(limit);
         };
         archive.each_update(account, blocks, |head, update| {
+            let key = update.head.answer.map(|it| it.id.key);
             each_record(head, update, |subject, record| {
                 let kind =
                     RecordKind::of(&record.event).filter(|it| self.query.kinds.contains(*it));
@@ -226,7 +241,7 @@ impl Search<'_> {
                     && kind.is_some()
                     && self.wants(record.place, record.time)
                 {
-                    found.push(record);
+                    found.push((record, key));
                 }
             });
             if found.len() > 4 * limit {
@@ -316,7 +331,7 @@ impl Search<'_> {
     }
 
     /// A page's worth of a file's records, in the page's order. It decodes no group beyond those.
-    fn records_in(&self, part: Part) -> Result<Vec<Recorded>> {
+    fn records_in(&self, part: Part) -> Result<Vec<Keyed>> {
         let (column, id) = schema::key(self.query.subject);
         let is_market = matches!(self.query.subject, Subject::Market(_));
         let [first, last] =
@@ -336,7 +351,7 @@ impl Search<'_> {
                         && self.wants(cells.place()?, cells.time()?)
                         && self.records.lineage.keeps(part.history, cells.block()?)
                     {
-                        found.extend([cells.record()?]);
+                        found.extend([(cells.record()?, cells.request()?.map(|it| it.key))]);
                         if found.is_full() {
                             return Ok(found.records);
                         }

@@ -86,6 +86,7 @@ impl Model {
         let is_shared = match right {
             Right::View { account, viewer } => was_there(account) && was_there(viewer),
             Right::Run(who) | Right::OwnLimits(who) | Right::Permitted(who, _) => was_there(who),
+            Right::Holds(..) => true,
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         };
         let was_read = changed.0 == known.0 && changed.1 <= known.1;

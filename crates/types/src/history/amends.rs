@@ -24,11 +24,16 @@ pub enum Right {
     OwnLimits(AccountId),
     /// What an account's owner allows.
     Permitted(AccountId, Permission),
+    /// An operator's key's, to a role.
+    Holds(PublicKey, OperatorRole),
 }
 
 impl Right {
     /// Whether these rules have it.
     pub fn exists_under(self, rules: Rules) -> bool {
+        if let Self::Holds(..) = self {
+            return rules.has_operator_roles();
+        }
         rules.has_permissions() || !matches!(self, Self::Permitted(..))
     }
 }
@@ -154,6 +159,7 @@ impl Amends {
             // With a deposit it has a record of its own.
             Admin::OpenAccount { deposit: Atoms::ZERO, .. } => self.unnumbered += 1,
             Admin::SetStatus { market, status } => self.note_status(market, at, status),
+            Admin::SetOperator { key, ref roles } => self.note_roles(key, at, roles),
             Admin::SettleMarket { market, .. } => {
                 self.note_status(market, at, MarketStatus::Settled);
             }
@@ -164,6 +170,13 @@ impl Amends {
                 self.note_right(Right::OwnLimits(account), at, limits != AccountLimits::default());
             }
             _ => {}
+        }
+    }
+
+    /// Notes what an operator's key held from then on.
+    pub fn note_roles(&mut self, key: PublicKey, at: Moment, roles: &OperatorRoles) {
+        for role in OperatorRole::ALL {
+            self.note_right(Right::Holds(key, role), at, roles.contains(&role));
         }
     }
 

@@ -121,6 +121,7 @@ impl Admin {
             Self::SetLimits(_) => Some((None, 0)),
             Self::SetGuards(_) => Some((None, 1)),
             Self::SetFeeTiers(_) => Some((None, 2)),
+            Self::SetSafeguards(_) => Some((None, 3)),
             Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
             Self::SetTerms { market, .. } => Some((Some(market), 0)),
             Self::SetPositionCap { market, .. } => Some((Some(market), 1)),

@@ -79,6 +79,10 @@ impl Event {
                 Some(nearest) => StandIn::Other(Self::Receipt(Box::new(nearest))),
                 None => StandIn::Itself,
             },
+            Self::Proposed(_) => {
+                StandIn::Other(Self::Rejected { client_id: None, reason: Reject::NotPermitted })
+            }
+            Self::Approved(_) => StandIn::None,
             Self::Administered(ref admin) => {
                 let is_known = Rules::needed_for(&[Op::Admin(admin.clone())]) <= Rules(4);
                 if is_known { StandIn::Itself } else { StandIn::None }
@@ -106,6 +110,7 @@ impl Reject {
             | UnknownCall | LiquidationsPending | Frozen | MemoryFull => self,
             TooManySmallWithdrawals => self,
             VenueInDebt => MarginShort,
+            NeedsSecondKey | UnknownProposal => NotPermitted,
             TooManyMatches => CannotFill,
             WithdrawalsHeld => NotPermitted,
             OwesWithdrawal => MarginShort,

@@ -35,6 +35,10 @@ impl Frozen {
             }
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::SetPositionCap { .. }
+            | Admin::SetOperator { .. }
+            | Admin::SetSafeguards(_)
+            | Admin::Approve(_)
+            | Admin::Retract(_)
             | Admin::SetFeeTiers(_)
             | Admin::SetFeeTier { .. }
             | Admin::HoldTakers { .. }

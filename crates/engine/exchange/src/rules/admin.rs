@@ -38,6 +38,10 @@ impl Engine {
             Admin::WithdrawFees(amount) => return self.withdraw_fees(amount, Atoms::ZERO, out),
             Admin::PauseProgram { .. } => return Err(Reject::UnknownProgram),
             Admin::GrantOwner { .. }
+            | Admin::SetOperator { .. }
+            | Admin::SetSafeguards(_)
+            | Admin::Approve(_)
+            | Admin::Retract(_)
             | Admin::GrantReader { .. }
             | Admin::HoldWithdrawals { .. } => {
                 return Err(Reject::NotPermitted);

@@ -78,6 +78,7 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
     let tiers = items.iter().filter(|it| it.new_tier.is_some()).count();
     let new = Vec::from_iter(items.iter().filter(|it| !it.repeat));
     let (count, deposits) = (new.len(), Atoms(new.iter().map(|it| it.deposit().0).sum()));
+    check_safeguards(client, new.iter().map(|it| it.deposit())).await?;
     if !args.dry_run {
         let sent = unless_interrupted(add(client, &mut items)).await?;
         sent.ok_or_else(|| InDoubt::harmless("interrupted"))??;
@@ -101,6 +102,26 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
             items.len() - count
         )
     })
+}
+
+/// A file is no place for deposits that each wait for approval.
+async fn check_safeguards(client: &Client, deposits: impl Iterator<Item = Atoms>) -> Result<()> {
+    if !client.rules().await?.has_operator_roles() {
+        return Ok(());
+    }
+    let OperatorsInfo { keys, safeguards, .. } = client.operators().await?;
+    let own = keys.iter().find(|it| Some(it.id) == client.key().map(|key| key.id));
+    let mut moved = own.map(|it| it.moved_today).unwrap_or_default();
+    for amount in deposits {
+        ensure!(
+            safeguards.is_none_or(|it| it.allow(amount, moved)),
+            "the safeguards ask for {}, so nothing was changed. Leave such deposits out of the file, and \
+             send them with `kestrel admin deposit`",
+            crate::actions::safeguards_text(safeguards)
+        );
+        moved += amount;
+    }
+    Ok(())
 }
 
 fn all_good(rows: Vec<Numbered<Item>>) -> Result<Vec<Item>> {

@@ -16,6 +16,8 @@ use kestrel_types::{client_wire::Goodbye, *};
 use std::time::Duration;
 
 const POLL: Duration = Duration::from_millis(500);
+/// The venue's records that are shown with the key that acted.
+const BY_A_KEY: [RecordKind; 3] = [RecordKind::Action, RecordKind::Key, RecordKind::Reference];
 
 #[derive(clap::Subcommand)]
 pub enum RecordsCommand {
@@ -87,7 +89,7 @@ fn parse_day(text: &str) -> Result<Millis> {
     Ok(Millis(start.try_into().context("no record is that old")?))
 }
 
-fn time_text(time: Millis) -> String {
+pub fn time_text(time: Millis) -> String {
     let form =
         format_description!("[year]-[month]-[day]T[hour]:[minute]:[second].[subsecond digits:3]Z");
     let known = UtcDateTime::from_unix_timestamp_nanos(i128::from(time.0) * 1_000_000).ok();
@@ -97,6 +99,22 @@ fn time_text(time: Millis) -> String {
 async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, ClientError> {
     match client.query(Query::Records(query.clone().into())).await?.1 {
         Reply::Records(page) => Ok(page),
+        _ => Err(ClientError::Unexpected),
+    }
+}
+
+/// The same with the key that caused each record, if the page may have operators' actions and the venue can tell.
+async fn keyed_page(
+    client: &Client,
+    query: &RecordsQuery,
+) -> Result<(RecordsPage, Vec<Option<KeyId>>), ClientError> {
+    let has_actions = query.subject == Subject::Account(AccountId::VENUE)
+        && BY_A_KEY.iter().any(|it| query.kinds.contains(*it));
+    if !has_actions || !client.rules().await?.has_operator_roles() {
+        return Ok((page(client, query).await?, Vec::new()));
+    }
+    match client.query(Query::KeyedRecords(query.clone().into())).await?.1 {
+        Reply::KeyedRecords(page, keys) => Ok((page, keys)),
         _ => Err(ClientError::Unexpected),
     }
 }
@@ -267,6 +285,8 @@ async fn print(
         cursor: String,
         time: Millis,
         event: &'a Event,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        key: Option<KeyId>,
     }
     let mut query = RecordsQuery::new(Subject::Account(account), kinds);
     query.past = range.after.map(|Cursor(place)| place);
@@ -276,10 +296,10 @@ async fn print(
     let (markets, mut told_since) = (Markets::load(client).await?, None);
     loop {
         let read = async |client: &Client| {
-            let page = page(client, &query).await?;
-            Ok((custody::first_unknown(client, &page.records).await?, page))
+            let (page, keys) = keyed_page(client, &query).await?;
+            Ok((custody::first_unknown(client, &page.records).await?, page, keys))
         };
-        let (unknown, page) = patiently(client, range.follow, read).await?;
+        let (unknown, page, keys) = patiently(client, range.follow, read).await?;
         // Afterwards, since the restore may come just before the page.
         check_cursor(client, &query, range.follow).await?;
         if let Some(place) = unknown {
@@ -289,14 +309,15 @@ async fn print(
         if let Some(since) = page.whole_since.filter(|it| told_since.replace(*it) != Some(*it)) {
             remark!("Some blocks before {} were never recorded.", time_text(since));
         }
-        for Recorded { place, time, event } in &page.records {
-            let cursor = Cursor(*place);
-            range
-                .common
-                .output
-                .print(&Json { cursor: cursor.to_string(), time: *time, event }, || {
-                    format!("{cursor}  {}  {}", time_text(*time), describe(event, &markets))
-                })?;
+        for (at, Recorded { place, time, event }) in page.records.iter().enumerate() {
+            let is_by_a_key = RecordKind::of(event).is_some_and(|it| BY_A_KEY.contains(&it));
+            let (cursor, key) =
+                (Cursor(*place), keys.get(at).and_then(|it| it.filter(|_| is_by_a_key)));
+            let json = Json { cursor: cursor.to_string(), time: *time, event, key };
+            range.common.output.print(&json, || {
+                let by = key.map(|key| format!(" (by key {key})")).unwrap_or_default();
+                format!("{cursor}  {}  {}{by}", time_text(*time), describe(event, &markets))
+            })?;
             query.past = Some(*place);
         }
         match page.next {

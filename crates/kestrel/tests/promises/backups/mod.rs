@@ -6,6 +6,7 @@ mod feeder;
 mod money;
 mod numbers;
 mod observers;
+mod operators;
 mod passing;
 mod records;
 mod replicas;

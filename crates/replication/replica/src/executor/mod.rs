@@ -249,6 +249,7 @@ impl Executor {
         world.send(ToKeeper::Boundary(Box::new(job), Box::new(position.clone())));
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
+        world.refuse_controls_of(machine.keys_without_controls());
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
         self.addendum.take_if(|_| lacks_addendum == Some(false));

@@ -17,7 +17,7 @@ const MOVE_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ToRecordsReader {
     /// The archive has the block.
-    Query(Caller, BlockHead, Box<RecordsQuery>),
+    Query(Caller, BlockHead, Box<RecordsQuery>, crate::librarian::RecordsReply),
     Part {
         from: NodeId,
         ticket: Ticket,
@@ -60,12 +60,13 @@ impl Logic for RecordsReader {
 
     fn handle(&mut self, mail: ToRecordsReader, world: &mut dyn World) -> Result<()> {
         match mail {
-            ToRecordsReader::Query(caller, head, query) => {
-                let page = self.records.page(&query, head.id, &self.archive).map_err(|error| {
-                    tracing::debug!(error = format!("{error:#}"), "cannot read the records");
-                    QueryError::Unavailable
-                });
-                caller.reply(world, page.map(|page| (head, Reply::Records(page))));
+            ToRecordsReader::Query(caller, head, query, reply) => {
+                let page =
+                    self.records.keyed_page(&query, head.id, &self.archive).map_err(|error| {
+                        tracing::debug!(error = format!("{error:#}"), "cannot read the records");
+                        QueryError::Unavailable
+                    });
+                caller.reply(world, page.map(|(page, keys)| (head, reply(page, keys))));
                 world.send(ToLibrarian::Idle(self.number));
             }
             ToRecordsReader::Part { from, ticket, block, bytes } => {

@@ -79,7 +79,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Liquidatable(_) => None,
         Query::ShownAccount { viewer, .. } => viewer,
         Query::Withheld(account) | Query::Fees(account) => account,
-        Query::Directory { .. } => Some(AccountId::VENUE),
+        Query::Directory { .. } | Query::Operators => Some(AccountId::VENUE),
         Query::Account(account)
         | Query::Viewers(account)
         | Query::Permissions(account)
@@ -98,7 +98,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::DryRun { sender: account, .. }
         | Query::TradersDryRun { sender: account, .. }
         | Query::FirstAnswer(NotRun { account, .. }) => Some(account),
-        Query::Records(ref query) => match query.subject {
+        Query::Records(ref query) | Query::KeyedRecords(ref query) => match query.subject {
             Subject::Account(account) => Some(account),
             Subject::Market(_) => None,
         },

@@ -235,6 +235,7 @@ impl Uplink {
                 | Reply::Activity(_)
                 | Reply::Stories(_)
                 | Reply::Records(_)
+                | Reply::KeyedRecords(..)
                 | Reply::Candles(_)
                 | Reply::Days(_)
         ) {

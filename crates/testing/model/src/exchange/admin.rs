@@ -77,6 +77,10 @@ impl Exchange {
             Admin::HoldWithdrawals { held } => self.withdrawals.hold_for_operator(held),
             Admin::SetFeeTiers(ref tiers) => self.set_tiers(tiers)?,
             Admin::SetFeeTier { account, tier } => self.set_tier(account, tier)?,
+            Admin::SetOperator { .. }
+            | Admin::SetSafeguards(_)
+            | Admin::Approve(_)
+            | Admin::Retract(_) => return Err(Reject::NotPermitted),
             Admin::Amend(_) => unreachable!("it runs as another action"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {

@@ -1,0 +1,114 @@
+//! The one table of what each action asks of an operator's key. It has no wildcard, so a new action
+//! cannot be forgotten. `docs/operators.md` has it in words.
+
+use crate::{OperatorRole::*, *};
+use {Gravity::*, Needs::*};
+
+/// The roles that an action needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Needs {
+    /// Any one of these.
+    OneOf(&'static [OperatorRole]),
+    /// All of them.
+    EveryRole,
+    /// It depends on the proposal that the action names.
+    ThoseOfItsProposal,
+}
+
+impl Needs {
+    /// Whether a key with these roles may send the action.
+    pub fn are_met_by(self, roles: &OperatorRoles) -> bool {
+        match self {
+            OneOf(any) => any.iter().any(|it| roles.contains(it)),
+            EveryRole => OperatorRole::are_all(roles),
+            ThoseOfItsProposal => true,
+        }
+    }
+}
+
+/// What [`Safeguards`] see in an action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gravity {
+    /// Nothing.
+    Routine,
+    /// It moves this much money, in or out.
+    Moves(Atoms),
+    /// It changes who may act.
+    ChangesKeys,
+    /// It replaces them with these.
+    Sets(Option<Safeguards>),
+}
+
+const NO_OPERATORS: (Needs, Gravity) = (OneOf(&[]), Routine);
+
+impl Op {
+    /// What it asks of an operator's key. `role_of` gives the role of a live key of the venue.
+    pub fn authority(&self, role_of: impl FnOnce(KeyId) -> Option<Role>) -> (Needs, Gravity) {
+        let keeper_of = |role| match role {
+            Some(Role::Reader) => OneOf(&[Cluster]),
+            Some(Role::Oracle) => OneOf(&[Risk]),
+            Some(Role::Operator | Role::Owner | Role::Trader) | None => EveryRole,
+        };
+        match self {
+            Self::Admin(admin) => admin.authority(),
+            Self::Move(movement) => movement.funds.authority(),
+            Self::AddKey(grant) => (keeper_of(Some(grant.role)), ChangesKeys),
+            Self::RevokeKey(key) => match role_of(*key) {
+                token @ Some(Role::Reader) => (keeper_of(token), Routine),
+                role => (keeper_of(role), ChangesKeys),
+            },
+            // Traders' operations are many, so their own table says that none of them is an operator's.
+            _ => {
+                debug_assert!(!self.class().senders.include(Some(Role::Operator)));
+                NO_OPERATORS
+            }
+        }
+    }
+}
+
+impl Funds {
+    fn authority(&self) -> (Needs, Gravity) {
+        match *self {
+            Self::OpenAccount { deposit: amount, .. }
+            | Self::Deposit { amount, .. }
+            | Self::FundInsurance(amount)
+            | Self::WithdrawFees(amount) => (OneOf(&[OperatorRole::Custody]), Moves(amount)),
+            Self::Withdraw(_) => NO_OPERATORS,
+        }
+    }
+}
+
+impl Admin {
+    fn authority(&self) -> (Needs, Gravity) {
+        use OperatorRole::Custody;
+        match *self {
+            Self::OpenAccount { deposit: amount, .. }
+            | Self::Deposit { amount, .. }
+            | Self::FundInsurance(amount)
+            | Self::WithdrawFees(amount) => (OneOf(&[Custody]), Moves(amount)),
+            // An owner can withdraw all that the account has.
+            Self::GrantOwner { .. } => (OneOf(&[Custody]), ChangesKeys),
+            Self::GrantReader { .. } => (OneOf(&[Custody]), Routine),
+            Self::ListMarket { .. }
+            | Self::SettleMarket { .. }
+            | Self::SetTerms { .. }
+            | Self::Amend(Amendment::Terms { .. })
+            | Self::HoldTakers { .. }
+            | Self::SetFeeTiers(_)
+            | Self::SetFeeTier { .. } => (OneOf(&[Markets]), Routine),
+            Self::SetLimits(_)
+            | Self::SetGuards(_)
+            | Self::SetAccountLimits { .. }
+            | Self::Amend(Amendment::Limits(_) | Amendment::Guards(_))
+            | Self::Amend(Amendment::AccountLimits { .. })
+            | Self::SetPositionCap { .. }
+            | Self::PauseProgram { .. }
+            | Self::HoldWithdrawals { held: false } => (OneOf(&[Risk]), Routine),
+            Self::SetStatus { .. } => (OneOf(&[Markets, Risk]), Routine),
+            Self::HoldWithdrawals { held: true } => (OneOf(&[Custody, Risk]), Routine),
+            Self::SetOperator { .. } => (EveryRole, ChangesKeys),
+            Self::SetSafeguards(safeguards) => (EveryRole, Sets(safeguards)),
+            Self::Approve(_) | Self::Retract(_) => (ThoseOfItsProposal, Routine),
+        }
+    }
+}
