@@ -30,6 +30,21 @@ reference or else the request's id, and the table of references removes the repe
 The hold is one flag for the venue. Consent to the unknown is asked at its release and not by `restore`, for two reasons. Only the sum of the founders' knowledge
 says whether anything is unknown, and trading need not wait for custody's books. Older rules cannot hold, so there `restore` itself asks.
 
+## Money that comes to light later
+
+At first only founders could take a withdrawal again, and [what others knew was lost](bugs/late-withdrawal-came-back.md). Now any replica offers the leader those that its state lacks.
+With a reference that is simple, since the table of references removes repeats. The hard part is one without: its request may have run in this history too, among a
+restore's last entries or because this backup is later than another restore's.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the sessions, as founders do | A restore shuts out every earlier session, so afterwards all requests look spent |
+| A row for every withdrawal | Dust could grow the state without bound, and earlier rules left no rows |
+| Rows for a restore's last entries only | Misses a request that this history kept, and another restore ran or took again |
+| **Look in the history's own records** | Needs no state, and holds under any rules. It waits for the file with the restore's last entries, and takes those to span under 100 blocks, as the records already do |
+
+Folders are moved and deleted, so their withdrawals are noted in the store of records. A note has the block of each, and no verdict, since the next restore may keep other blocks.
+
 ## Numbers
 
 | Option | Why not, or why |

@@ -20,14 +20,21 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    /// That of the state which was restored.
+    pub fn generation(self) -> Generation {
+        AccountId(self.accounts).generation()
+    }
+
     /// Whether it did not read that far in that history, and both histories have what the right is about.
-    pub fn has_missed(self, right: Right, at: Moment) -> bool {
+    /// If it `is_fresh`, in a new generation, then the accounts that it set aside are of both too.
+    pub fn has_missed(self, right: Right, at: Moment, is_fresh: bool) -> bool {
         (at.0 != self.to.0 || at > self.to)
             && match right {
                 Right::View { account, viewer } => account.max(viewer).0 < self.accounts,
                 Right::Permitted(account, Permission::TraderCalls(program)) => {
                     account.max(program).0 < self.accounts
                 }
+                Right::Permitted(_, Permission::UnboundActions) if is_fresh => true,
                 Right::Permitted(account, Permission::UnboundActions)
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,

@@ -125,8 +125,22 @@ impl Forks {
 
     /// Whether a change of a right in an abandoned block has yet to count.
     pub fn is_news(&self, &(right, at, _): &(Right, Moment, bool)) -> bool {
-        let successor = self.forks.keys().find(|history| **history > at.0);
-        successor.is_some_and(|it| self.rights.is_news(right, at, *it))
+        let is_fresh = self.generation_after(at.0) > Generation::FIRST;
+        self.successor(at.0).is_some_and(|it| self.rights.is_news(right, at, it, is_fresh))
+    }
+
+    /// The history whose restore abandoned the rest of this one.
+    fn successor(&self, history: HistoryId) -> Option<HistoryId> {
+        self.forks.keys().copied().find(|it| *it > history)
+    }
+
+    /// The generation of that successor. It is the first unless its restore was under rules 5.
+    pub fn generation_after(&self, abandoned: HistoryId) -> Generation {
+        let begun = self.successor(abandoned).and_then(|successor| {
+            let next = self.rights.restores_from(successor).find(|it| *it.0 > successor);
+            next.map(|it| it.1.generation()).or(self.generation.map(|it| it.0))
+        });
+        begun.unwrap_or(Generation::FIRST)
     }
 
     /// A stream's spans, oldest first. `counter` is where its numbering stands.

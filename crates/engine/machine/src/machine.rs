@@ -164,6 +164,7 @@ impl Machine {
             Entry::Amend(amends) => self.amend(amends),
             Entry::Restore(restore) => self.restore(restore),
             Entry::Addendum(amends) => self.amend_late(amends),
+            Entry::Retake(paid) => self.retake(paid),
             Entry::Lineup(lineup) => self.lineup = Some(lineup.clone()),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {

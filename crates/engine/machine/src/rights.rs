@@ -82,10 +82,15 @@ pub(crate) struct Rights {
 }
 
 impl Rights {
-    /// Whether a change is news, given the history whose restore abandoned it.
-    pub fn is_news(&self, right: Right, at: Moment, successor: HistoryId) -> bool {
-        self.restores.get(&successor).is_some_and(|it| it.has_missed(right, at))
+    /// Whether a change is news, given the history whose restore abandoned it, and whether that began a generation.
+    pub fn is_news(&self, right: Right, at: Moment, successor: HistoryId, is_fresh: bool) -> bool {
+        self.restores.get(&successor).is_some_and(|it| it.has_missed(right, at, is_fresh))
             && self.changes.get(&right.into()).is_none_or(|it| it.0 < at)
+    }
+
+    /// What the restore that began a history knew, and each later one.
+    pub fn restores_from(&self, history: HistoryId) -> impl Iterator<Item = (&HistoryId, &Known)> {
+        self.restores.range(history..)
     }
 
     pub fn note_restore(&mut self, history: HistoryId, known: Known) {

@@ -187,6 +187,11 @@ impl Roster {
             let was_told = |right| known.rights.iter().any(|it| it.0 == right);
             amends.rights.retain(|it| !matches!(it, (Right::Holds(..), _, true)) || was_told(it.0));
         }
+        // An account that is set aside has what every new one has.
+        let opened = later.accounts.iter().filter(|it| !self.accounts.has(*it));
+        let at_first = opened.map(|it| Right::Permitted(it, Permission::UnboundActions));
+        let denied = at_first.filter(|it| !later.rights.contains(it));
+        amends.rights.extend(denied.map(|it| (it, at, false)));
         // Records end earlier, and may have a halt without its end.
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);

@@ -452,6 +452,13 @@ impl Consensus {
         true
     }
 
+    /// The same for an [`kestrel_types::Entry::Retake`]. False also under rules that have none.
+    pub fn add_retake(&mut self, paid: Vec<kestrel_types::PaidOut>) -> bool {
+        let leading = self.leading.as_mut();
+        let leading = leading.filter(|it| it.sequencer.cursor().rules.holds_withdrawals());
+        leading.map(|it| it.addenda.push(kestrel_types::Entry::Retake(paid))).is_some()
+    }
+
     /// On the leader, the rules at the end of its log. No forward will run under older ones.
     pub fn rules_for_forwards(&self) -> Option<Rules> {
         Some(self.leading.as_ref()?.sequencer.cursor().rules)

@@ -34,7 +34,9 @@ fn after_tenth_close(cluster: &Cluster) -> Vec<String> {
         Entry::Overran { overrun, .. } => format!("overran {}", overrun.gas),
         Entry::Lineup(_) => "lineup".to_owned(),
         Entry::Fork(history) | Entry::Branch(history) => history.to_string(),
-        Entry::Amend(_) | Entry::Restore(_) | Entry::Addendum(_) => "amend".to_owned(),
+        Entry::Amend(_) | Entry::Restore(_) | Entry::Addendum(_) | Entry::Retake(_) => {
+            "amend".to_owned()
+        }
         Entry::Activate(rules) => format!("rules {rules}"),
     });
     names.skip_while(|name| name != "close 10").skip(1).collect()

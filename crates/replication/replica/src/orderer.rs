@@ -81,6 +81,9 @@ pub(crate) enum ToOrderer {
     Leave,
     OwnAddendum(Box<Amends>),
     PeersAddendum(Box<Amends>),
+    /// Paid withdrawals of abandoned blocks, which this replica's state or a peer's lacks.
+    OwnPaidOut(Vec<PaidOut>),
+    PeersPaidOut(Vec<PaidOut>),
 }
 
 /// What an operator's command waits for.
@@ -396,6 +399,8 @@ impl Logic for Orderer {
             }
             ToOrderer::OwnAddendum(amends) => self.take_own_addendum(amends, world),
             ToOrderer::PeersAddendum(amends) => self.log_addendum(amends, world),
+            ToOrderer::OwnPaidOut(paid) => self.offer_paid_out(paid, world),
+            ToOrderer::PeersPaidOut(paid) => self.log_paid_out(paid),
             ToOrderer::Leave => {
                 self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));
             }

@@ -5,7 +5,7 @@ use crate::{
     head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*, planner::*,
     publisher::*, recorder::*,
 };
-use kestrel_types::{NodeId, node_wire::*};
+use kestrel_types::{HistoryId, NodeId, PaidOut, node_wire::*};
 use std::time::Duration;
 
 /// Names a link from a gateway or tool. A driver never uses one twice.
@@ -243,6 +243,7 @@ impl Input {
             Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
             Body::Mandate(mandate) => ToOrderer::Mandate(from, mandate).into(),
             Body::Addendum(amends) => ToOrderer::PeersAddendum(amends).into(),
+            Body::PaidOut(paid) => ToOrderer::PeersPaidOut(paid).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
@@ -263,6 +264,11 @@ impl Input {
     /// What the replica's records tell of the blocks that its history abandoned.
     pub fn addendum(amends: Box<kestrel_types::Amends>) -> Self {
         ToOrderer::OwnAddendum(amends).into()
+    }
+
+    /// The replica's history, and the withdrawals of those blocks, each with the history that told of it.
+    pub fn paid_out(history: HistoryId, paid: Vec<(HistoryId, PaidOut)>) -> Self {
+        ToExecutor::PaidOut(history, paid).into()
     }
 
     /// A replica's link to this one has ended, after its last message.

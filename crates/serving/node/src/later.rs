@@ -2,10 +2,10 @@
 
 use crate::folder;
 use crate::{replica::load_threads, wiring::now};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Store, is_live, moved_to};
+use kestrel_records::{Abandoned, Flows, Store, is_live, moved_to};
 use kestrel_replica::Verified;
 use kestrel_restore::Outline;
 use kestrel_types::*;
@@ -53,6 +53,33 @@ pub(crate) fn read(
     failures
 }
 
+/// Replays a folder, and gives `each` all its blocks, as far as they can be read.
+fn replay(path: &Path, cluster: &str, mut each: impl FnMut(HistoryId, &Chunk)) -> Result<Verified> {
+    ensure!(folder::finished(path)?.0.cluster == cluster, "it is of another cluster");
+    let disk = Arc::new(RealDisk::read_only(path));
+    kestrel_replica::check_rules_unchanged(disk.clone())?;
+    Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
+}
+
+/// Notes an abandoned folder's withdrawals in the replica's store, where they outlast the folder.
+pub(crate) fn keep_withdrawals(path: &Path, cluster: &str, store: &Store) -> Result<()> {
+    let mut flows = Flows::default();
+    let read = replay(path, cluster, |history, chunk| flows.note_chunk(history, chunk));
+    (flows.withdrawals().keep(store).and(read.map(drop)))
+        .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
+}
+
+/// The same for a replica's own folder, if that has been given up. The replica stops either way.
+pub(crate) fn keep_withdrawals_if_abandoned(data: &Path, cluster: &str, store: &Store) {
+    if matches!(folder::identity(data), Ok((_, Some(folder::Kind::Abandoned { .. }))))
+        && let Err(error) = keep_withdrawals(data, cluster, store)
+    {
+        tracing::error!(
+            "{error:#}; keep the folder, and name it with --abandoned at a later start"
+        );
+    }
+}
+
 /// A folder that has been filled from a backup.
 pub(crate) struct Restored<'a> {
     pub state: &'a Verified,
@@ -73,17 +100,23 @@ impl Restored<'_> {
     }
 
     /// Adds what a folder tells, after the records have been read. Gives where it ends, if it comes from this one.
-    pub fn read_folder(&self, path: &Path, found: &mut Abandoned) -> Result<Option<Moment>> {
-        ensure!(folder::finished(path)?.0.cluster == self.cluster, "it is of another cluster");
+    /// `flows` gets all its money, also that of blocks which this restore does not abandon.
+    pub fn read_folder(
+        &self,
+        path: &Path,
+        found: &mut Abandoned,
+        flows: &mut Flows,
+    ) -> Result<Option<Moment>> {
         let disk = Arc::new(RealDisk::read_only(path));
-        kestrel_replica::check_rules_unchanged(disk.clone())?;
-        let mut note = |history, chunk: &Chunk| found.read_chunk(history, chunk);
-        let later = kestrel_replica::verify_reading(disk.clone(), load_threads(), &mut note)?;
+        let later = replay(path, self.cluster, |history, chunk| {
+            found.read_chunk(history, chunk);
+            flows.note_chunk(history, chunk);
+        })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
 
         let (own, history, findings) =
             (&self.state.roster, later.lineage.history(), &mut found.findings);
-        let end = (history, BlockId { number: later.committed_block, lane: Lane::Fast });
+        let end = (history, BlockId { number: later.committed_block.number, lane: Lane::Fast });
         findings.merge(own.learn_numbers_from(&later.roster, now().wall));
         let forks = later.lineage.0.iter().map(|it| it.history);
         forks
@@ -98,7 +131,7 @@ impl Restored<'_> {
             remark!(
                 "the abandoned folder, at block {} of {history}, does not come from this backup, so it \
                  tells only of keys, numbers and money",
-                later.committed_block
+                later.committed_block.number
             );
             return Ok(None);
         }

@@ -146,14 +146,16 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
 }
 
 pub(crate) fn report(done: &str, (copied, verified): &(Copied, Verified)) -> Result<()> {
-    let Verified { last: (boundary, hash), end, commit, lineage, .. } = verified;
+    let Verified { last: (boundary, hash), end, commit, committed_block, lineage, .. } = verified;
+    // Whatever came later runs again in a restore, and may not be what clients were told.
+    let sure = committed_block.number;
+    let calls = if committed_block.next().number == sure { " but for its calls" } else { "" };
     let shown = announce(format!("{done} boundary {boundary} {:032x}", hash.0));
     remark!("the backup covers {}", covered(copied));
     remark!(
-        "{done} {} up to block {} (term {}, entry {}, of which the last {} may not have been \
+        "{done} {} up to block {sure}{calls} (term {}, entry {}, of which the last {} may not have been \
          committed), with the archive from block {}",
         lineage.history(),
-        end.cursor.block,
         end.term,
         end.index,
         end.index - commit,

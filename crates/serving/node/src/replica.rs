@@ -3,6 +3,7 @@
 use crate::{
     folder,
     history::{self, History, Settler},
+    later,
     links::{Compression, Links},
     listener::listen,
     patient_disk::PatientDisk,
@@ -19,7 +20,7 @@ use kestrel_log::{Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
 use kestrel_replica::{Config, Error, Input, Kind, RecordsConfig, Stage, Workers};
-use kestrel_restore::{Claim, Flags};
+use kestrel_restore::{Claim, Flags, Standing};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -55,6 +56,10 @@ pub struct ReplicaArgs {
     /// then start empty. Give every other voter the same ids
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     without: Vec<NodeId>,
+    /// A data folder of a history that a restore has abandoned. Withdrawals that it has paid are taken
+    /// again, unless they have been. Needed at one start only, and may be repeated
+    #[arg(long, value_name = "FOLDER")]
+    abandoned: Vec<PathBuf>,
     /// How much of the fill and receipt archive to keep, in MiB [default: half the room on the
     /// folder's volume, from 1 to 64 GiB]
     #[arg(long, overrides_with = "archive_mib")]
@@ -130,6 +135,32 @@ impl ReplicaArgs {
         Ok([Workers::pool(threads, || Priority::Work.take())?, hashers])
     }
 
+    fn cannot_use_folder(&self) -> String {
+        format!("cannot use the data folder {}", self.data.display())
+    }
+
+    /// Locks the data folder and opens the store of records, which first learns what abandoned folders have paid.
+    fn take_folder(
+        &self,
+        cluster: &ClusterConfig,
+        owner: &folder::Owner,
+    ) -> Result<(std::fs::File, Option<Standing>, RecordsConfig)> {
+        let in_folder = || self.cannot_use_folder();
+        RealDisk::new(&self.data).with_context(in_folder)?;
+        let mut records = self.records.config(&self.data, owner)?;
+        later::keep_withdrawals_if_abandoned(&self.data, &owner.cluster, &records.store);
+        history::observer::clear_if_abandoned(&self.data, owner).with_context(in_folder)?;
+        let (lock, standing) = folder::claim(&self.data, owner).with_context(in_folder)?;
+        records.store.hosts = cluster.replicas.iter().map(|it| it.address.to_string()).collect();
+        self.make_room(cluster, &records).with_context(in_folder)?;
+        self.records.note(&self.data).with_context(in_folder)?;
+        crate::onlooker::note(&self.data, &self.cluster).with_context(in_folder)?;
+        for folder in &self.abandoned {
+            later::keep_withdrawals(folder, &owner.cluster, &records.store)?;
+        }
+        Ok((lock, standing, records))
+    }
+
     fn make_room(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         Ok(kestrel_replica::make_room(&disk, &self.config(cluster, records))?)
@@ -200,15 +231,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let cluster = ClusterConfig::load(&args.cluster)?;
     let address = &cluster.replica(args.id)?.address;
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
-    let in_folder = || format!("cannot use the data folder {}", args.data.display());
+    let in_folder = || args.cannot_use_folder();
     let owner = folder::Owner::new(&cluster, args.id);
-    history::observer::clear_if_abandoned(&args.data, &owner).with_context(in_folder)?;
-    let (_lock, standing) = folder::claim(&args.data, &owner).with_context(in_folder)?;
-    let mut records = args.records.config(&args.data, &owner)?;
-    records.store.hosts = cluster.replicas.iter().map(|it| it.address.to_string()).collect();
-    args.make_room(&cluster, &records).with_context(in_folder)?;
-    args.records.note(&args.data).with_context(in_folder)?;
-    crate::onlooker::note(&args.data, &args.cluster).with_context(in_folder)?;
+    let (_lock, standing, mut records) = args.take_folder(&cluster, &owner)?;
 
     let settler = Settler {
         data: &args.data,
@@ -259,11 +284,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
-    let (orderer, file) = (wiring.clone(), cluster.clone());
+    let (replica, file, store) = (wiring.clone(), cluster.clone(), records.store.clone());
     std::thread::Builder::new().name("addendum".into()).spawn(move || {
-        if let Some(amends) = history::addendum(&records.store, records.lineage, &file) {
-            orderer.post(Input::addendum(amends.into()));
-        }
+        history::tell_addenda(&store, &records.lineage, &file, |input| replica.post(input));
     })?;
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
@@ -292,6 +315,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
         runtime.shutdown_timeout(std::time::Duration::from_secs(1));
         history::observer::restart_if_abandoned(&args.data, &owner);
+        later::keep_withdrawals_if_abandoned(&args.data, &owner.cluster, &records.store);
     } else {
         runtime.shutdown_background();
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Location, Store};
+use kestrel_records::{Abandoned, Flows, Location, Store};
 use kestrel_replica::Verified;
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
@@ -53,9 +53,9 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "INDEX", conflicts_with = "boundary")]
     before_entry: Option<u64>,
     /// A data folder that the restore abandons, such as the one that this replica had. Withdrawals that it
-    /// has paid are taken again, and keys that it has revoked stay so
+    /// has paid are taken again, and keys that it has revoked stay so. May be repeated
     #[arg(long, value_name = "FOLDER")]
-    abandoned: Option<PathBuf>,
+    abandoned: Vec<PathBuf>,
     /// Go on although no later folder tells what else was paid or revoked. From rules 5 on withdrawals
     /// are held instead, and their release asks for this
     #[arg(long)]
@@ -154,8 +154,12 @@ impl RestoreArgs {
         Ok(Standing::Waiting(origin, sequel))
     }
 
+    fn own_records(&self) -> Result<Location> {
+        self.records.clone().map_or_else(|| beside(&self.data), Ok)
+    }
+
     fn read_records(&self, restored: &Restored, cluster: &ClusterConfig) -> Result<Abandoned> {
-        let mut places = vec![self.records.clone().map_or_else(|| beside(&self.data), Ok)?];
+        let mut places = vec![self.own_records()?];
         places.extend(self.records_from.clone());
         places.extend(SavedRecords::of(&self.backup)?.into_iter().flat_map(|it| it.elsewhere()));
         let mut failures = Vec::new();
@@ -179,9 +183,10 @@ impl RestoreArgs {
         let Restored { state, .. } = restored;
         let (recorded_to, mut told_to) =
             (found.findings.end, (state.lineage.history(), state.extent().end));
+        let mut flows = Flows::default();
         let cut = self.boundary.map(|_| (&self.backup, false));
         for (folder, is_last) in cut.into_iter().chain(self.abandoned.iter().map(|it| (it, true))) {
-            let read = restored.read_folder(folder, found);
+            let read = restored.read_folder(folder, found, &mut flows);
             match read.with_context(|| format!("cannot read {}", folder.display())) {
                 // Damage after the boundary may be the reason for it.
                 Err(why) if self.partial || !is_last => remark!("{why:#}"),
@@ -199,6 +204,12 @@ impl RestoreArgs {
              newer data folder with --abandoned. If none is left, add --partial, and have the owners \
              check their viewers"
         );
+        // The replica may end up as no founder, and a later restore may lack these folders.
+        let store = Store::new(&self.own_records()?, restored.cluster);
+        match store.and_then(|it| flows.withdrawals().keep(&it)) {
+            Err(why) if self.partial => remark!("cannot note the folders' withdrawals: {why:#}"),
+            kept => kept.context("cannot note the folders' withdrawals")?,
+        }
         Ok(())
     }
 }

@@ -114,7 +114,7 @@ impl Cursor {
             Entry::Genesis(ref genesis) => (self.begun, self.time) = (true, genesis.time),
             Entry::Requests(_) | Entry::Lineup(_) | Entry::Overran { .. } => {}
             Entry::Fork(_) | Entry::Branch(_) | Entry::Amend(_) | Entry::Addendum(_) => {}
-            Entry::Restore(_) => {}
+            Entry::Restore(_) | Entry::Retake(_) => {}
             Entry::Close { block, time } => {
                 (self.block, self.time) = (block, time);
                 self.settling = block.boundary().map(|boundary| (boundary, 0));

@@ -92,7 +92,7 @@ impl Abandoned {
 
     /// All that has been read.
     pub fn into_findings(mut self) -> Findings {
-        self.flows.withdrawals().into_iter().for_each(|it| self.findings.note_paid(it));
+        self.flows.withdrawals().0.into_iter().for_each(|it| self.findings.note_paid(it.paid));
         Findings { told_to: self.told_to(), ..self.findings }
     }
 
@@ -170,10 +170,10 @@ impl Abandoned {
         if let Some(RequestId { key, session, .. }) = cells.request()? {
             self.findings.amends.note_session(account, key, session, self.now);
         }
+        self.flows.note_row(at.0, cells)?;
         use RecordKind::*;
-        if matches!(cells.kind()?, Key | Action | Receipt | Deposit | Withdrawal | Reference) {
-            let Recorded { place, event, .. } = cells.record()?;
-            self.flows.note((at.0, place), (account, cells.request()?), &event);
+        if matches!(cells.kind()?, Key | Action | Receipt) {
+            let Recorded { event, .. } = cells.record()?;
             if !self.is_of_a_placeholder(&event, account, at) {
                 self.findings.note_event((account, at), &event, self.now);
                 self.note_revocation(&event, (at.0, account));

@@ -10,20 +10,30 @@ use std::ops::Range;
 impl Records {
     /// Every row of these blocks, part by part, and within each by subject.
     pub fn rows_in(&self, blocks: Range<BlockId>) -> Result<Vec<Row>> {
-        let (mut rows, mut next) = (Vec::new(), blocks.start);
+        let mut rows = Vec::new();
+        self.each_row_in(blocks, |cells| cells.row().map(|row| rows.push(row)))?;
+        Ok(rows)
+    }
+
+    pub(crate) fn each_row_in(
+        &self,
+        blocks: Range<BlockId>,
+        mut each: impl FnMut(&Cells) -> Result<()>,
+    ) -> Result<()> {
+        let mut next = blocks.start;
         while next < blocks.end {
             let part = self
                 .holder(next)
                 .with_context(|| format!("block {} is not recorded", next.number))?;
             self.each_row(part, |cells| {
                 if blocks.contains(&cells.block()?) {
-                    rows.push(cells.row()?);
+                    each(cells)?;
                 }
                 Ok(())
             })?;
             next = part.kept(&self.lineage).map_or(part.end, |kept| kept.end);
         }
-        Ok(rows)
+        Ok(())
     }
 
     /// Finds a trade by halving the parts that may have its market's fills.

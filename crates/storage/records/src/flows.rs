@@ -3,6 +3,7 @@
 //! Records and data folders may tell of the same block, and a restore runs its backup's last entries
 //! again. So each movement is named, by its reference or else by its request, and counts once.
 
+use crate::{Payout, Payouts, schema::Cells};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +61,18 @@ impl Flows {
         self.moved.entry((at, (account, amount))).or_default().insert((place, request));
     }
 
+    /// Takes a row of the records.
+    pub(crate) fn note_row(&mut self, history: HistoryId, cells: &Cells) -> anyhow::Result<()> {
+        use RecordKind::*;
+        if matches!(cells.kind()?, Action | Deposit | Withdrawal | Reference)
+            && let Subject::Account(account) = cells.subject()?
+        {
+            let Recorded { place, event, .. } = cells.record()?;
+            self.note((history, place), (account, cells.request()?), &event);
+        }
+        Ok(())
+    }
+
     /// Takes a piece of a block.
     pub fn note_chunk(&mut self, history: HistoryId, chunk: &Chunk) {
         for update in chunk.updates.iter_whole().flatten() {
@@ -96,22 +109,24 @@ impl Flows {
     }
 
     /// The withdrawals. One may come several times.
-    pub fn withdrawals(&self) -> Vec<PaidOut> {
+    pub fn withdrawals(&self) -> Payouts {
         let mut sums = BTreeMap::<_, Atoms>::new();
         for (at, (account, amount), request) in self.unnamed().filter(|it| it.1.1 < Atoms::ZERO) {
             request
                 .into_iter()
                 .for_each(|id| *sums.entry((at, account, id)).or_default() += amount);
         }
-        let unnamed =
-            sums.into_iter().map(|((_, who, id), sum)| ((who, sum), Reference::of_request(id)));
-        let named = self
-            .named
-            .iter()
-            .flat_map(|((_, change), all)| all.iter().map(|it| (*change, it.0.clone())));
-        let all = named.chain(unnamed).filter(|it| it.0.1 < Atoms::ZERO);
-        all.map(|((account, amount), reference)| PaidOut { account, reference, amount: -amount })
-            .collect()
+        let unnamed = sums
+            .into_iter()
+            .map(|((at, who, id), sum)| ((at, (who, sum)), Reference::of_request(id), false));
+        let named = self.named.iter().flat_map(|(key, all)| {
+            all.iter().map(|(reference, _)| (*key, reference.clone(), reference.is_reserved()))
+        });
+        let payout = |((at, (account, inflow)), reference, is_retaken): ((_, Change), _, _)| {
+            let paid = PaidOut { account, reference, amount: -inflow };
+            (inflow < Atoms::ZERO).then_some(Payout { is_retaken, at, paid })
+        };
+        Payouts(named.chain(unnamed).filter_map(payout).collect())
     }
 }
 
@@ -157,7 +172,7 @@ mod tests {
                 }
             }
         }
-        flows.withdrawals().into_iter().for_each(|it| findings.note_paid(it));
+        flows.withdrawals().0.into_iter().for_each(|it| findings.note_paid(it.paid));
         let paid =
             Vec::from_iter(findings.paid().map(|it| format!("{} {}", it.reference, it.amount)));
         assert_eq!(paid, ["already-paid:0.1.1 5", "already-paid:0.1.2 7", "earlier 5", "named 5"]);

@@ -11,7 +11,7 @@
 //! - `part` names the files, `store` keeps them, `catalog` knows which there are, and `register` of which run.
 //! - `table` is Parquet, `schema` the records' columns, `columns` shows them to tools, and `batch` makes a file of blocks.
 //! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
-//! - `survey`, `tidy`, `abandoned` and `flows` serve restores, `cold` moves old files away, and `backup` copies them.
+//! - `survey`, `tidy`, `abandoned`, `flows` and `payouts` serve restores, `cold` moves old files away, and `backup` copies them.
 //! - `reader` finds one subject's records, with the help of `index` and `summary`, and `audit` whole blocks.
 //! - `scan` goes through all blocks, in the archive or the store, and `chart` sums their trades up as candles.
 
@@ -32,6 +32,7 @@ mod location;
 #[cfg(test)]
 mod month;
 mod part;
+mod payouts;
 mod peers;
 mod reader;
 mod recorder;
@@ -50,8 +51,10 @@ pub use backup::Extent;
 pub use catalog::Records;
 pub use chart::Chart;
 pub use cold::Cold;
+pub use flows::Flows;
 pub use location::{Location, local_path};
 pub use part::PART_BLOCKS;
+pub use payouts::{Payout, Payouts};
 pub use peers::Holdings;
 pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};

@@ -2,6 +2,7 @@
 
 use crate::venue::*;
 use kestrel_examples::probe;
+use kestrel_machine::PaidState::*;
 use kestrel_types::*;
 
 const HISTORY: HistoryId = HistoryId(1 << 37);
@@ -205,4 +206,69 @@ fn an_account_that_owes_closes_near_the_mark_and_not_at_a_friends_price() {
         let positions = venue.account(ALICE).positions;
         assert_eq!(positions.iter().map(|it| it.lots.0).sum::<i64>(), held);
     }
+}
+
+#[test]
+fn a_withdrawal_that_comes_to_light_later_is_taken_once_and_frees_what_orders_hold() {
+    let mut venue = restored(Venue::new(2), Restore::default());
+    release(&mut venue);
+    for account in [ALICE, BOB] {
+        send(&mut venue, account, limit(1, Side::Buy, MARK, 100));
+    }
+    let all = vec![paid(ALICE, FUNDS, "a"), paid(BOB, Atoms(5), "b"), paid(CAROL, Atoms(1), "c")];
+    let states = |venue: &Venue| {
+        Vec::from_iter(all.iter().map(|it| venue.machine.paid_state(HistoryId::ORIGINAL, it)))
+    };
+    assert_eq!(states(&venue), [Lacking, Lacking, OutOfReach]);
+    for _ in 0..2 {
+        venue.apply(Entry::Retake(all.clone()));
+        venue = reloaded(venue);
+        let left =
+            [ALICE, BOB].map(|it| venue.account(it)).map(|it| (it.collateral, it.open_orders));
+        assert_eq!(left, [(Atoms::ZERO, 0), (FUNDS - Atoms(5), 1)]);
+        assert_eq!(states(&venue), [Taken, Taken, OutOfReach]);
+        assert!(withdrawals(&mut venue).owed.is_empty());
+    }
+}
+
+#[test]
+fn what_a_restore_before_rules_5_left_to_the_operator_is_not_taken_later() {
+    let (mut venue, earlier) = (Venue::under(Rules(4), 2), HistoryId(HISTORY.0 / 2));
+    venue.apply(Entry::Branch(earlier));
+    venue.apply(Entry::Amend(Box::default()));
+    venue.seal_all();
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    let venue = restored(venue, Restore::default());
+    let state = |told_by| venue.machine.paid_state(told_by, &paid(ALICE, Atoms(1), "a"));
+    assert_eq!([HistoryId::ORIGINAL, earlier].map(state), [OutOfReach, Lacking]);
+}
+
+/// Carol opens her account after the backup, and refuses actions that do not name the venue.
+fn a_set_aside_account_denies_what_its_owner_denied(is_late: bool) {
+    let mut later = Venue::new(3);
+    later.send(CAROL, [Op::Permit { permission: Permission::UnboundActions, allowed: false }]);
+    later.close();
+    let at = (HistoryId::ORIGINAL, later.machine.head().id);
+    let (backup, folder) = (Venue::new(2), later.machine.roster());
+    let mut restore = Restore { set_aside: 1, ..Restore::default() };
+    let mut told = Amends::default();
+    match is_late {
+        true => told.note_right(Right::Permitted(CAROL, Permission::UnboundActions), at, false),
+        false => {
+            restore.amends = backup.machine.roster().learn_rights_from((&folder, at), &told).amends;
+        }
+    }
+    let mut venue = restored(backup, restore);
+    venue.apply(Entry::Addendum(told.into()));
+    assert_eq!(venue.ask(Query::Permissions(CAROL)), Reply::Permissions(Permissions(Vec::new())));
+}
+
+#[test]
+fn a_folder_tells_what_an_account_that_the_backup_lacks_has_denied() {
+    a_set_aside_account_denies_what_its_owner_denied(false);
+}
+
+#[test]
+fn a_latecomer_tells_what_an_account_that_the_backup_lacks_has_denied() {
+    a_set_aside_account_denies_what_its_owner_denied(true);
 }

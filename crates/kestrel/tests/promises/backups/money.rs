@@ -32,9 +32,19 @@ impl Site {
     }
 
     fn lose_records(&self) {
-        for id in ALL {
-            _ = std::fs::remove_dir_all(self.venue.cluster.records_dir(NodeId(id)));
+        self.lose_records_of(&ALL);
+    }
+
+    fn lose_records_of(&self, ids: &[u64]) {
+        for id in ids {
+            _ = std::fs::remove_dir_all(self.venue.cluster.records_dir(NodeId(*id)));
         }
+    }
+
+    /// Waits until an account is down to this much, and no less.
+    async fn await_collateral(&self, key: usize, due: Atoms) {
+        let left = async || Some(self.collateral(&self.keys[key]).await).filter(|it| *it <= due);
+        assert_eq!(until("a withdrawal to be taken again", left).await, due);
     }
 }
 
@@ -115,6 +125,73 @@ async fn a_withdrawal_among_the_backups_last_entries_is_not_taken_twice() {
     site.back_up(&old, "backup", &[]).await.unwrap();
     site.restore(&ALL, "backup", &["--abandoned", text(&site.path("old-5"))]).await;
     site.serving(&ALL).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+}
+
+/// The first account's withdrawal is among the backup's last entries, so the new history runs it too.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_latecomers_records_take_again_just_the_withdrawals_that_the_history_lacks() {
+    let mut site = Site::open().await;
+    let before = site.next_boundary(1).await;
+    assert!(site.is_let_in(&site.keys[0], Op::Withdraw(PAID.into())).await);
+    site.next_boundary(1).await;
+    site.shelve(&[1], "old");
+    site.serving(&[5]).await;
+    for op in [Op::Withdraw(PAID.into()), movement(Funds::Withdraw(PAID), "payout-1")] {
+        assert!(site.is_let_in(&site.keys[1], op).await);
+    }
+    site.await_records(5).await;
+    site.shelve(&[2, 3, 4, 5], "old");
+    numbers::forget_commits((&site.path("old-1"), 1), before);
+    site.back_up(&site.path("old-1"), "backup", &[]).await.unwrap();
+    site.lose_records_of(&[1, 2, 3]);
+    site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
+    site.serving(&[1, 2, 3]).await;
+    assert_eq!(site.collateral(&site.keys[1]).await, RICH);
+
+    site.start(&[4, 5]);
+    site.await_collateral(1, RICH - PAID - PAID).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+}
+
+/// Replica 4's folder knows of one withdrawal, and replica 5's of a second too. No records do.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_restore() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    for (key, stopping) in [(0, &[4][..]), (1, &[5, 1, 2, 3])] {
+        assert!(site.is_let_in(&site.keys[key], movement(Funds::Withdraw(PAID), "payout")).await);
+        site.next_boundary(stopping[0]).await;
+        site.shelve(stopping, "old");
+    }
+    site.lose_records();
+    site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
+    site.serving(&[1, 2, 3]).await;
+    site.back_up_running(1, "unaware").await;
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+
+    site.bring_back(&[4], "old");
+    site.assert_abandoned(&[4]).await;
+    std::fs::remove_dir_all(site.data(4)).unwrap();
+    site.start(&[4]);
+    site.await_collateral(0, RICH - PAID).await;
+
+    site.shelve(&[1, 2, 3, 4], "first");
+    site.lose_records_of(&[1, 2, 3]);
+    let older = site.path("old-5");
+    site.restore_without(&[1], ("unaware", &["--abandoned", text(&older)]), Some("4,5")).await;
+    site.restore_without(&[2, 3], ("unaware", &[]), Some("4,5")).await;
+    site.serving(&[1, 2, 3]).await;
+    site.await_collateral(1, RICH - PAID).await;
+
+    site.shelve(&[1, 2, 3], "second");
+    site.lose_records_of(&[1, 2, 3]);
+    site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
+    site.serving(&[1, 2, 3]).await;
+    site.start(&[4]);
+    site.await_collateral(0, RICH - PAID).await;
+    site.start_with(&[5], &["--abandoned", text(&older)]);
+    site.await_collateral(1, RICH - PAID).await;
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
 }
 

@@ -404,3 +404,20 @@ async fn restored(name: &str, hashes: &str, flags: &[&str]) -> Site {
     site.serving(&ALL).await;
     site
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_keeps_every_block_that_the_backup_names() {
+    let mut site = Site::open().await;
+    let sure = site.next_boundary(1).await;
+    site.shelve(&ALL, "old");
+    numbers::forget_commits((&site.path("old-1"), 1), sure);
+    let said = site.back_up(&site.path("old-1"), "backup", &[]).await.unwrap();
+    site.restore(&ALL, "backup", &[]).await;
+    site.serving(&ALL).await;
+    let store = site.venue.cluster.records_dir(NodeId(1));
+    let marker = store.join(hex::encode(site.venue.cluster.config().id)).join("_lineage.json");
+    let fork = async || serde_json::from_slice::<Lineage>(&fs::read(&marker).ok()?).ok()?.0.pop();
+    let kept = until("the store to show the new history", fork).await.after;
+    let calls = if kept.next().lane == Lane::Slow { " but for its calls" } else { "" };
+    assert_says(said, &format!("up to block {}{calls} (", kept.number));
+}

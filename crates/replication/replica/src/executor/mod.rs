@@ -6,6 +6,7 @@
 
 mod dry_runs;
 mod intake;
+mod payouts;
 mod queries;
 mod slow_calls;
 mod trial;
@@ -48,6 +49,8 @@ pub(crate) enum ToExecutor {
     Fault(Caller, Fault),
     /// What the replica's records tell of abandoned blocks.
     Addendum(Box<Amends>),
+    /// The replica's history, and the withdrawals of those blocks, each with the history that told of it.
+    PaidOut(HistoryId, Vec<(HistoryId, PaidOut)>),
     Diverged,
     /// Goes back to the checkpoint.
     StartOver,
@@ -89,6 +92,7 @@ pub(crate) struct Executor {
     arrivals: vitals::Arrivals,
     /// Until its state has that.
     addendum: Option<Box<Amends>>,
+    payouts: payouts::Payouts,
 }
 
 impl Executor {
@@ -108,6 +112,7 @@ impl Executor {
             faults,
             arrivals,
             addendum: None,
+            payouts: <_>::default(),
         }
     }
 
@@ -237,6 +242,7 @@ impl Executor {
             | Entry::Amend(_)
             | Entry::Restore(_)
             | Entry::Addendum(_)
+            | Entry::Retake(_)
             | Entry::Lineup(_)
             | Entry::Settle { .. }
             | Entry::Overran { .. } => {}
@@ -251,6 +257,7 @@ impl Executor {
         self.queries.reached(machine.head().id, now);
         world.refuse_controls_of(machine.keys_without_controls());
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
+        self.payouts.offer(machine, world);
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
         self.addendum.take_if(|_| lacks_addendum == Some(false));
         self.facts.post(|facts| {
@@ -347,6 +354,7 @@ impl Logic for Executor {
                     world.send(ToKeeper::Handback(Handback(None)));
                 }
             }
+            ToExecutor::PaidOut(history, paid) => self.payouts.add(history, paid),
             ToExecutor::Addendum(amends) => self.addendum = Some(amends),
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);

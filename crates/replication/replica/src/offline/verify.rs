@@ -7,7 +7,7 @@ use kestrel_disk::Disk;
 use kestrel_log::Position;
 use kestrel_machine::{Machine, Roster};
 use kestrel_records::Extent;
-use kestrel_types::{BlockId, BlockNumber, Boundary, HistoryId, Lane, Lineage, StateHash};
+use kestrel_types::{BlockId, Boundary, HistoryId, Lane, Lineage, StateHash};
 use std::sync::Arc;
 
 /// What a data folder holds.
@@ -21,8 +21,8 @@ pub struct Verified {
     pub end: Position,
     /// The last entry that the folder knows to be committed. Clients may have heard of later ones.
     pub commit: u64,
-    /// The last block closed by then. Another leader may have given later numbers to other blocks.
-    pub committed_block: BlockNumber,
+    /// The last block that had ended by then. Another leader may have given later numbers to other blocks.
+    pub committed_block: BlockId,
     /// The restores that led to it.
     pub lineage: Lineage,
     /// The lowest id of a history that begins at its end.
@@ -89,7 +89,7 @@ fn examine(
         checkpoint: stamp.boundary,
         last,
         commit: tail.commit(),
-        committed_block: tail.position_after(tail.commit()).cursor.block,
+        committed_block: tail.position_after(tail.commit()).cursor.last_block(),
         end,
         lineage,
         next_history_min: machine.next_history_min(),

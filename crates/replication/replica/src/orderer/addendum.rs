@@ -3,7 +3,7 @@
 
 use super::Orderer;
 use crate::{executor::ToExecutor, peer::*, stage::World};
-use kestrel_types::Amends;
+use kestrel_types::{Amends, PaidOut, decimal::Scale};
 use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -41,6 +41,24 @@ impl Orderer {
             _ => {}
         }
         self.addendum.due = now.elapsed + self.addendum.pause.max(PAUSE_MIN);
+    }
+
+    /// The executor offers them again if this comes to nothing.
+    pub(super) fn offer_paid_out(&mut self, paid: Vec<PaidOut>, world: &mut dyn World) {
+        match self.consensus.status(world.now()).leader {
+            Some(leader) if leader == self.id => self.log_paid_out(paid),
+            Some(leader) => world.to_peer(leader, PeerMessage(Body::PaidOut(paid))),
+            None => {}
+        }
+    }
+
+    pub(super) fn log_paid_out(&mut self, paid: Vec<PaidOut>) {
+        if self.consensus.add_retake(paid.clone()) {
+            for PaidOut { account, reference, amount } in paid {
+                let amount = Scale::MONEY.format(amount.0);
+                tracing::warn!(%account, %reference, amount, "taking a paid withdrawal again");
+            }
+        }
     }
 
     pub(super) fn log_addendum(&mut self, amends: Box<Amends>, world: &mut dyn World) {

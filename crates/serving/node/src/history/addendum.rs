@@ -3,53 +3,93 @@
 //! The founders may not have known: the replica came later, or its store was away.
 
 use crate::{later, wiring::now};
+use anyhow::{Result, anyhow};
 use kestrel_net::ClusterConfig;
-use kestrel_records::{Abandoned, Store};
-use kestrel_types::{Amends, Fork, Lineage, Moment, PaidOut};
+use kestrel_records::{Abandoned, Payouts, Store};
+use kestrel_replica::Input;
+use kestrel_types::{Amends, Fork, Lineage, Moment};
 use std::time::Duration;
 
-const REREAD_AFTER: Duration = Duration::from_secs(1);
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// Waits for as long as the store is away. Gives nothing if that has no such block.
-pub(crate) fn addendum(
+/// Gives the replica each part as soon as it is known. Waits for as long as the store is away.
+pub(crate) fn tell_addenda(
     store: &Store,
-    mut lineage: Lineage,
+    lineage: &Lineage,
     file: &ClusterConfig,
-) -> Option<Amends> {
-    let fork = lineage.0.pop()?;
-    if let Some(amends) = Abandoned::summary(store, fork.history) {
-        return Some(amends);
-    }
-    let mut found = abandoned_by(fork, &lineage, store, file);
-    for PaidOut { account, reference, .. } in found.flows.withdrawals() {
-        tracing::warn!(
-            %account, %reference,
-            "its records have an abandoned withdrawal; `kestrel admin reference` shows whether the restore took it again"
+    tell: impl Fn(Input),
+) {
+    let Some((last, earlier)) = lineage.0.split_last() else { return };
+    let (amends, mut payouts) = match Abandoned::summary(store, last.history) {
+        Some(amends) => (Some(amends), Payouts::default()),
+        None => read_files(store, (*last, earlier), file),
+    };
+    amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
+    for note in patiently("may tell of paid withdrawals", || payouts.read(store)) {
+        tracing::error!(
+            note,
+            "a note of paid withdrawals is damaged; compare with custody's books"
         );
     }
-    // The replica may have missed earlier restores too.
-    while let Some(earlier) = lineage.0.pop() {
-        found
-            .findings
-            .amends
-            .merge(abandoned_by(earlier, &lineage, store, file).findings.amends.lasting());
+    let offer = |payouts: Payouts| {
+        let paid = payouts.0.into_iter().map(|it| (it.at.0, it.paid));
+        tell(Input::paid_out(last.history, paid.collect()));
+    };
+    let [named, unnamed] = payouts.abandoned_by(lineage);
+    offer(named);
+    if !unnamed.0.is_empty() {
+        let what = "tell whether abandoned withdrawals have run in this history too";
+        offer(patiently(what, || unnamed.without_those_run(store, lineage)));
     }
-    (found.findings.amends.known_to != Moment::default() || !found.findings.amends.is_silent())
-        .then(|| {
-            _ = found.keep_summary(store, fork.history);
-            found.findings.amends
-        })
 }
 
-fn abandoned_by(fork: Fork, before: &Lineage, store: &Store, file: &ClusterConfig) -> Abandoned {
-    let mut found = Abandoned::new(before.clone(), fork.after, now().wall);
-    found.before = Some(fork.history);
-    let mut has_said = false;
-    while let Some(why) = later::read(&mut found, std::slice::from_ref(store), file).pop() {
-        if !std::mem::replace(&mut has_said, true) {
-            tracing::warn!(why, "waiting for its records, which may tell of revoked keys");
-        }
-        std::thread::sleep(REREAD_AFTER);
+/// Gives no amends if the store has no such block.
+fn read_files(
+    store: &Store,
+    (last, earlier): (Fork, &[Fork]),
+    file: &ClusterConfig,
+) -> (Option<Amends>, Payouts) {
+    let mut found = abandoned_by(last, earlier, store, file);
+    let (mut payouts, mut is_whole) = (found.flows.withdrawals(), true);
+    // The replica may have missed earlier restores too.
+    for (place, fork) in earlier.iter().enumerate().rev() {
+        let missed = abandoned_by(*fork, &earlier[..place], store, file);
+        found.findings.amends.merge(missed.findings.amends.lasting());
+        payouts.0.extend(missed.flows.withdrawals().0);
+        is_whole &= missed.damage().is_none();
     }
+    let amends = &found.findings.amends;
+    let tells = amends.known_to != Moment::default() || !amends.is_silent();
+    if tells && is_whole {
+        // Otherwise the next start reads the files again.
+        _ = payouts.keep(store).and_then(|()| found.keep_summary(store, last.history));
+    }
+    (tells.then_some(found.findings.amends), payouts)
+}
+
+fn abandoned_by(fork: Fork, before: &[Fork], store: &Store, file: &ClusterConfig) -> Abandoned {
+    let mut found = Abandoned::new(Lineage(before.into()), fork.after, now().wall);
+    found.before = Some(fork.history);
+    patiently("may tell of revoked keys", || {
+        let failure = later::read(&mut found, std::slice::from_ref(store), file).pop();
+        failure.map_or(Ok(()), |why| Err(anyhow!(why)))
+    });
     found
+}
+
+fn patiently<T>(what: &str, mut read: impl FnMut() -> Result<T>) -> T {
+    let mut waited = Duration::ZERO;
+    loop {
+        match read() {
+            Ok(it) => return it,
+            Err(why) if waited.is_zero() => {
+                tracing::warn!(why = format!("{why:#}"), "waiting for its records, which {what}");
+            }
+            Err(_) => {}
+        }
+        let pause = (waited / 32).clamp(PAUSE_MIN, PAUSE_MAX);
+        std::thread::sleep(pause);
+        waited += pause;
+    }
 }

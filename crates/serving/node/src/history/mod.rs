@@ -6,7 +6,7 @@ mod lobby;
 pub(crate) mod observer;
 mod settle;
 
-pub(crate) use addendum::addendum;
+pub(crate) use addendum::tell_addenda;
 pub(crate) use appeal::{appeal, is_agreed};
 pub(crate) use settle::Settler;
 

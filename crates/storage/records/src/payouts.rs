@@ -1,0 +1,107 @@
+//! The withdrawals that a replica knows of from abandoned histories, and which of them its own lacks.
+//!
+//! They are noted in its store, which outlives data folders and histories. A note says where each was seen, so
+//! it holds for any later restore. Notes are named after their content, so replicas may share a store.
+
+use crate::flows::Flows;
+use crate::store::{Store, unless_lost};
+use crate::{PART_BLOCKS, Records};
+use anyhow::{Result, ensure};
+use kestrel_archive::Blocks;
+use kestrel_types::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// With the format's version.
+const NOTE_PREFIX: &str = "_paid-1-";
+/// The entries that a restore runs again span far fewer blocks.
+const RERUN_BLOCKS_MAX: u64 = PART_BLOCKS;
+
+/// A withdrawal, as one block tells of it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Payout {
+    /// Whether a restore took it again there, so that its request ran elsewhere.
+    pub is_retaken: bool,
+    /// The block.
+    pub at: Moment,
+    /// The withdrawal.
+    pub paid: PaidOut,
+}
+
+impl Payout {
+    /// The blocks of a history in which its request may have run too. A restore runs its log's last entries
+    /// again, and then shuts out every request from before it.
+    fn other_places(&self, lineage: &Lineage) -> Option<Range<BlockId>> {
+        let fork = lineage.0.iter().find(|it| it.history > self.at.0)?.after.number.0;
+        let near = self.at.1.number.0.saturating_sub(RERUN_BLOCKS_MAX).min(fork);
+        let block = |number: u64| BlockId { number: BlockNumber(number.max(1)), lane: Lane::Fast };
+        Some(block(if self.is_retaken { 1 } else { near })..block(fork + RERUN_BLOCKS_MAX))
+    }
+}
+
+/// Withdrawals, each once for every block that tells of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Payouts(pub BTreeSet<Payout>);
+
+fn note_name(bytes: &[u8]) -> String {
+    format!("{NOTE_PREFIX}{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}
+
+impl Payouts {
+    /// Notes them in a store, for good.
+    pub fn keep(&self, store: &Store) -> Result<()> {
+        let bytes = codec::encode(&self.0);
+        if self.0.is_empty() { Ok(()) } else { store.upload(&note_name(&bytes), bytes.into()) }
+    }
+
+    /// Adds all that a store has noted, and gives the names of the notes that are damaged.
+    pub fn read(&mut self, store: &Store) -> Result<Vec<String>> {
+        let (mut names, mut damaged) = (Vec::new(), Vec::new());
+        store.list(|name| names.extend(name.starts_with(NOTE_PREFIX).then(|| name.to_owned())))?;
+        for name in names {
+            match unless_lost(store.download(&name))?.filter(|it| note_name(it) == name) {
+                Some(bytes) => self.0.extend(codec::decode::<Vec<Payout>>(&bytes)?),
+                None => damaged.push(name),
+            }
+        }
+        Ok(damaged)
+    }
+
+    /// Those of the blocks that a history has abandoned: first the ones with a reference, of which its state
+    /// knows whether it has them, and then the ones without, for [`Self::without_those_run`].
+    pub fn abandoned_by(self, lineage: &Lineage) -> [Self; 2] {
+        let (mut named, mut unnamed) = (BTreeSet::new(), BTreeMap::new());
+        for it in self.0 {
+            if it.at.0 >= lineage.history() || lineage.keeps(it.at.0, it.at.1) {
+                continue;
+            }
+            // The first in their order says best where the request ran.
+            match it.paid.reference.request() {
+                Some(request) => _ = unnamed.entry((it.paid.account, request)).or_insert(it),
+                None => _ = named.insert(it),
+            }
+        }
+        [Self(named), Self(unnamed.into_values().collect())]
+    }
+
+    /// Leaves out those whose requests a history has run itself, which only its records remember. Fails until
+    /// the store has those.
+    pub fn without_those_run(&self, store: &Store, lineage: &Lineage) -> Result<Self> {
+        let places = Blocks::from_iter(self.0.iter().filter_map(|it| it.other_places(lineage)));
+        let (records, mut flows) = (Records::new(store.clone(), lineage.clone()), Flows::default());
+        records.list()?;
+        let covered = records.covered();
+        for blocks in places.iter() {
+            let (first, end) = (blocks.start.number, blocks.end.number);
+            ensure!(covered.gaps(blocks).count() == 0, "blocks {first} to {end} are not all there");
+        }
+        for blocks in places.iter() {
+            records
+                .each_row_in(blocks.clone(), |cells| flows.note_row(lineage.history(), cells))?;
+        }
+        let name = |it: &Payout| (it.paid.account, it.paid.reference.clone());
+        let run = BTreeSet::from_iter(flows.withdrawals().0.iter().map(name));
+        Ok(Self(self.0.iter().filter(|it| !run.contains(&name(it))).cloned().collect()))
+    }
+}
