@@ -12,6 +12,6 @@ remap="\"--remap-path-prefix=$(cd .. && pwd)=.\", \"--remap-path-prefix=${CARGO_
 cargo build --release --locked --target-dir target \
     --config "target.wasm32-unknown-unknown.rustflags=[$remap]"
 
-for name in compute hedger lender liquidator probe reckoner vault; do
+for name in compute hedger lender liquidator probe reckoner twap vault; do
     install -m 644 "target/wasm32-unknown-unknown/release/$name.wasm" "$to"
 done

@@ -302,6 +302,32 @@ impl Client {
         }
     }
 
+    /// Acts on a program that this account owns.
+    pub async fn manage(&self, program: AccountId, action: Manage) -> Result<Ack> {
+        self.run(action.of(program)).await
+    }
+
+    /// Who controls a program, which code it runs, and any upgrade that is under way.
+    pub async fn ownership(&self, program: AccountId) -> Result<Ownership> {
+        match self.query(Query::Ownership(program)).await?.1 {
+            Reply::Ownership(ownership) => Ok(ownership),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// Gives a program a lasting grant in place of any other, or revokes it.
+    pub async fn grant(&self, program: AccountId, grant: Option<LastingGrant>) -> Result<Ack> {
+        self.run(Op::Grant { program, grant: grant.map(Box::new) }).await
+    }
+
+    /// What is left of an account's live grants, by program.
+    pub async fn grants(&self, account: AccountId) -> Result<Vec<(AccountId, LastingGrant)>> {
+        match self.query(Query::Grants(account)).await?.1 {
+            Reply::Grants(grants) => Ok(grants),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
     /// Every account, programs included, for an operator's key. The list is of several blocks.
     pub async fn directory(&self) -> Result<Vec<AccountSummary>> {
         let mut all: Vec<AccountSummary> = Vec::new();

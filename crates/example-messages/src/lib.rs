@@ -21,6 +21,7 @@ pub mod lender;
 pub mod liquidator;
 pub mod probe;
 pub mod reckoner;
+pub mod twap;
 pub mod vault;
 
 messages! {

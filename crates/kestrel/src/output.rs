@@ -140,6 +140,7 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
         Event::FilledSoFar(ref it) => {
             format!("order {} had traded {}", it.client_id, size(it.market, it.lots))
         }
+        Event::ProgramChanged(ref it) => describe_change(it, markets),
         Event::Unknown(_) => "an event that only a later release can read".into(),
         Event::Lineup(ref it) => {
             let [voters, observers] =
@@ -222,4 +223,54 @@ pub fn permission_text(permission: Permission) -> String {
         Permission::UnboundActions => "unbound-actions".into(),
         Permission::TraderCalls(program) => format!("trader-calls {program}"),
     }
+}
+
+pub fn seconds(time: Millis) -> String {
+    Scale::places(3).format(time.0) + " s"
+}
+
+fn describe_change(
+    ProgramChanged { program, by, change }: &ProgramChanged,
+    markets: &Markets,
+) -> String {
+    match change {
+        ProgramChange::Paused(true) => format!("account {by} paused program {program}"),
+        ProgramChange::Paused(false) => format!("account {by} resumed program {program}"),
+        ProgramChange::HandedOver(Some(heir)) => {
+            format!("account {by} handed program {program} to account {heir}")
+        }
+        ProgramChange::HandedOver(None) => format!("account {by} gave up program {program}"),
+        ProgramChange::Delay(delay) => {
+            format!("upgrades of program {program} now wait {}", seconds(*delay))
+        }
+        ProgramChange::Announced(hash) => {
+            format!("account {by} announced an upgrade of program {program} to {hash}")
+        }
+        ProgramChange::Queued(call) => {
+            format!("the upgrade of program {program} is queued as call {call}")
+        }
+        ProgramChange::Upgraded(hash) => format!("program {program} now runs {hash}"),
+        ProgramChange::CalledOff => format!("the upgrade of program {program} is called off"),
+        ProgramChange::Granted(Some(grant)) => {
+            format!("account {by} let program {program} {}", grant_text(grant, markets))
+        }
+        ProgramChange::Granted(None) => {
+            format!("account {by} revoked its grant to program {program}")
+        }
+    }
+}
+
+/// What a program may do.
+pub fn grant_text(grant: &LastingGrant, markets: &Markets) -> String {
+    let trades = grant.markets.iter().map(|it| {
+        let [buy, sell] = [it.buy, it.sell].map(|lots| markets.size(it.market, lots.0));
+        format!("buy {buy} and sell {sell} {}, ", markets.name(it.market))
+    });
+    format!(
+        "{}spend {}, with a band of {}, until {} ms",
+        String::from_iter(trades),
+        money(grant.spend),
+        Scale::RATE.format(grant.band.0),
+        grant.until
+    )
 }

@@ -137,6 +137,80 @@ impl Venue {
         self.run(sender, full_gas(Target::Program(program), input, grant))
     }
 
+    /// Runs an action of a program's owner, which must be accepted.
+    #[track_caller]
+    pub fn manage(&mut self, owner: AccountId, program: AccountId, action: Manage) {
+        assert_eq!(self.send(owner, action.of(program))[0], Event::Done);
+    }
+
+    /// Announces new code for a program, with the input of its `migrate`.
+    #[track_caller]
+    pub fn announce(
+        &mut self,
+        owner: AccountId,
+        program: AccountId,
+        wasm: &[u8],
+        input: &impl BorshSerialize,
+    ) {
+        let Call { input, gas_limit, late_gas_limit, .. } =
+            full_gas(Target::Program(program), input, Grant::default());
+        let upgrade = Upgrade { code: wasm.to_vec().into(), input, gas_limit, late_gas_limit };
+        self.manage(owner, program, Manage::Announce(upgrade));
+    }
+
+    /// Lets the rest of an announced upgrade's delay pass, and gives the receipt of its `migrate`.
+    #[track_caller]
+    pub fn finish_upgrade(&mut self, program: AccountId) -> Receipt {
+        let left = self.ownership(program).upgrade.expect("no upgrade is under way").left;
+        self.pass_time(left);
+        let mut events = self.ledger.updates.iter().rev().flat_map(|update| &update.events);
+        let change = events.find_map(|event| match event {
+            Event::ProgramChanged(it)
+                if it.program == program
+                    && matches!(
+                        it.change,
+                        ProgramChange::Queued(_) | ProgramChange::Announced(_)
+                    ) =>
+            {
+                Some(&it.change)
+            }
+            _ => None,
+        });
+        let Some(&ProgramChange::Queued(call)) = change else {
+            panic!("exits are blocked, so the delay stands still")
+        };
+        self.settle(call)
+    }
+
+    /// Who controls a program, and which code it runs.
+    pub fn ownership(&mut self, program: AccountId) -> Ownership {
+        let Reply::Ownership(it) = self.query(&Query::Ownership(program)) else { unreachable!() };
+        it
+    }
+
+    /// Gives a program a lasting grant, or revokes it. Its `until` is on the clock of [`Venue::time`].
+    #[track_caller]
+    pub fn grant(&mut self, account: AccountId, program: AccountId, grant: Option<LastingGrant>) {
+        assert_eq!(
+            self.send(account, Op::Grant { program, grant: grant.map(Box::new) })[0],
+            Event::Done
+        );
+    }
+
+    /// The venue's time.
+    pub fn time(&self) -> Millis {
+        self.ledger.time
+    }
+
+    /// The receipts of a program's wake-ups so far.
+    pub fn woken(&self, program: AccountId) -> Vec<Receipt> {
+        let own = self.ledger.updates.iter().filter(|update| update.head.account == program);
+        let receipt = |event: &Event| {
+            if let Event::Receipt(it) = event { Some((**it).clone()) } else { None }
+        };
+        own.flat_map(|update| &update.events).filter_map(receipt).collect()
+    }
+
     /// [`Venue::run`], with a new key of the sender's that may only trade.
     #[track_caller]
     pub fn run_as_trader(&mut self, sender: AccountId, call: Call) -> Receipt {
@@ -193,6 +267,16 @@ impl Venue {
     pub fn skip_time(&mut self, time: Millis) {
         self.ledger.machine.skip_program_time(time);
         self.ledger.time += time;
+    }
+
+    /// Lets at least this much time pass with fresh marks, and stops at a boundary. Unlike skipped time, it counts
+    /// towards upgrades. The wake-ups that fall due settle at the next boundary.
+    pub fn pass_time(&mut self, time: Millis) {
+        self.next_boundary();
+        self.skip_time(time);
+        self.ledger.close_block();
+        self.refresh_marks();
+        self.next_boundary();
     }
 
     /// Sets the voters' clocks ahead, or back if negative, while no time passes.

@@ -28,6 +28,16 @@ pub fn try_orders(account: AccountId, orders: &[Order]) -> Result<Traded, Refusa
     trade(Op::Orders as u32 | HANDLE_REFUSAL, account.as_bytes(), orders)
 }
 
+/// [`try_orders`] under an account's lasting grant, which allows only immediate orders. It is refused without one.
+pub fn try_orders_granted(account: AccountId, orders: &[Order]) -> Result<Traded, Refusal> {
+    trade(Op::OrdersGranted as u32 | HANDLE_REFUSAL, account.as_bytes(), orders)
+}
+
+/// [`try_take`] under an account's lasting grant. Anyone's call can get here, so check who may cause it.
+pub fn try_take_granted(from: AccountId, amount: Atoms) -> Result<(), Refusal> {
+    money(Op::TakeGranted as u32 | HANDLE_REFUSAL, from, amount)
+}
+
 /// Moves margin into this program's cash: its own, or the sender's within the grant.
 pub fn take(from: AccountId, amount: Atoms) {
     _ = money(Op::Take as u32, from, amount);

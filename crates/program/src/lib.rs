@@ -39,6 +39,7 @@ pub mod math;
 pub mod order;
 pub mod read;
 pub mod risk;
+pub mod schedule;
 pub mod script;
 pub mod shares;
 pub mod storage;
@@ -46,7 +47,7 @@ pub mod storage;
 pub use borsh;
 pub use kestrel_abi::{
     Account, AccountId, Appraisal, Atoms, Context, Fill, Level, Lots, Market, MarketId, Order,
-    OrderStatus, Position, Refusal, Ticks,
+    OrderStatus, Ownership, Position, Refusal, Ticks,
 };
 
 use alloc::vec::Vec;
@@ -56,9 +57,19 @@ use zerocopy::IntoBytes;
 
 /// Makes the crate a program, with this constructor and this handler of calls.
 ///
-/// Each takes `(&Context, input)` and returns its output.
+/// Each takes `(&Context, input)` and returns its output. With a third function, `migrate`, the program's
+/// owner can upgrade it. That of the new code runs once, as it takes the old code's place. Without one, the
+/// code never changes. Add it only if the program's users can always leave within the delay.
 #[macro_export]
 macro_rules! program {
+    ($init:path, $call:path, $migrate:path) => {
+        $crate::program!($init, $call);
+
+        #[unsafe(export_name = "migrate")]
+        extern "C" fn __kestrel_migrate() {
+            $crate::serve($migrate)
+        }
+    };
     ($init:path, $call:path) => {
         #[unsafe(export_name = "init")]
         extern "C" fn __kestrel_init() {

@@ -62,6 +62,12 @@ fn read_account(op: u32, account: AccountId) -> Option<StaleAccount> {
     with_positions(op, account).map(|(then, positions)| StaleAccount { then, positions })
 }
 
+/// Who controls a program, which code it runs, and any upgrade that is under way. All is zero if there is no
+/// such program, and before version 5 of the rules. A constructor can ask about its own program.
+pub fn program(program: AccountId) -> crate::Ownership {
+    host::ask_for(Op::Owner, program.as_bytes()).unwrap_or_default()
+}
+
 /// Milliseconds since the Unix epoch, by the voters' clocks. For a duration use `context.time`, which
 /// no wrong clock moves.
 pub fn unix_time() -> u64 {

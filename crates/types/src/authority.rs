@@ -103,6 +103,7 @@ impl Admin {
             | Self::Amend(Amendment::AccountLimits { .. })
             | Self::SetPositionCap { .. }
             | Self::PauseProgram { .. }
+            | Self::SetUpgradeDelay(_)
             | Self::HoldWithdrawals { held: false } => (OneOf(&[Risk]), Routine),
             Self::SetStatus { .. } => (OneOf(&[Markets, Risk]), Routine),
             Self::HoldWithdrawals { held: true } => (OneOf(&[Custody, Risk]), Routine),

@@ -13,6 +13,58 @@ pub enum Target {
     Deploy(bytes::Bytes),
     /// Opens a program account with the code of an existing one, and runs its constructor.
     DeployCopy(AccountId),
+    /// `Deploy`, with this delay for its upgrades.
+    DeployWithDelay(bytes::Bytes, Millis),
+    /// `DeployCopy`, with this delay for its upgrades.
+    CopyWithDelay(AccountId, Millis),
+    /// Gives a program this WebAssembly, and runs its `migrate`. Only the venue queues such a call.
+    Upgrade(AccountId, bytes::Bytes),
+}
+
+impl Target {
+    /// The existing program that it runs, unless it is a deployment.
+    #[inline]
+    pub fn program(&self) -> Option<AccountId> {
+        match *self {
+            Self::Program(program) | Self::Upgrade(program, _) => Some(program),
+            _ => None,
+        }
+    }
+
+    /// The WebAssembly that it brings.
+    pub fn code(&self) -> Option<&bytes::Bytes> {
+        match self {
+            Self::Deploy(code) | Self::DeployWithDelay(code, _) | Self::Upgrade(_, code) => {
+                Some(code)
+            }
+            _ => None,
+        }
+    }
+
+    /// The program that it copies.
+    pub fn original(&self) -> Option<AccountId> {
+        match *self {
+            Self::DeployCopy(original) | Self::CopyWithDelay(original, _) => Some(original),
+            _ => None,
+        }
+    }
+
+    /// The delay of upgrades that a deployment names.
+    pub fn upgrade_delay(&self) -> Option<Millis> {
+        match *self {
+            Self::DeployWithDelay(_, delay) | Self::CopyWithDelay(_, delay) => Some(delay),
+            _ => None,
+        }
+    }
+
+    /// The same deployment, naming this delay if there is one.
+    pub fn with_delay(self, delay: Option<Millis>) -> Self {
+        match (self, delay) {
+            (Self::Deploy(code), Some(delay)) => Self::DeployWithDelay(code, delay),
+            (Self::DeployCopy(original), Some(delay)) => Self::CopyWithDelay(original, delay),
+            (other, _) => other,
+        }
+    }
 }
 
 /// What a program may do to the sender's account during one call.

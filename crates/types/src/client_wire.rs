@@ -283,6 +283,8 @@ pub enum Goodbye {
         "the client has seen an abandoned history: the venue was restored or put back, and is in {0}"
     )]
     Abandoned(crate::HistoryId),
+    #[error("the account has handed over a program that this connection could read")]
+    HandedOver,
 }
 
 impl Goodbye {
@@ -299,6 +301,7 @@ impl Goodbye {
                 | Stuck
                 | Behind
                 | Stopping
+                | HandedOver
         )
     }
 }

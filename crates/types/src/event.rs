@@ -178,6 +178,12 @@ pub enum Reject {
     NeedsSecondKey,
     #[error("no such proposal is waiting; it may have been approved, or have expired")]
     UnknownProposal,
+    #[error("the program has no such live order")]
+    UnknownOrder,
+    #[error("an upgrade of the program is under way")]
+    Upgrading,
+    #[error("an upgrade needs old and new code that both export `migrate`")]
+    NotUpgradable,
 }
 
 /// Something that happened to an account.
@@ -255,6 +261,8 @@ pub enum Event {
     Proposed(Box<crate::Proposal>),
     /// Consequence, for the venue's account: the operation that has just run was this proposal's.
     Approved(Box<crate::Proposal>),
+    /// Consequence: a program's owner, code, pause or lasting grant has changed.
+    ProgramChanged(Box<crate::ProgramChanged>),
 }
 
 /// What an order has traded in all. With it, the order's last events are enough to tell its size.
@@ -290,6 +298,7 @@ impl Event {
                 | Self::Memo(_)
                 | Self::Unknown(_)
                 | Self::FilledSoFar(_)
+                | Self::ProgramChanged(_)
                 | Self::Declined { .. }
                 | Self::Frozen { .. }
         )

@@ -145,6 +145,10 @@ pub enum Op {
     ReserveMemory { deployer: AccountId, bytes: u64 },
     /// Allows something for the account, or denies it.
     Permit { permission: Permission, allowed: bool },
+    /// Acts on a program that the sender owns.
+    Manage { program: AccountId, action: Box<crate::Manage> },
+    /// Gives a program a lasting grant in place of any other, or revokes it.
+    Grant { program: AccountId, grant: Option<Box<crate::LastingGrant>> },
 }
 
 /// A live order as its sender wants it to be. Only its price and open size may differ.
@@ -238,4 +242,6 @@ pub enum Admin {
     Approve(ProposalId),
     /// Takes back what this key has proposed.
     Retract(ProposalId),
+    /// Sets the least delay of upgrades, for the programs that are deployed from now on.
+    SetUpgradeDelay(Millis),
 }

@@ -3,7 +3,7 @@
 //! [`Op::class`] has no wildcard, so a new operation cannot be forgotten. The rules that an
 //! operation needs are in [`crate::Rules::needed_for`], which has none either.
 
-use crate::{Atoms, Funds, LADDER_LEVELS_MAX, Op, OrderRef, Role};
+use crate::{Atoms, Funds, LADDER_LEVELS_MAX, Manage, Op, OrderRef, Role};
 
 /// All that is decided by an operation's kind alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +102,20 @@ impl Op {
             Self::SetViewer { .. } | Self::ReserveMemory { .. } | Self::Permit { .. } => {
                 (Other, Owner, None)
             }
+            Self::Manage { action, .. } => match **action {
+                Manage::Cancel(_)
+                | Manage::CancelAll { .. }
+                | Manage::SetDeadMan { .. }
+                | Manage::Pause => (Cancels, OwnerOrTrader, None),
+                Manage::Protect { .. } => (Other, OwnerOrTrader, None),
+                Manage::Resume
+                | Manage::HandOver(_)
+                | Manage::SetDelay(_)
+                | Manage::Announce(_)
+                | Manage::CallOff => (Other, Owner, None),
+            },
+            Self::Grant { grant: None, .. } => (Cancels, OwnerOrTrader, None),
+            Self::Grant { .. } => (AddsRisk, Owner, None),
             Self::AddKey(_) => (Other, OwnerOrOperator, None),
             Self::RevokeKey(_) => (Revokes, OwnerOrOperator, None),
             Self::SetPrices(_) => (Prices, Oracle, None),

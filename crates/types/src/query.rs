@@ -127,6 +127,12 @@ pub enum Query {
     Operators,
     /// As `Records`, with the key whose request caused each. Gives [`Reply::KeyedRecords`].
     KeyedRecords(Box<crate::RecordsQuery>),
+    /// Who controls a program, and which code it runs. Gives [`Reply::Ownership`].
+    Ownership(AccountId),
+    /// A program's first [`PAGE_MAX`] wake-ups from this name on. Gives [`Reply::WakeUps`].
+    WakeUps { program: AccountId, from: u64 },
+    /// What is left of an account's live grants. Gives [`Reply::Grants`].
+    Grants(AccountId),
 }
 
 /// The accounts in which to look for a key.
@@ -177,6 +183,12 @@ impl Query {
             Markets | Book { .. } | Depth { .. } | Marks | Contexts => 4,
             Venue | Fund | Liquidatable(_) => 4,
             Program(_) | Storage { .. } | Memory(_) | QueuePlace(_) | Receipts(_) => 4,
+            Ownership(_) | WakeUps { .. } | Grants(_) => 5,
+            DryRun { call, .. } | TradersDryRun { call, .. }
+                if call.target.first_rules().has_owners() =>
+            {
+                5
+            }
             DryRun { .. } | TradersDryRun { .. } => 4,
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
@@ -244,6 +256,11 @@ pub enum Reply {
     Operators(crate::OperatorsInfo),
     /// One key for each record, or none if no request of its subject caused it.
     KeyedRecords(crate::RecordsPage, Vec<Option<KeyId>>),
+    Ownership(crate::Ownership),
+    /// The time on the programs' clock, and the wake-ups by name.
+    WakeUps(Millis, Vec<crate::WakeUp>),
+    /// By program.
+    Grants(Vec<(AccountId, crate::LastingGrant)>),
 }
 
 impl Reply {
@@ -252,6 +269,7 @@ impl Reply {
         match self {
             Self::Orders(it) => it.len(),
             Self::Markets(it) => it.len(),
+            Self::WakeUps(_, it) => it.len(),
             Self::Directory(it) => it.len(),
             Self::Candles(it) => it.rows.len(),
             Self::Days(it) => it.len(),

@@ -50,6 +50,7 @@ impl RecordKind {
             Event::Administered(_) | Event::Lineup(_) => Self::Action,
             Event::Proposed(_) | Event::Approved(_) => Self::Action,
             Event::FilledSoFar(it) if it.removed.is_some() => Self::Removal,
+            Event::ProgramChanged(_) => Self::Action,
             Event::Custody(_) => Self::Custody,
             Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,
             Event::Marked(_) => Self::Mark,

@@ -3,6 +3,7 @@
 //! An entry runs under the rules in force at its place in the log, so a stored log always replays
 //! to the same state. Code never compares versions: it asks one of the named gates here.
 
+use crate::call::Target;
 use crate::op::{Admin, Op};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ impl Rules {
     /// inside an old operation needs an arm too.
     fn first_with(op: &Op) -> Self {
         match op {
+            Op::Call(call) => call.target.first_rules(),
+            Op::Manage { .. } | Op::Grant { .. } => Self::FIRST_WITH_OWNERS,
             Op::Place { .. }
             | Op::Cancel(_)
             | Op::Replace { .. }
@@ -56,7 +59,6 @@ impl Rules {
             | Op::AdjustIsolated { .. }
             | Op::Withdraw(_)
             | Op::RevokeKey(_)
-            | Op::Call(_)
             | Op::SetPrices(_) => Self::FIRST,
             Op::AddKey(grant) if grant.role == crate::Role::Reader => Self::FIRST_WITH_PRIVACY,
             Op::AddKey(_) => Self::FIRST,
@@ -81,6 +83,7 @@ impl Rules {
                 | Admin::SetTerms { .. }
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
+                Admin::SetUpgradeDelay(_) => Self::FIRST_WITH_OWNERS,
                 Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
@@ -98,6 +101,18 @@ impl Rules {
     }
 }
 
+impl Target {
+    /// The first rules that have it.
+    pub fn first_rules(&self) -> Rules {
+        match self {
+            Self::Program(_) | Self::Deploy(_) | Self::DeployCopy(_) => Rules::FIRST,
+            Self::DeployWithDelay(..) | Self::CopyWithDelay(..) | Self::Upgrade(..) => {
+                Rules::FIRST_WITH_OWNERS
+            }
+        }
+    }
+}
+
 /// The gates. Each says what is so since a version; its other branch only replays stored logs.
 impl Rules {
     const FIRST_WITH_REFERENCES: Self = Self(2);
@@ -111,6 +126,7 @@ impl Rules {
     const FIRST_WITH_AMENDS: Self = Self(4);
     const FIRST_WITH_TIERS: Self = Self(5);
     const FIRST_WITH_ROLES: Self = Self(5);
+    const FIRST_WITH_OWNERS: Self = Self(5);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
 
@@ -432,6 +448,11 @@ impl Rules {
     /// Programs have the host call `Sees` and the options of `Unwind`, and a pause pulls their orders.
     pub fn serves_funds(self) -> bool {
         self >= Self(4)
+    }
+
+    /// Programs have owners, upgrades, wake-ups and lasting grants. Before, a deployer had no rights.
+    pub fn has_owners(self) -> bool {
+        self >= Self::FIRST_WITH_OWNERS
     }
 
     /// Programs have the host calls `Defer` and `Tally`, and can handle a refusal in `Trade`.

@@ -29,6 +29,26 @@ macro_rules! big_endian {
 big_endian!(AccountId(u32), KeyId(u32), SessionId(u64), CallId(u64), HistoryId(u64));
 big_endian!(ProposalId(u64));
 
+impl Key for u64 {
+    fn write(&self, out: &mut Vec<u8>) {
+        CallId(*self).write(out);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        CallId::read(bytes).map(|it| it.0)
+    }
+}
+
+impl Key for crate::CodeHash {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.0);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        bytes.split_off(..32)?.try_into().ok().map(Self)
+    }
+}
+
 impl Key for () {
     fn write(&self, _: &mut Vec<u8>) {}
     fn read(_: &mut &[u8]) -> Option<Self> {

@@ -9,7 +9,7 @@ use kestrel_example_messages::Load;
 use kestrel_example_messages::probe::{Seen, Step};
 use kestrel_program::{Context, host, host::Op};
 
-kestrel_program::program!(run, run);
+kestrel_program::program!(run, run, run);
 
 fn run(_: &Context, script: Vec<Step>) -> Vec<Seen> {
     let mut seen = Vec::new();

@@ -39,6 +39,8 @@ impl Known {
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,
                 Right::Holds(..) => true,
+                Right::Unpaused(program) => program.0 < self.accounts,
+                Right::Own { program, owner } => program.max(owner).0 < self.accounts,
                 Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
             }
     }
@@ -89,6 +91,8 @@ impl Machine {
     pub(crate) fn restore(&mut self, restore: &Restore) {
         let known = self.known_after(&restore.amends);
         self.run_held();
+        self.slow.note_restore(&mut self.exchange, &mut self.outbox.open.raw);
+        self.outbox.number_all_but(None, &mut self.streams);
         self.set_aside(restore.set_aside);
         self.begin_generation(restore.generation);
         self.amend_knowing(&restore.amends, known);

@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x2a69275d7d818e4332e112e34809f804;
+    const OPEN: u128 = 0x7463d472025938122828697a971ee5e6;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

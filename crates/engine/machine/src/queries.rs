@@ -142,6 +142,16 @@ impl Machine {
                 self.slow.add_totals(&mut venue);
                 Reply::Venue(venue)
             }
+            Query::Ownership(id) => {
+                Reply::Ownership(self.slow.ownership(*id).ok_or(Reject::UnknownProgram)?)
+            }
+            Query::WakeUps { program: id, from } => Reply::WakeUps(
+                self.exchange.program_time(),
+                self.slow.wake_ups(program(*id)?.id, *from),
+            ),
+            Query::Grants(account) => {
+                Reply::Grants(self.slow.grants(self.known(*account)?, self.exchange.time()))
+            }
             Query::Program(id) => Reply::Program(program(*id)?),
             Query::Storage { program: id, key } => {
                 Reply::Storage(self.slow.storage(program(*id)?.id, key))

@@ -275,6 +275,8 @@ impl Machine {
         let (account, key) = (request.account, request.id.key);
         let is_own =
             matches!(op, Op::Call(_) | Op::AddKey(_) | Op::SetViewer { .. } | Op::Permit { .. });
+        let is_about_program = matches!(op, Op::Manage { .. } | Op::Grant { .. });
+        let is_own = is_own || is_about_program && op.class().purpose != Purpose::Cancels;
         if is_own && self.rules().counts_all_operations() {
             self.exchange.count_op(account)?;
         }
@@ -333,6 +335,16 @@ impl Machine {
         match op {
             Op::Call(call) => {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
+            }
+            Op::Manage { program, action } => {
+                self.slow.manage([account, *program], action, &mut self.exchange, out)?
+            }
+            Op::Grant { program, grant } => {
+                self.slow.grant([account, *program], grant.as_deref(), &self.exchange, out)?
+            }
+            Op::Admin(admin) if let Admin::SetUpgradeDelay(delay) = **admin => {
+                self.slow.set_upgrade_delay(delay)?;
+                self.emit(account, Event::Done);
             }
             Op::AddKey(grant) => {
                 let id = self.keys.add(account, **grant, rules)?;

@@ -44,6 +44,8 @@ impl From<Right> for RightKey {
             Right::Open(market) => (1, market.0.into(), 0),
             Right::Unhalted(market) => (2, market.0.into(), 0),
             Right::Run(program) => (3, program.0, 0),
+            Right::Unpaused(program) => (16, program.0, 0),
+            Right::Own { program, owner } => (17, program.0, owner.0),
             Right::OwnLimits(account) => (4, account.0, 0),
             Right::Permitted(account, Permission::UnboundActions) => (5, account.0, 0),
             Right::Permitted(account, Permission::TraderCalls(it)) => (6, account.0, it.0),

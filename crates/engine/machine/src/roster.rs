@@ -142,6 +142,7 @@ impl Roster {
         // Every new account has this one.
         rights.retain(|right| match *right {
             Right::Permitted(account, Permission::UnboundActions) => earlier.accounts.has(account),
+            Right::Unpaused(program) | Right::Own { program, .. } => earlier.accounts.has(program),
             _ => true,
         });
         let mut ops = self.withdrawals(&rights);
@@ -170,7 +171,7 @@ impl Roster {
 
     /// What takes these rights away, as far as its rules can.
     fn withdrawals(&self, lost: &BTreeSet<Right>) -> Vec<(AccountId, Op)> {
-        let ops = lost.iter().filter_map(|right| withdrawal(*right, lost));
+        let ops = lost.iter().filter_map(|right| withdrawal(*right, lost, &self.rights));
         ops.filter(|(_, op)| Rules::needed_for(std::slice::from_ref(op)) <= self.rules).collect()
     }
 
@@ -276,7 +277,11 @@ impl Roster {
 }
 
 /// What takes a right away, unless the loss of another does.
-fn withdrawal(right: Right, lost: &BTreeSet<Right>) -> Option<(AccountId, Op)> {
+fn withdrawal(
+    right: Right,
+    lost: &BTreeSet<Right>,
+    held: &BTreeSet<Right>,
+) -> Option<(AccountId, Op)> {
     Some(by_operator(match right {
         Right::View { account, viewer } => {
             return Some((account, Op::SetViewer { viewer, sees: false }));
@@ -286,6 +291,13 @@ fn withdrawal(right: Right, lost: &BTreeSet<Right>) -> Option<(AccountId, Op)> {
         }
         // A key's roles are taken together.
         Right::Holds(..) => return None,
+        Right::Own { program, owner } => return Some((owner, Manage::HandOver(None).of(program))),
+        Right::Unpaused(program) => {
+            let [first, last] =
+                [0, u32::MAX].map(|it| Right::Own { program, owner: AccountId(it) });
+            let Right::Own { owner, .. } = *held.range(first..=last).next()? else { return None };
+            return Some((owner, Manage::Pause.of(program)));
+        }
         Right::Open(market) if lost.contains(&Right::Unhalted(market)) => return None,
         Right::Open(market) => Admin::SetStatus { market, status: MarketStatus::CancelOnly },
         Right::Unhalted(market) => Admin::SetStatus { market, status: MarketStatus::Halted },
@@ -330,10 +342,16 @@ impl Machine {
         let none = Admin::SetAccountLimits { account, limits: AccountLimits::default() };
         let has_limits = self.exchange.spell_out(unchanged) != Ok(none);
         let viewers = self.slow.viewers(account).into_iter();
+        let ownership = self.slow.ownership(account).filter(|_| self.rules().has_owners());
+        let of_program = ownership.into_iter().flat_map(move |it| {
+            let own = it.owner.map(|owner| Right::Own { program: account, owner });
+            own.into_iter().chain((!it.is_paused).then_some(Right::Unpaused(account)))
+        });
         let permissions = self.keys.permissions.of(account).0.iter();
         (viewers.map(move |viewer| Right::View { account, viewer }))
             .chain(permissions.map(move |it| Right::Permitted(account, *it)))
             .chain(self.slow.program(account).map(|_| Right::Run(account)))
+            .chain(of_program)
             .chain(has_limits.then_some(Right::OwnLimits(account)))
     }
 }

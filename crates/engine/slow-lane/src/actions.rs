@@ -8,6 +8,9 @@ use kestrel_vm::{OpResult, Traded, gas};
 /// What the exchange counts for an operation itself, which the host call's fixed gas has paid for.
 pub const OWN_WORK: u64 = 1;
 
+/// What a program hears of an order that its owner's pause or protection kept out. It reverts no call.
+pub const SKIPPED: OpResult = OpResult::Rejected(Reject::CannotFill);
+
 impl Host<'_> {
     pub fn orders(
         &mut self,
@@ -16,6 +19,11 @@ impl Host<'_> {
         strict: bool,
         work_left: u64,
     ) -> Traded {
+        if self.only_reduces(account) {
+            return self.one_by_one((ops, strict), work_left, |host, op, traded| {
+                host.run_reducing(account, op, work_left, traded)
+            });
+        }
         let mut traded = Traded { work: 0, ..std::mem::take(&mut self.block.last_traded) };
         traded.results.clear();
         traded.fills.clear();
@@ -25,6 +33,25 @@ impl Host<'_> {
             match self.run_part(account, (part, strict), work_left, &mut traded) {
                 Ok(true) => {}
                 Ok(false) => break,
+                Err(OutOfWork) => return too_much(work_left),
+            }
+        }
+        traded
+    }
+
+    /// A batch whose operations each need a look before they `run`.
+    #[inline(never)]
+    pub fn one_by_one(
+        &mut self,
+        (ops, strict): (&[Op], bool),
+        work_left: u64,
+        mut run: impl FnMut(&mut Self, &Op, &mut Traded) -> Result<OpResult, OutOfWork>,
+    ) -> Traded {
+        let mut traded = Traded::default();
+        for op in ops {
+            match run(self, op, &mut traded) {
+                Ok(result) if strict && result.refusal().is_some() => break,
+                Ok(_) => {}
                 Err(OutOfWork) => return too_much(work_left),
             }
         }
@@ -65,8 +92,8 @@ impl Host<'_> {
         Ok(true)
     }
 
-    #[inline]
-    fn run_op(
+    #[inline(always)]
+    pub fn run_op(
         &mut self,
         account: AccountId,
         op: &Op,
@@ -82,13 +109,15 @@ impl Host<'_> {
         let mut events = out.events[first..].iter().map(|it| &it.1);
         let result = match events.find(|it| matches!(it, Event::Gone(_) | Event::Rejected { .. })) {
             Some(Event::Gone(_)) => OpResult::Gone,
+            Some(Event::Rejected { reason: Reject::Frozen, .. })
+                if self.snapshot.programs.read().exists(account) =>
+            {
+                SKIPPED
+            }
             Some(&Event::Rejected { reason, .. }) => OpResult::Rejected(reason),
             _ => OpResult::Done,
         };
-        traded.results.push(result);
-        if let Op::Quote(ladder) = op {
-            traded.results.extend(std::iter::repeat_n(result, ladder.levels()));
-        }
+        note_result(op, result, traded);
         self.collect_fills(account, None, first, traded);
         Ok(result)
     }
@@ -139,4 +168,14 @@ impl Host<'_> {
 /// A reply that runs the call out of gas.
 pub fn too_much(work_left: u64) -> Traded {
     Traded { work: work_left + 1, ..Traded::default() }
+}
+
+/// Gives an operation its result, and each level of a ladder the same.
+#[inline(always)]
+pub fn note_result(op: &Op, result: OpResult, traded: &mut Traded) -> OpResult {
+    traded.results.push(result);
+    if let Op::Quote(ladder) = op {
+        traded.results.extend(std::iter::repeat_n(result, ladder.levels()));
+    }
+    result
 }

@@ -4,8 +4,8 @@
 //! savepoint; storage, cash, new programs and output stay here.
 
 use crate::{
-    agenda::Agenda, draft::Draft, output::*, prefetch_end, receipt::Ended, storage::StorageKey,
-    touched::*,
+    agenda::Agenda, draft::Draft, errands::Errands, output::*, owners::OwnerRow, prefetch_end,
+    receipt::Ended, storage::StorageKey, touched::*,
 };
 use foldhash::{HashMap, HashSet};
 use kestrel_exchange::{Appraiser, Exchange, Savepoint};
@@ -33,6 +33,7 @@ pub(crate) struct Mark {
     savepoints: u32,
     output: OutputMark,
     deployed: u32,
+    errands: u32,
     storage: u32,
     growth: u32,
     memory: u32,
@@ -45,6 +46,7 @@ pub(crate) struct Deployed {
     pub call: usize,
     pub program: AccountId,
     pub code: Code,
+    pub row: OwnerRow,
 }
 
 /// The calls settled so far at one boundary.
@@ -53,6 +55,7 @@ pub(crate) struct Block {
     /// The point before each call.
     pub calls: Vec<Mark>,
     pub deployed: Vec<Deployed>,
+    pub errands: Errands,
     pub gas: Gas,
     receipt_bytes: usize,
     /// Its calls as planned, and its storage.
@@ -94,6 +97,7 @@ impl Block {
             output: BlockOutput::with_capacity(calls, spare),
             deployers: HashMap::default(),
             deployed: Vec::new(),
+            errands: Errands::default(),
             last_traded: Traded::default(),
             touched: Touched::default(),
             appraiser: Appraiser::default(),
@@ -119,6 +123,7 @@ impl Block {
             savepoints: self.savepoints.len() as u32,
             output: self.output.mark(),
             deployed: self.deployed.len() as u32,
+            errands: self.errands.mark(),
             storage: self.agenda.writes.draft.mark(),
             growth: self.agenda.writes.growth.len() as u32,
             memory: self.memory.mark(),
@@ -185,6 +190,7 @@ impl Block {
         }
         self.output.rollback(mark.output);
         self.deployed.truncate(mark.deployed as usize);
+        self.errands.rollback(mark.errands);
         let effects = exchange.effects_since(self.start).len();
         self.touched.truncate(mark.output.events as usize, effects);
     }

@@ -69,7 +69,18 @@ impl<'a> Host<'a> {
                 return Some(Response { reply: Reply::Cash(cash.value), late: cash.late });
             }
             HostCall::Account(account) => return self.account(account),
+            HostCall::Ownership(id) if self.block.being_deployed() == Some(id) => Reply::Ownership(
+                self.block.deployed.last().map(|it| it.row.describe(&it.code, None).into()),
+            ),
+            HostCall::Wake(wake_up) => Reply::Acted(self.wake(program, *wake_up)),
+            HostCall::TakeGranted { from, amount } => {
+                Reply::Acted(self.take_granted((from, program), amount))
+            }
+            HostCall::OrdersGranted { account, ops, strict } => {
+                self.orders_granted((account, program), (&ops, strict), work_left)
+            }
             HostCall::GetAtBoundary(_)
+            | HostCall::Ownership(_)
             | HostCall::Market { .. }
             | HostCall::Code(_)
             | HostCall::UnixTime => self.snapshot.read(program, &call, self.wait)?,

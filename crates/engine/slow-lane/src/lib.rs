@@ -12,22 +12,28 @@ mod agenda;
 mod block;
 mod detour;
 mod draft;
+mod errands;
+mod grants;
 mod host;
 mod lane;
 mod memory;
 mod output;
+mod owners;
 #[allow(clippy::disallowed_types, clippy::float_arithmetic, reason = "no plan changes a result")]
 mod plan;
 mod programs;
 mod queue;
 mod receipt;
+mod reducing;
 mod risk;
 mod settle;
 mod snapshot;
 mod storage;
 mod touched;
 mod trace;
+mod tracked;
 mod viewers;
+mod wake_ups;
 mod writes;
 
 pub use detour::{Cause, Detour, Question};
@@ -36,6 +42,10 @@ pub use output::{BlockOutput, Digest, Events, Payout};
 pub use plan::Plan;
 pub use settle::Allowance;
 pub use snapshot::ViewSource;
+
+fn check(holds: bool, otherwise: kestrel_types::Reject) -> Result<(), kestrel_types::Reject> {
+    holds.then_some(()).ok_or(otherwise)
+}
 
 /// Starts to load a value, or the start of a large one.
 #[inline]

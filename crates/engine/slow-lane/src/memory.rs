@@ -135,12 +135,8 @@ impl Host<'_> {
             Some(sum) => sum.1 += bytes,
             None => gains.push((deployer, bytes)),
         };
-        match target {
-            None | Some(Target::Program(_)) => {}
-            Some(Target::DeployCopy(_)) => gain(sender, COPY_BYTES),
-            Some(Target::Deploy(code)) => {
-                gain(sender, (PROGRAM_BYTES + BYTES_PER_CODE_BYTE * code.len()) as i64)
-            }
+        if let Some(target) = target {
+            gain(sender, program_bytes(target));
         }
         for writes in self.block.agenda.writes.growth.chunk_by(|one, next| one.0 == next.0) {
             // A program that is being deployed has no row yet.
@@ -172,4 +168,11 @@ impl Host<'_> {
 /// The bytes that a stored value counts for.
 pub(crate) fn value_bytes(key_length: usize, length: usize) -> i32 {
     (VALUE_BYTES + key_length + length) as i32
+}
+
+/// The bytes that a deployment or an upgrade counts for.
+pub(crate) fn program_bytes(target: &Target) -> i64 {
+    target
+        .code()
+        .map_or(COPY_BYTES, |code| (PROGRAM_BYTES + BYTES_PER_CODE_BYTE * code.len()) as i64)
 }

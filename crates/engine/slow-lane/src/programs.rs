@@ -3,6 +3,7 @@
 //! Only slow blocks change them, and only at their seals. So this one copy is both the live state
 //! and what planners read.
 
+use crate::tracked::Tracked;
 use bytes::Bytes;
 use kestrel_types::{
     record::ChangeSink,
@@ -73,6 +74,24 @@ impl Row for ProgramRow {
     type Key = AccountId;
 }
 
+/// Code that an upgrade has brought.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NewCodeRow(CodeRow);
+
+impl Row for NewCodeRow {
+    const TABLE: u8 = 0x8e;
+    type Key = CodeHash;
+}
+
+/// The key of the [`NewCodeRow`] that a program runs, in place of the code that its own row names.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UpgradedRow(CodeHash);
+
+impl Row for UpgradedRow {
+    const TABLE: u8 = 0x8f;
+    type Key = AccountId;
+}
+
 /// Changes to [`Programs`].
 #[derive(Default)]
 pub(crate) struct ProgramEdits {
@@ -92,6 +111,8 @@ impl ProgramEdits {
 pub(crate) struct Programs {
     code: BTreeMap<AccountId, CodeRow>,
     programs: BTreeMap<AccountId, ProgramRow>,
+    pub new_code: Tracked<NewCodeRow>,
+    pub upgraded: Tracked<UpgradedRow>,
     total_cash: Atoms,
     code_bytes: usize,
     edits: ProgramEdits,
@@ -107,7 +128,10 @@ impl Programs {
     }
 
     pub fn code(&self, program: AccountId) -> Option<&CodeRow> {
-        self.code.get(&self.programs.get(&program)?.code)
+        match self.upgraded.get(&program) {
+            Some(UpgradedRow(hash)) => self.new_code.get(hash).map(|row| &row.0),
+            None => self.code.get(&self.programs.get(&program)?.code),
+        }
     }
 
     pub fn info(&self, id: AccountId) -> Option<ProgramInfo> {
@@ -125,13 +149,15 @@ impl Programs {
     }
 
     pub fn bytes(&self) -> usize {
-        crate::memory::BYTES_PER_CODE_BYTE * self.code_bytes
+        let new_bytes: usize = self.new_code.values().map(|row| row.0.0.bytes.len()).sum();
+        crate::memory::BYTES_PER_CODE_BYTE * (self.code_bytes + new_bytes)
             + self.programs.len() * size_of::<(AccountId, ProgramRow)>()
     }
 
     /// The code that is not yet compiled for these rules.
     pub fn uncompiled(&self, rules: Rules) -> Vec<&CodeRow> {
-        self.code.values().filter(|row| row.0.compiled(rules).get().is_none()).collect()
+        let all = self.code.values().chain(self.new_code.values().map(|row| &row.0));
+        all.filter(|row| row.0.compiled(rules).get().is_none()).collect()
     }
 
     /// Compiles all of that, on every core. No call pays for compiling but the one that deployed.
@@ -154,8 +180,11 @@ impl Programs {
 
     /// Adds the program that a deployment opened.
     pub fn deploy(&mut self, id: AccountId, compiled: Code, deployer: AccountId, target: &Target) {
-        let code = if let Target::DeployCopy(original) = target {
-            self.programs[original].code
+        let code = if let Some(original) = target.original() {
+            if let Some(&row) = self.upgraded.get(&original) {
+                self.upgraded.set(id, Some(row));
+            }
+            self.programs[&original].code
         } else {
             let row = CodeRow(Arc::new(Wasm::new(compiled)));
             self.edits.code.note(id, None, Some(row.clone()));
@@ -163,6 +192,14 @@ impl Programs {
             id
         };
         self.set(id, ProgramRow { deployer, code, cash: Atoms::ZERO });
+    }
+
+    /// Its copies keep the code that they have.
+    pub fn upgrade(&mut self, id: AccountId, code: Code) {
+        self.upgraded.set(id, Some(UpgradedRow(code.hash())));
+        if !self.new_code.contains_key(&code.hash()) {
+            self.new_code.set(code.hash(), Some(NewCodeRow(CodeRow(Arc::new(Wasm::new(code))))));
+        }
     }
 
     pub fn set_cash(&mut self, id: AccountId, cash: Atoms) {

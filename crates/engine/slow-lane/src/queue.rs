@@ -52,19 +52,29 @@ pub(crate) struct Queued {
     pub is_restricted: bool,
 }
 
+pub(crate) fn fee(price: u64, gas: Gas, late: Gas) -> Atoms {
+    let units = gas.0 + (LATE_PRICE_FACTOR - 1) * late.0;
+    Atoms((price * units).div_ceil(GAS_PER_ATOM).into())
+}
+
 impl Queued {
+    #[inline]
+    pub fn new(id: CallId, sender: AccountId, price: u64, call: Call) -> Self {
+        let (gas_min, is_expired, is_traders, is_restricted) = Default::default();
+        Self { id, sender, price, call, gas_min, is_expired, is_traders, is_restricted }
+    }
+
     pub fn mark_as_traders(&mut self, is_allowed: bool) {
         (self.is_traders, self.is_restricted) = (true, !is_allowed);
     }
 
     /// The program that it calls, unless it is a deployment.
     pub fn program(&self) -> Option<AccountId> {
-        if let Target::Program(program) = self.call.target { Some(program) } else { None }
+        self.call.target.program()
     }
 
     pub fn fee(&self, gas: Gas, late: Gas) -> Atoms {
-        let units = gas.0 + (LATE_PRICE_FACTOR - 1) * late.0;
-        Atoms((self.price * units).div_ceil(GAS_PER_ATOM).into())
+        fee(self.price, gas, late)
     }
 
     /// The largest possible fee.
@@ -72,7 +82,7 @@ impl Queued {
         self.fee(self.call.gas_limit, self.call.late_gas_limit)
     }
 
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         BYTES_PER_CALL + (self.call.input.len() + code_bytes(&self.call)) as u64
     }
 
@@ -105,7 +115,7 @@ impl Ticket {
 }
 
 fn code_bytes(call: &Call) -> usize {
-    if let Target::Deploy(code) = &call.target { code.len() } else { 0 }
+    call.target.code().map_or(0, |code| code.len())
 }
 
 /// The checks of a call that need no state.

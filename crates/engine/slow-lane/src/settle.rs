@@ -160,7 +160,15 @@ impl<'a> Attempt<'a> {
     fn start(&mut self, code: Code, mut meter: Meter) -> Option<Ended> {
         let program = match self.queued.call.target {
             Target::Program(program) => program,
-            Target::Deploy(_) | Target::DeployCopy(_) => {
+            Target::Upgrade(program, _) => {
+                meter.mark_late();
+                self.host.block.errands.upgrade(program, code.clone());
+                program
+            }
+            Target::Deploy(_)
+            | Target::DeployCopy(_)
+            | Target::DeployWithDelay(..)
+            | Target::CopyWithDelay(..) => {
                 meter.mark_late();
                 let program = match self.host.exchange.open_account() {
                     Ok(program) => program,
@@ -169,7 +177,8 @@ impl<'a> Attempt<'a> {
                     }
                 };
                 let call = self.host.block.calls.len();
-                self.host.block.deployed.push(Deployed { call, program, code: code.clone() });
+                let row = self.host.snapshot.owners.read().first_row(self.queued);
+                self.host.block.deployed.push(Deployed { call, program, code: code.clone(), row });
                 program
             }
         };

@@ -1,12 +1,13 @@
 //! The boundary that a slow block reads. Planning and settling share it, so that they agree on
 //! every read that no call can change.
 
+use crate::{grants::GrantRow, owners::Owners, tracked::Tracked, wake_ups::WakeUps};
 use crate::{programs::Programs, queue::Queued, storage::*, viewers::Viewers};
 use kestrel_exchange::View;
 use kestrel_types::*;
 use kestrel_vm::{Code, Context, Entry, HostCall, MarketView, Meter, Reply, Run, Step, gas};
 use parking_lot::{RwLock, RwLockReadGuard};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Supplies the fast lane's side of a boundary, which is prepared off the matching thread.
 pub trait ViewSource: Send + Sync {
@@ -29,7 +30,14 @@ pub(crate) struct Snapshot {
     /// As they are now, and not at the boundary.
     pub memory: Arc<RwLock<crate::memory::Memory>>,
     pub viewers: Arc<RwLock<Viewers>>,
-    pub paused: Arc<std::collections::BTreeSet<AccountId>>,
+    pub owners: Arc<RwLock<Owners>>,
+    pub wake_ups: Arc<RwLock<WakeUps>>,
+    pub grants: Arc<RwLock<Tracked<GrantRow>>>,
+    /// The programs that their owners have paused. Only settling asks, and its copy is kept up.
+    pub reducing: Arc<BTreeSet<AccountId>>,
+    /// Those that the operator had paused at the boundary, and those whose upgrades were in the queue.
+    pub paused: Arc<BTreeSet<AccountId>>,
+    pub upgrading: Arc<BTreeSet<AccountId>>,
     pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
 }
@@ -42,7 +50,11 @@ impl Snapshot {
                 Reply::Value(self.storage.get(&StorageKey::new(program, key)))
             }
             HostCall::Code(callee) => {
-                Reply::Code(self.code(*callee).filter(|_| !self.paused.contains(callee)))
+                let is_closed = self.paused.contains(callee) || self.upgrading.contains(callee);
+                Reply::Code(self.code(*callee).filter(|_| !is_closed))
+            }
+            HostCall::Ownership(id) => {
+                Reply::Ownership(self.ownership_at_boundary(*id).map(Box::new))
             }
             HostCall::UnixTime => Reply::Time(self.views.view(self.boundary, wait)?.time()),
             HostCall::Market { market, depth } => {
@@ -69,7 +81,7 @@ impl Snapshot {
         Some(if is_sure { Reply::Account(account) } else { unpriced() })
     }
 
-    fn code(&self, program: AccountId) -> Option<Code> {
+    pub fn code(&self, program: AccountId) -> Option<Code> {
         // Compiling, if it is due, must not hold the lock that a seal needs.
         let row = self.programs.read().code(program).cloned();
         row?.code(self.rules)
@@ -78,7 +90,7 @@ impl Snapshot {
     /// Charges for a call's code, if it deploys any, and gives the code to run.
     pub fn prepare(&self, queued: &Queued, meter: &mut Meter) -> Result<Code, Revert> {
         let call = &queued.call;
-        let is_paused = matches!(call.target, Target::Program(id) if self.paused.contains(&id));
+        let is_paused = queued.program().is_some_and(|id| self.paused.contains(&id));
         if queued.is_expired || is_paused {
             // It had a place in the queue, and gets a receipt.
             meter.charge(Gas(gas::START).min(meter.left()))?;
@@ -87,8 +99,15 @@ impl Snapshot {
         let existing = |id| self.code(id).ok_or(Revert::Refused(Reject::UnknownProgram));
         match &call.target {
             Target::Program(id) => existing(*id),
-            Target::DeployCopy(id) => meter.charge(gas::deploy(0)).and_then(|()| existing(*id)),
-            Target::Deploy(wasm) => Code::deploy(wasm, self.rules, meter),
+            Target::DeployCopy(id) | Target::CopyWithDelay(id, _) => {
+                meter.charge(gas::deploy(0)).and_then(|()| existing(*id))
+            }
+            Target::Deploy(wasm) | Target::DeployWithDelay(wasm, _) => {
+                Code::deploy(wasm, self.rules, meter)
+            }
+            Target::Upgrade(_, wasm) => Some(Code::deploy(wasm, self.rules, meter)?)
+                .filter(Code::migrates)
+                .ok_or(Revert::Refused(Reject::NotUpgradable)),
         }
     }
 
@@ -101,7 +120,11 @@ impl Snapshot {
         meter: Meter,
     ) -> (Run, Step) {
         let Queued { sender, is_traders, call: Call { target, input, grant, .. }, .. } = queued;
-        let entry = if matches!(target, Target::Program(_)) { Entry::Call } else { Entry::Init };
+        let entry = match target {
+            Target::Program(_) => Entry::Call,
+            Target::Upgrade(..) => Entry::Migrate,
+            _ => Entry::Init,
+        };
         let (boundary, time) = (self.boundary, self.time);
         let context = Context {
             program,

@@ -6,7 +6,8 @@ use crate::containment::contain;
 use crate::fault::{BadCode, Cause, Fault};
 use crate::{Meter, code_2, gas, limits::*, metering};
 use bytes::Bytes;
-use kestrel_types::{Gas, Revert, Rules};
+use kestrel_types::{CodeHash, Gas, Revert, Rules};
+use sha2::{Digest, Sha256};
 use std::sync::Arc;
 use wasmi::{CompilationMode, Config, Engine, ExternType, Module, OperatorCost, ValType};
 use wasmparser::{ElementItems, Operator, Parser, Payload};
@@ -20,6 +21,8 @@ struct Compiled {
     module: Module,
     shape: Shape,
     checks_keys: bool,
+    hash: CodeHash,
+    migrates: bool,
 }
 
 /// The sizes that decide what starting a program costs.
@@ -44,7 +47,9 @@ impl Code {
             .unwrap_or_else(|| Err(Cause::Invalid.because("the compiler fails on it")));
         let (module, shape) = compiled.map_err(|fault| BadCode { fault, rules })?;
         let checks_keys = has_owner_call(&wasm).unwrap_or(false);
-        Ok(Self(Arc::new(Compiled { wasm, module, shape, checks_keys }), rules))
+        let hash = Self::hash_of(&wasm);
+        let migrates = module.get_export("migrate").is_some_and(|ty| is_function(&ty, &[], &[]));
+        Ok(Self(Arc::new(Compiled { wasm, module, shape, checks_keys, hash, migrates }), rules))
     }
 
     /// Charges for deploying WebAssembly, and only then checks and compiles it.
@@ -63,6 +68,21 @@ impl Code {
     /// The WebAssembly.
     pub fn wasm(&self) -> &Bytes {
         &self.0.wasm
+    }
+
+    /// The hash of the WebAssembly.
+    pub fn hash(&self) -> CodeHash {
+        self.0.hash
+    }
+
+    /// The hash of any bytes, as if they were code.
+    pub fn hash_of(wasm: &[u8]) -> CodeHash {
+        CodeHash(Sha256::digest(wasm).into())
+    }
+
+    /// Whether it exports `migrate`, and so was written with upgrades in mind.
+    pub fn migrates(&self) -> bool {
+        self.0.migrates
     }
 
     /// Whether it has the host call `Owner` anywhere, and so was written with traders' keys in mind.
@@ -198,10 +218,11 @@ pub(crate) fn config(instructions: OperatorCost) -> Config {
     config
 }
 
+fn is_function(ty: &ExternType, params: &[ValType], results: &[ValType]) -> bool {
+    ty.func().is_some_and(|ty| ty.params() == params && ty.results() == results)
+}
+
 fn check_interface(module: &Module) -> Result<(), String> {
-    let is_function = |ty: &ExternType, params: &[ValType], results: &[ValType]| {
-        ty.func().is_some_and(|ty| ty.params() == params && ty.results() == results)
-    };
     for (index, import) in module.imports().enumerate() {
         let named =
             (import.module(), import.name()) == (kestrel_abi::MODULE, kestrel_abi::FUNCTION);

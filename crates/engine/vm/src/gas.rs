@@ -72,7 +72,9 @@ pub(crate) fn request(call: &HostCall) -> Gas {
         HostCall::Add { key, amounts, .. } => {
             ACTION + kept(key.len() + size_of_val(&amounts[..])).0
         }
+        HostCall::Wake(wake_up) => ACTION + write(&wake_up.input, None).0,
         HostCall::Orders { ops, .. }
+        | HostCall::OrdersGranted { ops, .. }
         | HostCall::Risk(RiskAction::Trade(ops, _) | RiskAction::TryTrade(ops, _)) => {
             ACTION + ORDER * ops.len() as u64
         }

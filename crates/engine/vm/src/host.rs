@@ -63,6 +63,14 @@ pub enum HostCall {
     Mark(usize),
     /// Action: leaves no trace of anything since that depth's last mark. Gives [`Reply::Stored`].
     Undo(usize),
+    /// Who controls a program at the boundary. Gives [`Reply::Ownership`].
+    Ownership(AccountId),
+    /// Action: schedules a call of the program to itself, or with no gas cancels it. Gives [`Reply::Acted`].
+    Wake(Box<WakeUp>),
+    /// Action: `Take` under the account's lasting grant, which the driver checks.
+    TakeGranted { from: AccountId, amount: Atoms },
+    /// Action: `Orders` under the account's lasting grant. Without one, gives [`Reply::Acted`].
+    OrdersGranted { account: AccountId, ops: Vec<Op>, strict: bool },
 }
 
 impl HostCall {
@@ -90,6 +98,10 @@ impl HostCall {
             | Self::Sees { .. }
             | Self::Mark(_)
             | Self::Undo(_)
+            | Self::Ownership(_)
+            | Self::Wake(_)
+            | Self::TakeGranted { .. }
+            | Self::OrdersGranted { .. }
             | Self::UnixTime => None,
         }
     }
@@ -123,6 +135,9 @@ impl HostCall {
                 | Self::Sees { .. }
                 | Self::Mark(_)
                 | Self::Undo(_)
+                | Self::Wake(_)
+                | Self::TakeGranted { .. }
+                | Self::OrdersGranted { .. }
         )
     }
 }
@@ -156,6 +171,8 @@ pub enum Reply {
     Time(Millis),
     /// Another reply, and how many stakes were looked at for it beyond those that it shows.
     Walked(Box<Reply>, usize),
+    /// None if there is no such program.
+    Ownership(Option<Box<Ownership>>),
 }
 
 impl Reply {

@@ -80,6 +80,7 @@ impl Instance {
         let name = match entry {
             Entry::Init => "init",
             Entry::Call => "call",
+            Entry::Migrate => "migrate",
         };
         // Compiling has checked both types, so this fails only for a missing constructor.
         let Ok(function) = self.exports.get_typed_func::<(), ()>(&self.store, name) else {

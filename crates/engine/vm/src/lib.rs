@@ -46,6 +46,8 @@ pub mod limits {
     pub const CODE_MAX: usize = 256 << 10;
     /// Bytes of a call's input, or of its output.
     pub const INPUT_MAX: usize = 64 << 10;
+    /// Bytes of a wake-up's input.
+    pub const WAKE_INPUT_MAX: usize = 256;
     /// Bytes of a storage key.
     pub const KEY_MAX: usize = 64;
     /// Bytes of a storage value.

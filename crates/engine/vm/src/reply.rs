@@ -24,6 +24,7 @@ pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<An
         | Reply::Market(None)
         | Reply::Account(None)
         | Reply::Totals(None)
+        | Reply::Ownership(None)
         | Reply::Appraisal(None) => Answer::NONE,
         Reply::Stored | Reply::Acted(Ok(())) => Answer::DONE,
         Reply::Acted(Err(reason)) => refuse(reason, handles_refusal)?,
@@ -39,6 +40,9 @@ pub fn encode(reply: Reply, handles_refusal: bool, positions: bool) -> Result<An
             Some(reason) if !handles_refusal => return Err(Revert::Refused(reason)),
             _ => Answer::Bytes(traded(&reply).into()),
         },
+        Reply::Ownership(Some(it)) => {
+            Answer::Bytes(Bytes::copy_from_slice(ownership(&it).as_bytes()))
+        }
         Reply::Risk(reply) => Answer::Bytes(reply.bytes.into()),
         Reply::Time(time) => Answer::Bytes(Bytes::copy_from_slice(time.0.as_bytes())),
         Reply::Walked(reply, _) => encode(*reply, handles_refusal, positions)?,
@@ -64,6 +68,20 @@ pub fn context(context: &Context, input_len: usize) -> Answer {
         trade: context.grant.trade.into(),
     };
     Answer::Bytes(Bytes::copy_from_slice(context.as_bytes()))
+}
+
+fn ownership(it: &Ownership) -> abi::Ownership {
+    let (next, left) = it.upgrade.as_ref().map(|it| (it.code_hash, it.left)).unwrap_or_default();
+    abi::Ownership {
+        code_hash: it.code_hash.0,
+        next_hash: next.0,
+        delay_ms: it.upgrade_delay.unwrap_or_default().0,
+        left_ms: left.0,
+        owner: it.owner.unwrap_or_default().0,
+        upgrades: it.upgrades,
+        is_upgrading: it.upgrade.is_some().into(),
+        is_paused: it.is_paused.into(),
+    }
 }
 
 fn market(view: &MarketView) -> Vec<u8> {

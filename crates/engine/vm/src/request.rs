@@ -63,6 +63,7 @@ pub fn decode(
         .filter(|op| (*op as u8) < abi::Op::Trade as u8 || rules.has_risk_actions())
         .filter(|op| *op != abi::Op::Sees || rules.serves_funds())
         .filter(|op| (*op as u8) < abi::Op::Defer as u8 || rules.scripts_compose())
+        .filter(|op| (*op as u8) < abi::Op::Wake as u8 || rules.has_owners())
         .ok_or_else(|| Revert::Trapped(format!("unknown host call {}", raw.op)))?;
     let handles_refusal = raw.op & abi::HANDLE_REFUSAL != 0
         && (!matches!(op, abi::Op::Trade | abi::Op::Call) || rules.scripts_compose());
@@ -77,7 +78,10 @@ pub fn decode(
     };
     let call = match op {
         abi::Op::Context => return Ok(Request::Context),
-        abi::Op::Owner => return Ok(Request::Owner),
+        abi::Op::Owner => match u32::read_from_bytes(head) {
+            Ok(program) if rules.has_owners() => HostCall::Ownership(AccountId(program)),
+            _ => return Ok(Request::Owner),
+        },
         abi::Op::Fetch => return Ok(Request::Fetch),
         abi::Op::Script => return Ok(Request::Script),
         abi::Op::Defer => return Ok(Request::Defer),
@@ -117,6 +121,15 @@ pub fn decode(
             money().map(|(account, free)| HostCall::RequireMargin { account, free })?
         }
         abi::Op::UnixTime => HostCall::UnixTime,
+        abi::Op::Wake => HostCall::Wake(wake_up(read(head)?, tail)?.into()),
+        abi::Op::TakeGranted => {
+            money().map(|(from, amount)| HostCall::TakeGranted { from, amount })?
+        }
+        abi::Op::OrdersGranted => HostCall::OrdersGranted {
+            account: AccountId(read(head)?),
+            ops: ops(tail, rules)?,
+            strict: !handles_refusal,
+        },
         abi::Op::Trade if handles_refusal => {
             HostCall::Risk(RiskAction::TryTrade(ops(tail, rules)?, read(head)?))
         }
@@ -142,6 +155,7 @@ pub fn permit(call: &HostCall, context: &Context) -> Result<Atoms, Reject> {
     let Context { program, sender, grant, .. } = *context;
     match *call {
         HostCall::Take { amount, .. }
+        | HostCall::TakeGranted { amount, .. }
         | HostCall::Pay { amount, .. }
         | HostCall::RequireMargin { free: amount, .. }
             if !(1..=AMOUNT_MAX).contains(&amount.0) =>
@@ -197,6 +211,16 @@ fn program_call(call: abi::Call, input: &[u8], handles_refusal: bool) -> Result<
         grant: Grant { spend: Atoms(call.spend), trade: call.trade != 0 },
         input: bounded("an input", input, INPUT_MAX)?,
         handles_refusal,
+    })
+}
+
+fn wake_up(wake: abi::Wake, input: &[u8]) -> Result<WakeUp, Revert> {
+    Ok(WakeUp {
+        name: wake.name,
+        at: Millis(wake.at),
+        input: bounded::<Vec<u8>>("a wake-up's input", input, WAKE_INPUT_MAX)?.into(),
+        gas_limit: Gas(wake.gas_limit.into()),
+        late_gas_limit: Gas(wake.late_gas_limit.into()),
     })
 }
 

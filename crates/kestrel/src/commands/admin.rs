@@ -163,6 +163,12 @@ pub enum AdminCommand {
     Limits(LimitsArgs),
     /// Change the guards on marks and prices, which `kestrel marks` shows
     Guards(marks::GuardsArgs),
+    /// Set the least delay of upgrades for programs that are deployed later. Go below a day only in a sandbox
+    UpgradeDelay {
+        /// That delay
+        #[arg(value_parser = parse_seconds)]
+        seconds: Millis,
+    },
     /// Have every call to a program revert, from the next boundary on, and cancel its orders
     PauseProgram {
         /// The program's account
@@ -386,6 +392,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::Cap { market, value } => {
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
         }
+        AdminCommand::UpgradeDelay { seconds } => set(Admin::SetUpgradeDelay(seconds)).await,
         AdminCommand::PauseProgram { program, resume } => {
             set(Admin::PauseProgram { program, paused: !resume }).await
         }

@@ -116,8 +116,7 @@ impl ToOp for ProtectArgs {
 
     /// A second run would end a freeze that has begun since the first.
     async fn send(&self, sender: &Sender, markets: &Markets, within: Within) -> Result<Answered> {
-        let op = self.to_op(&sender.client, markets).await?;
-        sender.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
+        sender.once_within(self.to_op(&sender.client, markets).await?, within).await
     }
 }
 

@@ -56,6 +56,10 @@ fn parse_money(text: &str) -> Result<Atoms> {
     Ok(Atoms(Scale::MONEY.parse(text)?))
 }
 
+fn parse_seconds(text: &str) -> Result<Millis> {
+    Ok(Millis(u64::from(Scale::places(0).parse::<u32>(text)?) * 1_000))
+}
+
 fn parse_rate(text: &str) -> Result<Ppm> {
     Ok(Ppm(Scale::RATE.parse(text)?))
 }

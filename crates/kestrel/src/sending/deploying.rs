@@ -50,6 +50,5 @@ impl Sender {
 
 fn code_of(op: &Op) -> Option<&[u8]> {
     let Op::Call(call) = op else { return None };
-    let Target::Deploy(code) = &call.target else { return None };
-    Some(code)
+    Some(call.target.code()?)
 }

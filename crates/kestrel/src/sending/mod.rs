@@ -125,7 +125,10 @@ impl Sender {
             // The first run removed what this one did not find.
             (
                 Some(ack),
-                Some(Event::Gone(_) | Event::Rejected { reason: Reject::UnknownCall, .. }),
+                Some(
+                    Event::Gone(_)
+                    | Event::Rejected { reason: Reject::UnknownCall | Reject::UnknownOrder, .. },
+                ),
             ) => Answered { ack, is_old: true, ..answered },
             _ => answered,
         })
@@ -133,7 +136,12 @@ impl Sender {
 
     /// Sends what must happen once, and is the same in every run.
     pub async fn once(&self, op: Op) -> Result<Answered> {
-        self.once_as(&op, async { Ok(Draft::new(op.clone(), None)) }).await
+        self.once_within(op, None).await
+    }
+
+    /// The same, for a request that may expire.
+    pub async fn once_within(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
+        self.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
     }
 
     /// Sends what must happen once. `meaning` leaves out the parts that differ from run to run,
@@ -250,6 +258,11 @@ fn timeless(op: &Op) -> Op {
     let mut op = op.clone();
     match &mut op {
         Op::SetDeadMan { at: Some(at) } | Op::ExpireCall { at, .. } => *at = Millis::ZERO,
+        Op::Manage { action, .. } => {
+            if let Manage::SetDeadMan { at: Some(at) } = &mut **action {
+                *at = Millis::ZERO;
+            }
+        }
         Op::Quote(ladder) => ladder.first_id = ClientOrderId::default(),
         _ => {}
     }

@@ -10,6 +10,7 @@ mod marks;
 mod operators;
 mod oracle;
 mod outputs;
+mod owners;
 mod ports;
 mod starts;
 mod tripwire;

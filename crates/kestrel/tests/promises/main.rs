@@ -16,6 +16,7 @@ mod hosts;
 mod makers;
 mod operations;
 mod orders;
+mod owners;
 mod records;
 mod released;
 mod rights;

@@ -52,7 +52,7 @@ pub fn check_order(op: u32) {
         | 1 << Op::MulDiv as u32
         | 1 << Op::UnixTime as u32
         | 1 << Op::Owner as u32;
-    if builder().is_deferred && AT_ANY_TIME.wrapping_shr(op) & 1 == 0 {
+    if builder().is_deferred && u64::from(AT_ANY_TIME).wrapping_shr(op) & 1 == 0 {
         crate::abort("in `finish`, use the `script` module's storage and actions, or `rarely`");
     }
 }

@@ -119,7 +119,16 @@ pub enum Op {
     /// [`Op::Add`], which then deletes the value if all its counters are zero.
     Tally = 30,
     /// Replies with nothing, or with none if the sender sent the call with a key that may only trade.
+    /// Since version 5 of the rules, a `u32` in `head` asks instead for that program's [`Ownership`], or none.
+    /// Earlier rules pass over `head`, so a program that asks runs under those too.
     Owner = 31,
+    /// An action: schedules the [`Wake`] in `head`, with the input in `tail`. This and the rest are since
+    /// version 5 of the rules.
+    Wake = 32,
+    /// [`Op::Take`], under that account's lasting grant.
+    TakeGranted = 33,
+    /// [`Op::Orders`], under that account's lasting grant.
+    OrdersGranted = 34,
 }
 
 /// Why an action was refused.

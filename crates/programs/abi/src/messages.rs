@@ -208,6 +208,38 @@ messages! {
         pub reserved: u16,
     }
 
+    /// Who controls a program, and which code it runs.
+    pub struct Ownership {
+        /// The SHA-256 hash of its WebAssembly.
+        pub code_hash: [u8; 32],
+        /// That of the upgrade which is under way, or zeroes.
+        pub next_hash: [u8; 32],
+        /// The delay of its upgrades in milliseconds, or 0 if its code can never change.
+        pub delay_ms: u64,
+        /// What is left of it for the upgrade that is under way.
+        pub left_ms: u64,
+        /// Its owner, or 0 if it has none.
+        pub owner: AccountId,
+        /// How often its code has changed.
+        pub upgrades: u32,
+        /// 1 if an upgrade is under way.
+        pub is_upgrading: u32,
+        /// 1 if its owner has paused it.
+        pub is_paused: u32,
+    }
+
+    /// A call of a program to itself.
+    pub struct Wake {
+        /// The program's name for it. It replaces any other of that name.
+        pub name: u64,
+        /// When, on the clock of [`Context::time`].
+        pub at: u64,
+        /// The most gas that it may use. With 0 nothing is scheduled.
+        pub gas_limit: u32,
+        /// The most late gas.
+        pub late_gas_limit: u32,
+    }
+
     /// The result of one [`Order`]: done, gone, or the number of a [`Refusal`].
     pub struct OrderStatus(pub u8);
 }

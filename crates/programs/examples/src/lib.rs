@@ -251,6 +251,27 @@ pub mod liquidator {
     }
 }
 
+/// Buys or sells evenly over time, in its users' own accounts.
+pub mod twap {
+    use super::*;
+    pub use kestrel_example_messages::twap::*;
+
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/twap.wasm");
+
+    /// Deploys it. It needs no funds.
+    pub fn deploy() -> Call {
+        deployment(WASM, &())
+    }
+
+    /// Runs a command, and grants what the longest job costs.
+    pub fn call(program: AccountId, what: Command) -> Call {
+        let call =
+            command(program, (), Load::default(), gas::LATE_MAX.0, 31_000 * i128::from(SLICES_MAX));
+        Call { input: encode(&what), ..call }
+    }
+}
+
 /// The guide's maker, which quotes one market and hedges in another.
 pub mod hedger {
     /// The program.

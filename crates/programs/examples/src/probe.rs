@@ -37,6 +37,18 @@ impl BorshSerialize for Step {
 }
 
 impl Step {
+    /// The same take or orders, under the account's lasting grant.
+    pub fn granted(mut self) -> Self {
+        if let Raw::Host { op, .. } = &mut self.0 {
+            *op = if *op == HostOp::Take as u32 {
+                HostOp::TakeGranted
+            } else {
+                HostOp::OrdersGranted
+            } as u32;
+        }
+        self
+    }
+
     /// The same action, with a refusal handed back in place of a revert.
     pub fn handled(mut self) -> Self {
         if let Raw::Host { op, .. } = &mut self.0 {
@@ -50,6 +62,13 @@ impl Step {
 pub fn deploy(script: &[Step]) -> Call {
     let call = call(AccountId::VENUE, script, Grant::default());
     Call { target: Target::Deploy(WASM.into()), ..call }
+}
+
+/// An upgrade to a probe whose hash depends on `version`, and whose `migrate` runs this script.
+pub fn upgrade(version: u8, script: &[Step]) -> Upgrade {
+    let Call { input, gas_limit, late_gas_limit, .. } = deploy(script);
+    let custom_section = [0, 2, 0, version];
+    Upgrade { code: [WASM, &custom_section].concat().into(), input, gas_limit, late_gas_limit }
 }
 
 /// Runs a script, with 20 million gas and the most late gas. The output is a `Vec<Seen>`.
@@ -87,6 +106,17 @@ pub fn context() -> Step {
 /// Asks whether the call came with an owner's key.
 pub fn owner() -> Step {
     host(HostOp::Owner, &[], &[])
+}
+
+/// Reads who controls a program.
+pub fn ownership(program: AccountId) -> Step {
+    host(HostOp::Owner, program.0.as_bytes(), &[])
+}
+
+/// Schedules a script, with so much gas, all of which may be late.
+pub fn wake(name: u64, at: Millis, gas: u32, script: &[Step]) -> Step {
+    let head = abi::Wake { name, at: at.0, gas_limit: gas, late_gas_limit: gas };
+    host(HostOp::Wake, head.as_bytes(), &encode(&script))
 }
 
 /// Reads a value.

@@ -138,6 +138,10 @@ fn describe_amended(
 fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
     Some(match op {
         Op::SetViewer { viewer, .. } => format!("viewer {viewer} of account {sender} was removed"),
+        Op::Manage { program, action } if **action == Manage::Pause => {
+            format!("program {program} was paused for its owner")
+        }
+        Op::Manage { program, .. } => format!("program {program} lost its owner, account {sender}"),
         Op::Permit { permission, .. } => format!("account {sender} denied {permission:?}"),
         Op::Admin(admin) => match **admin {
             Admin::SetStatus { market, status: MarketStatus::CancelOnly } => {

@@ -6,6 +6,7 @@ use axum::extract::{ConnectInfo, FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
 use kestrel_gateway::{HttpConnection, KeyWatch};
 use kestrel_types::*;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{net::IpAddr, sync::Arc};
 
 const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
@@ -50,6 +51,7 @@ enum Sight {
 pub struct Caller {
     pub api: Arc<Api>,
     sight: Sight,
+    has_read_as_owner: Arc<AtomicBool>,
     pub sender: Sender,
 }
 
@@ -105,7 +107,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
             Sight::Token(pass, name) => (Scope::of_token(pass.key.account), Some(*name)),
             Sight::Public | Sight::All => (api.account_data.scope_of(&parts.headers), None),
         };
-        Ok(Self { api: api.clone(), sight, sender: Sender::new(scope, token, parts) })
+        Ok(Self {
+            api: api.clone(),
+            sight,
+            has_read_as_owner: Arc::default(),
+            sender: Sender::new(scope, token, parts),
+        })
     }
 }
 
@@ -146,10 +153,28 @@ impl Caller {
         }
     }
 
-    pub fn check_may_read(&self, stream: Stream) -> Result<()> {
+    pub async fn check_may_read(&self, stream: Stream) -> Result<()> {
         match stream {
-            Stream::Account(account) if !self.may_read(account) => Err(ApiError::Hidden),
+            Stream::Account(account) if !self.may_read(account) => {
+                Box::pin(self.check_owns(account)).await
+            }
             _ => Ok(()),
+        }
+    }
+
+    /// A hand-over ends the token's watch, as a revocation does.
+    async fn check_owns(&self, program: AccountId) -> Result<()> {
+        let (Sight::Token(pass, _), venue) = (&self.sight, &self.api.venue) else {
+            return Err(ApiError::Hidden);
+        };
+        if program == AccountId::VENUE || !venue.rules().await?.has_owners() {
+            return Err(ApiError::Hidden);
+        }
+        self.has_read_as_owner.store(true, Relaxed);
+        match ask!(venue, Query::Ownership(program), Reply::Ownership(it) => it.reader) {
+            Ok((_, reader)) if reader == Some(pass.key.account) => Ok(()),
+            Err(error) if !matches!(error.of_query(), Some(QueryError::Rejected(_))) => Err(error),
+            _ => Err(ApiError::Hidden),
         }
     }
 
@@ -176,7 +201,7 @@ impl Caller {
             (Scope::Account(own), _) => venue.key(Some(own), user.into()).await?.map(|_| own),
             (Scope::Any, _) => venue.key(None, user.into()).await?.map(|key| key.account),
         };
-        self.check_may_read(Stream::Account(account.unwrap_or(AccountId::VENUE)))?;
+        self.check_may_read(Stream::Account(account.unwrap_or(AccountId::VENUE))).await?;
         Ok(account)
     }
 
@@ -216,6 +241,11 @@ impl Caller {
             && !self.is_live()
         {
             self.api.tokens.check(&self.api, name, self.sender.party).await?;
+            if self.has_read_as_owner.load(Relaxed) {
+                return Err(
+                    kestrel_client::ClientError::Read(QueryError::Unavailable.into()).into()
+                );
+            }
         }
         Ok(())
     }

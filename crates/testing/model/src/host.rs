@@ -103,6 +103,9 @@ impl<'a> Host<'a> {
                 let code = Code::deploy(wasm, kestrel_types::Rules::NEWEST, &mut self.meter)?;
                 (self.deploy(code, wasm.len()), Entry::Init)
             }
+            Target::DeployWithDelay(..) | Target::CopyWithDelay(..) | Target::Upgrade(..) => {
+                unimplemented!("the model has no owners")
+            }
             Target::DeployCopy(original) => {
                 self.meter.charge(gas::deploy(0))?;
                 let Program { code, code_bytes, .. } = &self.boundary.programs[original];
@@ -312,6 +315,20 @@ impl<'a> Host<'a> {
                     deployer.into_iter().chain([viewer]).any(|it| viewers.contains(&it));
                 let sees = account == viewer || then.programs.contains_key(&account) || is_viewer;
                 Reply::Acted(need(sees, Reject::NotPermitted))
+            }
+            HostCall::Ownership(other) => {
+                let program = if other == id { Some(&*program) } else { then.programs.get(&other) };
+                Reply::Ownership(program.map(|it| {
+                    Box::new(kestrel_types::Ownership {
+                        owner: Some(it.deployer),
+                        code_hash: it.code.hash(),
+                        upgrade_delay: it.code.migrates().then_some(kestrel_types::UPGRADE_DELAY),
+                        ..Default::default()
+                    })
+                }))
+            }
+            HostCall::Wake(_) | HostCall::TakeGranted { .. } | HostCall::OrdersGranted { .. } => {
+                unimplemented!("the model has no schedules")
             }
             HostCall::UnixTime => Reply::Time(then.exchange.now),
             HostCall::Mark(depth) => {

@@ -87,6 +87,8 @@ impl Model {
             Right::View { account, viewer } => was_there(account) && was_there(viewer),
             Right::Run(who) | Right::OwnLimits(who) | Right::Permitted(who, _) => was_there(who),
             Right::Holds(..) => true,
+            Right::Unpaused(program) => was_there(program),
+            Right::Own { program, owner } => was_there(program) && was_there(owner),
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         };
         let was_read = changed.0 == known.0 && changed.1 <= known.1;

@@ -26,15 +26,21 @@ pub enum Right {
     Permitted(AccountId, Permission),
     /// An operator's key's, to a role.
     Holds(PublicKey, OperatorRole),
+    /// A program's, to add risk, which its owner can pause.
+    Unpaused(AccountId),
+    /// To own a program.
+    Own { program: AccountId, owner: AccountId },
 }
 
 impl Right {
     /// Whether these rules have it.
     pub fn exists_under(self, rules: Rules) -> bool {
-        if let Self::Holds(..) = self {
-            return rules.has_operator_roles();
+        match self {
+            Self::Holds(..) => rules.has_operator_roles(),
+            Self::Permitted(..) => rules.has_permissions(),
+            Self::Unpaused(_) | Self::Own { .. } => rules.has_owners(),
+            _ => true,
         }
-        rules.has_permissions() || !matches!(self, Self::Permitted(..))
     }
 }
 
@@ -140,6 +146,19 @@ impl Amends {
                 receipt.program.into_iter().for_each(|it| self.note_account(it));
             }
             Event::Administered(ref admin) => self.note_action(admin, at),
+            Event::ProgramChanged(ref it) if account == AccountId::VENUE => {
+                let own = |owner| Right::Own { program: it.program, owner };
+                match it.change {
+                    ProgramChange::Paused(paused) => {
+                        self.note_right(Right::Unpaused(it.program), at, !paused)
+                    }
+                    ProgramChange::HandedOver(heir) => {
+                        self.note_right(own(it.by), at, false);
+                        heir.inspect(|heir| self.note_right(own(*heir), at, true));
+                    }
+                    _ => {}
+                }
+            }
             Event::Memo(ref memo) => match **memo {
                 Memo::Viewer { account, viewer, sees } => {
                     self.note_right(Right::View { account, viewer }, at, sees);

@@ -91,6 +91,7 @@ impl Event {
                 Memo::Viewer { .. } | Memo::Ahead { .. } | Memo::Revoked { .. } => StandIn::Itself,
                 Memo::Permit { .. } => StandIn::None,
             },
+            Self::ProgramChanged(_) => StandIn::None,
             Self::Unknown(_) | Self::FilledSoFar(_) => StandIn::None,
         }
     }
@@ -109,6 +110,7 @@ impl Reject {
             | NotLiquidatable | LastKey | GasOutOfRange | TooLarge | QueueFull | ReferenceInUse
             | UnknownCall | LiquidationsPending | Frozen | MemoryFull => self,
             TooManySmallWithdrawals => self,
+            UnknownOrder | Upgrading | NotUpgradable => NotPermitted,
             VenueInDebt => MarginShort,
             NeedsSecondKey | UnknownProposal => NotPermitted,
             TooManyMatches => CannotFill,

@@ -54,6 +54,7 @@ impl Goodbye {
             | Revoked | LogonTimeout | SlowReader | Overloaded | NoMajority | FeedLost | Stuck
             | Behind | Stopping | Abandoned(_) => {}
             CannotResume(why) => why.downgrade(),
+            HandedOver => *self = FeedLost,
         }
     }
 }

@@ -44,6 +44,7 @@ impl Frozen {
             | Admin::HoldTakers { .. }
             | Admin::GrantOwner { .. }
             | Admin::GrantReader { .. }
+            | Admin::SetUpgradeDelay(_)
             | Admin::HoldWithdrawals { .. }
             | Admin::Amend(_)
             | Admin::SetAccountLimits { .. } => return Err(Reject::NotPermitted),

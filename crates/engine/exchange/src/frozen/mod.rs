@@ -100,6 +100,8 @@ impl Frozen {
             | Op::Protect { .. }
             | Op::CancelOnDisconnect(_)
             | Op::Disconnect { .. }
+            | Op::Manage { .. }
+            | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),

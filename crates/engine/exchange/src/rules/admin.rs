@@ -43,6 +43,7 @@ impl Engine {
             | Admin::Approve(_)
             | Admin::Retract(_)
             | Admin::GrantReader { .. }
+            | Admin::SetUpgradeDelay(_)
             | Admin::HoldWithdrawals { .. } => {
                 return Err(Reject::NotPermitted);
             }

@@ -55,8 +55,14 @@ impl Engine {
         self.block.is_waterfall_due = self.venue.fund.is_behind;
     }
 
+    /// Whether each of an account's positions is in a market that is open on a trusted mark.
+    pub fn can_close_positions(&self, account: AccountId) -> bool {
+        let mut held = self.stake_ids(account).filter(|&id| self.position(id).lots != 0);
+        held.all(|id| self.live_mark(self.key_of(id).1).is_some())
+    }
+
     /// The mark of a market that is open, if it is trusted.
-    pub(super) fn live_mark(&self, id: MarketId) -> Option<Ticks> {
+    pub fn live_mark(&self, id: MarketId) -> Option<Ticks> {
         let market = self.market_row(id);
         (market.status == MarketStatus::Open && self.is_trusted(id)).then_some(market.mark)
     }

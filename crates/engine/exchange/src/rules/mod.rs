@@ -129,6 +129,8 @@ impl Engine {
             | Op::SetViewer { .. }
             | Op::CancelOnDisconnect(_)
             | Op::Disconnect { .. }
+            | Op::Manage { .. }
+            | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),

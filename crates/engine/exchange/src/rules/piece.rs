@@ -62,6 +62,7 @@ impl Engine {
             op,
             Op::Call(_)
                 | Op::ExpireCall { .. }
+                | Op::Grant { .. }
                 | Op::AddKey(_)
                 | Op::SetViewer { .. }
                 | Op::Permit { .. }

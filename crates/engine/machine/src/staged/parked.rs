@@ -36,6 +36,12 @@ impl Preparing for InPlace<'_> {
     }
 }
 
+/// Neither the venue nor a program has requests in a section, so their updates keep the order of the log.
+fn may_tell(request: &Request, account: AccountId) -> bool {
+    let manages = |op: &Op| matches!(op, Op::Manage { program, .. } if *program == account);
+    [request.account, AccountId::VENUE].contains(&account) || request.ops.iter().any(manages)
+}
+
 impl Machine {
     #[inline(never)]
     pub(super) fn run_parked(&mut self, requests: &[Request], last_id: OrderId, to: &mut Staging) {
@@ -62,11 +68,9 @@ impl Machine {
             }
             let Waiting { queue, not_run, .. } = &mut self.outbox.waiting;
             debug_assert!(
-                (queue.updates().range(before..)).filter_map(|it| it.head).all(|head| [
-                    request.account,
-                    AccountId::VENUE
-                ]
-                .contains(&head.account)),
+                (queue.updates().range(before..))
+                    .filter_map(|it| it.head)
+                    .all(|head| may_tell(request, head.account)),
                 "{request:?} has affected another account"
             );
             ordinals.refused.extend((self.ordinal == ran).then_some(start.requests));

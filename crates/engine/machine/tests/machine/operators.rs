@@ -52,6 +52,7 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         SetGuards(Guards::default()) => [Risk],
         SetAccountLimits { account, limits: <_>::default() } => [Risk],
         SetPositionCap { market, value: amount } => [Risk],
+        SetUpgradeDelay(UPGRADE_DELAY) => [Risk],
         PauseProgram { program: account, paused: true } => [Risk],
         Amend(Amendment::Guards(<_>::default())) => [Risk],
         SetOperator { key: key(9), roles: [Risk].into() } => FULL,

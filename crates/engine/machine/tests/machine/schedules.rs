@@ -13,6 +13,7 @@ fn for_each_history(check: impl Fn(u64, &Venue)) {
     for seed in 0..seeds {
         println!("seed {seed}");
         check(seed, &random_history(seed));
+        check(seed, &crate::owned_history::owned_history(seed));
     }
 }
 

@@ -77,6 +77,7 @@ impl SlowLane {
         exchange.hold_back(now.sender, now.escrow());
         let wait = run.snapshot.boundary == self.snapshot.boundary;
         self.renew_dry_run(&mut run);
+        run.snapshot.reducing = self.snapshot.reducing.clone();
         let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         if run.trace.stops.len() <= allowance.stops_max() {
             let mut planned = (run.trace, <_>::default());

@@ -1,11 +1,14 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
 mod dry_run;
+mod managing;
 mod overrun;
 mod records;
 mod settling;
 mod stays;
 mod traders;
+mod upgrades;
+mod waking;
 
 use crate::{block::*, output::*, queue::*, snapshot::*, storage::*, *};
 use bytes::Bytes;
@@ -26,6 +29,7 @@ pub struct SlowLane {
     queue: Queue,
     stays: stays::Stays,
     traders: traders::TradersCalls,
+    woken: waking::Woken,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -54,7 +58,12 @@ impl SlowLane {
             accounts: AccountIds::venue_alone(),
             margin_stakes: 0,
             viewers: Arc::default(),
+            owners: Arc::default(),
+            wake_ups: Arc::default(),
+            grants: Arc::default(),
+            reducing: Arc::default(),
             paused: Arc::default(),
+            upgrading: Arc::default(),
             storage: Storage::default(),
             views,
         };
@@ -64,6 +73,7 @@ impl SlowLane {
             queue: Queue::default(),
             stays: <_>::default(),
             traders: <_>::default(),
+            woken: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(
@@ -90,22 +100,38 @@ impl SlowLane {
     /// The call as it would be queued next.
     fn check(&self, sender: AccountId, call: Call) -> Result<Queued, Reject> {
         check_limits(&call)?;
-        if let Target::Program(program) | Target::DeployCopy(program) = call.target
-            && !self.snapshot.programs.read().exists(program)
-        {
-            return Err(Reject::UnknownProgram);
+        let is_for_senders = !matches!(call.target, Target::Upgrade(..));
+        check(is_for_senders && call.target.first_rules() <= self.row.rules, Reject::NotPermitted)?;
+        if let Some(program) = call.target.program().or(call.target.original()) {
+            check(self.snapshot.programs.read().exists(program), Reject::UnknownProgram)?;
+            self.check_not_upgrading(program)?;
+        }
+        if let Some(delay) = call.target.upgrade_delay() {
+            let least = self.snapshot.owners.read().delay_min();
+            check((least..=UPGRADE_DELAY_MAX).contains(&delay), Reject::TimeOutOfRange)?;
         }
         let id = CallId(self.row.last_call.0 + 1);
-        Ok(Queued {
-            id,
-            sender,
-            price: self.queue.price(sender, self.row.rules),
-            call,
-            gas_min: Gas::ZERO,
-            is_expired: false,
-            is_traders: false,
-            is_restricted: false,
-        })
+        Ok(Queued::new(id, sender, self.queue.price(sender, self.row.rules), call))
+    }
+
+    /// Numbers and queues a call whose escrow is held already.
+    fn push(&mut self, mut queued: Queued) -> CallId {
+        self.row.last_call.0 += 1;
+        queued.id = self.row.last_call;
+        self.woken.note(&queued);
+        self.queue.push(Arc::new(queued));
+        self.row.last_call
+    }
+
+    fn deployer(&self, program: AccountId) -> AccountId {
+        self.snapshot.programs.read().deployer(program).expect("the program exists")
+    }
+
+    /// Counts bytes, or frees them, in the memory of a program's deployer. No slow block may be settling.
+    fn add_memory(&mut self, program: AccountId, bytes: i64) {
+        let deployer = self.deployer(program);
+        let used = self.memory_of(deployer).used.saturating_add_signed(bytes);
+        self.snapshot.memory.write().set_used(deployer, used);
     }
 
     /// Starts to load what admitting a call needs.
@@ -155,6 +181,8 @@ impl SlowLane {
             kestrel_vm::gas::margin_stakes(exchange.market_count(), self.row.rules);
         self.snapshot.paused = self.stays.paused.clone();
         self.snapshot.rules = self.row.rules;
+        let upgrading = self.snapshot.owners.read().queued().map(|(program, _)| program).collect();
+        self.snapshot.upgrading = Arc::new(upgrading);
         let mut calls = self.queue.first(BLOCK_CALLS_MAX);
         if let (Some(overrun), Some(head)) = (self.overrun, calls.first_mut()) {
             *head = overrun.charge(head);
@@ -206,6 +234,35 @@ impl SlowLane {
         out.events.insert(first, (depositor, Event::Done));
         memory.put(deployer, row);
         Ok(())
+    }
+
+    /// Gives or revokes a lasting grant, and emits the result unless it fails.
+    pub fn grant(
+        &mut self,
+        [by, program]: [AccountId; 2],
+        grant: Option<&LastingGrant>,
+        exchange: &Exchange,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        self.program(program).ok_or(Reject::UnknownProgram)?;
+        grant.map_or(Ok(()), |_| self.check_not_upgrading(program))?;
+        let is_change = self.snapshot.set_grant((by, program), grant, exchange)?;
+        out.events.push((by, Event::Done));
+        if is_change {
+            let change = ProgramChange::Granted(grant.cloned());
+            out.events
+                .push((by, Event::ProgramChanged(ProgramChanged { program, by, change }.into())));
+        }
+        Ok(())
+    }
+
+    /// What is left of an account's live grants, by program.
+    pub fn grants(&self, account: AccountId, now: Millis) -> Vec<(AccountId, LastingGrant)> {
+        self.snapshot
+            .grants_of(account, now)
+            .into_iter()
+            .filter_map(|(to, left)| Some((to, left?)))
+            .collect()
     }
 
     /// Opens an account to a viewer, or closes it again.
@@ -269,6 +326,7 @@ impl SlowLane {
         venue.fees += self.row.fees;
         venue.cash += self.snapshot.programs.read().total_cash();
         venue.escrow += self.queue.escrow() + self.snapshot.memory.read().deposits();
+        venue.escrow += self.snapshot.owners.read().escrow() + self.snapshot.wake_ups.read().escrow;
         venue.queued_calls += self.queued_calls();
     }
 
@@ -276,6 +334,8 @@ impl SlowLane {
     pub fn state_bytes(&self) -> u64 {
         self.queue.bytes()
             + self.snapshot.viewers.read().bytes() as u64
+            + self.snapshot.wake_ups.read().bytes as u64
+            + (self.snapshot.owners.read().bytes() + self.snapshot.grants.read().bytes()) as u64
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
     }
 }

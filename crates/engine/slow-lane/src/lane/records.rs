@@ -2,8 +2,8 @@
 
 use super::{SlowLane, overrun::OverrunRow, stays::*, traders::TraderRow};
 use crate::{
-    Plan, block::Block, memory::MemoryRow, programs::*, queue::*, storage::StorageRow,
-    viewers::ViewersRow,
+    Plan, block::Block, grants::GrantRow, memory::MemoryRow, owners::*, programs::*, queue::*,
+    storage::StorageRow, viewers::ViewersRow, wake_ups::WakeRow,
 };
 use kestrel_exchange::Exchange;
 use kestrel_types::{
@@ -42,6 +42,11 @@ pub struct Changes {
     stays: StayEdits,
     memory: Edits<MemoryRow>,
     traders: Edits<TraderRow>,
+    new_code: Edits<NewCodeRow>,
+    upgraded: Edits<UpgradedRow>,
+    owners: OwnerEdits,
+    wake_ups: Edits<WakeRow>,
+    grants: Edits<GrantRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -58,6 +63,11 @@ impl Changes {
         self.stays.net(sink);
         self.memory.net(sink);
         self.traders.net(sink);
+        self.new_code.net(sink);
+        self.upgraded.net(sink);
+        self.owners.net(sink);
+        self.wake_ups.net(sink);
+        self.grants.net(sink);
     }
 }
 
@@ -68,9 +78,15 @@ impl SlowLane {
         lane.note((), self.row_at_boundary.replace(self.row), Some(self.row));
         let (head, mut overrun) = (self.take_head_overrun(), Edits::default());
         overrun.note((), std::mem::replace(&mut self.overrun, head), head);
+        let mut programs = self.snapshot.programs.write();
         Changes {
             lane,
-            programs: self.snapshot.programs.write().take_edits(),
+            programs: programs.take_edits(),
+            new_code: programs.new_code.take_edits(),
+            upgraded: programs.upgraded.take_edits(),
+            owners: self.snapshot.owners.write().take_edits(),
+            wake_ups: self.snapshot.wake_ups.write().rows.take_edits(),
+            grants: self.snapshot.grants.write().take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
@@ -84,10 +100,15 @@ impl SlowLane {
 
     /// The changes that would create its state from nothing.
     pub fn all(&self) -> Changes {
-        let storage = self.snapshot.storage.all();
+        let (storage, programs) = (self.snapshot.storage.all(), self.snapshot.programs.read());
         Changes {
             lane: [((), self.row)].into_iter().collect(),
-            programs: self.snapshot.programs.read().all(),
+            programs: programs.all(),
+            new_code: programs.new_code.all(),
+            upgraded: programs.upgraded.all(),
+            owners: self.snapshot.owners.read().all(),
+            wake_ups: self.snapshot.wake_ups.read().rows.all(),
+            grants: self.snapshot.grants.read().all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
@@ -110,7 +131,10 @@ impl SlowLane {
             }
             // In key order, the calls that settled come before those that were queued.
             QueueRow::TABLE => match QueueRow::decode(key, value)? {
-                (_, Some(row)) => self.queue.load(row.0),
+                (_, Some(row)) => {
+                    self.woken.note(&row.0);
+                    self.queue.load(row.0)
+                }
                 (id, None) => drop(self.queue.unload().filter(|call| call.id == id)?),
             },
             ViewersRow::TABLE => {
@@ -120,6 +144,16 @@ impl SlowLane {
             OverrunRow::TABLE => self.overrun = OverrunRow::decode(key, value)?.1,
             ExpiryRow::TABLE | PauseRow::TABLE => self.stays.load(key, value)?,
             TraderRow::TABLE => self.traders.load(key, value)?,
+            NewCodeRow::TABLE => self.snapshot.programs.write().new_code.load(key, value)?,
+            UpgradedRow::TABLE => self.snapshot.programs.write().upgraded.load(key, value)?,
+            OwnerRow::TABLE..=DelayRow::TABLE => {
+                self.snapshot.owners.write().load(key, value)?;
+                if let Some((program, Some(row))) = OwnerRow::decode(key, value) {
+                    self.note_pause(program, row.is_paused);
+                }
+            }
+            WakeRow::TABLE => self.snapshot.wake_ups.write().load(key, value)?,
+            GrantRow::TABLE => self.snapshot.grants.write().load(key, value)?,
             MemoryRow::TABLE => {
                 let (deployer, row) = MemoryRow::decode(key, value)?;
                 self.snapshot.memory.write().load(deployer, row);
@@ -146,6 +180,7 @@ impl SlowLane {
         for rules in [self.row.rules, Rules::NEWEST] {
             self.snapshot.programs.read().compile(rules);
         }
+        self.woken.forget_settled(self.queue_ends().map(|(head, _)| head));
         self.open(boundary, exchange);
     }
 

@@ -151,11 +151,15 @@ impl SlowLane {
         let head = self.queue_ends().map(|(head, _)| head);
         self.stays.forget_settled(head);
         self.traders.forget_settled(head);
+        self.woken.forget_settled(head);
 
         let mut programs = self.snapshot.programs.write();
-        for Deployed { call, program, code } in block.deployed.drain(..) {
+        for Deployed { call, program, code, row } in block.deployed.drain(..) {
             let queued = &self.plan.calls()[call];
             programs.deploy(program, code, queued.sender, &queued.call.target);
+            if self.row.rules.has_owners() {
+                self.snapshot.owners.write().rows.set(program, Some(row));
+            }
         }
         block.cash.written().for_each(|(program, cash)| programs.set_cash(*program, cash));
         for (deployer, memory) in block.memory.written() {
@@ -164,11 +168,27 @@ impl SlowLane {
         self.snapshot.storage =
             self.snapshot.storage.after(std::mem::take(&mut block.agenda.writes));
 
+        drop(programs);
+        self.run_errands(&mut block, exchange);
         block.hand_over_receipts();
         let output = std::mem::take(&mut block.output);
-        drop(programs);
         let changes = self.take_changes(block);
         SealedBlock { output, changes, work: std::mem::take(&mut self.work) }
+    }
+
+    /// Applies the block's errands, and then queues the calls that fall due at this boundary.
+    fn run_errands(&mut self, block: &mut Block, exchange: &Exchange) {
+        let (errands, out) = (std::mem::take(&mut block.errands), &mut block.output.raw);
+        for (key, row) in errands.grants {
+            self.snapshot.grants.write().set(key, Some(row));
+        }
+        for (key, row) in errands.wake_ups {
+            self.snapshot.wake_ups.write().set(key, row);
+        }
+        self.finish_upgrades(errands.new_code, out);
+        self.queue_wake_ups(exchange.program_time(), out);
+        self.queue_upgrades(exchange, out);
+        block.output.keep_events();
     }
 
     /// Takes each call off the queue, and returns its unused escrow.

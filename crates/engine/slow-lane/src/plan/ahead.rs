@@ -185,6 +185,7 @@ impl Ahead<'_> {
         }
         let (stop, response) = match *call {
             HostCall::GetAtBoundary(_)
+            | HostCall::Ownership(_)
             | HostCall::Market { .. }
             | HostCall::Code(_)
             | HostCall::UnixTime => {

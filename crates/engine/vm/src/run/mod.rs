@@ -19,13 +19,15 @@ use kestrel_types::{AccountId, Atoms, Boundary, Gas, Grant, Millis, Reject, Reve
 const TRADERS_WRITE: &str = "this program cannot tell a trader's key from an owner's, so a trader's \
     call may not change its storage; the account's owner can allow that with `kestrel permission`";
 
-/// Which of a program's two functions runs.
+/// Which of a program's functions runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// The constructor, once, when it is deployed.
     Init,
     /// Every later call.
     Call,
+    /// That of new code, once, when it takes the old code's place.
+    Migrate,
 }
 
 /// What a program knows without asking.
@@ -367,9 +369,10 @@ impl Run {
             Request::Call { program, grant, input, handles_refusal } => {
                 self.call(program, grant, input, handles_refusal)
             }
-            Request::Host { call: HostCall::Set { .. } | HostCall::Add { .. }, .. }
-                if self.top().context.is_restricted =>
-            {
+            Request::Host {
+                call: HostCall::Set { .. } | HostCall::Add { .. } | HostCall::Wake(_),
+                ..
+            } if self.top().context.is_restricted => {
                 Err(Cause::TradersWrite.because(TRADERS_WRITE).trapped(rules))
             }
             Request::Host { call, handles_refusal, positions } => {

@@ -4,7 +4,7 @@ use crate::output::money;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
-use kestrel_examples::{compute, lender, liquidator, vault};
+use kestrel_examples::{compute, lender, liquidator, twap, vault};
 use kestrel_types::Atoms;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -26,6 +26,7 @@ pub enum Example {
     Vault,
     Lender,
     Liquidator,
+    Twap,
     Compute,
 }
 
@@ -49,7 +50,9 @@ impl Input {
             None => self.typed(),
             Some(Example::Vault) => encode(self.json::<vault::Terms>()?),
             Some(Example::Lender) => encode(self.json::<lender::Terms>()?),
-            Some(Example::Liquidator | Example::Compute) => encode(self.json::<()>()?),
+            Some(Example::Liquidator | Example::Twap | Example::Compute) => {
+                encode(self.json::<()>()?)
+            }
         }
     }
 
@@ -59,6 +62,7 @@ impl Input {
             Some(Example::Vault) => self.command::<vault::Command>(),
             Some(Example::Lender) => self.command::<lender::Command>(),
             Some(Example::Liquidator) => self.command::<liquidator::Command>(),
+            Some(Example::Twap) => encode(self.json::<twap::Command>()?),
             Some(Example::Compute) => self.command::<()>(),
         }
     }
@@ -80,7 +84,7 @@ impl Input {
         )
     }
 
-    fn typed(&self) -> Result<Vec<u8>> {
+    pub fn typed(&self) -> Result<Vec<u8>> {
         let one = |word: &str| {
             let (kind, value) = word.split_once(':').context("write it as TYPE:VALUE")?;
             Kind::from_str(kind, true).map_err(|_| anyhow!("unknown type {kind:?}"))?.encode(value)
@@ -97,6 +101,7 @@ impl Example {
             Self::Vault => vault::WASM,
             Self::Lender => lender::WASM,
             Self::Liquidator => liquidator::WASM,
+            Self::Twap => twap::WASM,
             Self::Compute => compute::WASM,
         }
     }
@@ -113,6 +118,7 @@ impl Example {
                 .or_else(|_| json::<lender::Loans>(bytes))
                 .or_else(|_| json::<lender::Terms>(bytes)),
             Self::Liquidator => json::<liquidator::Outcome>(bytes),
+            Self::Twap => json::<twap::Progress>(bytes),
             Self::Compute => json::<(u64, u64)>(bytes),
         }
     }

@@ -1,9 +1,11 @@
 //! `kestrel program`: from an empty folder to a call's receipt.
 
+mod granting;
 mod input;
+mod owning;
 mod receipt;
 
-use super::{Plain, ask, parse_money};
+use super::{Plain, ask, parse_money, parse_seconds};
 use crate::markets::Markets;
 use crate::output::{facts, money};
 use crate::sending::Sender;
@@ -37,7 +39,7 @@ pub enum ProgramCommand {
     Call(CallArgs),
     /// Run a call alone on the current state, undo it, and show its receipt
     DryRun(CallArgs),
-    /// Show a program's deployer, code size and cash
+    /// Show a program's owner, its code's hash, its cash and any pending upgrade
     Show {
         /// The program's account
         program: AccountId,
@@ -80,6 +82,10 @@ pub enum ProgramCommand {
         #[command(flatten)]
         common: Plain,
     },
+    #[command(flatten)]
+    Owner(owning::OwnerCommand),
+    #[command(flatten)]
+    Granting(granting::GrantCommand),
 }
 
 #[derive(clap::Args)]
@@ -90,6 +96,9 @@ pub struct DeployArgs {
     /// Use the code of this deployed program
     #[arg(long, value_name = "PROGRAM", conflicts_with = "code")]
     copy: Option<AccountId>,
+    /// How long its users have to leave before an upgrade [default: a day, or the venue's minimum if that is more]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    upgrade_delay: Option<Millis>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -146,7 +155,10 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             Ok(())
         }
         ProgramCommand::Deploy(args) => {
-            let call = args.terms.call(args.target()?, args.terms.input.for_constructor()?);
+            let call = args.terms.call(
+                args.target()?.with_delay(args.upgrade_delay),
+                args.terms.input.for_constructor()?,
+            );
             submit(call, &args.terms).await
         }
         ProgramCommand::Call(args) => submit(args.call()?, &args.terms).await,
@@ -167,8 +179,10 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             receipt::report(&receipt, markets, &args.terms, receipt::Of::DryRun)
         }
         ProgramCommand::Show { program, common } => {
-            show(&common.connect.connect().await?, program, &common).await
+            owning::show(&common.connect.connect().await?, program, &common).await
         }
+        ProgramCommand::Owner(command) => owning::run(command).await,
+        ProgramCommand::Granting(command) => granting::run(command).await,
         ProgramCommand::Slow { program, common } => slow(program, &common).await,
         ProgramCommand::Cancel { call, after, common } => cancel(call, after, &common).await,
         ProgramCommand::Reserve { mebibytes, program, common } => {
@@ -237,17 +251,6 @@ async fn cancel(call: CallId, after: Option<u32>, common: &Plain) -> Result<()> 
     sender.again(op, None).await?.report(&Markets(Vec::new()), common.output)
 }
 
-async fn show(client: &Client, program: AccountId, common: &Plain) -> Result<()> {
-    let info = ask!(client, Query::Program(program), Reply::Program(info) => info);
-    common.output.print(&info, || {
-        facts([
-            ("deployer", info.deployer.to_string()),
-            ("code", format!("{} bytes", info.code_bytes)),
-            ("cash", money(info.cash)),
-        ])
-    })
-}
-
 /// Replicas plan apart. The leader's window is the one that limits calls, so it goes by that.
 async fn slow(program: Option<AccountId>, common: &Plain) -> Result<()> {
     let status = common.connect.connect().await?.status().await?;
@@ -271,19 +274,24 @@ fn load(path: &Path) -> Result<Code> {
         .map_err(|cause| anyhow!("{} is not a valid program: {cause}", path.display()))
 }
 
+/// The code of a file, a crate or an example, which `gas` must be enough for.
+fn code_of(path: Option<&Path>, example: Option<Example>, gas: Gas) -> Result<Code> {
+    let code = match (path, example) {
+        (None, Some(example)) => Code::compile(example.wasm().into(), Rules::NEWEST)?,
+        (Some(file), _) if !file.is_dir() => load(file)?,
+        (folder, _) => load(&kestrel_program_build::build(folder.unwrap_or(".".as_ref()))?)?,
+    };
+    let needed = gas::deploy(code.wasm().len());
+    ensure!(gas > needed, "this code costs {needed} gas to deploy; raise --gas");
+    Ok(code)
+}
+
 impl DeployArgs {
     fn target(&self) -> Result<Target> {
-        let path = match (self.copy, &self.code, self.terms.input.example) {
-            (Some(program), ..) => return Ok(Target::DeployCopy(program)),
-            (None, None, Some(example)) => {
-                return Ok(Target::Deploy(Example::wasm(example).into()));
-            }
-            (None, path, _) => path.clone().unwrap_or(".".into()),
-        };
-        let path = if path.is_dir() { kestrel_program_build::build(&path)? } else { path };
-        let code = load(&path)?;
-        let needed = gas::deploy(code.wasm().len());
-        ensure!(self.terms.gas > needed, "this code costs {needed} gas to deploy; raise --gas");
+        if let Some(program) = self.copy {
+            return Ok(Target::DeployCopy(program));
+        }
+        let code = code_of(self.code.as_deref(), self.terms.input.example, self.terms.gas)?;
         Ok(Target::Deploy(code.wasm().clone()))
     }
 }

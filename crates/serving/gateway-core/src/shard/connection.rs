@@ -89,6 +89,7 @@ pub(super) struct Connection {
     pub overtaken: Overtaken,
     pub streams: SmallVec<[Stream; 1]>,
     pub questions: usize,
+    pub owning: Option<Box<super::owning::Owning>>,
     /// As of the watchdog's last round.
     pub awaited: Awaited,
     output: Vec<u8>,
@@ -120,6 +121,7 @@ impl Connection {
             overtaken: Overtaken::default(),
             streams: SmallVec::new(),
             questions: 0,
+            owning: None,
             awaited: Awaited::default(),
             output: Vec::new(),
             written: 0,

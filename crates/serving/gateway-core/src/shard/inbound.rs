@@ -51,13 +51,8 @@ impl Shard {
         }
     }
 
-    fn message(&mut self, conn: ConnId, body: &[u8]) -> Result<(), Goodbye> {
-        match decode(body).map_err(malformed)? {
-            ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
-            ToGateway::Request { seq, resend, ops, .. } => {
-                let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
-                return self.request(conn, Incoming { seq, resend, ops: &ops, body });
-            }
+    pub(super) fn serve_read(&mut self, conn: ConnId, read: ToGateway) {
+        match read {
             ToGateway::Query { id, at_least, query } => {
                 if let Err(why) = self.client_query(conn, id, at_least, query) {
                     let result = Box::new(Err(why));
@@ -66,6 +61,24 @@ impl Shard {
             }
             ToGateway::Subscribe { stream, after } => self.subscribe(conn, stream, after),
             ToGateway::Unsubscribe(stream) => self.unsubscribe(conn, stream),
+            _ => unreachable!("it is no read"),
+        }
+    }
+
+    fn message(&mut self, conn: ConnId, body: &[u8]) -> Result<(), Goodbye> {
+        match decode(body).map_err(malformed)? {
+            ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
+            ToGateway::Request { seq, resend, ops, .. } => {
+                let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
+                return self.request(conn, Incoming { seq, resend, ops: &ops, body });
+            }
+            read @ (ToGateway::Query { .. }
+            | ToGateway::Subscribe { .. }
+            | ToGateway::Unsubscribe(_)) => {
+                if let Some(read) = self.wait_unless_decided(conn, read) {
+                    self.serve_read(conn, read);
+                }
+            }
             ToGateway::WatchBlocks(true) => _ = self.block_watchers.insert(conn),
             ToGateway::WatchBlocks(false) => _ = self.block_watchers.remove(&conn),
             ToGateway::Control { id, node, control } => {

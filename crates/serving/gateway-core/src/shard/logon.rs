@@ -37,6 +37,7 @@ impl Shard {
     pub fn connect_as(&mut self, now: Duration, account: AccountId, key: [u8; 32]) -> ConnId {
         let conn = self.open_connection(Phase::Guest);
         self.greeted.push_back((now, conn));
+        self.connections.all[conn].owning.get_or_insert_default().may_read_any = true;
         let (session, signature, updates) = (SessionId(0), [[0; 32]; 2], Updates::AnswersOnly);
         self.look_up_key(conn, Credentials { account, key, session, signature, updates });
         conn

@@ -13,6 +13,7 @@ mod logon;
 mod lookups;
 mod older;
 mod overtaken;
+mod owning;
 mod pages;
 mod publish;
 mod reads;

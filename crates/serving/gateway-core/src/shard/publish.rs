@@ -84,6 +84,8 @@ pub(super) struct Staged {
     turns: Vec<Turn>,
     batches: Vec<Batch>,
     not_run: Vec<NotRun>,
+    /// The former owners of the programs that were handed over, and those programs.
+    handed_over: Vec<(AccountId, AccountId)>,
     /// Set if an item is malformed or a stream's numbers jump. Such a block is retracted, unless
     /// two replicas share the fault.
     is_torn: bool,
@@ -159,7 +161,7 @@ impl Shard {
 
     /// Nobody has vouched for these bytes yet, so they may be anything.
     fn sort(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
-        let mut sample = None;
+        let (mut sample, mut handed_over) = (None, Vec::new());
         for item in chunk.updates.raw() {
             let stream = Stream::Account(decode_prefix(item)?.0);
             let Some(channel) = self.streams.channel(stream) else { continue };
@@ -174,8 +176,12 @@ impl Shard {
                 });
             }
             for event in &events {
-                if let Event::KeyRevoked(key) = event {
-                    batch.revocations.push((head.seq.0, *key));
+                match event {
+                    Event::KeyRevoked(key) => batch.revocations.push((head.seq.0, *key)),
+                    Event::ProgramChanged(it) if it.is_handed_over_by(head.account) => {
+                        handed_over.push((it.by, it.program))
+                    }
+                    _ => {}
                 }
             }
             if let (Some(_), 1, Some(at)) = (head.answer, batch.answers.len(), channel.batch) {
@@ -185,6 +191,7 @@ impl Shard {
                 self.staged.turns[at].oldest = oldest.unwrap_or(Ticket::MAX);
             }
         }
+        self.staged.handed_over.append(&mut handed_over);
         let books = chunk.books.raw().map(|item| (2, item));
         for (kind, item) in chunk.trades.raw().map(|item| (1, item)).chain(books) {
             let place = place_of(kind, item)?;
@@ -212,6 +219,15 @@ impl Shard {
         self.reads.lookups.published(head.id, self.now);
         let mut staged = std::mem::take(&mut self.staged);
         let mut revoked = Vec::new();
+        for (owner, program) in staged.handed_over.drain(..) {
+            let followers =
+                self.streams.channels[&Stream::Account(owner)].followers.iter().map(|it| it.conn);
+            for conn in Vec::from_iter(
+                followers.filter(|it| self.connections.all[*it].relies_on_owning(program)),
+            ) {
+                self.shut(conn, Goodbye::HandedOver);
+            }
+        }
         let mut is_writing = head.id.lane == Lane::Fast;
         staged.turns.sort_unstable();
         for Turn { oldest, batch, stream } in staged.turns.drain(..) {

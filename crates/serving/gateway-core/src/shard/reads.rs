@@ -41,6 +41,8 @@ pub(super) enum Purpose {
         account: AccountId,
         key: [u8; 32],
     },
+    /// Whether an account is a program of the client's.
+    Owner(AccountId),
     /// Whether the client's last block is one of the venue's.
     Seen,
     /// A subscription from a cursor, which waits for that check.
@@ -246,6 +248,7 @@ impl Shard {
         let (open, closed) = (self.open?, self.closed);
         Some(match purpose {
             Purpose::Seen => self.seen_query(conn)?,
+            Purpose::Owner(program) => (open, Query::Ownership(program)),
             Purpose::Resume { stream, round, after } => {
                 self.resume(conn, stream, round, after);
                 return None;
@@ -332,6 +335,7 @@ impl Shard {
                 self.reads.rest(conn, purpose);
             }
             Purpose::Seen => self.seen_found(conn, result),
+            Purpose::Owner(program) => self.owner_found(conn, program, result),
             Purpose::Resume { .. } => unreachable!("it puts no query"),
             Purpose::Key { .. } => {
                 if let Err(why) = self.key_found(conn, result) {

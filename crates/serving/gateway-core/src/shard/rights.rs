@@ -1,6 +1,6 @@
 //! What a connection may read. `docs/privacy.md` has the same in words.
 
-use super::connection::Connection;
+use super::{connection::Connection, owning::owners_secret_of};
 use kestrel_types::{client_wire::*, *};
 
 impl Connection {
@@ -12,13 +12,13 @@ impl Connection {
         self.trusted || self.caller().is_some_and(|caller| caller.role == Role::Operator)
     }
 
-    fn may_read(&self, account: AccountId) -> bool {
+    pub(super) fn may_read(&self, account: AccountId) -> bool {
         self.trusted || self.caller().is_some_and(|it| it.role.reads(it.account, account))
     }
 
     pub(super) fn may_follow(&self, stream: Stream) -> bool {
         match stream {
-            Stream::Account(account) => self.may_read(account),
+            Stream::Account(account) => self.may_read(account) || self.owns(account),
             Stream::Trades(_) | Stream::Book(_) => true,
         }
     }
@@ -31,6 +31,11 @@ impl Connection {
                 Err(QueryError::RulesNotActive.into())
             }
             Query::TradersDryRun { .. } if !rules.serves_funds() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::Ownership(_) | Query::WakeUps { .. } | Query::Grants(_)
+                if !rules.has_owners() =>
+            {
                 Err(QueryError::RulesNotActive.into())
             }
             Query::Permissions(_) if !rules.has_permissions() => {
@@ -59,6 +64,7 @@ impl Connection {
 
     fn may_ask(&self, query: &Query) -> bool {
         secret_of(query).is_none_or(|account| self.may_read(account))
+            || owners_secret_of(query).is_some_and(|account| self.owns(account))
     }
 }
 
@@ -75,6 +81,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Contexts
         | Query::Chart(_)
         | Query::Program(_)
+        | Query::Ownership(_)
         | Query::QueuePlace(_)
         | Query::Liquidatable(_) => None,
         Query::ShownAccount { viewer, .. } => viewer,
@@ -91,6 +98,8 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Funded(account)
         | Query::Maker(account)
         | Query::Memory(account)
+        | Query::Grants(account)
+        | Query::WakeUps { program: account, .. }
         | Query::IsSpent { account, .. }
         | Query::Activity { account, .. }
         | Query::Stories { account, .. }

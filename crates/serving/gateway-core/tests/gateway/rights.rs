@@ -221,3 +221,59 @@ fn random_frames_from_a_client_with_a_key_reach_no_panic_and_no_other_client() {
     rig.run_ms(200);
     assert!(matches!(rig.users[healthy].fates()[&1], Fate::Acknowledged(..)));
 }
+
+#[test]
+fn an_owner_reads_its_program_but_never_as_it_and_nothing_from_its_hand_over_on() {
+    let (mut rig, program) = (Rig::new(1, Settings::default()), AccountId(7));
+    rig.activate(Rules::NEWEST);
+    rig.venue.owners.insert(program, AccountId(1));
+    rig.venue.emit(program, None, vec![Event::Done]);
+    let [reader, maker, other] =
+        [1, 1, 2].map(|account| rig.log_on(account, 0, Updates::AnswersOnly));
+    let stream = Stream::Account(program);
+    let ask = |rig: &mut Rig, user: usize, id, query: Query| {
+        rig.users[user].session.send(&ToGateway::Query {
+            id,
+            at_least: BlockId::FIRST,
+            query: query.into(),
+        });
+        rig.run_ms(400);
+    };
+    let answered = |rig: &Rig, user: usize| {
+        let ids = rig.users[user].notices.iter().filter_map(|notice| match notice {
+            Notice::Reply { id, result } if result.is_ok() => Some(*id),
+            _ => None,
+        });
+        (Vec::from_iter(ids), rig.users[user].updates().len())
+    };
+    let history = Query::History { stream, after: 0, limit: 9 };
+    for user in [reader, other] {
+        rig.users[user].session.subscribe(stream, Some(0));
+        ask(&mut rig, user, 1, history.clone());
+        let (input, gas_limit, late_gas_limit, grant) = Default::default();
+        let call =
+            Call { target: Target::Program(AccountId(8)), input, gas_limit, late_gas_limit, grant };
+        ask(&mut rig, user, 2, Query::DryRun { sender: program, call });
+        ask(
+            &mut rig,
+            user,
+            3,
+            Query::ShownAccount { account: AccountId(3), viewer: Some(program) },
+        );
+        ask(&mut rig, user, 4, Query::Storage { program, key: "k".into() });
+    }
+    assert_eq!([reader, other].map(|it| answered(&rig, it)), [(vec![1], 1), (vec![], 0)]);
+
+    rig.replicas.values_mut().for_each(|it| it.withholds_feed = true);
+    rig.submit(maker, Manage::HandOver(None).of(program));
+    rig.run_ms(150);
+    rig.venue.emit(program, None, vec![Event::Done]);
+    ask(&mut rig, reader, 5, history);
+    rig.replicas.values_mut().for_each(|it| it.withholds_feed = false);
+    rig.run_ms(500);
+    assert_eq!(answered(&rig, reader), (vec![1], 1));
+    assert_eq!(
+        [reader, maker].map(|it| rig.users[it].error.clone()),
+        [Some(Goodbye::HandedOver.into()), None]
+    );
+}

@@ -68,6 +68,8 @@ pub struct Venue {
     passed: BTreeMap<(AccountId, KeyId, SessionId), u64>,
     streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
     revoked: BTreeSet<(AccountId, KeyId)>,
+    /// By program. Any action of an owner gives its program up.
+    pub owners: BTreeMap<AccountId, AccountId>,
     /// Blocks before this one are in no feed any more.
     pub feed_floor: BlockId,
     /// Updates up to this number are in no archive any more.
@@ -84,6 +86,7 @@ impl Venue {
     pub fn new() -> Self {
         let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
         Self {
+            owners: BTreeMap::new(),
             blocks: vec![Block { head, ..Block::default() }],
             queue: VecDeque::new(),
             ran: Vec::new(),
@@ -118,6 +121,16 @@ impl Venue {
         }
         *passed = id.seq;
         let events = request.ops.iter().map(|op| match op {
+            &Op::Manage { program, .. } if self.owners.remove(&program).is_some() => {
+                Event::ProgramChanged(
+                    ProgramChanged {
+                        program,
+                        by: account,
+                        change: ProgramChange::HandedOver(None),
+                    }
+                    .into(),
+                )
+            }
             Op::RevokeKey(key) if self.revoked.insert((account, *key)) => Event::KeyRevoked(*key),
             _ => Event::Done,
         });
@@ -182,6 +195,10 @@ impl Venue {
                     last_update: UpdateSeq(self.history(account).len() as u64),
                 })
             }
+            Query::Ownership(program) => Reply::Ownership(Ownership {
+                reader: self.owners.get(&program).copied(),
+                ..<_>::default()
+            }),
             Query::StreamEnd(Stream::Account(of)) => {
                 Reply::StreamEnd(self.history(of).len() as u64)
             }

@@ -1,6 +1,7 @@
 //! The actions that `/exchange` takes, as clients spell them.
 
 use super::making::{CancelAllWire, LeaseWire, ProtectWire, Quotes};
+use super::owning::{GrantWire, ManageWire};
 use crate::error::{Result, invalid};
 use crate::hex_text::{Hex, HexBytes};
 use crate::signing::Signed;
@@ -43,6 +44,14 @@ pub enum Action {
         amount: String,
     },
     KestrelCall(CallWire),
+    KestrelManage {
+        program: AccountId,
+        action: ManageWire,
+    },
+    KestrelGrant(GrantWire),
+    KestrelRevoke {
+        program: AccountId,
+    },
     KestrelQuote(Quotes),
     KestrelProtect(ProtectWire),
     KestrelCancelAll(CancelAllWire),
@@ -283,6 +292,7 @@ pub struct CallWire {
     input: HexBytes,
     gas_limit: Gas,
     late_gas_limit: Gas,
+    upgrade_delay_ms: Option<Millis>,
     spend: Option<String>,
     #[serde(default)]
     trade: bool,
@@ -293,7 +303,7 @@ impl TryFrom<CallWire> for Call {
     fn try_from(wire: CallWire) -> Result<Self> {
         let target = match (wire.program, wire.code) {
             (Some(program), None) => Target::Program(program),
-            (None, Some(code)) => Target::Deploy(code.0.into()),
+            (None, Some(code)) => Target::Deploy(code.0.into()).with_delay(wire.upgrade_delay_ms),
             _ => return invalid("A call needs either `program` or `code`."),
         };
         let spend = Atoms(Scale::MONEY.parse(wire.spend.as_deref().unwrap_or("0"))?);

@@ -73,6 +73,7 @@ impl Batch {
                 let attempt = Op::Cancel(OrderRef::Tag(OrderTag(rand::random()).into()));
                 ("default", vec![Ok(lease.into()), Ok(attempt)])
             }
+            Action::KestrelGrant(wire) => ("default", vec![Ok(wire.into_op(venue).await?)]),
             Action::KestrelCall(call) => {
                 ("kestrelCall", vec![Ok(Op::Call(Box::new(call.try_into()?)))])
             }
@@ -117,6 +118,8 @@ fn setting(action: Action, signer: &Signer, nonce: u64) -> Result<Option<Op>> {
             let funds = Funds::Withdraw(Atoms(Scale::MONEY.parse(&amount)?));
             Op::Move(Movement { reference, funds }.into())
         }
+        Action::KestrelManage { program, action } => action.into_action()?.of(program),
+        Action::KestrelRevoke { program } => Op::Grant { program, grant: None },
         Action::KestrelProtect(wire) => wire.into_op()?,
         Action::KestrelCancelAll(wire) => Op::CancelAll { market: wire.asset },
         _ => return Ok(None),

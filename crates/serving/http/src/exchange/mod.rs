@@ -9,6 +9,7 @@ mod admitted;
 mod checks;
 mod items;
 mod making;
+mod owning;
 mod signer;
 mod statuses;
 mod turn;

@@ -7,6 +7,7 @@ mod fees;
 mod grouping;
 mod history;
 mod market;
+mod programs;
 mod slow_reader;
 
 pub use answer::Answer;
@@ -102,6 +103,12 @@ pub enum Info {
     KestrelLiquidatable {
         #[serde(default)]
         from: AccountId,
+    },
+    KestrelProgram {
+        program: AccountId,
+    },
+    KestrelGrants {
+        user: Hex<20>,
     },
     KestrelBoundaries,
     KestrelMarks,
@@ -210,6 +217,8 @@ async fn read_own(caller: &Caller, info: Info) -> Result<Value> {
         Info::KestrelLiquidatable { from } => {
             json!(ask!(venue, Query::Liquidatable(from), Reply::Accounts(it) => it)?.1)
         }
+        Info::KestrelProgram { program } => programs::ownership(venue, program).await?,
+        Info::KestrelGrants { user } => programs::grants(caller, user).await?,
         Info::KestrelBoundaries => market::boundaries(venue),
         Info::KestrelMarks => market::marks(venue).await?,
         Info::KestrelDryRun { user, call } => {
@@ -219,7 +228,7 @@ async fn read_own(caller: &Caller, info: Info) -> Result<Value> {
         }
         Info::KestrelReceipt { user, call } => history::receipt(caller, user, call).await?,
         Info::KestrelHistory { stream, after, after_time, limit } => {
-            caller.check_may_read(stream)?;
+            caller.check_may_read(stream).await?;
             venue.check_cursor(stream, StreamCursor { after, time: after_time }).await?;
             let items = venue.history(stream, after, limit.unwrap_or(PAGE_MAX)).await?;
             items.iter().map(|(head, item)| json!(shapes::stream_item(*head, item))).collect()

@@ -230,7 +230,7 @@ impl Subscriber {
     }
 
     async fn stream(&mut self, stream: Stream, cursor: Option<StreamCursor>) -> Result<Infallible> {
-        self.caller.check_may_read(stream)?;
+        self.caller.check_may_read(stream).await?;
         let api = self.caller.api.clone();
         if let Some(cursor) = cursor {
             // A subscription would find a bad cursor only after it was confirmed.

@@ -70,6 +70,7 @@ impl Exchange {
             }
             Admin::WithdrawFees(_)
             | Admin::PauseProgram { .. }
+            | Admin::SetUpgradeDelay(_)
             | Admin::GrantOwner { .. }
             | Admin::GrantReader { .. } => {
                 unreachable!("it needs the slow lane")

@@ -374,6 +374,8 @@ impl Exchange {
             }
             Op::SetPrices(_) => unreachable!("prices come with their key"),
             Op::SetViewer { .. }
+            | Op::Manage { .. }
+            | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
             | Op::ExpireCall { .. }

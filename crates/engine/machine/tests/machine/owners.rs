@@ -1,0 +1,199 @@
+//! What an owner can do to its program in the fast lane, and what it cannot.
+
+use crate::venue::*;
+use kestrel_examples::probe::*;
+use kestrel_types::*;
+
+/// Alice owns the probe.
+pub fn with_probe() -> (Venue, AccountId) {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    (venue, program)
+}
+
+impl Venue {
+    pub fn manage(
+        &mut self,
+        sender: AccountId,
+        program: AccountId,
+        action: Manage,
+    ) -> Option<Reject> {
+        rejection(&self.send(sender, [action.of(program)]))
+    }
+
+    pub fn ownership(&mut self, program: AccountId) -> Ownership {
+        let Reply::Ownership(it) = self.ask(Query::Ownership(program)) else { unreachable!() };
+        it
+    }
+
+    /// Has Bob run a script.
+    pub fn script(&mut self, program: AccountId, steps: &[Step]) -> Receipt {
+        self.queue_script(BOB, program, steps);
+        self.settle().pop().unwrap()
+    }
+
+    pub fn position(&mut self, account: AccountId) -> i64 {
+        self.account(account).positions.first().map_or(0, |it| it.lots.0)
+    }
+
+    fn quote(&mut self, program: AccountId) -> Receipt {
+        let asks = [1, 2, 3].map(|id| limit(id, Side::Sell, MARK + id as u32, 5));
+        self.script(program, &[orders(program, &asks)])
+    }
+}
+
+const CANCEL_ALL: Manage = Manage::CancelAll { market: None };
+
+fn cancel(id: u64) -> Manage {
+    Manage::Cancel(OrderRef::Id(ClientOrderId(id)))
+}
+
+fn protect() -> Manage {
+    let protection =
+        Protection { window: Millis(1_000), size: Some(Atoms(1)), net: None, freeze: None };
+    Manage::Protect { market: None, protection: Some(protection.into()) }
+}
+
+fn beyond_cancels() -> [Manage; 8] {
+    use Manage::*;
+    [
+        SetDeadMan { at: None },
+        protect(),
+        Pause,
+        Resume,
+        HandOver(Some(BOB)),
+        SetDelay(UPGRADE_DELAY),
+        Announce(upgrade(1, &[])),
+        CallOff,
+    ]
+}
+
+#[test]
+fn an_owners_cancel_or_pause_beats_the_takers_that_came_before_it_in_its_block() {
+    for (action, sold) in [(cancel(1), 10), (CANCEL_ALL, 0), (Manage::Pause, 0)] {
+        let (mut venue, program) = with_probe();
+        venue.quote(program);
+        venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+        let taker = venue.request(BOB, KeyId(0), [immediate(Side::Buy, MARK + 9, 15)]);
+        venue.run(&taker);
+        assert_eq!(venue.manage(ALICE, program, action), None);
+        assert_eq!(venue.position(program), -sold);
+    }
+}
+
+#[test]
+fn an_owners_cancel_touches_and_tells_of_no_order_of_its_own() {
+    let (mut venue, program) = with_probe();
+    venue.quote(program);
+    venue.send(ALICE, [limit(1, Side::Buy, MARK - 1, 5)]);
+    assert_eq!(venue.send(ALICE, [cancel(1).of(program)]), [Event::Done]);
+    let told = &venue.feed.updates.last().unwrap().1;
+    assert!(told.head.account == program && matches!(told.events[..], [Event::Cancelled { .. }]));
+    assert_eq!(venue.manage(ALICE, program, cancel(1)), Some(Reject::UnknownOrder));
+    assert_eq!([ALICE, program].map(|it| venue.account(it).open_orders), [1, 2]);
+}
+
+#[test]
+fn only_the_present_owner_has_any_right_and_its_traders_only_pull_orders() {
+    let (mut venue, program) = with_probe();
+    let has_no_right = |venue: &mut Venue, sender| {
+        let mut all = beyond_cancels().into_iter().chain([cancel(1), CANCEL_ALL]);
+        all.all(|action| venue.manage(sender, program, action) == Some(Reject::NotPermitted))
+    };
+    assert!(has_no_right(&mut venue, BOB));
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: key(99), role: Role::Trader }.into())]);
+    let by_trader = beyond_cancels()
+        .map(|it| venue.send_with(ALICE, KeyId(1), [it.of(program)])[0] == Event::Done);
+    assert_eq!(by_trader, [true, true, true, false, false, false, false, false]);
+    for heir in [AccountId::VENUE, program, AccountId(99)] {
+        assert_eq!(
+            venue.manage(ALICE, program, Manage::HandOver(Some(heir))),
+            Some(Reject::UnknownAccount)
+        );
+    }
+    for (owner, heir) in [(ALICE, Some(BOB)), (BOB, None)] {
+        assert_eq!(venue.manage(owner, program, Manage::HandOver(heir)), None);
+        assert!(has_no_right(&mut venue, owner) && has_no_right(&mut venue, ALICE));
+    }
+    let Ownership { reader, upgrade_delay, .. } = venue.ownership(program);
+    assert_eq!((reader, upgrade_delay), (None, None));
+}
+
+#[test]
+fn the_deployer_of_a_program_from_before_owners_only_reads_and_cancels() {
+    let mut venue = Venue::under(Rules(4), 3);
+    let program = venue.deploy(deploy(&[]));
+    venue.quote(program);
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    for action in beyond_cancels() {
+        assert_eq!(venue.manage(ALICE, program, action), Some(Reject::NotPermitted));
+    }
+    assert_eq!([cancel(1), CANCEL_ALL].map(|it| venue.manage(ALICE, program, it)), [None; 2]);
+    let Ownership { owner, reader, .. } = venue.ownership(program);
+    assert_eq!((owner, reader, venue.account(program).open_orders), (None, Some(ALICE), 0));
+}
+
+#[test]
+fn a_paused_program_only_reduces_and_no_call_reverts_for_that() {
+    let (mut venue, program) = with_probe();
+    venue.send(CAROL, [limit(1, Side::Sell, MARK + 1, 100), limit(2, Side::Buy, MARK - 1, 100)]);
+    let [buy, sell] = [immediate(Side::Buy, MARK + 1, 10), immediate(Side::Sell, MARK - 1, 30)];
+    venue.script(program, &[orders(program, std::slice::from_ref(&buy))]);
+    let asks = vec![Level { price: Ticks(MARK + 5), lots: Lots(1) }];
+    let ladder =
+        Op::Quote(Ladder { market: MARKET, first_id: ClientOrderId(7), bids: vec![], asks }.into());
+    let batch = [buy, limit(1, Side::Buy, MARK - 5, 1), ladder, sell];
+    let exit =
+        [trade(&batch), orders(program, &batch), take(program, Atoms(50)), pay(BOB, Atoms(50))];
+    // It counts even for a call that has been planned.
+    venue.queue_script(BOB, program, &exit);
+    venue.seal_all();
+    while venue.machine.plan().step() {}
+    venue.manage(ALICE, program, Manage::Pause);
+    assert!(venue.seal_all()[0].outcome.is_ok());
+    assert_eq!((venue.position(program), venue.account(program).open_orders), (0, 0));
+    venue.manage(ALICE, program, Manage::Resume);
+    venue.quote(program);
+    assert_eq!(venue.account(program).open_orders, 3);
+}
+
+#[test]
+fn an_owner_cannot_end_the_operators_pause() {
+    let (mut venue, program) = with_probe();
+    venue.send(AccountId::VENUE, [admin(Admin::PauseProgram { program, paused: true })]);
+    venue.send(ALICE, [Manage::Pause, Manage::Resume].map(|it| it.of(program)));
+    assert_eq!(venue.quote(program).outcome, Err(Revert::Paused));
+}
+
+#[test]
+fn a_programs_protection_and_switch_pull_its_quotes_and_a_freeze_reverts_no_call() {
+    let (mut venue, program) = with_probe();
+    venue.quote(program);
+    let at = Some(venue.machine.head().time + Millis(500));
+    venue.manage(ALICE, program, Manage::SetDeadMan { at });
+    venue.seal_all();
+    assert_eq!(venue.account(program).open_orders, 0);
+
+    venue.quote(program);
+    venue.manage(ALICE, program, protect());
+    venue.send(CAROL, [immediate(Side::Buy, MARK + 9, 15)]);
+    assert!(venue.quote(program).outcome.is_ok());
+    assert_eq!((venue.position(program), venue.account(program).open_orders), (-5, 0));
+}
+
+#[test]
+fn a_restore_neither_gives_a_program_back_to_its_former_owner_nor_ends_a_pause() {
+    let [(mut later, program), (mut restored, _)] = [with_probe(), with_probe()];
+    later.send(ALICE, [Manage::Pause, Manage::HandOver(Some(BOB))].map(|it| it.of(program)));
+    let mut amends = Amends::default();
+    for (block, Update { head, events }) in &later.feed.updates {
+        let changes = events.iter().filter(|it| RecordKind::of(it) == Some(RecordKind::Action));
+        changes.for_each(|it| {
+            amends.note_event((head.account, (HistoryId::ORIGINAL, *block)), it, START)
+        });
+    }
+    restored.apply(Entry::Branch(HistoryId(1 << 37)));
+    restored.apply(Entry::Restore(Restore { amends, ..Restore::default() }.into()));
+    let Ownership { owner, is_paused, .. } = restored.ownership(program);
+    assert_eq!((owner, is_paused), (None, true));
+}

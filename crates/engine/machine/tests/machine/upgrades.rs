@@ -1,0 +1,219 @@
+//! New code takes effect only after everyone could leave, and together with its migration.
+
+use crate::venue::*;
+use kestrel_examples::{compute, output, probe::*};
+use kestrel_types::*;
+
+pub const DELAY: Millis = Millis(5_000);
+
+pub fn with_delay(delay: Millis, call: Call) -> Call {
+    Call { target: call.target.clone().with_delay(Some(delay)), ..call }
+}
+
+/// Alice owns a probe whose upgrades wait five boundaries.
+pub fn sandbox() -> (Venue, AccountId) {
+    let mut venue = Venue::new(3);
+    venue.send(AccountId::VENUE, [admin(Admin::SetUpgradeDelay(Millis(1_000)))]);
+    let program = venue.deploy(with_delay(DELAY, deploy(&[])));
+    (venue, program)
+}
+
+/// Code whose calls do nothing.
+pub fn idle_code(exports: &str) -> Upgrade {
+    let text = format!(r#"(module (memory (export "memory") 0) (func (export "call") {exports}))"#);
+    Upgrade { code: wat::parse_str(text).unwrap().into(), ..upgrade(0, &[]) }
+}
+
+pub const MIGRATE: &str = r#"(export "migrate")"#;
+
+impl Venue {
+    pub fn announce(&mut self, program: AccountId, upgrade: Upgrade) {
+        assert_eq!(self.manage(ALICE, program, Manage::Announce(upgrade)), None);
+    }
+
+    pub fn seconds(&mut self, count: usize) -> Vec<Receipt> {
+        (0..count).flat_map(|_| self.seal_all()).collect()
+    }
+
+    fn left(&mut self, program: AccountId) -> u64 {
+        self.ownership(program).upgrade.unwrap().left.0
+    }
+
+    pub fn memory(&mut self) -> u64 {
+        let Reply::Memory(it) = self.ask(Query::Memory(ALICE)) else { unreachable!() };
+        it.used
+    }
+
+    fn runs_a_probe(&mut self, program: AccountId) -> bool {
+        !self.script(program, &[]).outcome.unwrap().is_empty()
+    }
+}
+
+#[test]
+fn code_changes_after_the_delay_and_only_for_that_program() {
+    let (mut venue, program) = sandbox();
+    let copy = Call { target: Target::DeployCopy(program), ..deploy(&[]) };
+    let old_copy = venue.deploy(copy.clone());
+    let new = idle_code(MIGRATE);
+    venue.announce(program, new.clone());
+    let seen: Vec<Seen> = output(&venue.script(old_copy, &[ownership(program)])).unwrap();
+    let (seen, hash) =
+        (read::<abi::Ownership>(&seen[0]).unwrap().0, kestrel_vm::Code::hash_of(&new.code));
+    assert_eq!(
+        (seen.owner, seen.is_upgrading, seen.next_hash, seen.left_ms),
+        (1, 1, hash.0, 4_000)
+    );
+    assert!(venue.runs_a_probe(program));
+    assert_eq!((venue.seconds(1).len(), venue.left(program)), (0, 0));
+    assert!(venue.seconds(1)[0].outcome.is_ok());
+    let Ownership { code_hash, upgrades, upgrade, .. } = venue.ownership(program);
+    assert_eq!((code_hash, upgrades, upgrade), (hash, 1, None));
+    let new_copy = venue.deploy(copy);
+    assert_eq!(
+        [program, old_copy, new_copy].map(|it| venue.runs_a_probe(it)),
+        [false, true, false]
+    );
+}
+
+#[test]
+fn a_migration_and_its_code_commit_together_or_leave_nothing() {
+    let not_wasm = Upgrade { code: "text".into(), ..upgrade(1, &[]) };
+    let [fails, works] =
+        [vec![set(b"k", b"new"), abort("no")], vec![set(b"k", b"new")]].map(|it| upgrade(1, &it));
+    for (upgrade, commits) in
+        [(not_wasm, false), (idle_code(""), false), (fails, false), (works, true)]
+    {
+        let (mut venue, program) = sandbox();
+        let before = (venue.ownership(program), venue.memory(), venue.account(ALICE).collateral);
+        venue.announce(program, upgrade);
+        let receipt = venue.seconds(7).remove(0);
+        assert_eq!(
+            (receipt.outcome.is_ok(), venue.storage(program, b"k").is_some()),
+            (commits, commits)
+        );
+        assert_eq!(
+            (venue.ownership(program) != before.0, venue.memory() != before.1),
+            (commits, commits)
+        );
+        assert_eq!(venue.account(ALICE).collateral, before.2 - receipt.fee);
+    }
+}
+
+#[test]
+fn no_call_that_was_sent_to_the_old_code_runs_on_the_new_or_on_migrated_storage() {
+    let (mut venue, program) = sandbox();
+    let other = venue.deploy(deploy(&[]));
+    venue.announce(program, idle_code(MIGRATE));
+    venue.queue_script(BOB, program, &[]);
+    (0..9).for_each(|_| drop(venue.seal(0)));
+    for target in [Target::Program(program), Target::DeployCopy(program)] {
+        let events = venue.send(BOB, [Op::Call(Call { target, ..deploy(&[]) }.into())]);
+        assert_eq!(rejection(&events), Some(Reject::Upgrading));
+    }
+    venue.queue_script(BOB, other, &[call_probe(program, &[], Grant::default())]);
+    venue.seal(0);
+    let outcomes =
+        Vec::from_iter(venue.seal_all().into_iter().map(|it| it.outcome.map(|it| it.len())));
+    assert_eq!(outcomes, [Ok(4), Ok(0), Err(Revert::Refused(Reject::UnknownProgram))]);
+}
+
+#[test]
+fn an_owner_finds_no_way_round_the_delay() {
+    let (mut venue, program) = sandbox();
+    let theft = upgrade(1, &[take(program, FUNDS), pay(ALICE, FUNDS)]);
+    let at_once = Call { target: Target::Upgrade(program, theft.code.clone()), ..deploy(&[]) };
+    assert_eq!(
+        rejection(&venue.send(ALICE, [Op::Call(at_once.clone().into())])),
+        Some(Reject::NotPermitted)
+    );
+    assert_eq!(
+        venue.manage(ALICE, program, Manage::SetDelay(Millis(4_999))),
+        Some(Reject::TimeOutOfRange)
+    );
+    venue.announce(program, upgrade(2, &[]));
+    venue.seconds(4);
+    let dry_run = venue.machine.query(&Query::DryRun { sender: ALICE, call: at_once });
+    assert_eq!(dry_run, Err(QueryError::Rejected(Reject::NotPermitted)));
+    assert_eq!(
+        venue.manage(ALICE, program, Manage::Announce(theft.clone())),
+        Some(Reject::Upgrading)
+    );
+    venue.manage(ALICE, program, Manage::CallOff);
+    venue.announce(program, theft);
+    venue.manage(ALICE, program, Manage::SetDelay(DELAY + DELAY));
+    venue.seconds(1);
+    assert_eq!(venue.left(program), 9_000);
+    venue.manage(ALICE, program, Manage::HandOver(None));
+    assert_eq!((venue.seconds(12).len(), venue.account(program).collateral), (0, FUNDS));
+}
+
+#[test]
+fn a_new_venue_wants_a_day_and_code_without_migrate_never_changes() {
+    let mut venue = Venue::new(1);
+    let hasty = Op::Call(with_delay(UPGRADE_DELAY - Millis(1), deploy(&[])).into());
+    assert_eq!(rejection(&venue.send(ALICE, [hasty])), Some(Reject::TimeOutOfRange));
+    let [probe, fixed] = [deploy(&[]), compute::deploy()].map(|it| venue.deploy(it));
+    assert_eq!(
+        [probe, fixed].map(|it| venue.ownership(it).upgrade_delay),
+        [Some(UPGRADE_DELAY), None]
+    );
+    assert_eq!(
+        venue.manage(ALICE, fixed, Manage::Announce(upgrade(1, &[]))),
+        Some(Reject::NotUpgradable)
+    );
+}
+
+#[test]
+fn time_in_which_nobody_can_leave_does_not_count() {
+    let (mut venue, program) = sandbox();
+    venue.send(CAROL, [limit(1, Side::Sell, MARK, 1)]);
+    venue.script(program, &[orders(program, &[immediate(Side::Buy, MARK, 1)])]);
+    venue.announce(program, upgrade(1, &[]));
+    let status = |status| Admin::SetStatus { market: MARKET, status };
+    let stale_after =
+        |age| Admin::SetLimits(Limits { price_age_max: Millis(age), ..Limits::default() });
+    for [block, unblock] in [
+        [MarketStatus::Halted, MarketStatus::Open].map(status),
+        [MarketStatus::CancelOnly, MarketStatus::Open].map(status),
+        [1, u64::MAX].map(stale_after),
+        [true, false].map(|paused| Admin::PauseProgram { program, paused }),
+    ] {
+        venue.send(AccountId::VENUE, [admin(block)]);
+        venue.seconds(6);
+        assert_eq!(venue.left(program), 5_000);
+        venue.send(AccountId::VENUE, [admin(unblock)]);
+    }
+    venue.seconds(2);
+    assert_eq!(venue.left(program), 4_000, "the calls of the first of these still met the pause");
+    let block = venue.machine.head().id.next().number;
+    venue.apply(Entry::Close { block, time: venue.machine.head().time + UPGRADE_DELAY });
+    venue.seconds(1);
+    assert_eq!(venue.left(program), 3_000, "neither an outage nor a wrong clock counts");
+}
+
+#[test]
+fn a_restore_stops_every_upgrade_since_it_brings_leavers_back() {
+    for seconds in [4, 5] {
+        let (mut venue, program) = sandbox();
+        let before = venue.ownership(program);
+        venue.seconds(1);
+        venue.announce(program, upgrade(1, &[]));
+        venue.seconds(seconds);
+        venue.apply(Entry::Branch(HistoryId(1 << 37)));
+        venue.apply(Entry::Restore(Box::default()));
+        venue.seconds(3);
+        assert_eq!(venue.ownership(program), before);
+    }
+}
+
+#[test]
+fn one_owner_has_only_so_many_upgrades_under_way() {
+    let (mut venue, program) = sandbox();
+    (0..33).for_each(|_| {
+        venue.queue(ALICE, Call { target: Target::DeployCopy(program), ..deploy(&[]) })
+    });
+    let copies = venue.settle().into_iter().map(|it| it.program.unwrap());
+    let refused =
+        copies.filter_map(|it| venue.manage(ALICE, it, Manage::Announce(idle_code(MIGRATE))));
+    assert_eq!(Vec::from_iter(refused), [Reject::TableFull]);
+}

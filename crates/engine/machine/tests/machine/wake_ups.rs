@@ -1,0 +1,79 @@
+//! Calls that programs schedule to themselves.
+
+use crate::{owners::with_probe, upgrades::*, venue::*};
+use kestrel_examples::{output, probe::*};
+use kestrel_types::*;
+
+impl Venue {
+    /// That of the boundary which a call reads if it is sent now, right after another boundary.
+    fn next_time(&mut self, program: AccountId) -> Millis {
+        self.seal_all();
+        let Reply::WakeUps(now, _) = self.ask(Query::WakeUps { program, from: 0 }) else {
+            unreachable!()
+        };
+        now + Millis(1_000)
+    }
+}
+
+#[test]
+fn a_wake_up_runs_once_at_its_time_as_its_program_and_at_its_cost() {
+    let (mut venue, program) = with_probe();
+    let (at, memory) = (venue.next_time(program) + Millis(3_000), venue.memory());
+    let replaced = wake(1, Millis(0), 900_000, &[]);
+    let [cancelled, cancel] = [100_000, 0].map(|gas| wake(2, at, gas, &[]));
+    venue.script(program, &[replaced, cancelled, wake(1, at, 100_000, &[context()]), cancel]);
+    assert_eq!(venue.account(program).collateral, FUNDS - Atoms(10_000));
+    let [receipt] = &venue.seconds(9)[..] else { panic!() };
+    let seen = read::<abi::Context>(&output::<Vec<Seen>>(receipt).unwrap()[0]).unwrap().0;
+    assert_eq!((seen.time, seen.sender, seen.spend), (at.0, program.0, 0));
+    assert_eq!((venue.account(program).collateral, venue.memory()), (FUNDS - receipt.fee, memory));
+}
+
+#[test]
+fn a_call_that_reverts_or_passes_a_limit_schedules_nothing() {
+    let (mut venue, program) = with_probe();
+    let soon = wake(1, Millis(0), 100_000, &[]);
+    for (step, reason) in [
+        (vec![wake(2, Millis(0), 1_000_001, &[])], Reject::GasOutOfRange),
+        (vec![wake(2, Millis(u64::MAX), 1, &[])], Reject::TimeOutOfRange),
+        (
+            vec![take(program, FUNDS - Atoms(10_000)), wake(2, Millis(0), 1, &[])],
+            Reject::MarginShort,
+        ),
+    ] {
+        let receipt = venue.script(program, &[vec![soon.clone()], step].concat());
+        assert_eq!(receipt.outcome, Err(Revert::Refused(reason)));
+    }
+    assert_eq!((venue.seconds(3).len(), venue.account(program).collateral), (0, FUNDS));
+}
+
+#[test]
+fn a_flood_of_wake_ups_crowds_out_neither_calls_nor_other_deployers() {
+    let (mut venue, flooder) = with_probe();
+    venue.queue(BOB, deploy(&[]));
+    let modest = venue.settle()[0].program.unwrap();
+    let flood = Vec::from_iter((0..100).map(|name| wake(name, Millis(0), 1_000_000, &[])));
+    venue.queue_script(BOB, flooder, &flood);
+    let funds = Atoms(100_000);
+    venue.script(modest, &[take(BOB, funds), pay(modest, funds), flood[0].clone()]);
+    (0..5).for_each(|_| drop(venue.seal(0)));
+    assert_eq!(venue.machine.queued_calls(), 20);
+    assert_eq!(venue.seal_all()[1].program, Some(modest));
+    assert_eq!([(); 6].map(|()| venue.seal_all().len()), [20, 20, 20, 20, 1, 0]);
+}
+
+#[test]
+fn a_wake_up_waits_out_the_operators_pause_and_an_upgrade() {
+    let (mut venue, program) = sandbox();
+    let at = venue.next_time(program) + Millis(3_000);
+    venue.script(program, &[wake(1, at, 100_000, &[]), wake(2, at + Millis(12_000), 100_000, &[])]);
+    let runs = [true, false].map(|paused| {
+        venue.send(AccountId::VENUE, [admin(Admin::PauseProgram { program, paused })]);
+        venue.seconds(4).iter().filter(|it| it.outcome.is_ok()).count()
+    });
+    assert_eq!(runs, [0, 1]);
+    venue.announce(program, idle_code(MIGRATE));
+    (0..9).for_each(|_| drop(venue.seal(0)));
+    let outputs = Vec::from_iter(venue.seconds(3).into_iter().map(|it| it.outcome.unwrap().len()));
+    assert_eq!(outputs, [0, 0], "both the migration and the wake-up ran the new code");
+}

@@ -1,0 +1,144 @@
+//! An upgrade's way from its announcement, through its delay and the queue, to the change of code.
+//!
+//! Code changes only at a seal, and no call can reach a program behind its upgrade's call. So no plan is
+//! made on the wrong code, and no call runs old code on migrated storage.
+
+use super::{SlowLane, managing::tell};
+use crate::{check, memory::program_bytes, owners::*, queue::*};
+use kestrel_exchange::{Exchange, Output};
+use kestrel_types::*;
+use kestrel_vm::Code;
+use std::collections::BTreeMap;
+
+/// Each boundary looks at all that are under way.
+const UPGRADES_MAX: usize = 4_096;
+const OWN_UPGRADES_MAX: usize = 32;
+
+/// What an upgrade's code and its input count for in the deployer's memory.
+fn bytes_of(call: &Call) -> [i64; 2] {
+    [program_bytes(&call.target), call.input.len() as i64]
+}
+
+impl SlowLane {
+    pub(super) fn check_not_upgrading(&self, program: AccountId) -> Result<(), Reject> {
+        check(!self.snapshot.upgrading.contains(&program), Reject::Upgrading)
+    }
+
+    /// It is right even while a seal changes that.
+    pub(super) fn is_upgrade_queued(&self, program: AccountId) -> bool {
+        matches!(self.snapshot.owners.read().stages.get(&program), Some(Stage::Queued(_)))
+    }
+
+    pub(super) fn announce(
+        &mut self,
+        [owner, program]: [AccountId; 2],
+        upgrade: &Upgrade,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) -> Result<CodeHash, Reject> {
+        let now = self.ownership(program).expect("it has an owner");
+        let left = now.upgrade_delay.ok_or(Reject::NotUpgradable)?;
+        check(now.upgrade.is_none(), Reject::Upgrading)?;
+        let Upgrade { code, input, gas_limit, late_gas_limit } = upgrade.clone();
+        let (target, grant) = (Target::Upgrade(program, code), Grant::default());
+        let call = Call { target, input, gas_limit, late_gas_limit, grant };
+        check_limits(&call)?;
+        check(self.has_room_for_upgrade(owner), Reject::TableFull)?;
+        let (memory, bytes) =
+            (self.memory_of(self.deployer(program)), bytes_of(&call).iter().sum());
+        check(memory.used.saturating_add_signed(bytes) <= memory.limit, Reject::MemoryFull)?;
+        let call = Queued::new(CallId(0), owner, self.queue.price(owner, self.row.rules), call);
+        exchange.debit(owner, call.escrow(), TransferReason::Gas, out)?;
+
+        self.add_memory(program, bytes);
+        let code_hash = Code::hash_of(&upgrade.code);
+        let mut owners = self.snapshot.owners.write();
+        owners.upgrades.set(program, Some(UpgradeRow { code_hash, call: call.into() }));
+        owners.stages.set(program, Some(Stage::Waiting { left, at: exchange.program_time() }));
+        Ok(code_hash)
+    }
+
+    fn has_room_for_upgrade(&self, owner: AccountId) -> bool {
+        let all = &self.snapshot.owners.read().upgrades;
+        all.len() < UPGRADES_MAX
+            && all.values().filter(|it| it.call.sender == owner).count() < OWN_UPGRADES_MAX
+    }
+
+    pub(super) fn put_off_upgrade(&mut self, program: AccountId, by: Millis) {
+        let stages = &mut self.snapshot.owners.write().stages;
+        if let Some(&Stage::Waiting { left, at }) = stages.get(&program) {
+            stages.set(program, Some(Stage::Waiting { left: left + by, at }));
+        }
+    }
+
+    /// Ends an upgrade that is not in the queue, and says whether there was one.
+    pub(super) fn call_off(
+        &mut self,
+        program: AccountId,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) -> bool {
+        let Some(UpgradeRow { call, .. }) = self.end_upgrade(program, false) else { return false };
+        let credited = exchange.credit(call.sender, call.escrow(), TransferReason::Gas, out);
+        credited.expect("an account can take back its own escrow");
+        true
+    }
+
+    fn end_upgrade(&mut self, program: AccountId, keeps_code: bool) -> Option<UpgradeRow> {
+        let row = self.snapshot.owners.write().upgrades.set(program, None)?;
+        self.snapshot.owners.write().stages.set(program, None);
+        let [code, input] = bytes_of(&row.call.call);
+        self.add_memory(program, if keeps_code { -input } else { -input - code });
+        Some(row)
+    }
+
+    /// Ends the upgrades whose calls have left the queue. Those that committed have their `new_code`.
+    pub(super) fn finish_upgrades(
+        &mut self,
+        mut new_code: BTreeMap<AccountId, Code>,
+        out: &mut Output,
+    ) {
+        let queued = Vec::from_iter(self.snapshot.owners.read().queued());
+        for (program, call) in queued {
+            if self.queue_place(call).is_some() {
+                continue;
+            }
+            let code = new_code.remove(&program);
+            let upgrade = self.end_upgrade(program, code.is_some()).expect("it has a stage");
+            let change = code.map_or(ProgramChange::CalledOff, |code| {
+                self.snapshot.programs.write().upgrade(program, code);
+                let rows = &mut self.snapshot.owners.write().rows;
+                let row = rows[&program];
+                rows.set(program, Some(OwnerRow { upgrades: row.upgrades + 1, ..row }));
+                ProgramChange::Upgraded(upgrade.code_hash)
+            });
+            tell(program, upgrade.call.sender, change, out);
+        }
+    }
+
+    /// Counts the time up to this boundary, and queues the upgrades whose delay has run out.
+    pub(super) fn queue_upgrades(&mut self, exchange: &Exchange, out: &mut Output) {
+        let (stages, now) = (self.snapshot.owners.read().stages.clone(), exchange.program_time());
+        for (program, stage) in stages {
+            let Stage::Waiting { mut left, at } = stage else { continue };
+            if self.exits_are_open(program, exchange) {
+                left.0 = left.0.saturating_sub(now.0.saturating_sub(at.0));
+            }
+            let stage = if left > Millis::ZERO {
+                Stage::Waiting { left, at: now }
+            } else {
+                let call = Queued::clone(&self.snapshot.owners.read().upgrades[&program].call);
+                let (owner, id) = (call.sender, self.push(call));
+                tell(program, owner, ProgramChange::Queued(id), out);
+                Stage::Queued(id)
+            };
+            self.snapshot.owners.write().stages.set(program, Some(stage));
+        }
+    }
+
+    fn exits_are_open(&self, program: AccountId, exchange: &Exchange) -> bool {
+        !self.snapshot.paused.contains(&program)
+            && !self.stays.paused.contains(&program)
+            && exchange.can_close_positions(program)
+    }
+}

@@ -1,0 +1,138 @@
+//! The calls that programs have scheduled to themselves. See `docs/schedules.md`.
+
+use crate::{check, host::Host, queue::Queued, tracked::Tracked};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const GAS_MAX: Gas = Gas(5_000_000);
+const LATE_GAS_MAX: Gas = Gas(1_000_000);
+const AHEAD_MAX: Millis = Millis(366 * DAY_MS);
+/// What one takes beside its input.
+const ROW_BYTES: usize = 256;
+/// Their share of the queue is bounded, so they need no price that rises with it.
+const PRICE: u64 = 1;
+
+/// A program, and its name for a wake-up.
+pub(crate) type WakeKey = (AccountId, u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WakeRow {
+    /// Its program's, whose turns it takes.
+    pub deployer: AccountId,
+    pub wake_up: WakeUp,
+}
+
+impl Row for WakeRow {
+    const TABLE: u8 = 0x94;
+    type Key = WakeKey;
+}
+
+impl WakeRow {
+    /// Without its number.
+    pub fn call(&self, program: AccountId) -> Queued {
+        let WakeUp { input, gas_limit, late_gas_limit, .. } = self.wake_up.clone();
+        let (target, grant) = (Target::Program(program), Grant::default());
+        Queued::new(
+            CallId(0),
+            program,
+            PRICE,
+            Call { target, input, gas_limit, late_gas_limit, grant },
+        )
+    }
+
+    fn escrow(&self) -> Atoms {
+        crate::queue::fee(PRICE, self.wake_up.gas_limit, self.wake_up.late_gas_limit)
+    }
+
+    pub fn bytes(&self) -> i32 {
+        (ROW_BYTES + self.wake_up.input.len()) as i32
+    }
+}
+
+/// What replacing one wake-up by another adds to the escrow and to the memory.
+fn growth([old, new]: [&Option<WakeRow>; 2]) -> (Atoms, i32) {
+    let [old, new] =
+        [old, new].map(|row| row.as_ref().map(|it| (it.escrow(), it.bytes())).unwrap_or_default());
+    (new.0 - old.0, new.1 - old.1)
+}
+
+#[derive(Default)]
+pub(crate) struct WakeUps {
+    pub rows: Tracked<WakeRow>,
+    /// By deployer and time.
+    in_order: BTreeSet<(AccountId, Millis, WakeKey)>,
+    /// Each deployer, by the time of its earliest.
+    deployers: BTreeSet<(Millis, AccountId)>,
+    pub escrow: Atoms,
+    pub bytes: i64,
+}
+
+impl WakeUps {
+    pub fn earliest_of(&self, deployer: AccountId) -> Option<(Millis, WakeKey)> {
+        let first = self.in_order.range((deployer, Millis::ZERO, WakeKey::default())..).next();
+        first.filter(|it| it.0 == deployer).map(|&(_, at, key)| (at, key))
+    }
+
+    /// Those with a wake-up that is due, the longest waiting first.
+    pub fn due_deployers(&self, now: Millis) -> impl Iterator<Item = AccountId> {
+        self.deployers.iter().take_while(move |it| it.0 <= now).map(|it| it.1)
+    }
+
+    pub fn set(&mut self, key: WakeKey, row: Option<WakeRow>) {
+        let old = self.rows.set(key, row.clone());
+        self.index(key, [&old, &row]);
+    }
+
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        let (key, row) = WakeRow::decode(key, value)?;
+        let old = self.rows.put(key, row.clone());
+        self.index(key, [&old, &row]);
+        Some(())
+    }
+
+    fn index(&mut self, key: WakeKey, rows @ [old, new]: [&Option<WakeRow>; 2]) {
+        let Some(&WakeRow { deployer, .. }) = old.as_ref().or(new.as_ref()) else { return };
+        let (escrow, bytes) = growth(rows);
+        self.escrow += escrow;
+        self.bytes += i64::from(bytes);
+        if let Some((at, _)) = self.earliest_of(deployer) {
+            self.deployers.remove(&(at, deployer));
+        }
+        if let Some(old) = old {
+            self.in_order.remove(&(deployer, old.wake_up.at, key));
+        }
+        self.in_order.extend(new.as_ref().map(|new| (deployer, new.wake_up.at, key)));
+        self.deployers.extend(self.earliest_of(deployer).map(|(at, _)| (at, deployer)));
+    }
+}
+
+impl Host<'_> {
+    pub fn wake(&mut self, program: AccountId, mut wake_up: WakeUp) -> Result<(), Reject> {
+        let WakeUp { name, gas_limit, late_gas_limit, .. } = wake_up;
+        check(
+            gas_limit <= GAS_MAX && late_gas_limit <= LATE_GAS_MAX.min(gas_limit),
+            Reject::GasOutOfRange,
+        )?;
+        check(wake_up.at <= self.snapshot.time + AHEAD_MAX, Reject::TimeOutOfRange)?;
+        // Or it could go ahead of those that have waited.
+        wake_up.at = wake_up.at.max(self.snapshot.time);
+
+        let deployer = self.snapshot.programs.read().deployer(program);
+        let deployer = deployer
+            .or_else(|| self.block.deployed.last()?.row.owner)
+            .expect("it is being deployed");
+        let (key, new) =
+            ((program, name), (gas_limit > Gas::ZERO).then_some(WakeRow { deployer, wake_up }));
+        let old = self.block.errands.wake_ups.get(&key).cloned();
+        let old = old.unwrap_or_else(|| self.snapshot.wake_ups.read().rows.get(&key).cloned());
+        let ((due, bytes), out) = (growth([&old, &new]), &mut self.block.output.raw);
+        match due > Atoms::ZERO {
+            true => self.exchange.debit(program, due, TransferReason::Gas, out)?,
+            false => self.exchange.credit(program, -due, TransferReason::Gas, out)?,
+        }
+        self.block.agenda.writes.growth.push((program, bytes));
+        self.block.errands.set_wake_up(key, new);
+        Ok(())
+    }
+}

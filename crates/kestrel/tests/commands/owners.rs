@@ -1,0 +1,29 @@
+//! The commands of a program's owner, and of those who trust one.
+
+use crate::Up;
+
+#[test]
+fn an_owner_runs_a_program_and_a_twap_needs_no_keeper() {
+    let dir = tempfile::tempdir().unwrap();
+    Up::start(dir.path()).play(
+        r#"program deploy --example twap => program 13
+        order sell 1 BTC 65010 as2 => accepted
+        program grant 13 --buy 0.05@BTC --for 600 => buy 0.05 and sell 0 BTC
+        program call 13 --example twap --spend 1 {"start":{"market":0,"lots":4000,"slices":2,"interval_ms":900000}} => committed
+        program wake-ups 13 => 4294967297
+        program wake-ups 13 as2 !> needs the account's key
+        program cancel-order 13 5 !> no such live order
+        program cancel-orders 13 BTC as2 !> may not
+        program protect 13 BTC --size 500 => done
+        maker 13 => BTC 500
+        program dead-man 13 30 => done
+        program pause 13 => paused program 13
+        program upgrade 13 --example twap !> has no `migrate`
+        program grants ~> buy 0.03 and
+        program revoke 13 => revoked its grant
+        program hand-over 13 --to 2 => handed program 13 to account 2
+        events 13 !> needs the account's key
+        events 13 as2 => committed with 1 fills
+        program show 13 => owner 2 paused by owner yes upgrade delay its code can never change"#,
+    );
+}
