@@ -173,6 +173,11 @@ impl Keys {
         keys.filter(|(_, key)| !key.revoked).map(|(id, key)| (*id, key.grant)).collect()
     }
 
+    /// That of a live key.
+    pub fn role_of(&self, who: AccountId, id: KeyId) -> Option<Role> {
+        self.live(who).into_iter().find(|it| it.0 == id).map(|it| it.1.role)
+    }
+
     pub fn oracles(&self) -> usize {
         self.live(AccountId::VENUE).iter().filter(|(_, key)| key.role == Role::Oracle).count()
     }
@@ -221,7 +226,7 @@ impl Keys {
         Ok(self.grant(who, grant))
     }
 
-    pub fn revoke(&mut self, who: AccountId, id: KeyId) -> Result<(), Reject> {
+    pub fn check_revoking(&self, who: AccountId, id: KeyId) -> Result<(), Reject> {
         let (target, others): (Vec<_>, Vec<_>) =
             self.live(who).into_iter().partition(|(key, _)| *key == id);
         need(!target.is_empty(), Reject::UnknownKey)?;
@@ -229,9 +234,7 @@ impl Keys {
         need(others.iter().any(rules), Reject::LastKey)?;
         let logs_on =
             |it: &(KeyId, KeyGrant)| rules(it) && matches!(it.1.key, PublicKey::Ed25519(_));
-        need(!logs_on(&target[0]) || others.iter().any(logs_on), Reject::LastKey)?;
-        self.get(who, id).expect("it is live").revoked = true;
-        Ok(())
+        need(!logs_on(&target[0]) || others.iter().any(logs_on), Reject::LastKey)
     }
 
     pub fn has_had(&self, who: AccountId, key: PublicKey) -> bool {

@@ -15,6 +15,8 @@ mod inherit;
 mod keys;
 mod memory;
 mod movements;
+mod operations;
+mod operators;
 mod permissions;
 mod queries;
 mod restores;
@@ -22,7 +24,7 @@ mod slow_lane;
 mod viewers;
 mod withdrawals;
 
-use exchange::{Exchange, need};
+use exchange::Exchange;
 use kestrel_types::*;
 use keys::Keys;
 use slow_lane::{Lanes, SlowLane};
@@ -49,6 +51,7 @@ pub struct Model {
     now: Lanes,
     slow: SlowLane,
     keys: Keys,
+    operators: operators::Operators,
     /// What owners have allowed or denied.
     permissions: BTreeMap<(AccountId, Permission), bool>,
     /// What each sender has moved under a reference, oldest first.
@@ -90,6 +93,7 @@ impl Model {
             slow: SlowLane::new(&now),
             now,
             keys: Keys::default(),
+            operators: operators::Operators::default(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),
             updates: BTreeMap::new(),
@@ -190,7 +194,7 @@ impl Model {
                 _ => op.clone(),
             };
             let last = self.now.exchange.order_id_after(ids_used_up(op));
-            if let Err(reason) = self.operation(request, op, None) {
+            if let Err(reason) = self.operation(request, op) {
                 let client_id = match (op, op.target()) {
                     (Op::Place { order, .. }, _) => Some(order.client_id),
                     (_, Some(OrderRef::Id(id))) => Some(*id),
@@ -254,112 +258,6 @@ impl Model {
         let block = self.end_block();
         self.slow.open(self.last.id.number.boundary().expect("it was sealed"), &self.now);
         block
-    }
-
-    fn operation(
-        &mut self,
-        request: &Request,
-        op: &Op,
-        reference: Option<&Reference>,
-    ) -> Result<(), Reject> {
-        let (who, exchange) = (request.account, &mut self.now.exchange);
-        need(request.expires.is_none_or(|expires| exchange.now <= expires), Reject::Expired)?;
-        need(request.expires != Some(EXPIRES_AT_RULES_4), Reject::Expired)?;
-        let allowed = self.keys.get(who, request.id.key).is_some_and(|key| key.allows(op));
-        need(allowed, Reject::NotPermitted)?;
-        exchange.withdrawals.check_risk(who, op)?;
-        exchange.make_way(who, op);
-        if matches!(op, Op::Withdraw(_)) {
-            exchange.withdrawals.check(who)?;
-        }
-        if matches!(
-            op,
-            Op::AddKey(_)
-                | Op::SetViewer { .. }
-                | Op::Call(_)
-                | Op::ReserveMemory { .. }
-                | Op::Permit { .. }
-        ) {
-            exchange.admit_ops(who, 1)?;
-        }
-        let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
-        match op {
-            Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
-            Op::RevokeKey(key) => {
-                self.keys.revoke(who, *key)?;
-                exchange.cut_leases_short(who, *key);
-                if who == AccountId::VENUE {
-                    exchange.oracle_keys = self.keys.oracles();
-                    exchange.forget_oracle(*key);
-                }
-                exchange.tell(who, Event::KeyRevoked(*key));
-                exchange.tell(AccountId::VENUE, self.keys.memo_of_revoking(who, *key));
-            }
-            Op::SetPrices(prices) => {
-                exchange.oracle_keys = self.keys.oracles();
-                exchange.set_prices(request.id.key, prices)?;
-            }
-            Op::SetViewer { viewer, sees } => self.now.set_viewer(who, *viewer, *sees)?,
-            Op::Permit { permission, allowed } => self.permit(who, *permission, *allowed)?,
-            Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
-            Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
-                need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
-                self.pause(program, paused);
-            }
-            Op::CancelOnDisconnect(lease) => exchange.lease(
-                who,
-                request.id,
-                lease.as_deref(),
-                self.keys.is_address(who, request.id.key),
-            )?,
-            Op::Disconnect { session, seq } => {
-                exchange.disconnect((who, request.id.key, *session), *seq)
-            }
-            Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
-            Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
-                let action = Op::Admin(exchange.amended(amendment)?.into());
-                return self.operation(request, &action, None);
-            }
-            Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {
-                self.grant_to_ownerless(account, KeyGrant { key, role: Role::Owner })?
-            }
-            Op::Admin(admin) if let Admin::GrantReader { account, key } = **admin => {
-                self.grant_to_ownerless(account, KeyGrant { key, role: Role::Reader })?
-            }
-            Op::Move(movement) => self.movement(request, movement)?,
-            Op::Call(call) => {
-                let is_its = |(id, key): &(KeyId, KeyGrant)| {
-                    *id == request.id.key && key.role == Role::Trader
-                };
-                let is_traders = self.keys.live(who).iter().any(is_its);
-                let is_restricted = is_traders
-                    && matches!(call.target, Target::Program(it) if !self.allows(who, Permission::TraderCalls(it)));
-                self.slow.admit(&mut self.now, who, call, (is_traders, is_restricted))?
-            }
-            Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
-                self.keys.check_owners(owners)?;
-                let account = exchange.next_account();
-                exchange.execute(who, op);
-                for key in owners.iter().filter(|_| exchange.check_account(account).is_ok()) {
-                    self.keys.open_with(account, *key);
-                }
-            }
-            Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
-                exchange.withdraw_fees(amount.0, self.slow.gas_fees)?;
-            }
-            _ => exchange.execute(who, op),
-        }
-        self.now.exchange.tell_venue(who, op, reference, deposits, result_at);
-        Ok(())
-    }
-
-    fn pause(&mut self, program: AccountId, paused: bool) {
-        self.now.paused.retain(|other| *other != program);
-        self.now.exchange.tell(AccountId::VENUE, Event::Done);
-        if paused {
-            self.now.paused.insert(program);
-            self.now.exchange.pull_orders(program);
-        }
     }
 
     fn update(&mut self, account: AccountId, answer: Option<Answer>, events: Vec<Event>) {

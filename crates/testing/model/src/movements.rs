@@ -38,7 +38,7 @@ impl Model {
             }
         };
         let told = self.now.exchange.events.len();
-        self.operation(request, &sent.funds.unreferenced(), Some(&sent.reference))?;
+        self.perform(request, &sent.funds.unreferenced(), Some(&sent.reference))?;
         if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
             self.note_movement(who, sent.clone(), account);
         }

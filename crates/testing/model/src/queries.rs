@@ -53,6 +53,7 @@ impl Model {
                 Reply::Withheld(Atoms(exchange.withheld(from)))
             }
             Query::Fees(who) => Reply::Fees(exchange.fees_info(who)?),
+            Query::Operators => Reply::Operators(self.operators_info()),
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
@@ -88,6 +89,7 @@ impl Model {
         queries.extend([
             Query::Liquidatable(AccountId(0)),
             Query::Withdrawals,
+            Query::Operators,
             Query::Withheld(None),
         ]);
         for account in self.now.exchange.account_ids() {

@@ -2,6 +2,7 @@
 
 use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
+use std::collections::BTreeSet;
 
 impl Model {
     /// What a new nonce, and a new native session, must be above.
@@ -52,6 +53,7 @@ impl Model {
         self.counted.extend(&amends.rights);
         self.make_amends(amends);
         self.keys.end_native_sessions();
+        self.operators.proposals.clear();
         self.cutoffs = Some([SessionId(time.0), SessionId::at(time, u64::MAX)]);
     }
 
@@ -133,24 +135,21 @@ impl Model {
             }
         }
         added.iter().for_each(|(who, id)| self.keys.use_up_to(*who, *id));
-        let mut operators = self.keys.live(venue);
-        operators.retain(|(_, key)| key.role == Role::Operator);
-        let is_unlisted = |(_, key): &&(KeyId, KeyGrant)| !amends.operators.contains(&key.key);
-        let was_replaced = operators.iter().any(|it| is_unlisted(&it))
-            || operators.iter().all(|(id, _)| revoked.contains(&(venue, *id)));
-        for &key in amends.operators.iter().filter(|_| was_replaced) {
-            if !self.keys.has_had(venue, key) {
-                let id = self.keys.grant(venue, KeyGrant { key, role: Role::Operator });
-                exchange.tell(venue, Event::KeyAdded(id));
-                revoked.extend(operators.iter().filter(is_unlisted).map(|(id, _)| (venue, *id)));
-            }
-        }
+        self.replace_operators(&amends.operators, &lost, &mut revoked);
         for (who, id) in revoked {
             if self.strike(who, id) {
                 self.now.exchange.tell(venue, self.keys.memo_of_revoking(who, id));
             }
         }
         lost.iter().for_each(|right| self.take_away(*right, &lost));
+        let mut operators = self.live_operators();
+        operators.sort_by_key(|it| it.1);
+        for (id, key) in operators {
+            let roles = self.roles_left((id, key), &lost);
+            if roles != self.roles_of(id) {
+                self.act(Admin::SetOperator { key, roles });
+            }
+        }
         for number in self.now.exchange.market_ids().len() as u16..amends.markets as u16 {
             let (name, terms) = (format!("ABANDONED-{number}"), MarketTerms::default());
             let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
@@ -162,13 +161,44 @@ impl Model {
         self.publish();
     }
 
+    /// What an operator's key holds once these rights are `lost`.
+    fn roles_left(&self, (id, key): (KeyId, PublicKey), lost: &[Right]) -> OperatorRoles {
+        self.roles_of(id).into_iter().filter(|it| !lost.contains(&Right::Holds(key, *it))).collect()
+    }
+
+    /// Adds the cluster file's new operators, if they stand in for any.
+    fn replace_operators(
+        &mut self,
+        listed: &BTreeSet<PublicKey>,
+        lost: &[Right],
+        revoked: &mut BTreeSet<(AccountId, KeyId)>,
+    ) {
+        let (venue, live) = (AccountId::VENUE, self.live_operators());
+        let mut missed = live.clone();
+        missed.retain(|it| {
+            !listed.contains(&it.1) && self.roles_left(*it, lost).contains(&OperatorRole::Cluster)
+        });
+        let stays_full = |it: &(KeyId, _)| {
+            !revoked.contains(&(venue, it.0)) && self.roles_left(*it, lost).len() == 4
+        };
+        let was_replaced = !missed.is_empty() || !live.iter().any(stays_full);
+        for &key in listed.iter().filter(|_| was_replaced) {
+            if !self.keys.has_had(venue, key) {
+                let id = self.keys.grant(venue, KeyGrant { key, role: Role::Operator });
+                self.now.exchange.tell(venue, Event::KeyAdded(id));
+                revoked.extend(missed.iter().map(|(id, _)| (venue, *id)));
+            }
+        }
+    }
+
     /// Revokes a key without any check, and says whether it was live.
-    fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
+    pub(crate) fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
         let (was_live, exchange) = (self.keys.strike(who, id), &mut self.now.exchange);
         if was_live {
             if who == AccountId::VENUE {
                 exchange.oracle_keys = self.keys.oracles();
                 exchange.forget_oracle(id);
+                self.operators.forget(id);
             }
             exchange.tell(who, Event::KeyRevoked(id));
         }
@@ -227,14 +257,9 @@ impl Model {
         let (deposits, result_at) =
             (self.now.exchange.net_deposits, self.now.exchange.events.len());
         let op = Op::Admin(admin.clone().into());
-        match admin {
-            Admin::PauseProgram { program, .. } if !self.now.programs.contains_key(&program) => {
-                return;
-            }
-            Admin::PauseProgram { program, paused } => self.pause(program, paused),
-            _ => self.now.exchange.execute(AccountId::VENUE, &op),
+        if self.administer(&admin).is_ok() {
+            self.now.exchange.tell_venue(AccountId::VENUE, &op, None, deposits, result_at);
         }
-        self.now.exchange.tell_venue(AccountId::VENUE, &op, None, deposits, result_at);
     }
 
     pub(crate) fn grant_to_ownerless(

@@ -68,21 +68,9 @@ impl Exchange {
                 self.repay_old_debt();
                 self.net_deposits += amount.0;
             }
-            Admin::WithdrawFees(_)
-            | Admin::PauseProgram { .. }
-            | Admin::SetUpgradeDelay(_)
-            | Admin::GrantOwner { .. }
-            | Admin::GrantReader { .. } => {
-                unreachable!("it needs the slow lane")
-            }
             Admin::HoldWithdrawals { held } => self.withdrawals.hold_for_operator(held),
             Admin::SetFeeTiers(ref tiers) => self.set_tiers(tiers)?,
             Admin::SetFeeTier { account, tier } => self.set_tier(account, tier)?,
-            Admin::SetOperator { .. }
-            | Admin::SetSafeguards(_)
-            | Admin::Approve(_)
-            | Admin::Retract(_) => return Err(Reject::NotPermitted),
-            Admin::Amend(_) => unreachable!("it runs as another action"),
             Admin::ListMarket { ref spec, mark } => result = self.list_market(spec, mark)?,
             Admin::SetStatus { market, status } => {
                 self.check_unsettled(market)?;
@@ -142,6 +130,7 @@ impl Exchange {
                 need(valid, Reject::SettingOutOfRange)?;
                 self.guards = guards;
             }
+            _ => unreachable!("not the exchange's"),
         }
         self.fund.is_due |= matches!(
             admin,

@@ -48,6 +48,20 @@ pub fn history(seed: u64, mix: Mix) -> Vec<Step> {
 
 /// One in which the `prelude` follows the setting up.
 pub fn history_after(prelude: fn(&mut World), seed: u64, mix: Mix) -> Vec<Step> {
+    write(prelude, None, seed, mix)
+}
+
+/// One in which a `feature` is used between the usual requests.
+pub fn history_with(feature: fn(&mut World), seed: u64, mix: Mix) -> Vec<Step> {
+    write(|_| {}, Some(feature), seed, mix)
+}
+
+fn write(
+    prelude: fn(&mut World),
+    feature: Option<fn(&mut World)>,
+    seed: u64,
+    mix: Mix,
+) -> Vec<Step> {
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut world = World {
         random,
@@ -69,7 +83,14 @@ pub fn history_after(prelude: fn(&mut World), seed: u64, mix: Mix) -> Vec<Step> 
         }
         let requests = if world.chance(8) { 0 } else { world.range(0..24 * mix.size) };
         for _ in 0..requests {
-            if world.chance(5) { world.take_amid_trouble() } else { world.request() }
+            if world.chance(5) {
+                world.take_amid_trouble()
+            } else {
+                world.request()
+            }
+            if let Some(feature) = feature.filter(|_| world.chance(40)) {
+                feature(&mut world);
+            }
         }
         if seed % 3 == 0 {
             world.lease_by_wallet();
@@ -250,7 +271,7 @@ impl World {
     }
 
     /// Turns some moves of money into movements: new ones, repeats, and reuses of a reference.
-    fn maybe_referenced(&mut self, op: Op) -> Op {
+    pub fn maybe_referenced(&mut self, op: Op) -> Op {
         let funds = match op.clone() {
             Op::Withdraw(amount) => Funds::Withdraw(*amount),
             Op::Admin(admin) => match *admin {

@@ -12,6 +12,7 @@ mod making;
 mod marks;
 mod operator;
 mod restores;
+mod roles;
 mod script;
 mod tally;
 mod waterfall;

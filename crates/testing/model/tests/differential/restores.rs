@@ -27,6 +27,7 @@ impl World {
             Right::View { account, viewer: AccountId(1) },
             Right::Permitted(self.trader(), Permission::UnboundActions),
             Right::OwnLimits(self.trader()),
+            Right::Holds(self.operators_key(), self.pick(&OperatorRole::ALL)),
         ];
         let amends = Amends {
             known_to: at,
@@ -37,6 +38,7 @@ impl World {
             revoked: [(self.trader(), self.key())].into(),
             barred: [(self.account(), key(self.range(3..10)))].into(),
             rights: rights.into_iter().map(|it| (it, at, self.chance(30))).collect(),
+            operators: [key(0), self.operators_key()].into(),
             ..Amends::default()
         };
         Restore {
@@ -70,6 +72,7 @@ impl World {
                 ));
             }
             3 => return Some((self.trader(), Op::CancelAll { market: None })),
+            4 => return Some((AccountId::VENUE, Op::Admin(self.safeguards().into()))),
             2 => PauseProgram { program: self.account(), paused: true },
             _ => self.admin(),
         };

@@ -1,0 +1,130 @@
+//! Checks an operation's key, and hands the operation to the part of the venue that it concerns.
+
+use crate::{Model, exchange::need};
+use kestrel_types::*;
+
+impl Model {
+    pub(crate) fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
+        let (who, key) = (request.account, request.id.key);
+        need(
+            request.expires.is_none_or(|expires| self.now.exchange.now <= expires),
+            Reject::Expired,
+        )?;
+        need(request.expires != Some(EXPIRES_AT_RULES_4), Reject::Expired)?;
+        need(self.keys.get(who, key).is_some_and(|key| key.allows(op)), Reject::NotPermitted)?;
+        match self.keys.role_of(who, key) {
+            Some(Role::Operator) => self.operate(request, op),
+            _ => self.perform(request, op, None),
+        }
+    }
+
+    /// Runs an operation that is allowed. It has a `reference` if a movement runs as it.
+    pub(crate) fn perform(
+        &mut self,
+        request: &Request,
+        op: &Op,
+        reference: Option<&Reference>,
+    ) -> Result<(), Reject> {
+        let (who, exchange) = (request.account, &mut self.now.exchange);
+        exchange.withdrawals.check_risk(who, op)?;
+        exchange.make_way(who, op);
+        if matches!(op, Op::Withdraw(_)) {
+            exchange.withdrawals.check(who)?;
+        }
+        if matches!(
+            op,
+            Op::AddKey(_)
+                | Op::SetViewer { .. }
+                | Op::Call(_)
+                | Op::ReserveMemory { .. }
+                | Op::Permit { .. }
+        ) {
+            exchange.admit_ops(who, 1)?;
+        }
+        let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
+        match op {
+            Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
+            Op::RevokeKey(key) => {
+                self.keys.check_revoking(who, *key)?;
+                self.revoke(who, *key);
+            }
+            Op::SetPrices(prices) => {
+                exchange.oracle_keys = self.keys.oracles();
+                exchange.set_prices(request.id.key, prices)?;
+            }
+            Op::SetViewer { viewer, sees } => self.now.set_viewer(who, *viewer, *sees)?,
+            Op::Permit { permission, allowed } => self.permit(who, *permission, *allowed)?,
+            Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
+            Op::CancelOnDisconnect(lease) => {
+                let is_wallets = self.keys.is_address(who, request.id.key);
+                exchange.lease(who, request.id, lease.as_deref(), is_wallets)?;
+            }
+            Op::Disconnect { session, seq } => {
+                exchange.disconnect((who, request.id.key, *session), *seq)
+            }
+            Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
+            Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
+                let action = Op::Admin(exchange.amended(amendment)?.into());
+                return self.perform(request, &action, None);
+            }
+            Op::Admin(admin) if let Admin::Retract(id) = **admin => {
+                self.retract(request.id.key, id)?
+            }
+            Op::Admin(admin) => self.administer(admin)?,
+            Op::Move(movement) => self.movement(request, movement)?,
+            Op::Call(call) => {
+                let is_traders = self.keys.role_of(who, request.id.key) == Some(Role::Trader);
+                let is_restricted = is_traders
+                    && matches!(call.target, Target::Program(it) if !self.allows(who, Permission::TraderCalls(it)));
+                self.slow.admit(&mut self.now, who, call, (is_traders, is_restricted))?
+            }
+            _ => exchange.execute(who, op),
+        }
+        self.now.exchange.tell_venue(who, op, reference, deposits, result_at);
+        Ok(())
+    }
+
+    pub(crate) fn administer(&mut self, admin: &Admin) -> Result<(), Reject> {
+        let (exchange, op) = (&mut self.now.exchange, Op::Admin(admin.clone().into()));
+        match *admin {
+            Admin::PauseProgram { program, paused } => self.pause(program, paused)?,
+            Admin::GrantOwner { account, key } => {
+                self.grant_to_ownerless(account, KeyGrant { key, role: Role::Owner })?
+            }
+            Admin::GrantReader { account, key } => {
+                self.grant_to_ownerless(account, KeyGrant { key, role: Role::Reader })?
+            }
+            Admin::OpenAccount { ref owners, .. } => {
+                self.keys.check_owners(owners)?;
+                let account = exchange.next_account();
+                exchange.execute(AccountId::VENUE, &op);
+                for key in owners.iter().filter(|_| exchange.check_account(account).is_ok()) {
+                    self.keys.open_with(account, *key);
+                }
+            }
+            Admin::WithdrawFees(amount) => exchange.withdraw_fees(amount.0, self.slow.gas_fees)?,
+            Admin::SetOperator { key, ref roles } => self.set_operator(key, roles)?,
+            Admin::SetSafeguards(safeguards) => self.set_safeguards(safeguards)?,
+            _ => exchange.execute(AccountId::VENUE, &op),
+        }
+        Ok(())
+    }
+
+    /// Revokes a live key.
+    pub(crate) fn revoke(&mut self, who: AccountId, key: KeyId) {
+        self.now.exchange.cut_leases_short(who, key);
+        self.strike(who, key);
+        self.now.exchange.tell(AccountId::VENUE, self.keys.memo_of_revoking(who, key));
+    }
+
+    fn pause(&mut self, program: AccountId, paused: bool) -> Result<(), Reject> {
+        need(self.now.programs.contains_key(&program), Reject::UnknownProgram)?;
+        self.now.paused.retain(|other| *other != program);
+        self.now.exchange.tell(AccountId::VENUE, Event::Done);
+        if paused {
+            self.now.paused.insert(program);
+            self.now.exchange.pull_orders(program);
+        }
+        Ok(())
+    }
+}
