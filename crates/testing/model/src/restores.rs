@@ -176,7 +176,7 @@ impl Model {
         let (venue, live) = (AccountId::VENUE, self.live_operators());
         let mut missed = live.clone();
         missed.retain(|it| {
-            !listed.contains(&it.1) && self.roles_left(*it, lost).contains(&OperatorRole::Cluster)
+            !listed.contains(&it.1) && self.roles_of(it.0).contains(&OperatorRole::Cluster)
         });
         let stays_full = |it: &(KeyId, _)| {
             !revoked.contains(&(venue, it.0)) && self.roles_left(*it, lost).len() == 4

@@ -45,7 +45,7 @@ impl Exchange {
     pub fn collect_what_is_owed(&mut self) {
         for (who, owed) in std::mem::take(&mut self.withdrawals.owed) {
             let amount = owed.min(self.account_info(who).expect("it exists").withdrawable.0);
-            self.bring_in(who, -amount, TransferReason::Withdrawal);
+            self.take_out(who, amount, TransferReason::Withdrawal);
             self.withdrawals.taken_again += amount;
             self.withdrawals.owed.extend((amount < owed).then_some((who, owed - amount)));
         }

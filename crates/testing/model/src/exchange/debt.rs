@@ -58,6 +58,20 @@ impl Exchange {
         self.bring_in(who, amount, TransferReason::Deposit);
     }
 
+    /// Takes money out of an account and the venue, late money first.
+    pub fn take_out(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
+        let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
+        if amount > 0
+            && let Some(late) = self.fund.late.remove(&who)
+            && amount <= self.net_deposits
+        {
+            let late =
+                Late { money: late.money - amount, credit: credit - part_of(amount, part, whole) };
+            self.fund.late.extend((late.money > 0 && late.credit > 0).then_some((who, late)));
+        }
+        self.bring_in(who, -amount, reason);
+    }
+
     pub(super) fn pay_out(&mut self, who: AccountId, amount: i128) -> Result<(), Reject> {
         check_amount(amount)?;
         need(!self.fund.is_behind, Reject::LiquidationsPending)?;
@@ -66,13 +80,8 @@ impl Exchange {
         let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
         let left = (pro_rata(amount, part, whole) - credit).clamp(0, self.debt());
         self.check_withdrawable(who, Pool::Cross, amount + left).or(Err(Reject::VenueInDebt))?;
-        if let Some(late) = self.fund.late.remove(&who) {
-            let late =
-                Late { money: late.money - amount, credit: credit - part_of(amount, part, whole) };
-            self.fund.late.extend((late.money > 0 && late.credit > 0).then_some((who, late)));
-        }
         self.tell(who, Event::Done);
-        self.bring_in(who, -amount, TransferReason::Withdrawal);
+        self.take_out(who, amount, TransferReason::Withdrawal);
         if left > 0 {
             self.insure(who, Pool::Cross, -left);
             *self.fund.withheld.entry(who).or_default() += left;
