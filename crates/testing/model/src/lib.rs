@@ -64,6 +64,8 @@ pub struct Model {
     amended: Option<(Moment, usize, usize)>,
     /// The same of each history as it began, unless that was by a bare fork.
     restores: BTreeMap<HistoryId, Option<(Moment, usize, usize)>>,
+    /// The histories that began in a generation after the first.
+    renumbered: Vec<HistoryId>,
     /// The abandoned changes of rights that have counted.
     counted: Vec<(Right, Moment, bool)>,
     /// What the open fast block is to tell of the members and rules.
@@ -100,6 +102,7 @@ impl Model {
             cutoffs: None,
             amended: None,
             restores: BTreeMap::new(),
+            renumbered: Vec::new(),
             counted: Vec::new(),
             lineup: None,
             last: BlockHead::default(),

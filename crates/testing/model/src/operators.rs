@@ -59,6 +59,7 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | SetFeeTiers(_)
         | SetFeeTier { .. } => &[Markets],
         SetLimits(_)
+        | SetUpgradeDelay(_)
         | SetAccountLimits { .. }
         | SetGuards(_)
         | Amend(_)

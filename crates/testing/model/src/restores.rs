@@ -39,6 +39,22 @@ impl Model {
         self.publish();
     }
 
+    /// Takes again the withdrawals that have come to light since a restore.
+    pub fn retake(&mut self, paid: &[PaidOut]) {
+        self.run_held();
+        let known = self.moved.len();
+        paid.iter().for_each(|paid| self.take_again(paid.clone()));
+        let exchange = &mut self.now.exchange;
+        exchange.collect_what_is_owed();
+        for who in BTreeSet::from_iter(self.moved[known..].iter().map(|it| it.0)) {
+            if exchange.withdrawals.owed_by(who) > 0 {
+                exchange.execute(who, &Op::CancelAll { market: None });
+            }
+        }
+        exchange.end_request();
+        self.publish();
+    }
+
     /// Ends a restore that was prepared under rules 4.
     pub fn amend(&mut self, amends: &Amends) {
         self.amend_with(amends, self.now.exchange.account_ids().len());
@@ -50,6 +66,7 @@ impl Model {
         let time = exchange.history.time();
         self.amended = Some((amends.known_to, accounts, exchange.market_ids().len()));
         self.restores.insert(exchange.history, self.amended);
+        self.renumbered.extend((exchange.generation > 0).then_some(exchange.history));
         self.counted.extend(&amends.rights);
         self.make_amends(amends);
         self.keys.end_native_sessions();
@@ -83,10 +100,15 @@ impl Model {
 
     fn is_news(&self, right: Right, changed: Moment) -> bool {
         let abandoning = self.restores.iter().find(|it| *it.0 > changed.0);
-        let Some((_, &Some((known, accounts, markets)))) = abandoning else { return false };
+        let Some((history, &Some((known, accounts, markets)))) = abandoning else { return false };
         let was_there = |who| self.now.exchange.account_ids()[..accounts].contains(&who);
         let is_shared = match right {
             Right::View { account, viewer } => was_there(account) && was_there(viewer),
+            Right::Permitted(_, Permission::UnboundActions)
+                if self.renumbered.contains(history) =>
+            {
+                true
+            }
             Right::Run(who) | Right::OwnLimits(who) | Right::Permitted(who, _) => was_there(who),
             Right::Holds(..) => true,
             Right::Unpaused(program) => was_there(program),

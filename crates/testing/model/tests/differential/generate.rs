@@ -100,6 +100,8 @@ fn write(
         }
         if world.chance(mix.restores) {
             world.restore();
+        } else if mix.restores > 0 && world.chance(2) {
+            world.retake();
         }
         let after_ms = if world.chance(5) { world.pick(&[0, 900, 6_000, 61_000]) } else { 100 };
         // Half of the histories step back, which leaves every mark stale.

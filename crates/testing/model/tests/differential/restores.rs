@@ -21,6 +21,12 @@ impl World {
         }
     }
 
+    pub fn retake(&mut self) {
+        let paid: Vec<_> = (0..self.range(1..4)).map(|_| self.paid_out()).collect();
+        self.log.model.retake(&paid);
+        self.log.steps.push(Step::Retake(paid));
+    }
+
     fn last_entry(&mut self) -> Restore {
         let (account, at) = (self.account(), (HistoryId::ORIGINAL, self.log.model.head().id));
         let rights = [

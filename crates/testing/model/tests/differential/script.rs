@@ -23,6 +23,7 @@ pub enum Step {
     Restore(Box<Restore>),
     Amend(Box<Amends>),
     Addendum(Box<Amends>),
+    Retake(Vec<PaidOut>),
 }
 
 impl Step {
