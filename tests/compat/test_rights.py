@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import secrets
 import signal
 import subprocess
 import time
@@ -44,6 +45,15 @@ def bound(key: str, action: Any, address: str) -> dict[str, Any]:
     nonce = now()
     signature = sign_l1_action(Account.from_key(key), action, address, nonce, None, False)
     return {"action": action, "nonce": nonce, "signature": signature, "vaultAddress": address}
+
+
+def owner_url(venue: Venue, key: str, gateway: int = 0) -> str:
+    """A base URL with a new owner token, for which a wallet needs nothing but its key."""
+    bare = re.sub("/t/.*", "", venue.urls[gateway])
+    name = requests.post(bare + "/info", json={"type": "kestrelVenue"}, timeout=30).json()
+    action = {"type": "kestrelNewToken", "secret": secrets.token_hex(32), "owner": True}
+    made = send(bare, bound(key, action, name["address"])).json()
+    return f"{bare}/t/{made['response']['data']['token']}/"
 
 
 def test_a_revoked_token_only_cancels_and_settles_resends(venue: Venue) -> None:
@@ -154,11 +164,12 @@ def test_a_traders_key_gives_away_no_holding_in_an_old_vault(venue: Venue, tmp_p
 def test_a_wallet_that_alone_owns_its_account_reads_trades_and_withdraws(venue: Venue) -> None:
     wallet = Account.create()
     opened = command(venue, "admin", "open-account", "--owner", wallet.address, "--deposit", "5000")
-    url, key = opened["urls"][0], wallet.key.hex()
-    sdk = Exchange(wallet, url)
+    sdk, key = Exchange(wallet, opened["urls"][0]), wallet.key.hex()
     (oid,) = rest(sdk, "ETH", True, 1, [2000])
     assert status(sdk.cancel("ETH", oid)) == "success"
 
+    url, other = (owner_url(venue, key, gateway) for gateway in (0, 1))
+    sdk = Exchange(wallet, url)
     assert sdk.withdraw_from_bridge(1000.5, wallet.address)["status"] == "ok"
     client = ccxt.hyperliquid({"walletAddress": wallet.address, "privateKey": key})
     client.urls["api"] = {"public": url, "private": url}
@@ -173,7 +184,7 @@ def test_a_wallet_that_alone_owns_its_account_reads_trades_and_withdraws(venue: 
     # Whoever has seen it must not be able to make it count again, or without a token.
     assert send(bare, body | {"vaultAddress": opened["address"]}).json()["status"] == "err"
     assert send(bare, body).json()["status"] == "err"
-    assert [send(it, body).json()["status"] for it in opened["urls"]] == ["ok", "ok"]
+    assert [send(it, body).json()["status"] for it in (url, other)] == ["ok", "ok"]
     assert send(url, body | {"nonce": typed["time"] + 1}).json()["status"] == "err"
     for amount, destination in [(1, Account.create().address), (0, None), (-1, None), (9e3, None)]:
         assert sdk.withdraw_from_bridge(amount, destination or wallet.address)["status"] == "err"
@@ -184,7 +195,8 @@ def test_a_wallet_that_alone_owns_its_account_reads_trades_and_withdraws(venue: 
 def test_a_wallet_that_only_trades_withdraws_nothing(venue: Venue) -> None:
     agent = Account.create()
     run(venue, 5, "key", "add", agent.address)
-    answer = Exchange(agent, venue.url).withdraw_from_bridge(10, agent.address)
+    url = json.loads(run(venue, 5, "token", "new", "--owner", "--json"))["urls"][0]
+    answer = Exchange(agent, url).withdraw_from_bridge(10, agent.address)
     assert answer["status"] == "err" and "may not" in answer["response"]
 
 

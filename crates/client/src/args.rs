@@ -16,6 +16,9 @@ pub struct ConnectArgs {
     /// The key file [default: account 1's, or the operator's for an operator's command]
     #[arg(long, env = "KESTREL_KEY", global = true)]
     pub key: Option<PathBuf>,
+    /// Act as this sub-account of the key's account
+    #[arg(long, value_name = "ACCOUNT", global = true)]
+    pub as_account: Option<AccountId>,
     /// Use only this gateway
     #[arg(long, value_name = "ID", global = true)]
     pub gateway: Option<u32>,
@@ -47,8 +50,15 @@ impl ConnectArgs {
     /// Connects with `--key`, or with the key file that `default` names.
     pub async fn connect_or(&self, default: fn(&ClusterConfig) -> PathBuf) -> Result<Client> {
         let config = self.config()?;
-        let key = KeyFile::load(&self.key.clone().unwrap_or_else(|| default(&config)))?;
+        let key = self.load_key(&self.key.clone().unwrap_or_else(|| default(&config)))?;
         Client::connect_with(&config, Some(&key), self.options()).await
+    }
+
+    /// Reads a key file, as a key of the account that `--as-account` names.
+    pub fn load_key(&self, path: &std::path::Path) -> Result<KeyFile> {
+        let mut key = KeyFile::load(path)?;
+        key.account = self.as_account.unwrap_or(key.account);
+        Ok(key)
     }
 
     /// Connects without a key, for market data and the cluster's status.

@@ -20,6 +20,7 @@
 mod args;
 mod client;
 mod controls;
+mod customers;
 mod driver;
 mod error;
 mod gateways;

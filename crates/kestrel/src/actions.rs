@@ -76,6 +76,19 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
                 own(limits.ops_per_block_max)
             )
         }
+        Admin::SetTwoStepWithdrawals { on } => {
+            format!("set withdrawals to {}", if on { "two steps" } else { "one step" })
+        }
+        Admin::SetAccountStatus { account, status } => {
+            format!("set account {account} to {}", word(status))
+        }
+        Admin::CancelOrders { account, market } => {
+            let place = market.map_or("all markets".into(), |it| markets.name(it));
+            format!("cancelled the orders of account {account} in {place}")
+        }
+        Admin::SetAccountCeilings { account, ceilings } => {
+            format!("set the ceilings of account {account}: {}", describe_ceilings(ceilings))
+        }
         Admin::PauseProgram { program, paused } => {
             format!("{} program {program}", if paused { "paused" } else { "resumed" })
         }
@@ -113,11 +126,7 @@ pub fn safeguards_text(safeguards: Option<Safeguards>) -> String {
 pub fn describe_proposed(op: &Op) -> String {
     match op {
         Op::Move(it) => {
-            format!(
-                "{}, under the reference {}",
-                describe_proposed(&it.funds.unreferenced()),
-                it.reference
-            )
+            format!("{}, under the reference {}", describe_proposed_funds(&it.funds), it.reference)
         }
         Op::AddKey(it) => format!("add the {}'s key {}", word(it.role), public_text(it.key)),
         Op::RevokeKey(key) => format!("revoke key {key}"),
@@ -140,10 +149,31 @@ pub fn describe_proposed(op: &Op) -> String {
                 format!("give the key {} the roles: {}", public_text(key), roles_text(roles))
             }
             Admin::SetSafeguards(it) => format!("set the safeguards: {}", safeguards_text(it)),
+            Admin::SetTwoStepWithdrawals { on: false } => "set withdrawals to one step".into(),
             _ => word(admin),
         },
         _ => word(op),
     }
+}
+
+fn describe_proposed_funds(funds: &Funds) -> String {
+    match funds {
+        Funds::ConfirmWithdrawal(RequestedWithdrawal { account, reference, amount }) => {
+            format!("confirm request {reference} of account {account} for {}", money(*amount))
+        }
+        Funds::ReverseDeposit(deposit) => format!("reverse deposit {deposit}"),
+        _ => funds.unreferenced().map_or_else(|| word(funds), |plain| describe_proposed(&plain)),
+    }
+}
+
+pub fn describe_ceilings(ceilings: SomeAccountLimits) -> String {
+    let orders = ceilings.open_orders_max.map(|it| format!("{it} open orders"));
+    let ops = ceilings.ops_per_block_max.map(|it| format!("{it} operations a block"));
+    orders
+        .into_iter()
+        .chain(ops)
+        .reduce(|one, other| format!("{one}, {other}"))
+        .unwrap_or("none".into())
 }
 
 fn describe_terms(terms: &MarketTerms, position_max: String) -> String {

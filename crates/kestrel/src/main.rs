@@ -42,6 +42,10 @@ enum Command {
     /// Write, deploy and call programs
     #[command(subcommand)]
     Program(program::ProgramCommand),
+    /// Send money to another account of the venue
+    Transfer(accounts::TransferArgs),
+    /// Open and list sub-accounts, and move money to and from them
+    SubAccount(Connected<accounts::SubAccountCommand>),
     /// Make, add, list and revoke keys
     Key(Connected<key::KeyCommand>),
     /// Make, list and revoke tokens that read your account over HTTP
@@ -120,6 +124,8 @@ fn run(command: Command) -> Result<()> {
         Command::Statement(args) => block_on(records::statement::run(args)),
         Command::Records(command) => block_on(records::run(command)),
         Command::Program(command) => block_on(program::run(command)),
+        Command::Transfer(args) => block_on(accounts::transfer(args)),
+        Command::SubAccount(args) => block_on(accounts::run(args.command, args.common)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
         Command::Token(args) => block_on(privacy::token(args.command, args.common)),
         Command::Viewer(args) => block_on(privacy::viewer(args.command, args.common)),

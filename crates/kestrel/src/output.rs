@@ -137,6 +137,13 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             money(moved.amount),
             or_dash(moved.reference.as_ref())
         ),
+        Event::CustodyStep(ref step) => describe_step(step),
+        Event::Unrecovered(ref left) if **left == Atoms::ZERO => {
+            "the whole deposit has been recovered".into()
+        }
+        Event::Unrecovered(ref left) => {
+            format!("{} of the deposit could not be recovered", money(**left))
+        }
         Event::FilledSoFar(ref it) => {
             format!("order {} had traded {}", it.client_id, size(it.market, it.lots))
         }
@@ -178,6 +185,23 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
     }
 }
 
+fn describe_step(CustodyStep { account, reference, amount, step }: &CustodyStep) -> String {
+    let amount = money(*amount);
+    let request = format!("request {reference} of account {account} for {amount}");
+    match step {
+        CustodyStepKind::Requested { destination } => {
+            format!("{request} to {destination} is pending")
+        }
+        CustodyStepKind::Confirmed { destination, under } => {
+            format!("{request} to {destination} is confirmed (reference {under})")
+        }
+        CustodyStepKind::Voided { under } => format!("{request} is voided (reference {under})"),
+        CustodyStepKind::Reversed { under } => format!(
+            "{amount} of deposit {reference} is taken back from account {account} (reference {under})"
+        ),
+    }
+}
+
 pub fn describe_reason(reason: TransferReason, markets: &Markets) -> String {
     match reason {
         TransferReason::Funding(market) | TransferReason::FundingPaid { market, .. } => {
@@ -188,6 +212,9 @@ pub fn describe_reason(reason: TransferReason, markets: &Markets) -> String {
             format!("liquidation fee in {}", markets.name(market))
         }
         TransferReason::LiquidationReward(target) => format!("liquidating account {target}"),
+        TransferReason::Transfer(other) | TransferReason::SubAccount(other) => {
+            format!("transfer with account {other}")
+        }
         plain => word(plain),
     }
 }
@@ -202,6 +229,24 @@ pub fn describe_moved(Moved { movement, account, block, repeat }: &Moved) -> Str
         }
         Funds::FundInsurance(amount) => format!("added {} to the insurance fund", money(amount)),
         Funds::WithdrawFees(amount) => format!("withdrew {} of the venue's fees", money(amount)),
+        Funds::RequestWithdrawal { amount, ref destination } => {
+            format!("requested {} from account {account} to {destination}", money(amount))
+        }
+        Funds::ConfirmWithdrawal(ref it) => {
+            format!("confirmed request {} of account {account}", it.reference)
+        }
+        Funds::VoidWithdrawal(ref it) => {
+            format!("voided request {} of account {account}", it.reference)
+        }
+        Funds::ReverseDeposit(ref deposit) => {
+            format!("reversed deposit {deposit} of account {account}")
+        }
+        Funds::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
+            format!("transferred {} from account {sub_account} to {account}", money(-amount))
+        }
+        Funds::Transfer { to, amount } | Funds::SubAccountTransfer { sub_account: to, amount } => {
+            format!("transferred {} from account {account} to {to}", money(amount))
+        }
         Funds::Withdraw(amount) => format!("withdrew {} from account {account}", money(amount)),
     };
     let first = format!("reference {} {what} in block {block}", movement.reference);

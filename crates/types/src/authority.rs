@@ -73,7 +73,14 @@ impl Funds {
             | Self::Deposit { amount, .. }
             | Self::FundInsurance(amount)
             | Self::WithdrawFees(amount) => (OneOf(&[OperatorRole::Custody]), Moves(amount)),
-            Self::Withdraw(_) => NO_OPERATORS,
+            Self::ConfirmWithdrawal(ref it) => (OneOf(&[OperatorRole::Custody]), Moves(it.amount)),
+            Self::VoidWithdrawal(_) => (OneOf(&[OperatorRole::Custody]), Routine),
+            // Only the state knows how much.
+            Self::ReverseDeposit(_) => (OneOf(&[OperatorRole::Custody]), Moves(Atoms::ZERO)),
+            Self::Withdraw(_)
+            | Self::RequestWithdrawal { .. }
+            | Self::Transfer { .. }
+            | Self::SubAccountTransfer { .. } => NO_OPERATORS,
         }
     }
 }
@@ -88,7 +95,11 @@ impl Admin {
             | Self::WithdrawFees(amount) => (OneOf(&[Custody]), Moves(amount)),
             // An owner can withdraw all that the account has.
             Self::GrantOwner { .. } => (OneOf(&[Custody]), ChangesKeys),
-            Self::GrantReader { .. } => (OneOf(&[Custody]), Routine),
+            // Withdrawals would then pass no cap and no approval.
+            Self::SetTwoStepWithdrawals { on: false } => (OneOf(&[Custody]), ChangesKeys),
+            Self::GrantReader { .. } | Self::SetTwoStepWithdrawals { on: true } => {
+                (OneOf(&[Custody]), Routine)
+            }
             Self::ListMarket { .. }
             | Self::SettleMarket { .. }
             | Self::SetTerms { .. }
@@ -102,6 +113,9 @@ impl Admin {
             | Self::Amend(Amendment::Limits(_) | Amendment::Guards(_))
             | Self::Amend(Amendment::AccountLimits { .. })
             | Self::SetPositionCap { .. }
+            | Self::SetAccountStatus { .. }
+            | Self::CancelOrders { .. }
+            | Self::SetAccountCeilings { .. }
             | Self::PauseProgram { .. }
             | Self::SetUpgradeDelay(_)
             | Self::HoldWithdrawals { held: false } => (OneOf(&[Risk]), Routine),

@@ -37,6 +37,8 @@ pub enum RemoveReason {
     Protection,
     /// A session that had asked for this was cut off.
     Disconnected,
+    /// The operator cancelled it, or restricted its account.
+    Operator,
 }
 
 /// Why collateral changed other than by a fill.
@@ -70,6 +72,16 @@ pub enum TransferReason {
     LiquidationFee(MarketId),
     /// That fee, paid to the program that liquidated this account.
     LiquidationReward(AccountId),
+    /// A withdrawal was requested, and is for custody to confirm or void.
+    WithdrawalRequested,
+    /// Custody voided one.
+    WithdrawalVoided,
+    /// The operator took a deposit back.
+    DepositReversed,
+    /// A transfer to or from this account.
+    Transfer(AccountId),
+    /// A transfer between a master and its sub-account, of which this is the other.
+    SubAccount(AccountId),
 }
 
 impl TransferReason {
@@ -184,6 +196,18 @@ pub enum Reject {
     Upgrading,
     #[error("an upgrade needs old and new code that both export `migrate`")]
     NotUpgradable,
+    #[error("this venue's withdrawals are in two steps; request one, with its destination")]
+    NeedsDestination,
+    #[error("this venue's withdrawals are in one step, and take no destination")]
+    NotTwoStep,
+    #[error("the account has no pending withdrawal with that reference and amount")]
+    NotPending,
+    #[error("no deposit to an account has that reference")]
+    UnknownDeposit,
+    #[error("the operator has restricted this account")]
+    AccountRestricted,
+    #[error("the account has made as many transfers as a day allows")]
+    TooManyTransfers,
 }
 
 /// Something that happened to an account.
@@ -263,6 +287,10 @@ pub enum Event {
     Approved(Box<crate::Proposal>),
     /// Consequence: a program's owner, code, pause or lasting grant has changed.
     ProgramChanged(Box<crate::ProgramChanged>),
+    /// Consequence, for the venue's account: a step of a withdrawal, or the reversal of a deposit.
+    CustodyStep(Box<crate::CustodyStep>),
+    /// Consequence, for the venue's account: how much of a deposit its reversals have yet to recover.
+    Unrecovered(Box<Atoms>),
 }
 
 /// What an order has traded in all. With it, the order's last events are enough to tell its size.

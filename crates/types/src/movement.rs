@@ -1,6 +1,6 @@
 //! Money that enters or leaves the venue under a reference, and so moves once for it.
 
-use crate::{keys::PublicKey, op::*, table::Key, units::*};
+use crate::{custody::*, keys::PublicKey, op::*, table::Key, units::*};
 use serde::{Deserialize, Serialize};
 
 /// The most characters in a [`Reference`].
@@ -58,7 +58,7 @@ impl Key for Reference {
 }
 
 /// What a movement does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Funds {
@@ -72,33 +72,57 @@ pub enum Funds {
     Withdraw(Atoms),
     /// As [`Admin::WithdrawFees`].
     WithdrawFees(Atoms),
+    /// Takes money out of the sender's account, for custody to confirm or void.
+    RequestWithdrawal { amount: Atoms, destination: Destination },
+    /// Lets a pending request's money leave for good. Operator only.
+    ConfirmWithdrawal(RequestedWithdrawal),
+    /// Gives it back to its account. Operator only.
+    VoidWithdrawal(RequestedWithdrawal),
+    /// Takes back what it can of the deposit with this reference. Operator only.
+    ReverseDeposit(Reference),
+    /// Sends money to another customer's account.
+    Transfer { to: AccountId, amount: Atoms },
+    /// Sends money to one of the sender's sub-accounts, or takes it from there if negative.
+    SubAccountTransfer { sub_account: AccountId, amount: Atoms },
 }
 
 impl Funds {
-    /// What comes into the venue, or goes out if negative.
+    /// The amount of its [`crate::Custody`] event, or zero if it has none.
     pub fn inflow(&self) -> Atoms {
         match *self {
             Self::OpenAccount { deposit: amount, .. }
             | Self::Deposit { amount, .. }
             | Self::FundInsurance(amount) => amount,
             Self::Withdraw(amount) | Self::WithdrawFees(amount) => -amount,
+            _ => Atoms::ZERO,
         }
     }
 
-    /// The operation that does the same without a reference.
-    pub fn unreferenced(&self) -> Op {
-        Op::Admin(Box::new(match self.clone() {
+    /// The operation that does the same without a reference. Those of rules 5 have none.
+    pub fn unreferenced(&self) -> Option<Op> {
+        Some(Op::Admin(Box::new(match self.clone() {
             Self::OpenAccount { owners, deposit } => Admin::OpenAccount { owners, deposit },
             Self::Deposit { account, amount } => Admin::Deposit { account, amount },
             Self::FundInsurance(amount) => Admin::FundInsurance(amount),
             Self::WithdrawFees(amount) => Admin::WithdrawFees(amount),
-            Self::Withdraw(amount) => return Op::Withdraw(amount.into()),
-        }))
+            Self::Withdraw(amount) => return Some(Op::Withdraw(amount.into())),
+            Self::RequestWithdrawal { .. }
+            | Self::ConfirmWithdrawal(_)
+            | Self::VoidWithdrawal(_)
+            | Self::ReverseDeposit(_)
+            | Self::Transfer { .. }
+            | Self::SubAccountTransfer { .. } => return None,
+        })))
+    }
+
+    /// Whether it can only be sent under a reference.
+    pub fn needs_reference(&self) -> bool {
+        self.unreferenced().is_none()
     }
 }
 
 /// Money to move, once for its reference.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Movement {
     /// Its name among all that the sending account has ever moved, with any key.
     pub reference: Reference,
@@ -117,4 +141,14 @@ pub struct Moved {
     pub block: BlockNumber,
     /// Set if this only answers a later operation with the same reference, which moved nothing.
     pub repeat: bool,
+}
+
+impl Moved {
+    /// Whose reference it has used.
+    pub fn sender(&self) -> AccountId {
+        match Op::Move(self.movement.clone().into()).class().senders {
+            crate::Senders::Operator => AccountId::VENUE,
+            _ => self.account,
+        }
+    }
 }

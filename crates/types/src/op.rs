@@ -149,6 +149,10 @@ pub enum Op {
     Manage { program: AccountId, action: Box<crate::Manage> },
     /// Gives a program a lasting grant in place of any other, or revokes it.
     Grant { program: AccountId, grant: Option<Box<crate::LastingGrant>> },
+    /// Opens a sub-account with a name that none of the account's others has.
+    OpenSubAccount(Box<str>),
+    /// Adds a trader's key under a name, and ends the one that had the name.
+    ApproveAgent(Box<crate::Agent>),
 }
 
 /// A live order as its sender wants it to be. Only its price and open size may differ.
@@ -244,4 +248,12 @@ pub enum Admin {
     Retract(ProposalId),
     /// Sets the least delay of upgrades, for the programs that are deployed from now on.
     SetUpgradeDelay(Millis),
+    /// Chooses whether withdrawals are requests that custody confirms or voids.
+    SetTwoStepWithdrawals { on: bool },
+    /// Restricts a customer's account and its sub-accounts, or makes it active again.
+    SetAccountStatus { account: AccountId, status: crate::AccountStatus },
+    /// Removes their orders in one market, or in all.
+    CancelOrders { account: AccountId, market: Option<MarketId> },
+    /// Sets the most that their limits can be, whatever the venue's are.
+    SetAccountCeilings { account: AccountId, ceilings: crate::SomeAccountLimits },
 }

@@ -116,16 +116,21 @@ impl Op {
             },
             Self::Grant { grant: None, .. } => (Cancels, OwnerOrTrader, None),
             Self::Grant { .. } => (AddsRisk, Owner, None),
+            Self::OpenSubAccount(_) | Self::ApproveAgent(_) => (Other, Owner, None),
             Self::AddKey(_) => (Other, OwnerOrOperator, None),
             Self::RevokeKey(_) => (Revokes, OwnerOrOperator, None),
             Self::SetPrices(_) => (Prices, Oracle, None),
             Self::Admin(_) => (Operates, Operator, None),
             Self::Withdraw(_) => (Withdraws, Owner, None),
             Self::Move(movement) => match movement.funds {
-                Funds::Withdraw(_) => (Withdraws, Owner, None),
+                Funds::Withdraw(_) | Funds::RequestWithdrawal { .. } => (Withdraws, Owner, None),
+                Funds::Transfer { .. } | Funds::SubAccountTransfer { .. } => (Other, Owner, None),
                 Funds::OpenAccount { .. }
                 | Funds::Deposit { .. }
                 | Funds::FundInsurance(_)
+                | Funds::ConfirmWithdrawal(_)
+                | Funds::VoidWithdrawal(_)
+                | Funds::ReverseDeposit(_)
                 | Funds::WithdrawFees(_) => (Operates, Operator, None),
             },
         };

@@ -133,6 +133,16 @@ pub enum Query {
     WakeUps { program: AccountId, from: u64 },
     /// What is left of an account's live grants. Gives [`Reply::Grants`].
     Grants(AccountId),
+    /// An account's status, sub-accounts and agents. Gives [`Reply::Profile`].
+    Profile(AccountId),
+    /// The accounts to which the operator has given this address as an owner, and which still have
+    /// it. Only the operator may ask. Gives [`Reply::Accounts`].
+    Payees(PublicKey),
+    /// One withdrawal in two steps. Gives [`Reply::WithdrawalRequests`], with one or none.
+    WithdrawalRequest { account: AccountId, reference: Reference },
+    /// Up to [`PAGE_MAX`] pending ones of an account or of all, by account and reference. Gives
+    /// [`Reply::WithdrawalRequests`].
+    PendingWithdrawals { account: Option<AccountId>, after: Option<(AccountId, Reference)> },
 }
 
 /// The accounts in which to look for a key.
@@ -159,6 +169,7 @@ impl Query {
                 *limit > 100
             }
             KeyedRecords(_) => true,
+            PendingWithdrawals { .. } => true,
             Chart(query) => matches!(query, crate::ChartQuery::Candles { .. }),
             _ => matches!(self, Activity { .. } | Stories { .. } | Records(_) | Directory { .. }),
         }
@@ -193,6 +204,7 @@ impl Query {
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
             Fees(_) | Operators | KeyedRecords(_) => 5,
+            Profile(_) | Payees(_) | WithdrawalRequest { .. } | PendingWithdrawals { .. } => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
         })
@@ -261,6 +273,8 @@ pub enum Reply {
     WakeUps(Millis, Vec<crate::WakeUp>),
     /// By program.
     Grants(Vec<(AccountId, crate::LastingGrant)>),
+    Profile(crate::AccountProfile),
+    WithdrawalRequests(Vec<crate::WithdrawalRequest>),
 }
 
 impl Reply {
@@ -271,6 +285,7 @@ impl Reply {
             Self::Markets(it) => it.len(),
             Self::WakeUps(_, it) => it.len(),
             Self::Directory(it) => it.len(),
+            Self::WithdrawalRequests(it) => it.len(),
             Self::Candles(it) => it.rows.len(),
             Self::Days(it) => it.len(),
             Self::Contexts(it) => it.len(),

@@ -26,6 +26,12 @@ pub enum RecordKind {
     Mark,
     FundingRate,
     Removal,
+    WithdrawalRequest,
+    WithdrawalVoid,
+    DepositReversal,
+    Transfer,
+    SubAccountTransfer,
+    CustodyStep,
 }
 
 impl RecordKind {
@@ -42,6 +48,11 @@ impl RecordKind {
                 TransferReason::LiquidationReward(_) => Self::LiquidationReward,
                 TransferReason::Program(_) => Self::Program,
                 TransferReason::Gas => Self::Gas,
+                TransferReason::WithdrawalRequested => Self::WithdrawalRequest,
+                TransferReason::WithdrawalVoided => Self::WithdrawalVoid,
+                TransferReason::DepositReversed => Self::DepositReversal,
+                TransferReason::Transfer(_) => Self::Transfer,
+                TransferReason::SubAccount(_) => Self::SubAccountTransfer,
             },
             Event::Receipt(_) => Self::Receipt,
             Event::Moved(moved) if !moved.repeat => Self::Reference,
@@ -52,6 +63,7 @@ impl RecordKind {
             Event::FilledSoFar(it) if it.removed.is_some() => Self::Removal,
             Event::ProgramChanged(_) => Self::Action,
             Event::Custody(_) => Self::Custody,
+            Event::CustodyStep(_) => Self::CustodyStep,
             Event::Marked(marks) if marks.first()?.funding_rate.is_some() => Self::FundingRate,
             Event::Marked(_) => Self::Mark,
             _ => return None,

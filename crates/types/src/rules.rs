@@ -62,6 +62,8 @@ impl Rules {
             | Op::SetPrices(_) => Self::FIRST,
             Op::AddKey(grant) if grant.role == crate::Role::Reader => Self::FIRST_WITH_PRIVACY,
             Op::AddKey(_) => Self::FIRST,
+            Op::Move(it) if it.funds.needs_reference() => Self::FIRST_WITH_SUB_ACCOUNTS,
+            Op::OpenSubAccount(_) | Op::ApproveAgent(_) => Self::FIRST_WITH_SUB_ACCOUNTS,
             Op::Move(_) => Self::FIRST_WITH_REFERENCES,
             Op::Modify(_) => Self::FIRST_WITH_MODIFY,
             Op::SetViewer { .. } => Self::FIRST_WITH_PRIVACY,
@@ -88,6 +90,10 @@ impl Rules {
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
                 Admin::HoldTakers { .. } | Admin::SetAccountLimits { .. } => Self::FIRST_FOR_MAKERS,
+                Admin::SetTwoStepWithdrawals { .. }
+                | Admin::SetAccountStatus { .. }
+                | Admin::CancelOrders { .. }
+                | Admin::SetAccountCeilings { .. } => Self::FIRST_WITH_SUB_ACCOUNTS,
                 Admin::GrantOwner { .. } => Self::FIRST_WITH_AMENDS,
                 Admin::GrantReader { .. } => Self::FIRST_WITH_PERMISSIONS,
                 Admin::HoldWithdrawals { .. } => Self::FIRST_WITH_HOLDS,
@@ -127,6 +133,7 @@ impl Rules {
     const FIRST_WITH_TIERS: Self = Self(5);
     const FIRST_WITH_ROLES: Self = Self(5);
     const FIRST_WITH_OWNERS: Self = Self(5);
+    const FIRST_WITH_SUB_ACCOUNTS: Self = Self(5);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
 
@@ -146,6 +153,11 @@ impl Rules {
     /// program's storage, and so give away a holding there.
     pub fn has_permissions(self) -> bool {
         self >= Self::FIRST_WITH_PERMISSIONS
+    }
+
+    /// Accounts have a [profile](crate::AccountProfile) and can transfer money, and withdrawals can be in two steps.
+    pub fn has_sub_accounts(self) -> bool {
+        self >= Self::FIRST_WITH_SUB_ACCOUNTS
     }
 
     /// An account keeps, or can be given, an owner who can log on. Before, an address counted as

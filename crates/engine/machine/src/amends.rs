@@ -36,11 +36,13 @@ impl Known {
                 }
                 Right::Permitted(_, Permission::UnboundActions) if is_fresh => true,
                 Right::Permitted(account, Permission::UnboundActions)
+                | Right::Unrestricted(account, _)
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,
                 Right::Holds(..) => true,
                 Right::Unpaused(program) => program.0 < self.accounts,
                 Right::Own { program, owner } => program.max(owner).0 < self.accounts,
+                Right::OneStepWithdrawals => true,
                 Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
             }
     }
@@ -93,6 +95,7 @@ impl Machine {
         self.run_held();
         self.slow.note_restore(&mut self.exchange, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
+        self.deliver_arrivals();
         self.set_aside(restore.set_aside);
         self.begin_generation(restore.generation);
         self.amend_knowing(&restore.amends, known);
@@ -104,6 +107,7 @@ impl Machine {
         }
         restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));
         self.exchange.answer_moves(&mut self.outbox.open.raw);
+        restore.movements.iter().for_each(|(sender, it)| _ = self.run_again(*sender, it));
         restore.paid.iter().for_each(|paid| self.take_again(paid));
         self.collect_owed();
         self.withdrawals.hold_after_restore(restore.unknown_after);
@@ -116,7 +120,7 @@ impl Machine {
     }
 
     /// A full table gives no number out anyway.
-    fn set_aside(&mut self, accounts: u32) {
+    pub(crate) fn set_aside(&mut self, accounts: u32) {
         _ = (0..accounts).try_for_each(|_| self.exchange.open_account().map(drop));
     }
 
@@ -176,6 +180,7 @@ impl Machine {
 
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
+        self.deliver_arrivals();
         let Amended { reserved, retired, revoked, buried, operators, ops, .. } =
             self.roster().amended(amends);
         self.set_aside(reserved.len() as u32);

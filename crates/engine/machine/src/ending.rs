@@ -2,7 +2,7 @@
 //! blocks. No replica needs this to execute them. See `docs/backups.md`.
 
 use crate::keys::KeyRef;
-use crate::{Amended, Machine, Roster};
+use crate::{Amended, Machine, Redone, Roster};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +30,8 @@ pub struct Ending {
     pub cleared: Vec<AccountId>,
     /// The accounts of the restored state.
     pub accounts: AccountIds,
+    /// The movements that are run again.
+    pub redone: Vec<Redone>,
     /// The withdrawals that the state lacks.
     pub retaken: Vec<Retaken>,
     /// As in [`Restore`].
@@ -115,6 +117,14 @@ fn stricter(own: &Admin, later: &Admin) -> Admin {
             limits.ops_per_block_max = limits.ops_per_block_max.min(later.ops_per_block_max);
             limits.price_age_max = limits.price_age_max.min(later.price_age_max);
         }
+        (
+            Admin::SetAccountCeilings { ceilings, .. },
+            Admin::SetAccountCeilings { ceilings: later, .. },
+        ) => {
+            let lower = |own: Option<u32>, later| own.into_iter().chain(later).min();
+            ceilings.open_orders_max = lower(ceilings.open_orders_max, later.open_orders_max);
+            ceilings.ops_per_block_max = lower(ceilings.ops_per_block_max, later.ops_per_block_max);
+        }
         (Admin::SetGuards(guards), Admin::SetGuards(later)) => {
             guards.jump = guards.jump.min(later.jump);
             guards.jump_wait = guards.jump_wait.max(later.jump_wait);
@@ -136,6 +146,11 @@ impl Machine {
         all.push(Admin::SetSafeguards(self.operators.safeguards()));
         let tiered = self.exchange.tiered_accounts();
         all.extend(tiered.map(|(account, tier)| Admin::SetFeeTier { account, tier }));
+        let capped = self.exchange.controls().iter().filter(|it| it.1.ceilings != <_>::default());
+        all.extend(
+            capped
+                .map(|(account, it)| Admin::SetAccountCeilings { account, ceilings: it.ceilings }),
+        );
         let holding =
             self.exchange.maker(AccountId::VENUE).map(|it| it.holding).unwrap_or_default();
         let caps = self.exchange.fund().position_caps;
@@ -160,6 +175,7 @@ impl Machine {
         history: HistoryId,
     ) -> Ending {
         self.run_held();
+        self.deliver_arrivals();
         let (rules, roster, unknown_after) =
             (self.rules(), self.roster(), findings.unknown_after());
         let generation = next_generation(self.generation(), findings);
@@ -189,14 +205,32 @@ impl Machine {
         let stricter = settings.iter().filter(|it| it.kept != it.own);
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
-        let cleared = self.free_what_orders_hold(findings);
+        let mut cleared = Vec::new();
+        let redone = match rules.has_sub_accounts() {
+            true => {
+                self.set_aside(set_aside);
+                self.try_movements(findings, &mut cleared)
+            }
+            false => Vec::new(),
+        };
+        cleared.extend(self.free_what_orders_hold(findings));
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
         let retaken = self.retaken(findings);
         let entries = if rules.holds_withdrawals() {
             let paid = retaken.iter().map(|it| it.paid.clone()).collect();
             let unsure_keys = Vec::from_iter(unsure_keys.iter().copied());
-            let restore =
-                Restore { set_aside, generation, amends, unsure_keys, ops, paid, unknown_after };
+            let movements = redone.iter().filter(|it| it.outcome.is_ok());
+            let movements = movements.map(|it| (it.sender, it.movement.clone())).collect();
+            let restore = Restore {
+                set_aside,
+                generation,
+                amends,
+                unsure_keys,
+                ops,
+                movements,
+                paid,
+                unknown_after,
+            };
             vec![Entry::Restore(restore.into())]
         } else {
             amends.unnumbered = set_aside;
@@ -217,6 +251,7 @@ impl Machine {
             settings,
             cleared,
             accounts: roster.accounts,
+            redone,
             retaken,
             unknown_after,
         }
@@ -252,6 +287,10 @@ impl Machine {
                 Admin::SetFeeTier { account, .. } => Admin::SetFeeTier {
                     account,
                     tier: self.exchange.fees(Some(account)).ok()?.tier,
+                },
+                Admin::SetAccountCeilings { account, .. } => Admin::SetAccountCeilings {
+                    account,
+                    ceilings: self.exchange.controls().own(self.known(account).ok()?).ceilings,
                 },
                 _ => own.get(&later.setting())?.clone(),
             };

@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x7463d472025938122828697a971ee5e6;
+    const OPEN: u128 = 0x5f1904e99fd86b2bae506b80d2ca9dc2;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -114,15 +114,14 @@ impl Machine {
 
     /// Has the operator give a key to an account that cannot add one itself.
     pub(crate) fn grant_key(&mut self, account: AccountId, grant: KeyGrant) -> Result<(), Reject> {
-        let (account, rules) = (self.known(account)?, self.rules());
-        if self.keys.has_owner(account, rules)
-            || account == AccountId::VENUE
-            || self.slow.program(account).is_some()
-            || self.exchange.is_fund(account)
-        {
+        self.check_customer(account)?;
+        if self.keys.has_owner(account, self.rules()) {
             return Err(Reject::NotPermitted);
         }
-        let id = self.keys.add(account, grant, rules)?;
+        let id = self.add_key(account, grant)?;
+        if grant.role == Role::Owner {
+            self.note_payee(account, grant.key);
+        }
         self.keys.vouch_for((account, id));
         self.emit(AccountId::VENUE, Event::Done);
         self.emit(account, Event::KeyAdded(id));
@@ -241,7 +240,7 @@ impl Keys {
         self.live(account).any(|(_, it)| it.role == Role::Owner && counts(it.key))
     }
 
-    pub fn revoke(&mut self, key: KeyRef, rules: Rules) -> Result<(), Reject> {
+    pub fn check_revocable(&self, key: KeyRef, rules: Rules) -> Result<(), Reject> {
         let row = self.get(key).filter(|row| !row.revoked).ok_or(Reject::UnknownKey)?;
         let Counts { managers, native_managers, .. } = self.counts(key.0);
         let is_last_native = is_native(row.grant.key) && native_managers == 1;
@@ -250,7 +249,6 @@ impl Keys {
         {
             return Err(Reject::LastKey);
         }
-        self.put(key, KeyRow { revoked: true, ..row });
         Ok(())
     }
 

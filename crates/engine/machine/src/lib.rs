@@ -8,9 +8,11 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_types, clippy::float_arithmetic))]
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::iter_over_hash_type))]
 
+mod agents;
 mod amends;
 mod backlog;
 mod custody;
+mod customers;
 mod decoding;
 mod digest;
 mod directory;
@@ -33,8 +35,11 @@ mod piece;
 mod queries;
 mod queue;
 mod records;
+mod redoing;
 mod requests;
+mod restrictions;
 mod retaking;
+mod reversals;
 mod rights;
 mod roster;
 mod roster_3;
@@ -42,7 +47,9 @@ mod sessions;
 mod side_table;
 mod staged;
 mod streams;
+mod sub_accounts;
 mod turns;
+mod two_steps;
 mod views;
 mod vitals;
 mod waiting;
@@ -60,5 +67,6 @@ pub use kestrel_workers::Workers;
 pub use machine::{Machine, Trial};
 pub use output::Output;
 pub use records::BadRecord;
+pub use redoing::Redone;
 pub use retaking::PaidState;
 pub use roster::{Amended, Roster};

@@ -3,6 +3,7 @@
 use crate::order_times::OrderTimes;
 use crate::{
     Plan, Stopwatch,
+    customers::Customers,
     decoding::Requests,
     forks::Forks,
     held_requests::HeldRequests,
@@ -32,6 +33,7 @@ pub struct Machine {
     pub(crate) held: HeldRequests,
     pub(crate) leases: Sharded<Leases>,
     pub(crate) movements: Movements,
+    pub(crate) customers: Customers,
     pub(crate) withdrawals: Withdrawals,
     pub(crate) order_times: OrderTimes,
     pub(crate) streams: Streams,
@@ -99,6 +101,7 @@ impl Machine {
             is_closing: false,
             leases: Sharded::default(),
             movements: Movements::default(),
+            customers: Customers::default(),
             withdrawals: Withdrawals::default(),
             order_times: OrderTimes::default(),
             streams: Streams::default(),
@@ -239,6 +242,7 @@ impl Machine {
         self.is_past_head = false;
         self.work_towards_close(time);
         self.run_held();
+        self.deliver_arrivals();
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         if self.exchange.time() < self.head.time {
             let by = self.head.time - self.exchange.time();
@@ -368,6 +372,7 @@ impl Machine {
             + self.operators.bytes()
             + self.leases.iter().map(Leases::bytes).sum::<usize>()
             + self.movements.bytes()
+            + self.customers.bytes()
             + self.order_times.bytes()
             + self.streams.iter().map(ShardStreams::bytes).sum::<usize>();
         own as u64 + self.exchange.state_bytes() + self.slow.state_bytes()
@@ -383,7 +388,7 @@ impl Machine {
         let (fast, mut slow) = (self.exchange.money(), VenueInfo::default());
         self.slow.add_totals(&mut slow);
         let VenueInfo { fees, cash, escrow, .. } = slow;
-        if fast.held() + fees + cash + escrow == fast.net_deposits {
+        if fast.held() + fees + cash + escrow + self.money_in_transit() == fast.net_deposits {
             return Ok(());
         }
         Err(format!(

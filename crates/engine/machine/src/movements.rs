@@ -2,7 +2,8 @@
 //!
 //! None is ever forgotten, since only its sender knows when it will not be sent again. What bounds
 //! them is money: past a first allowance, an account earns room for one with each [`ROOM_PRICE`]
-//! that it withdraws, and all of that has to have come in through the operator.
+//! that it withdraws, and all of that has to have come in through the operator. Transfers can go to and
+//! fro for nothing, so time bounds those.
 
 use crate::Machine;
 use kestrel_types::{
@@ -16,6 +17,17 @@ use std::collections::BTreeMap;
 const WITHDRAWALS_FREE: i128 = 1_000;
 /// What it must have withdrawn, in all, for each further one.
 const ROOM_PRICE: Atoms = Atoms(10 * 10_i128.pow(Atoms::DECIMALS));
+
+/// The transfers that an account may make in [`BLOCKS_A_DAY`].
+const TRANSFERS_A_DAY: u32 = 2_000;
+const BLOCKS_A_DAY: u64 = DAY_MS / BLOCK_MS;
+
+/// Whether a request has sent a movement, or a restore runs it again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Run {
+    First,
+    Again,
+}
 
 /// A sender, and one of its references.
 type Name = (AccountId, Reference);
@@ -44,6 +56,8 @@ struct Withdrawn {
 pub(crate) struct Movements {
     rows: BTreeMap<Name, MovementRow>,
     withdrawn: BTreeMap<AccountId, Withdrawn>,
+    /// The last day on which each account made transfers, and how many.
+    transfers: BTreeMap<AccountId, (u64, u32)>,
     /// What the rows hold on the heap.
     heap_bytes: usize,
     edits: Edits<MovementRow>,
@@ -57,10 +71,28 @@ impl Movements {
         Some(Moved { movement, account, block, repeat: false })
     }
 
-    fn has_room(&self, sender: AccountId, funds: &Funds) -> bool {
-        let Funds::Withdraw(amount) = funds else { return true };
-        let Withdrawn { count, total } = self.withdrawn.get(&sender).copied().unwrap_or_default();
-        count < WITHDRAWALS_FREE + total.0.saturating_add(amount.0.max(0)) / ROOM_PRICE.0
+    fn check_room(
+        &self,
+        sender: AccountId,
+        funds: &Funds,
+        block: BlockNumber,
+    ) -> Result<(), Reject> {
+        match funds {
+            Funds::Withdraw(amount) | Funds::RequestWithdrawal { amount, .. } => {
+                let Withdrawn { count, total } =
+                    self.withdrawn.get(&sender).copied().unwrap_or_default();
+                let room =
+                    WITHDRAWALS_FREE + total.0.saturating_add(amount.0.max(0)) / ROOM_PRICE.0;
+                if count < room { Ok(()) } else { Err(Reject::TooManySmallWithdrawals) }
+            }
+            Funds::Transfer { .. } | Funds::SubAccountTransfer { .. }
+                if self.transfers.get(&sender)
+                    >= Some(&(block.0 / BLOCKS_A_DAY, TRANSFERS_A_DAY)) =>
+            {
+                Err(Reject::TooManyTransfers)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn put(&mut self, sender: AccountId, moved: Moved) {
@@ -75,12 +107,18 @@ impl Movements {
         self.heap_bytes += name.1.as_str().len();
         match &row.funds {
             Funds::OpenAccount { owners, .. } => self.heap_bytes += size_of_val(&owners[..]),
-            Funds::Withdraw(amount) => {
+            Funds::Withdraw(amount) | Funds::RequestWithdrawal { amount, .. } => {
                 let withdrawn = self.withdrawn.entry(name.0).or_default();
                 withdrawn.count += 1;
                 withdrawn.total += *amount;
             }
-            Funds::Deposit { .. } | Funds::FundInsurance(_) | Funds::WithdrawFees(_) => {}
+            Funds::Transfer { .. } | Funds::SubAccountTransfer { .. } => {
+                let (last, day) =
+                    (self.transfers.entry(name.0).or_default(), row.block.0 / BLOCKS_A_DAY);
+                *last = (day, 0).max(*last);
+                last.1 += u32::from(last.0 == day);
+            }
+            _ => {}
         }
         self.rows.insert(name, row).is_none().then_some(())
     }
@@ -117,17 +155,23 @@ impl Machine {
                 sender,
                 if opened { Event::AccountOpened(first.account) } else { Event::Done },
             );
+            if let Funds::ReverseDeposit(deposit) = &sent.funds
+                && let Ok((_, left)) = self.unrecovered(deposit)
+            {
+                self.emit(sender, Event::Unrecovered(left.into()));
+            }
             self.emit(sender, Event::Moved(Moved { repeat: true, ..first }.into()));
             return Ok(());
         }
         if sent.reference.is_reserved() && self.rules().holds_withdrawals() {
             return Err(Reject::ReferenceInUse);
         }
-        if !self.movements.has_room(sender, &sent.funds) {
-            return Err(Reject::TooManySmallWithdrawals);
-        }
+        self.movements.check_room(sender, &sent.funds, self.head.id.next().number)?;
+        let Some(plain) = sent.funds.unreferenced() else {
+            return self.run_referenced(sender, sent, Run::First);
+        };
         let result_at = self.outbox.open.raw.events.len();
-        self.run_op(sender, &sent.funds.unreferenced(), Some(&sent.reference))?;
+        self.run_op(sender, &plain, Some(&sent.reference))?;
         let account = match (&self.outbox.open.raw.events[result_at].1, &sent.funds) {
             (Event::Rejected { .. }, _) => return Ok(()),
             (Event::AccountOpened(account), _) | (_, Funds::Deposit { account, .. }) => *account,
@@ -135,6 +179,46 @@ impl Machine {
         };
         self.note_movement(sender, sent.clone(), account);
         Ok(())
+    }
+
+    /// Runs a movement that [has no plain operation](Funds::needs_reference), under a new reference.
+    pub(crate) fn run_referenced(
+        &mut self,
+        sender: AccountId,
+        sent: &Movement,
+        run: Run,
+    ) -> Result<(), Reject> {
+        let (Movement { reference, funds }, mut account) = (sent.clone(), sender);
+        match funds {
+            Funds::RequestWithdrawal { amount, destination } => {
+                self.request_withdrawal((sender, reference), amount, destination, run)?
+            }
+            Funds::ConfirmWithdrawal(named) => {
+                self.confirm_withdrawal(&named, reference, run)?;
+                account = named.account;
+            }
+            Funds::VoidWithdrawal(named) => {
+                self.void_withdrawal(&named, reference, run)?;
+                account = named.account;
+            }
+            Funds::ReverseDeposit(deposit) => {
+                account = self.reverse_deposit(&deposit, reference, run)?
+            }
+            Funds::Transfer { to, amount } => self.transfer([sender, to], amount, run)?,
+            Funds::SubAccountTransfer { sub_account, amount } => {
+                self.transfer_within([sender, sub_account], amount, run)?
+            }
+            _ => return Err(Reject::NotPermitted),
+        }
+        self.note_movement(sender, sent.clone(), account);
+        Ok(())
+    }
+
+    /// A restore answers no request.
+    pub(crate) fn answer_done(&mut self, sender: AccountId, run: Run) {
+        if run == Run::First {
+            self.emit(sender, Event::Done);
+        }
     }
 
     /// Uses up the sender's reference, and tells it and the account whose money has moved.

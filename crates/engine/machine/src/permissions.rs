@@ -29,7 +29,12 @@ impl PermissionTable {
     }
 
     /// Says whether that is a change.
-    fn set(&mut self, account: AccountId, it: Permission, allowed: bool) -> Result<bool, Reject> {
+    pub fn set(
+        &mut self,
+        account: AccountId,
+        it: Permission,
+        allowed: bool,
+    ) -> Result<bool, Reject> {
         let mut new = self.of(account).clone();
         let programs = new.0.len() - usize::from(new.allow(Permission::UnboundActions));
         let is_full = it != Permission::UnboundActions && programs >= Permissions::PROGRAMS_MAX;

@@ -133,6 +133,16 @@ impl Machine {
                 };
                 Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
             }
+            Query::Profile(account) => Reply::Profile(self.profile(self.known(*account)?)),
+            Query::Payees(address) => Reply::Accounts(self.payees(*address)),
+            Query::WithdrawalRequest { account, reference } => {
+                let found = self.customers.requests.get(self.known(*account)?, reference);
+                Reply::WithdrawalRequests(found.into_iter().collect())
+            }
+            Query::PendingWithdrawals { account, after } => {
+                let account = account.map(|it| self.known(it)).transpose()?;
+                Reply::WithdrawalRequests(self.customers.requests.page(account, after.clone()))
+            }
             Query::Markets => Reply::Markets(self.exchange.markets()),
             Query::Book { market, depth } => {
                 Reply::Book(self.exchange.book(*market, PAGE_MAX.min(*depth))?)
@@ -252,6 +262,11 @@ impl Machine {
         let rank = |it: &(KeyRef, KeyRow)| (self.is_proven(it), !it.1.revoked);
         let counts = |it: &_| rank(it) > (false, false) || !self.rules().shares_addresses();
         let mut claims = Vec::from_iter(claims.filter(counts));
+        // A sub-account has its master's keys, and is meant only when it is named.
+        claims.retain(|((account, _), row)| {
+            let master = self.exchange.controls().own(*account).master;
+            master.is_none_or(|master| self.keys.find(master, row.grant.key).is_none())
+        });
         claims.sort_by_key(rank);
         match &claims[..] {
             [.., second, best] if rank(second) == rank(best) => Err(Reject::AlreadyInUse),

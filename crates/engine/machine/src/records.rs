@@ -3,6 +3,7 @@
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
 use crate::amends::Known;
+use crate::customers::CustomerEdits;
 use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
 use crate::operators::{OPERATOR_TABLES, OperatorEdits};
@@ -66,6 +67,7 @@ pub(crate) struct OwnChanges {
     forks: ForkEdits,
     movements: Edits<MovementRow>,
     operators: OperatorEdits,
+    customers: CustomerEdits,
     order_times: Edits<OrderTimeRow>,
     permissions: Edits<PermissionsRow>,
     withdrawals: WithdrawalEdits,
@@ -95,6 +97,7 @@ impl OwnChanges {
         joined(&mut self.shards, |it| &mut it.leases).net(sink);
         self.withdrawals.net(sink);
         self.operators.net(sink);
+        self.customers.net(sink);
         joined(&mut self.shards, |it| &mut it.sessions.bands).net(sink);
         self.permissions.net(sink);
         self.forks.net(sink);
@@ -124,6 +127,7 @@ impl Machine {
             forks: self.forks.take_edits(),
             movements: self.movements.take_edits(),
             operators: self.operators.take_edits(),
+            customers: self.customers.take_edits(),
             order_times: self.order_times.take_edits(),
             withdrawals: self.withdrawals.take_edits(),
             permissions: self.keys.permissions.take_edits(),
@@ -146,6 +150,7 @@ impl Machine {
             forks: self.forks.all(),
             movements: self.movements.all(),
             operators: self.operators.all(),
+            customers: self.customers.all(),
             order_times: self.order_times.all(),
             withdrawals: self.withdrawals.all(),
             permissions: self.keys.permissions.all(),
@@ -215,7 +220,9 @@ impl Machine {
                 self.take_floors();
             }
             Known::TABLE | ChangeRow::TABLE => self.forks.rights.load(key, value)?,
-            WithdrawalsRow::TABLE => self.withdrawals.load(key, value)?,
+            WithdrawalsRow::TABLE => {
+                self.customers.load(key, value).or_else(|| self.withdrawals.load(key, value))?
+            }
             StreamRow::TABLE => {
                 let (account, row) = StreamRow::decode(key, value)?;
                 self.streams[account].load(account, row?);

@@ -310,6 +310,7 @@ impl Machine {
             self.exchange.forget_oracle(id);
             self.operators.forget(id);
         }
+        self.customers.key_notes.set((account, id), None);
         self.emit(account, Event::KeyRevoked(id));
     }
 
@@ -334,6 +335,8 @@ impl Machine {
         let result_at = out.events.len();
         match op {
             Op::Call(call) => {
+                self.check_may_call(account, call)?;
+                let out = &mut self.outbox.open.raw;
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
             }
             Op::Manage { program, action } => {
@@ -347,13 +350,32 @@ impl Machine {
                 self.emit(account, Event::Done);
             }
             Op::AddKey(grant) => {
-                let id = self.keys.add(account, **grant, rules)?;
+                self.check_may_change(account, Some(grant.role))?;
+                let id = self.add_key(account, **grant)?;
                 self.emit(account, Event::KeyAdded(id));
             }
             Op::RevokeKey(id) => {
-                self.keys.revoke((account, *id), rules)?;
-                self.leases[account].run_out((account, *id));
-                self.tell_revoked((account, *id));
+                let key = (account, *id);
+                self.check_may_change(account, self.keys.get(key).and_then(|it| it.role()))?;
+                self.keys.check_revocable(key, rules)?;
+                self.end_key(key);
+            }
+            Op::OpenSubAccount(name) => self.open_sub_account(account, name)?,
+            Op::ApproveAgent(agent) => self.approve_agent(account, agent)?,
+            Op::Admin(admin) if let Admin::SetAccountStatus { account, status } = **admin => {
+                self.set_status(account, status)?
+            }
+            Op::Admin(admin) if let Admin::CancelOrders { account, market } = **admin => {
+                self.cancel_orders(account, market)?
+            }
+            Op::Admin(admin) if let Admin::SetAccountCeilings { account, ceilings } = **admin => {
+                self.check_customer(account)?;
+                self.exchange.set_ceilings(account, ceilings);
+                self.emit(AccountId::VENUE, Event::Done);
+            }
+            Op::Admin(admin) if let Admin::SetTwoStepWithdrawals { on } = **admin => {
+                self.change_two_step(|it| it.is_on = on);
+                self.emit(account, Event::Done);
             }
             Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {
                 self.grant_key(account, KeyGrant { key, role: Role::Owner })?
@@ -371,6 +393,7 @@ impl Machine {
                 self.exchange.apply(account, op, out);
                 if let Event::AccountOpened(opened) = out.events[result_at].1 {
                     self.keys.add_owners(opened, owners, rules);
+                    owners.iter().for_each(|owner| self.note_payee(opened, *owner));
                 }
             }
             Op::SetViewer { viewer, sees } => {
@@ -384,6 +407,7 @@ impl Machine {
             }
             Op::ReserveMemory { deployer, bytes } => {
                 self.exchange.count_op(account)?;
+                self.check_active(account)?;
                 let accounts = [self.known(*deployer)?, account];
                 self.slow.reserve_memory(
                     accounts,
@@ -417,8 +441,8 @@ impl Machine {
                 }
             }
             Op::Withdraw(_) => {
-                self.withdrawals.check(self.exchange.owes(account))?;
-                self.exchange.apply(account, op, out);
+                self.check_may_withdraw(account, false)?;
+                self.exchange.apply(account, op, &mut self.outbox.open.raw);
                 self.slow.note_withdrawal(account);
             }
             _ => self.exchange.apply_in_full(account, op, out),

@@ -43,6 +43,8 @@ impl From<Right> for RightKey {
             }
             Right::Open(market) => (1, market.0.into(), 0),
             Right::Unhalted(market) => (2, market.0.into(), 0),
+            Right::Unrestricted(account, status) => (18, account.0, status as u32),
+            Right::OneStepWithdrawals => (19, 0, 0),
             Right::Run(program) => (3, program.0, 0),
             Right::Unpaused(program) => (16, program.0, 0),
             Right::Own { program, owner } => (17, program.0, owner.0),

@@ -139,10 +139,11 @@ impl Roster {
             keys.remove(key);
         }
         let mut rights = &self.rights - &earlier.rights;
-        // Every new account has this one.
+        // Every new account has these.
         rights.retain(|right| match *right {
-            Right::Permitted(account, Permission::UnboundActions) => earlier.accounts.has(account),
             Right::Unpaused(program) | Right::Own { program, .. } => earlier.accounts.has(program),
+            Right::Permitted(account, Permission::UnboundActions)
+            | Right::Unrestricted(account, _) => earlier.accounts.has(account),
             _ => true,
         });
         let mut ops = self.withdrawals(&rights);
@@ -301,6 +302,12 @@ fn withdrawal(
         Right::Open(market) if lost.contains(&Right::Unhalted(market)) => return None,
         Right::Open(market) => Admin::SetStatus { market, status: MarketStatus::CancelOnly },
         Right::Unhalted(market) => Admin::SetStatus { market, status: MarketStatus::Halted },
+        Right::OneStepWithdrawals => Admin::SetTwoStepWithdrawals { on: true },
+        Right::Unrestricted(account, status) => {
+            let stricter = right..=Right::Unrestricted(account, AccountStatus::Frozen);
+            (lost.range(stricter).count() == 1)
+                .then_some(Admin::SetAccountStatus { account, status })?
+        }
         Right::Run(program) => Admin::PauseProgram { program, paused: true },
         Right::OwnLimits(account) => {
             Admin::SetAccountLimits { account, limits: AccountLimits::default() }
@@ -322,6 +329,7 @@ impl Machine {
         let of_markets = of_markets.rights.into_iter().filter(|it| it.2).map(|it| it.0);
         let of_accounts = accounts.iter().flat_map(|id| self.rights_of(id));
         let mut rights = BTreeSet::from_iter(of_markets.chain(of_accounts));
+        rights.extend((!self.two_step().is_on).then_some(Right::OneStepWithdrawals));
         self.slow.paused().for_each(|program| _ = rights.remove(&Right::Run(program)));
         Roster {
             rules: self.rules(),
@@ -348,10 +356,13 @@ impl Machine {
             own.into_iter().chain((!it.is_paused).then_some(Right::Unpaused(account)))
         });
         let permissions = self.keys.permissions.of(account).0.iter();
+        let status = self.exchange.controls().own(account).status;
+        let spared = AccountStatus::RESTRICTIONS.into_iter().filter(move |it| status < *it);
         (viewers.map(move |viewer| Right::View { account, viewer }))
             .chain(permissions.map(move |it| Right::Permitted(account, *it)))
             .chain(self.slow.program(account).map(|_| Right::Run(account)))
             .chain(of_program)
+            .chain(spared.map(move |it| Right::Unrestricted(account, it)))
             .chain(has_limits.then_some(Right::OwnLimits(account)))
     }
 }

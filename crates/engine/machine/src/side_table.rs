@@ -3,6 +3,9 @@
 use kestrel_types::table::{Edits, Key, Row};
 use std::collections::BTreeMap;
 
+/// The table byte that they share with the hold on withdrawals.
+pub(crate) const SIDE_TABLES: u8 = 0x07;
+
 /// Begins each key of the table with this letter.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Letter<const LETTER: u8>;

@@ -94,6 +94,9 @@ impl Machine {
         let owed = self.exchange.owing().take(PAGE_MAX as usize).collect();
         let WithdrawalsRow { hold, taken_again } = self.withdrawals.row;
         WithdrawalsInfo {
+            two_step: self.two_step().is_on,
+            pending: self.customers.requests.pending_sum,
+            requested_again: self.two_step().requested_again,
             hold,
             owed,
             taken_again,
@@ -120,7 +123,12 @@ impl Machine {
     /// Takes what accounts owe, as far as they could withdraw it.
     pub(crate) fn collect_owed(&mut self) {
         for (account, _) in Vec::from_iter(self.exchange.owing()) {
-            let taken = self.exchange.collect(account, &mut self.outbox.open.raw);
+            // A custody system that knows of one step only might pay a `Withdrawal`.
+            let reason = match self.two_step().is_on {
+                true => TransferReason::WithdrawalRequested,
+                false => TransferReason::Withdrawal,
+            };
+            let taken = self.exchange.collect(account, reason, &mut self.outbox.open.raw);
             if taken > Atoms::ZERO {
                 self.withdrawals.note_taken(taken);
                 self.slow.note_withdrawal(account);

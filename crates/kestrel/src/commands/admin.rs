@@ -12,8 +12,8 @@ use std::path::PathBuf;
 pub enum AdminCommand {
     /// Open an account
     ///
-    /// If all its owners are addresses, this also prints a token, with which their wallets can read,
-    /// trade and withdraw over HTTP.
+    /// If all its owners are addresses, this also prints a token, with which their wallets can read
+    /// and trade over HTTP.
     OpenAccount {
         /// An owner's public key in hex, or a 0x address. May be repeated
         #[arg(long, value_parser = parse_public_key, required_unless_present = "new_key")]
@@ -33,6 +33,22 @@ pub enum AdminCommand {
     Import(import::ImportArgs),
     /// Show every account, with its money and its owners
     Accounts,
+    /// Show an account's status, limits, sub-accounts and agents, or set its status
+    Account {
+        /// The account
+        account: AccountId,
+        /// active, no-withdrawals, reduce-only or frozen. Each forbids all that the earlier ones do, in its sub-accounts too
+        #[arg(value_parser = parse_word::<AccountStatus>)]
+        status: Option<AccountStatus>,
+    },
+    /// Cancel the orders of an account and its sub-accounts
+    CancelOrders {
+        /// The account
+        account: AccountId,
+        /// Only in this market
+        #[arg(long)]
+        market: Option<String>,
+    },
     /// Show every program, with its deployer and its money
     Programs,
     /// Give an owner to an account that only wallets own, or that a restore has left with none
@@ -58,6 +74,13 @@ pub enum AdminCommand {
         #[command(flatten)]
         reference: ReferenceArg,
     },
+    /// Take a wrong deposit back, as far as its account could withdraw it
+    Reverse {
+        /// The deposit's reference
+        deposit: Reference,
+        #[command(flatten)]
+        reference: ReferenceArg,
+    },
     /// Add outside money to the insurance fund. It repays the venue's debt first
     Insure {
         /// How much
@@ -74,7 +97,7 @@ pub enum AdminCommand {
         #[command(flatten)]
         reference: ReferenceArg,
     },
-    /// Show whether withdrawals are held, as they are after a restore, or hold or release them
+    /// Confirm or void requested withdrawals, or show, begin or end a hold on all
     Withdrawals {
         #[command(subcommand)]
         change: Option<withdrawals::Change>,
@@ -159,7 +182,7 @@ pub enum AdminCommand {
         #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
         setting: bool,
     },
-    /// Change the venue's limits, or raise one account's above them
+    /// Change the venue's limits, or one account's
     Limits(LimitsArgs),
     /// Change the guards on marks and prices, which `kestrel marks` shows
     Guards(marks::GuardsArgs),
@@ -253,7 +276,7 @@ pub(super) fn listing(
 
 #[derive(clap::Args)]
 pub struct LimitsArgs {
-    /// Only for this account, whose limits cannot be below the venue's
+    /// Only for this account. A limit below the venue's binds its sub-accounts too
     #[arg(long, conflicts_with_all = ["price_age_ms", "funding_interval_ms"])]
     account: Option<AccountId>,
     /// Give that account the venue's limits again
@@ -274,34 +297,59 @@ pub struct LimitsArgs {
 }
 
 impl LimitsArgs {
-    async fn given(self, client: &Client) -> Result<Admin> {
+    /// The actions that set them, of which there is at least one.
+    async fn given(self, client: &Client) -> Result<Vec<Admin>> {
         let (open_orders_max, ops_per_block_max) = (self.open_orders, self.ops_per_block);
+        if let Some(account) = self.account {
+            let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
+            return account_limits(client, account, (!self.reset).then_some(limits)).await;
+        }
         if let Some(funding_interval) = self.funding_interval_ms {
             remark_on_daily_rate(funding_interval, client.rules().await?);
         }
-        Ok(Admin::Amend(match self.account {
-            Some(account) if self.reset => {
-                return Ok(Admin::SetAccountLimits { account, limits: AccountLimits::default() });
-            }
-            Some(account) => {
-                let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
-                let venue = ask!(client, Query::Venue, Reply::Venue(it) => it.limits);
-                anyhow::ensure!(
-                    !limits.is_any_below(&venue),
-                    "an account's limits cannot be below the venue's {} open orders and {} operations a block; `--reset` gives it those again",
-                    venue.open_orders_max,
-                    venue.ops_per_block_max
-                );
-                Amendment::AccountLimits { account, limits }
-            }
-            None => Amendment::Limits(SomeLimits {
-                open_orders_max,
-                ops_per_block_max,
-                price_age_max: self.price_age_ms,
-                funding_interval: self.funding_interval_ms,
-            }),
-        }))
+        Ok(vec![Admin::Amend(Amendment::Limits(SomeLimits {
+            open_orders_max,
+            ops_per_block_max,
+            price_age_max: self.price_age_ms,
+            funding_interval: self.funding_interval_ms,
+        }))])
     }
+}
+
+/// A limit below the venue's is a ceiling, and any other is raised. Without `limits`, both are taken back.
+async fn account_limits(
+    client: &Client,
+    account: AccountId,
+    limits: Option<SomeAccountLimits>,
+) -> Result<Vec<Admin>> {
+    let venue = ask!(client, Query::Venue, Reply::Venue(it) => it.limits);
+    let (mut raised, mut old) = (limits.unwrap_or_default(), SomeAccountLimits::default());
+    if client.rules().await?.has_sub_accounts() {
+        old = client.profile(account).await?.ceilings;
+    } else if raised.is_any_below(&venue) {
+        anyhow::bail!(
+            "before rules 5, an account's limits cannot be below the venue's {} open orders and {} operations a block; `--reset` gives it those again",
+            venue.open_orders_max,
+            venue.ops_per_block_max
+        );
+    }
+    let mut ceilings = limits.map(|_| old).unwrap_or_default();
+    for (raised, ceiling, venues) in [
+        (&mut raised.open_orders_max, &mut ceilings.open_orders_max, venue.open_orders_max),
+        (&mut raised.ops_per_block_max, &mut ceilings.ops_per_block_max, venue.ops_per_block_max),
+    ] {
+        if raised.is_some() {
+            *ceiling = raised.take_if(|it| *it < venues);
+        }
+    }
+    let raising = match limits {
+        None => Some(Admin::SetAccountLimits { account, limits: AccountLimits::default() }),
+        Some(given) if raised == SomeAccountLimits::default() && given != raised => None,
+        Some(_) => Some(Admin::Amend(Amendment::AccountLimits { account, limits: raised })),
+    };
+    let lowering = (ceilings != old || raising.is_none())
+        .then_some(Admin::SetAccountCeilings { account, ceilings });
+    Ok(lowering.into_iter().chain(raising).collect())
 }
 
 fn remark_on_daily_rate(funding_interval: Millis, rules: Rules) {
@@ -349,6 +397,19 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         ),
         AdminCommand::Deposit { account, amount, reference } => {
             move_money(Funds::Deposit { account, amount }, reference).await
+        }
+        AdminCommand::Reverse { deposit, reference } => {
+            move_money(Funds::ReverseDeposit(deposit), reference).await
+        }
+        AdminCommand::Account { account, status: None } => {
+            return accounts::show_profile(&sender.client, account, output).await;
+        }
+        AdminCommand::Account { account, status: Some(status) } => {
+            set(Admin::SetAccountStatus { account, status }).await
+        }
+        AdminCommand::CancelOrders { account, market } => {
+            let market = market.map(|it| markets.find(&it).map(|it| it.id)).transpose()?;
+            set(Admin::CancelOrders { account, market }).await
         }
         AdminCommand::Insure { amount, reference } => {
             move_money(Funds::FundInsurance(amount), reference).await
@@ -404,12 +465,19 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             "account 0 is the venue itself, and its token reads every account; `kestrel token new` makes that"
         ),
         AdminCommand::GrantToken { account } => {
-            return privacy::new_token(&sender, account, &connect, output).await;
+            return privacy::new_token(&sender, (account, false), &connect, output).await;
         }
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
         }
-        AdminCommand::Limits(limits) => set(limits.given(&sender.client).await?).await,
+        AdminCommand::Limits(limits) => {
+            for action in limits.given(&sender.client).await? {
+                // A sender can settle only its first request.
+                let sender = Sender::connect(&connect, ClusterConfig::operator_key).await?;
+                sender.again(Op::Admin(action.into()), None).await?.report(&markets, output)?;
+            }
+            return Ok(());
+        }
     };
     answered?.report(&markets, output)
 }

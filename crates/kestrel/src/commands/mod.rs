@@ -1,5 +1,6 @@
 //! One module for each group of commands.
 
+pub mod accounts;
 pub mod admin;
 pub mod certs;
 pub mod cluster;

@@ -8,7 +8,11 @@ use kestrel_net::{ClusterConfig, KeyFile, remark};
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
     /// Make a token, and print it this once. One made with the operator's key reads every account
-    New,
+    New {
+        /// Make an owner token, with which your owner wallets can also move money and approve agents
+        #[arg(long)]
+        owner: bool,
+    },
     /// List the ids of the tokens that still count
     List,
     /// End a token for good, and close the sockets that were opened with it
@@ -37,7 +41,9 @@ pub enum ViewerCommand {
 pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> Result<()> {
     let sender = Sender::trader(&connect).await?;
     match command {
-        TokenCommand::New => new_token(&sender, sender.key.account, &connect, output).await,
+        TokenCommand::New { owner } => {
+            new_token(&sender, (sender.key.account, owner), &connect, output).await
+        }
         TokenCommand::List => print_numbers(output, "token", &token_ids(&sender).await?),
         TokenCommand::Revoke { id } => {
             let draft = async {
@@ -54,18 +60,22 @@ pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> R
 /// Makes a token of the sender's account or, with the operator's key, of one that only wallets own.
 pub async fn new_token(
     sender: &Sender,
-    account: AccountId,
+    (account, is_owners): (AccountId, bool),
     connect: &ConnectArgs,
     output: Output,
 ) -> Result<()> {
-    match ask_for_token(sender, account, connect).await? {
+    anyhow::ensure!(
+        !is_owners || account != AccountId::VENUE,
+        "the venue's account has no owner token"
+    );
+    match ask_for_token(sender, (account, is_owners), connect).await? {
         (answered, Some(token)) => answered.settle_after(|| output.print(&token, || token.text())),
         (answered, None) => answered.report(&Markets(Vec::new()), output),
     }
 }
 
-/// Reports the opening of an account that only wallets own, with a token, since no wallet can make
-/// one. The money has moved by now, so the command succeeds without it too.
+/// Reports the opening of an account that only wallets own, with a read token.
+/// The money has moved by now, so the command succeeds without it too.
 pub async fn report_with_token(
     opening: Answered,
     connect: &ConnectArgs,
@@ -77,7 +87,7 @@ pub async fn report_with_token(
     };
     let made = async {
         let sender = Sender::connect(connect, ClusterConfig::operator_key).await?;
-        ask_for_token(&sender, account, connect).await
+        ask_for_token(&sender, (account, false), connect).await
     };
     let why = match made.await {
         Ok((answered, Some(token))) => {
@@ -122,11 +132,12 @@ impl Token {
 /// Gives no token if that was rejected.
 async fn ask_for_token(
     sender: &Sender,
-    account: AccountId,
+    (account, is_owners): (AccountId, bool),
     connect: &ConnectArgs,
 ) -> Result<(Answered, Option<Token>)> {
-    let (secret, config) = (KeyFile::generate(account), connect.config()?);
-    let (key, is_own) = (secret.public(), account == sender.key.account);
+    let (secret, config) =
+        (kestrel_http::Token { account, secret: rand::random(), is_owners }, connect.config()?);
+    let (key, is_own) = (secret.key().public(), account == sender.key.account);
     let (meaning, op) = match is_own {
         true => ("token new".into(), Op::AddKey(KeyGrant { key, role: Role::Reader }.into())),
         false => (
@@ -134,7 +145,7 @@ async fn ask_for_token(
             Op::Admin(Admin::GrantReader { account, key }.into()),
         ),
     };
-    let draft = Draft { secret: Some(secret.token()), ..Draft::new(op, None) };
+    let draft = Draft { secret: Some(secret.text()), ..Draft::new(op, None) };
     let answered = sender.once_as(&meaning, async { Ok(draft) }).await?;
     if answered.rejection().is_some() {
         return Ok((answered, None));

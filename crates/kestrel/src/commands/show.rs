@@ -70,6 +70,10 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             // A viewer may not ask.
             let withheld = withheld(&client, Some(account.id)).await.unwrap_or_default();
             let shown = WithWithheld { rest: &account, withheld };
+            let status = restriction(&client, account.id).await;
+            status.inspect(|it| {
+                kestrel_net::remark!("The operator has set this account to {}.", word(it))
+            });
             common.output.print(&shown, || account_text(&account, withheld, &markets))
         }
         ShowCommand::Orders { account, id, common } => {
@@ -108,6 +112,12 @@ struct WithWithheld<T> {
     rest: T,
     #[serde(skip_serializing_if = "Option::is_none")]
     withheld: Option<Atoms>,
+}
+
+/// An account's status, unless it is active or the caller may not know.
+async fn restriction(client: &Client, account: AccountId) -> Option<AccountStatus> {
+    client.rules().await.ok().filter(|it| it.has_sub_accounts())?;
+    Some(client.profile(account).await.ok()?.status).filter(|it| *it != AccountStatus::Active)
 }
 
 async fn withheld(client: &Client, account: Option<AccountId>) -> Result<Option<Atoms>> {

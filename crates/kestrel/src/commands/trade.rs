@@ -24,7 +24,14 @@ pub enum TradeCommand {
     Isolate(With<IsolateArgs>),
     /// Take money out of the venue
     Withdraw(With<WithdrawArgs>),
-    /// Show whether a withdrawal has run under a reference
+    /// List your withdrawals that wait for custody, or show what has become of one
+    Withdrawals {
+        /// The reference of a request
+        request: Option<Reference>,
+        #[command(flatten)]
+        common: Plain,
+    },
+    /// Show whether a withdrawal or a transfer has run under a reference
     Reference {
         /// The reference
         reference: Reference,
@@ -274,8 +281,19 @@ pub struct WithdrawArgs {
     /// How much
     #[arg(value_parser = parse_money)]
     amount: Atoms,
+    /// Where custody is to pay it, on a venue whose withdrawals are in two steps
+    #[arg(long, value_name = "DESTINATION", value_parser = parse_destination)]
+    to: Option<Destination>,
     #[command(flatten)]
     reference: ReferenceArg,
+}
+
+fn parse_destination(text: &str) -> Result<Destination> {
+    text.parse().ok().with_context(|| {
+        format!(
+            "a destination is 1 to {REFERENCE_BYTES_MAX} printable ASCII characters, without spaces"
+        )
+    })
 }
 
 impl ToOp for WithdrawArgs {
@@ -285,7 +303,11 @@ impl ToOp for WithdrawArgs {
 
     async fn send(&self, sender: &Sender, _: &Markets, within: Within) -> Result<Answered> {
         let naming = Naming::Given(self.reference.reference.clone());
-        sender.move_money(Funds::Withdraw(self.amount), naming, within).await
+        let funds = match self.to.clone() {
+            Some(destination) => Funds::RequestWithdrawal { amount: self.amount, destination },
+            None => Funds::Withdraw(self.amount),
+        };
+        sender.move_money(funds, naming, within).await
     }
 }
 
@@ -299,6 +321,14 @@ pub async fn run(command: TradeCommand) -> Result<()> {
         TradeCommand::Leverage(it) => send(it).await,
         TradeCommand::Isolate(it) => send(it).await,
         TradeCommand::Withdraw(it) => send(it).await,
+        TradeCommand::Withdrawals { request, common } => {
+            let client = common.connect.connect().await?;
+            let account = account_or_own(None, &client)?;
+            match request {
+                Some(request) => withdrawals::show(&client, account, request, common.output).await,
+                None => withdrawals::show_pending(&client, Some(account), common.output).await,
+            }
+        }
         TradeCommand::Reference { reference, common } => {
             let client = common.connect.connect().await?;
             reference::show(&client, account_or_own(None, &client)?, reference, common.output).await

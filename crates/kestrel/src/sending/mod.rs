@@ -24,7 +24,7 @@ use anyhow::{Context, Result, bail, ensure};
 use doubt::{Advice, answer};
 use earlier::Fate;
 use kestrel_client::{Client, ClientError, ConnectArgs, Refusal};
-use kestrel_net::{ClusterConfig, KeyFile};
+use kestrel_net::ClusterConfig;
 use kestrel_types::*;
 use serde::Serialize;
 use std::path::PathBuf;
@@ -85,7 +85,7 @@ impl Sender {
     ) -> Result<Self> {
         let config = connect.config()?;
         let key_file = connect.key.clone().unwrap_or_else(|| default(&config));
-        let secret = KeyFile::load(&key_file)?;
+        let secret = connect.load_key(&key_file)?;
         let client = Client::connect_with(&config, Some(&secret), connect.options()).await?;
         let key = client.key().context("the gateway did not take the key")?;
         let (public, settles) = (secret.public(), connect.settle.clone());

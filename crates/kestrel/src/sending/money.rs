@@ -39,11 +39,17 @@ impl Sender {
         };
         let has_references = self.has_references(reference.is_some()).await?;
         let plain = funds.unreferenced();
-        let mut unsettled = self.unsettled(&plain);
+        let mut unsettled = match &plain {
+            Some(plain) => self.unsettled(plain),
+            None => self.unsettled(&("move", &funds)),
+        };
         let under = |reference| Op::Move(Movement { reference, funds }.into());
         let (op, note) = match reference {
-            None if has_references => (under(new_reference()), self.left_behind(&unsettled)?),
-            None => (plain, self.left_behind(&unsettled)?),
+            None => {
+                let op =
+                    plain.filter(|_| !has_references).unwrap_or_else(|| under(new_reference()));
+                (op, self.left_behind(&unsettled)?)
+            }
             // This may be the line that an earlier run advised, and then settles that run's note.
             Some(reference) => {
                 let op = under(reference);

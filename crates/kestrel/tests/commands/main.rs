@@ -1,5 +1,6 @@
 //! The command line, as a user drives it against `kestrel up`.
 
+mod custody;
 mod doubts;
 mod fees;
 mod files;
@@ -219,7 +220,8 @@ fn an_operator_runs_a_market_from_listing_to_settlement() {
          fills as2 ~> settled
          admin price DOGE 0.1 !> the market is settled
          admin insure 5 => done
-         admin limits --account 1 --ops-per-block 0 !> cannot be below the venue's
+         admin limits --account 1 --ops-per-block 0 => 0 operations a block
+         order buy 1 SOL 100 !> too many operations
          admin limits --account 1 --reset => done
          admin limits --open-orders 1 => done
          order buy 1 SOL 100 => accepted

@@ -1,6 +1,6 @@
 //! Tells the operator what a restore does, and what it leaves to be done.
 
-use kestrel_machine::{Amended, Ending, Retaken, Setting};
+use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -76,6 +76,7 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
             "the orders of account {account} are cancelled, since they hold money that it was paid"
         )
     }));
+    lines.extend(ending.redone.iter().map(describe_redone));
     lines.extend(retaken.iter().map(|it| describe_retaken(it, ending)));
     if rules.holds_withdrawals() {
         lines.push("withdrawals are held until `kestrel admin withdrawals release`".into());
@@ -155,6 +156,10 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
                 format!("the operator's key {start:08x}... was left with the roles {roles:?}")
                     .to_lowercase()
             }
+            Admin::SetTwoStepWithdrawals { .. } => "withdrawing was set to two steps".into(),
+            Admin::SetAccountStatus { account, status } => {
+                format!("account {account} was set to {status:?}")
+            }
             Admin::PauseProgram { program, .. } => format!("program {program} was paused"),
             Admin::SetAccountLimits { account, .. } => {
                 format!("account {account} was put back to the venue's limits")
@@ -163,6 +168,38 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
         },
         _ => return None,
     })
+}
+
+fn describe_redone(Redone { sender, movement, outcome }: &Redone) -> String {
+    let request = |it: &RequestedWithdrawal| {
+        format!("request {} of account {} for {}", it.reference, it.account, money(it.amount))
+    };
+    let transfer =
+        |from, to, amount| format!("a transfer of {} from account {from} to {to}", money(amount));
+    let (what, fate) = match &movement.funds {
+        Funds::RequestWithdrawal { amount, destination } => (
+            format!(
+                "a request to withdraw {} from account {sender} to {destination}",
+                money(*amount)
+            ),
+            "is made again, and the custody feed does not show it a second time",
+        ),
+        Funds::ConfirmWithdrawal(it) => (format!("the confirmation of {}", request(it)), "stands"),
+        Funds::VoidWithdrawal(it) => (format!("the void of {}", request(it)), "stands"),
+        Funds::ReverseDeposit(it) => (format!("the reversal of deposit {it}"), "stands"),
+        Funds::SubAccountTransfer { sub_account, amount } if *amount < Atoms::ZERO => {
+            (transfer(sub_account, sender, -*amount), "stands")
+        }
+        Funds::Transfer { to, amount } | Funds::SubAccountTransfer { sub_account: to, amount } => {
+            (transfer(sender, to, *amount), "stands")
+        }
+        deposit => (
+            format!("a deposit of {}", money(deposit.inflow())),
+            "was reversed, and cannot be sent again",
+        ),
+    };
+    let fate = outcome.map_or_else(|why| format!("is ABANDONED: {why}"), |()| fate.into());
+    format!("{what}, with reference {}, {fate}", movement.reference)
 }
 
 fn describe_retaken(retaken @ Retaken { paid, taken }: &Retaken, ending: &Ending) -> String {
@@ -225,6 +262,9 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         }
         Admin::SetFeeTier { account, tier } => {
             (format!("account {account}"), json!({"fee_tier": tier}))
+        }
+        Admin::SetAccountCeilings { account, ceilings } => {
+            (format!("the ceilings of account {account}"), json!(ceilings))
         }
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),

@@ -62,13 +62,17 @@ pub struct Sender {
     pub party: Party,
     /// What gave it that scope. It may have been revoked, even while the action was on its way.
     token: Option<tokens::Name>,
+    /// Whether that is an owner token of a customer.
+    pub is_owner: bool,
 }
 
 impl Sender {
-    fn new(scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
+    fn new(scope: Scope, brought: Option<Brought>, parts: &Parts) -> Self {
         let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
             parts.extensions.get().expect("a gateway serves these routes");
-        Self { scope, party: Party::of(scope, connection.peer()), token }
+        let (token, is_owners) = brought.unzip();
+        let is_owner = is_owners == Some(true) && matches!(scope, Scope::Account(_));
+        Self { scope, party: Party::of(scope, connection.peer()), token, is_owner }
     }
 
     /// Whether it has its scope from a token that counts no more.
@@ -88,24 +92,32 @@ fn stranger(parts: &Parts) -> Party {
     Sender::new(Scope::Named, None, parts).party
 }
 
-async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<tokens::Name>> {
+/// A request's token, and whether it is an owner token.
+type Brought = (tokens::Name, bool);
+
+async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<Brought>> {
     let path = Option::<Path<String>>::from_request_parts(parts, &()).await;
     let token = path.map_err(|_| ApiError::BadToken)?;
-    token.map(|Path(token)| api.tokens.name_of(&token)).transpose()
+    token
+        .map(|Path(token)| Ok((api.tokens.name_of(&token)?, tokens::is_owners(&token))))
+        .transpose()
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
-        let sight = match token_in(parts, api).await? {
-            Some(name) => Sight::Token(api.tokens.check(api, name, stranger(parts)).await?, name),
+        let token = token_in(parts, api).await?;
+        let sight = match token {
+            Some((name, _)) => {
+                Sight::Token(api.tokens.check(api, name, stranger(parts)).await?, name)
+            }
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
-        let (scope, token) = match &sight {
-            Sight::Token(pass, name) => (Scope::of_token(pass.key.account), Some(*name)),
-            Sight::Public | Sight::All => (api.account_data.scope_of(&parts.headers), None),
+        let scope = match &sight {
+            Sight::Token(pass, _) => Scope::of_token(pass.key.account),
+            Sight::Public | Sight::All => api.account_data.scope_of(&parts.headers),
         };
         Ok(Self {
             api: api.clone(),
@@ -121,8 +133,8 @@ impl FromRequestParts<Arc<Api>> for Sender {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
-        let name = token_in(parts, api).await?;
-        let scope = match name {
+        let token = token_in(parts, api).await?;
+        let scope = match token.map(|it| it.0) {
             None => api.account_data.scope_of(&parts.headers),
             Some(name @ (AccountId::VENUE, _)) => {
                 match api.tokens.check(api, name, stranger(parts)).await {
@@ -140,22 +152,25 @@ impl FromRequestParts<Arc<Api>> for Sender {
             }
             _ => Scope::Named,
         };
-        Ok(Self::new(scope, name, parts))
+        Ok(Self::new(scope, token, parts))
     }
 }
 
 impl Caller {
-    fn may_read(&self, account: AccountId) -> bool {
-        match &self.sight {
+    async fn may_read(&self, account: AccountId) -> Result<bool> {
+        Ok(match &self.sight {
             Sight::Public => false,
-            Sight::Token(pass, _) => Role::Reader.reads(pass.key.account, account),
+            Sight::Token(pass, _) => {
+                Role::Reader.reads(pass.key.account, account)
+                    || self.api.venue.master_of(account).await? == Some(pass.key.account)
+            }
             Sight::All => true,
-        }
+        })
     }
 
     pub async fn check_may_read(&self, stream: Stream) -> Result<()> {
         match stream {
-            Stream::Account(account) if !self.may_read(account) => {
+            Stream::Account(account) if !self.may_read(account).await? => {
                 Box::pin(self.check_owns(account)).await
             }
             _ => Ok(()),

@@ -29,23 +29,27 @@ fn with_account(Hex(mut address): Hex<20>, account: AccountId) -> Hex<20> {
 
 /// The keys that have been looked up, each under the account that was named for it, if any was.
 /// A key keeps its number for ever, and the engine checks revocation itself.
-pub struct Directory(Mutex<LruCache<(Option<AccountId>, PublicKey), KeyInfo>>);
+pub struct Directory {
+    keys: Mutex<LruCache<(Option<AccountId>, PublicKey), KeyInfo>>,
+    /// An account's master, or its lack of one, never changes either.
+    masters: Mutex<LruCache<AccountId, Option<AccountId>>>,
+}
 
 impl Default for Directory {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(KEYS_MAX)))
+        Self { keys: LruCache::new(KEYS_MAX).into(), masters: LruCache::new(KEYS_MAX).into() }
     }
 }
 
 impl Directory {
     pub fn known(&self, account: Option<AccountId>, key: PublicKey) -> Option<KeyInfo> {
-        self.0.lock().get(&(account, key)).copied()
+        self.keys.lock().get(&(account, key)).copied()
     }
 
     /// Notes where an address has just acted without naming an account, or that it no longer can.
     /// Until it has acted, another account may yet get the better claim.
     pub fn set_home(&self, address: PublicKey, home: Option<KeyInfo>) {
-        let mut keys = self.0.lock();
+        let mut keys = self.keys.lock();
         _ = match home {
             Some(key) => keys.put((None, address), key),
             None => keys.pop(&(None, address)),
@@ -80,9 +84,44 @@ impl Venue {
             found => found?.filter(|it| account.is_none_or(|account| it.account == account)),
         };
         if let (Some(_), Some(found)) = (account, found) {
-            self.directory.0.lock().put((account, key), found);
+            self.directory.keys.lock().put((account, key), found);
         }
         Ok(found)
+    }
+
+    /// An account's status, sub-accounts and agents. Before rules 5 it has none.
+    pub async fn profile(&self, account: AccountId) -> Result<AccountProfile> {
+        if !self.rules().await?.has_sub_accounts() {
+            return Ok(AccountProfile::default());
+        }
+        Ok(ask!(self, Query::Profile(account), Reply::Profile(it) => it)?.1)
+    }
+
+    /// None unless it is a sub-account.
+    pub async fn master_of(&self, account: AccountId) -> Result<Option<AccountId>> {
+        if let Some(known) = self.directory.masters.lock().get(&account) {
+            return Ok(*known);
+        }
+        let master = match Box::pin(self.profile(account)).await {
+            Err(error) if error.rejection() == Some(Reject::UnknownAccount) => return Ok(None),
+            profile => profile?.master,
+        };
+        self.directory.masters.lock().put(account, master);
+        Ok(master)
+    }
+
+    /// The account that gets what is sent to an address. A claim that its own account has made does not count.
+    pub async fn payee(&self, address: Hex<20>) -> Result<AccountId> {
+        if let Some(account) = self.account_at(address) {
+            return Ok(account);
+        }
+        match ask!(self, Query::Payees(address.into()), Reply::Accounts(it) => it)?.1[..] {
+            [account] => Ok(account),
+            _ => invalid(
+                "The operator has opened no account, or several, for that wallet. Send to the receiving \
+                 account's own address.",
+            ),
+        }
     }
 
     /// The account that an address stands for, as far as `viewer` may know.

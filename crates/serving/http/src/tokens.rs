@@ -1,7 +1,10 @@
-//! Read tokens.
+//! Read tokens and owner tokens.
 //!
 //! A token is the secret of a read-only key, and the venue has only the public half. So no log,
 //! backup or replica holds a token, and a gateway only while it reads the request's path.
+//!
+//! An owner token is what such a secret is the hash of. So it reads as that key does and ends with it,
+//! and no holder of a read token can make one.
 
 use crate::error::{ApiError, Result};
 use crate::{Api, shares::Party, signing::keccak};
@@ -19,6 +22,50 @@ const NEWS_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// A token's account and public key.
 pub type Name = (AccountId, [u8; 32]);
+
+/// What an owner token has after its account.
+const OWNERS_MARK: &str = "-owner-";
+
+/// What a token's text says.
+pub struct Token {
+    /// Whose it is.
+    pub account: AccountId,
+    /// Its secret.
+    pub secret: [u8; 32],
+    /// Whether it also lets in the actions that move money or grant a right.
+    pub is_owners: bool,
+}
+
+impl Token {
+    fn parse(text: &str) -> Option<Self> {
+        let is_owners = is_owners(text);
+        let (account, secret) = text.split_once(if is_owners { OWNERS_MARK } else { "-" })?;
+        Some(Self {
+            account: account.parse().ok()?,
+            secret: hex::FromHex::from_hex(secret).ok()?,
+            is_owners,
+        })
+    }
+
+    /// As it stands in a URL.
+    pub fn text(&self) -> String {
+        match self.is_owners {
+            true => format!("{}{OWNERS_MARK}{}", self.account, hex::encode(self.secret)),
+            false => self.key().token(),
+        }
+    }
+
+    /// The read-only key that it stands for.
+    pub fn key(&self) -> KeyFile {
+        let hashed = || keccak(&[b"Kestrel owner token", &self.secret]);
+        KeyFile::new(self.account, if self.is_owners { hashed() } else { self.secret })
+    }
+}
+
+/// Whether a text is read as an owner token.
+pub fn is_owners(token: &str) -> bool {
+    token.contains(OWNERS_MARK)
+}
 
 /// Recent tokens.
 pub struct Tokens {
@@ -43,7 +90,7 @@ impl Tokens {
         if let Some(name) = self.names.lock().get(&hash) {
             return Ok(*name);
         }
-        let key = KeyFile::from_token(token).ok_or(ApiError::BadToken)?;
+        let key = Token::parse(token).ok_or(ApiError::BadToken)?.key();
         let name = (key.account, key.public_bytes());
         self.names.lock().put(hash, name);
         Ok(name)

@@ -93,6 +93,7 @@ impl Abandoned {
     /// All that has been read.
     pub fn into_findings(mut self) -> Findings {
         self.flows.withdrawals().0.into_iter().for_each(|it| self.findings.note_paid(it.paid));
+        self.findings.movements.extend(self.flows.movements());
         Findings { told_to: self.told_to(), ..self.findings }
     }
 

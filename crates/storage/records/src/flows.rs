@@ -20,6 +20,8 @@ pub struct Flows {
     moved: Told<RecordPlace>,
     /// The references that some of those had.
     named: Told<Reference>,
+    /// The movements that a restore runs again as they were sent, with their senders.
+    to_redo: BTreeSet<((Moment, UpdateSeq), AccountId, Movement)>,
 }
 
 impl Flows {
@@ -44,6 +46,12 @@ impl Flows {
                 Admin::WithdrawFees(amount) => -amount,
                 _ => return,
             },
+            Event::Moved(it) if !it.repeat && it.movement.funds.needs_reference() => {
+                let is_senders = it.sender() == account;
+                self.to_redo
+                    .extend(is_senders.then(|| ((at, place.update), account, it.movement.clone())));
+                return;
+            }
             // No restore gave that name, but a customer whose rules did not yet reserve it.
             Event::Moved(it)
                 if it.movement.reference.is_reserved() && history == HistoryId::ORIGINAL =>
@@ -96,8 +104,34 @@ impl Flows {
         })
     }
 
-    /// The deposits, in the order of their blocks, with those that have references first.
+    /// The deposits that were not reversed, in the order of their blocks, with those that have references first.
     pub fn deposits(&self) -> Vec<Custody> {
+        self.reversed_and_other_deposits().1
+    }
+
+    /// What to run again: the movements that have no plain operation, and the deposits that those reversed.
+    pub fn movements(&self) -> BTreeSet<((Moment, UpdateSeq), AccountId, Movement)> {
+        let deposit = |Custody { account, amount, reference }| {
+            let movement =
+                Movement { reference: reference?, funds: Funds::Deposit { account, amount } };
+            Some((Default::default(), AccountId::VENUE, movement))
+        };
+        let reversed = self.reversed_and_other_deposits().0.into_iter().filter_map(deposit);
+        reversed.chain(self.to_redo.iter().cloned()).collect()
+    }
+
+    fn reversed_and_other_deposits(&self) -> (Vec<Custody>, Vec<Custody>) {
+        let reversed =
+            BTreeSet::from_iter(self.to_redo.iter().filter_map(|it| match &it.2.funds {
+                Funds::ReverseDeposit(deposit) => Some(deposit),
+                _ => None,
+            }));
+        let is_reversed =
+            |it: &Custody| it.reference.as_ref().is_some_and(|it| reversed.contains(it));
+        self.all_deposits().into_iter().partition(is_reversed)
+    }
+
+    fn all_deposits(&self) -> Vec<Custody> {
         let mut seen = BTreeSet::new();
         let named =
             self.named.iter().flat_map(|((_, change), all)| all.iter().map(|it| (*change, &it.0)));

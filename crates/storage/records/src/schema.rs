@@ -71,6 +71,12 @@ pub const KINDS: Words<RecordKind> = Words(&[
     (RecordKind::Mark, "mark"),
     (RecordKind::FundingRate, "funding_rate"),
     (RecordKind::Removal, "removal"),
+    (RecordKind::WithdrawalRequest, "withdrawal_request"),
+    (RecordKind::WithdrawalVoid, "withdrawal_void"),
+    (RecordKind::DepositReversal, "deposit_reversal"),
+    (RecordKind::Transfer, "transfer"),
+    (RecordKind::SubAccountTransfer, "sub_account_transfer"),
+    (RecordKind::CustodyStep, "custody_step"),
 ]);
 pub const ROLES: Words<FillKind> = Words(&[
     (FillKind::Maker, "maker"),
@@ -137,6 +143,11 @@ pub fn write(row: &Row, history: HistoryId, to: &mut Rows) {
             to.signed(Col::Counterparty, custody.account.0);
             write_json(event, to);
         }
+        Event::CustodyStep(step) => {
+            to.decimal(Col::Amount, -step.outflow().0);
+            to.signed(Col::Counterparty, step.account.0);
+            write_json(event, to);
+        }
         rare => write_json(rare, to),
     }
 }
@@ -171,8 +182,11 @@ fn write_transfer(amount: Atoms, reason: TransferReason, to: &mut Rows) {
     to.decimal(Col::Amount, amount.0);
     match reason {
         Deposit | Withdrawal | Insurance | Gas => {}
+        WithdrawalRequested | WithdrawalVoided | DepositReversed => {}
         Funding(market) | LiquidationFee(market) => to.signed(Col::Market, market.0),
-        Program(other) | LiquidationReward(other) => to.signed(Col::Counterparty, other.0),
+        Program(other) | LiquidationReward(other) | Transfer(other) | SubAccount(other) => {
+            to.signed(Col::Counterparty, other.0)
+        }
         FundingPaid { market, rate, position } => {
             to.signed(Col::Market, market.0);
             to.signed(Col::Rate, rate.0);
@@ -285,7 +299,7 @@ impl Cells<'_> {
             Fill => return Ok(Event::Filled(self.fill()?.into())),
             Mark | FundingRate => return Ok(Event::Marked([self.mark()?].into())),
             Receipt => return Ok(Event::Receipt(codec::decode(self.bytes(Col::Receipt)?)?)),
-            Reference | Balance | Key | Action | Custody | Removal => {
+            Reference | Balance | Key | Action | Custody | CustodyStep | Removal => {
                 return Ok(serde_json::from_slice(self.bytes(Col::Detail)?)?);
             }
             Funding => match self.optional(Col::Rate)? {
@@ -303,6 +317,11 @@ impl Cells<'_> {
             LiquidationReward => TransferReason::LiquidationReward(other()?),
             Program => TransferReason::Program(other()?),
             Gas => TransferReason::Gas,
+            WithdrawalRequest => TransferReason::WithdrawalRequested,
+            WithdrawalVoid => TransferReason::WithdrawalVoided,
+            DepositReversal => TransferReason::DepositReversed,
+            Transfer => TransferReason::Transfer(other()?),
+            SubAccountTransfer => TransferReason::SubAccount(other()?),
         };
         Ok(Event::Transfer { amount: Atoms(self.decimal(Col::Amount)?).into(), reason })
     }

@@ -2,7 +2,10 @@
 
 use crate::socket::{OnSocket, Socket};
 use crate::verdict::{Rule, Verdict, require};
-use crate::{Summary, cursor::Cursor, orders::Orders, references::References, requests::Requests};
+use crate::{
+    Summary, cursor::Cursor, orders::Orders, payouts::Payouts, references::References,
+    requests::Requests,
+};
 use kestrel_types::*;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,6 +16,7 @@ pub(crate) struct Account {
     pub requests: Requests,
     pub orders: Orders,
     references: References,
+    payouts: Payouts,
     socket: Option<Box<Socket>>,
     /// Cross and isolated collateral. Unknown until read, if the stream was joined midway; so
     /// are the markets that `positions` lacks.
@@ -63,6 +67,7 @@ impl Account {
             requests: Requests::default(),
             orders: if after == 0 { Orders::none() } else { Orders::default() },
             references: References::default(),
+            payouts: Payouts::default(),
             socket: None,
             balance: (after == 0).then_some(0),
             positions: BTreeMap::new(),
@@ -93,6 +98,7 @@ impl Account {
             self.references.answered(update, &mut all.verdict);
         }
         for event in &update.events {
+            self.payouts.told(event, update.head.answer.is_some(), &mut all.verdict);
             self.orders.apply(self.id, event, &mut all.verdict);
             if self.tells_all_settings {
                 all.overtaking.follow_venue(block.id.number, event);

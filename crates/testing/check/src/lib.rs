@@ -25,6 +25,7 @@ mod command;
 mod cursor;
 mod history;
 mod orders;
+mod payouts;
 mod record;
 mod reference;
 mod references;

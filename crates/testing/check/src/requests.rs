@@ -259,7 +259,11 @@ fn answers(result: &Event, op: &Op) -> bool {
         (Op::AddKey(_), result) => matches!(result, Event::KeyAdded(_)),
         (Op::RevokeKey(key), result) => *result == Event::KeyRevoked(*key),
         (Op::Admin(_), Event::AccountOpened(_) | Event::MarketListed(_)) => true,
-        (Op::Move(movement), result) => answers(result, &movement.funds.unreferenced()),
+        (Op::Move(it), result) if let Some(plain) = it.funds.unreferenced() => {
+            answers(result, &plain)
+        }
+        (Op::OpenSubAccount(_), result) => matches!(result, Event::AccountOpened(_)),
+        (Op::ApproveAgent(_), Event::KeyAdded(_)) => true,
         (_, result) => *result == Event::Done,
     }
 }

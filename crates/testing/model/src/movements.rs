@@ -36,9 +36,11 @@ impl Model {
                 self.now.exchange.withdrawals.check(who)?;
                 self.check_room(who, amount).map(|()| who)?
             }
+            _ => return Err(Reject::NotPermitted),
         };
         let told = self.now.exchange.events.len();
-        self.perform(request, &sent.funds.unreferenced(), Some(&sent.reference))?;
+        let op = sent.funds.unreferenced().ok_or(Reject::NotPermitted)?;
+        self.perform(request, &op, Some(&sent.reference))?;
         if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
             self.note_movement(who, sent.clone(), account);
         }

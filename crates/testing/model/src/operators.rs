@@ -28,7 +28,7 @@ impl Operators {
 /// What counts against safeguards.
 fn amount_of(op: &Op) -> i128 {
     match op {
-        Op::Move(it) => amount_of(&it.funds.unreferenced()),
+        Op::Move(it) => it.funds.unreferenced().as_ref().map_or(0, amount_of),
         Op::Admin(admin) => match **admin {
             Admin::OpenAccount { deposit: amount, .. }
             | Admin::Deposit { amount, .. }
@@ -49,6 +49,7 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | Deposit { .. }
         | FundInsurance(_)
         | WithdrawFees(_)
+        | SetTwoStepWithdrawals { .. }
         | GrantOwner { .. }
         | GrantReader { .. } => &[OperatorRole::Custody],
         ListMarket { .. }
@@ -64,6 +65,9 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | SetGuards(_)
         | Amend(_)
         | SetPositionCap { .. }
+        | SetAccountStatus { .. }
+        | CancelOrders { .. }
+        | SetAccountCeilings { .. }
         | PauseProgram { .. }
         | HoldWithdrawals { held: false } => &[Risk],
         SetStatus { .. } => &[Markets, Risk],

@@ -113,6 +113,8 @@ impl Model {
             Right::Holds(..) => true,
             Right::Unpaused(program) => was_there(program),
             Right::Own { program, owner } => was_there(program) && was_there(owner),
+            Right::Unrestricted(who, _) => was_there(who),
+            Right::OneStepWithdrawals => true,
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         };
         let was_read = changed.0 == known.0 && changed.1 <= known.1;

@@ -56,7 +56,7 @@ impl Exchange {
         let owed =
             owed.iter().take(PAGE_MAX as usize).map(|(who, it)| (*who, Atoms(*it))).collect();
         let (taken_again, net_deposits) = (Atoms(taken_again), Atoms(self.net_deposits));
-        WithdrawalsInfo { hold, owed, taken_again, net_deposits }
+        WithdrawalsInfo { hold, owed, taken_again, net_deposits, ..WithdrawalsInfo::default() }
     }
 }
 

@@ -30,6 +30,10 @@ pub enum Right {
     Unpaused(AccountId),
     /// To own a program.
     Own { program: AccountId, owner: AccountId },
+    /// An account's, to a milder status than this.
+    Unrestricted(AccountId, AccountStatus),
+    /// Everybody's, to withdraw without custody's confirmation.
+    OneStepWithdrawals,
 }
 
 impl Right {
@@ -39,6 +43,7 @@ impl Right {
             Self::Holds(..) => rules.has_operator_roles(),
             Self::Permitted(..) => rules.has_permissions(),
             Self::Unpaused(_) | Self::Own { .. } => rules.has_owners(),
+            Self::Unrestricted(..) | Self::OneStepWithdrawals => rules.has_sub_accounts(),
             _ => true,
         }
     }
@@ -184,6 +189,18 @@ impl Amends {
             }
             Admin::PauseProgram { program, paused } => {
                 self.note_right(Right::Run(program), at, !paused);
+            }
+            Admin::SetTwoStepWithdrawals { on } => {
+                self.note_right(Right::OneStepWithdrawals, at, !on)
+            }
+            Admin::SetAccountStatus { account, status } => {
+                for restriction in AccountStatus::RESTRICTIONS {
+                    self.note_right(
+                        Right::Unrestricted(account, restriction),
+                        at,
+                        status < restriction,
+                    );
+                }
             }
             Admin::SetAccountLimits { account, limits } => {
                 self.note_right(Right::OwnLimits(account), at, limits != AccountLimits::default());

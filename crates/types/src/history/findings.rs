@@ -16,6 +16,8 @@ pub struct Findings {
     pub histories: BTreeSet<HistoryId>,
     /// The withdrawals, by account and reference.
     pub paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>,
+    /// The [movements to run again](Funds::needs_reference), each with its place and its sender.
+    pub movements: BTreeSet<((Moment, UpdateSeq), AccountId, Movement)>,
     /// The last known value of each setting, as the action that sets it.
     pub settings: Vec<(Moment, Admin)>,
     /// The last entry of the restored log that anybody knows to be committed.
@@ -34,6 +36,7 @@ impl Findings {
         self.amends.merge(other.amends);
         other.slots.into_iter().for_each(|(generation, slots)| self.note_slots(generation, slots));
         self.histories.extend(other.histories);
+        self.movements.extend(other.movements);
         paid_in(other.paid).for_each(|it| self.note_paid(it));
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
@@ -123,6 +126,9 @@ impl Admin {
             Self::SetFeeTiers(_) => Some((None, 2)),
             Self::SetSafeguards(_) => Some((None, 3)),
             Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
+            Self::SetAccountCeilings { account, .. } => {
+                Some((None, 2 << 32 | u64::from(account.0)))
+            }
             Self::SetTerms { market, .. } => Some((Some(market), 0)),
             Self::SetPositionCap { market, .. } => Some((Some(market), 1)),
             Self::HoldTakers { market, .. } => Some((Some(market), 2)),

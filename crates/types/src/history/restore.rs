@@ -16,6 +16,8 @@ pub struct Restore {
     pub unsure_keys: Vec<(AccountId, KeyId)>,
     /// What takes back the other rights of those entries, and tightens limits again.
     pub ops: Vec<(AccountId, Op)>,
+    /// The [movements](Funds::needs_reference) to run again, with their senders.
+    pub movements: Vec<(AccountId, Movement)>,
     /// The withdrawals to take again.
     pub paid: Vec<PaidOut>,
     /// The block after which nothing is known, unless a folder told how the venue ended.
@@ -58,7 +60,7 @@ pub enum WithdrawalHold {
 }
 
 /// The answer to [`Query::Withdrawals`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WithdrawalsInfo {
     /// Set while they are held.
     pub hold: Option<WithdrawalHold>,
@@ -68,6 +70,12 @@ pub struct WithdrawalsInfo {
     pub taken_again: Atoms,
     /// As in [`VenueInfo`], at the same block.
     pub net_deposits: Atoms,
+    /// Whether withdrawals are in two steps.
+    pub two_step: bool,
+    /// The sum of the pending requests, which is no part of the net deposits.
+    pub pending: Atoms,
+    /// The sum of the requests that restores have made again.
+    pub requested_again: Atoms,
 }
 
 impl Reference {

@@ -36,7 +36,6 @@ impl Event {
             | Self::AccountOpened(_)
             | Self::MarketListed(_)
             | Self::Triggered { .. }
-            | Self::Moved(_)
             | Self::Balance(_)
             | Self::Marked(_)
             | Self::Custody(_)
@@ -92,6 +91,9 @@ impl Event {
                 Memo::Permit { .. } => StandIn::None,
             },
             Self::ProgramChanged(_) => StandIn::None,
+            Self::Moved(ref moved) if moved.movement.funds.needs_reference() => StandIn::None,
+            Self::Moved(_) => StandIn::Itself,
+            Self::CustodyStep(_) | Self::Unrecovered(_) => StandIn::None,
             Self::Unknown(_) | Self::FilledSoFar(_) => StandIn::None,
         }
     }
@@ -116,6 +118,9 @@ impl Reject {
             TooManyMatches => CannotFill,
             WithdrawalsHeld => NotPermitted,
             OwesWithdrawal => MarginShort,
+            NeedsDestination | NotTwoStep | NotPending | UnknownDeposit => NotPermitted,
+            AccountRestricted => NotPermitted,
+            TooManyTransfers => RateLimit,
         }
     }
 }
@@ -128,6 +133,7 @@ impl RemoveReason {
             Unfilled | CancelAll | SelfTrade | MarginShort | ReduceOnly | DeadMan | Liquidation
             | MarketSettled | WorkLimit | PriceBand | StalePrice | LossLimit | Protection
             | Disconnected => self,
+            Operator => CancelAll,
         }
     }
 }
@@ -139,6 +145,9 @@ impl TransferReason {
         match self {
             Deposit | Withdrawal | Funding(_) | Insurance | Program(_) | Gas => self,
             FundingPaid { .. } | LiquidationFee(_) | LiquidationReward(_) => self,
+            // A custody system would pay a `Withdrawal`.
+            WithdrawalRequested | WithdrawalVoided | DepositReversed | Transfer(_)
+            | SubAccount(_) => Program(AccountId::VENUE),
         }
     }
 }

@@ -17,6 +17,9 @@ impl FromGateway {
             Self::InDoubt { why, .. } => why.downgrade(),
             Self::Ended { why, .. } => why.downgrade(),
             Self::Reply { result, .. } => match &mut **result {
+                Ok((_, Reply::Movement(Some(it)))) if it.movement.funds.needs_reference() => {
+                    **result = Err(QueryError::Rejected(Reject::ReferenceInUse).into());
+                }
                 Ok((_, reply)) => reply.downgrade(),
                 Err(why) => why.downgrade(),
             },

@@ -142,6 +142,9 @@ impl Engine {
                 }
                 let doomed = self.doomed_lots(key);
                 self.table_for(key.0, letter)?.load(key, value)?;
+                if letter == crate::state::Controls::LETTER {
+                    self.controls.note_row(key.0);
+                }
                 self.discount_doomed(key, doomed);
                 self.note_protections(key.0);
                 self.note_fee_tier(key.0);

@@ -18,6 +18,7 @@
 //! | `0x14` | `0x01`, account, market | The same, if the account's number does not start with a zero byte |
 //! | `0x14` | `a`, account, market | What an isolated position has kept of its orders' loans |
 //! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
+//! | `0x14` | `c`, account, `0xffff` | version, [`crate::state::Control`] |
 //! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
 //! | `0x14` | `f`, account, market | [`Funded`] |
@@ -233,6 +234,18 @@ impl Note for Versioned<FeeTier> {
 /// Gives the default where there is no record.
 pub fn read_versioned<T: DeserializeOwned + Default>(value: Option<&[u8]>) -> Option<T> {
     value.map_or(Some(T::default()), |it| decode(it.strip_prefix(&[VERSION])?).ok())
+}
+
+impl Value for crate::state::Control {
+    fn write(&self, out: &mut Vec<u8>) {
+        Versioned(self).write(out);
+    }
+}
+
+impl Note for crate::state::Control {
+    fn read(value: &[u8]) -> Option<Self> {
+        read_versioned(Some(value))
+    }
 }
 
 impl Value for Doom {

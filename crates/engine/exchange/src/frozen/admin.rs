@@ -43,6 +43,10 @@ impl Frozen {
             | Admin::SetFeeTier { .. }
             | Admin::HoldTakers { .. }
             | Admin::GrantOwner { .. }
+            | Admin::SetTwoStepWithdrawals { .. }
+            | Admin::SetAccountStatus { .. }
+            | Admin::CancelOrders { .. }
+            | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
             | Admin::HoldWithdrawals { .. }

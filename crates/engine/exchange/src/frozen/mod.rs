@@ -104,6 +104,8 @@ impl Frozen {
             | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
+            | Op::OpenSubAccount(_)
+            | Op::ApproveAgent(_)
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
         }
     }

@@ -139,6 +139,7 @@ impl Engine {
         out: &mut Output,
     ) -> Result<(), Reject> {
         if self.is_move(account, amount)? {
+            self.controls.check_milder(account, AccountStatus::NoWithdrawals)?;
             self.draw(Pool::Cross(account), amount)?;
             self.report_cash(account, -amount, reason, out);
         }

@@ -42,6 +42,10 @@ impl Engine {
             | Admin::SetSafeguards(_)
             | Admin::Approve(_)
             | Admin::Retract(_)
+            | Admin::SetTwoStepWithdrawals { .. }
+            | Admin::SetAccountStatus { .. }
+            | Admin::CancelOrders { .. }
+            | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
             | Admin::HoldWithdrawals { .. } => {

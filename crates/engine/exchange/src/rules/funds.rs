@@ -19,10 +19,12 @@ impl Engine {
         self.check_free(pool, amount)
     }
 
-    pub(super) fn withdraw(
+    /// Takes an account's money out of the venue. It emits its result unless it fails.
+    pub fn withdraw(
         &mut self,
         account: AccountId,
         amount: Atoms,
+        reason: TransferReason,
         out: &mut Output,
     ) -> Result<(), Reject> {
         check_amount(amount)?;
@@ -34,9 +36,17 @@ impl Engine {
         self.add_collateral(pool, -amount);
         self.venue.net_deposits -= amount;
         out.done(account);
-        out.transfer(account, -amount, TransferReason::Withdrawal);
+        out.transfer(account, -amount, reason);
         self.withhold(account, share, out);
         Ok(())
+    }
+
+    /// Gives back a withdrawal. Like a deposit it bears no older debt, whose share it has already left.
+    pub fn void_withdrawal(&mut self, account: AccountId, amount: Atoms, out: &mut Output) {
+        self.note_late_money(account, amount);
+        self.add_collateral(Pool::Cross(account), amount);
+        self.venue.net_deposits += amount;
+        out.transfer(account, amount, TransferReason::WithdrawalVoided);
     }
 
     /// Takes fees that have been paid out already. Later fees make up for any that are lacking.

@@ -61,11 +61,12 @@ impl Engine {
         let band = self.band(market, side.opposite());
         self.unbooked.done.boxes.take_all(&mut out.boxes);
         let first_leg = self.unbooked.shards[account].legs.len();
+        let kin = self.controls.kin_of(account);
         while let Some(met @ Met { ref resting, .. }) = next
             && matched.steps < steps_max
         {
             self.expect_fills();
-            if resting.account == account
+            if self.controls.is_among(resting.account, kin)
                 || math::less_eager(resting.side, resting.price, band) != resting.price
             {
                 break;

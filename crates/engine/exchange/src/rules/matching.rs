@@ -144,7 +144,7 @@ impl Engine {
         if is_dust {
             self.excuse_step(matched);
         }
-        let is_own = resting.group == taker.stake.0;
+        let is_own = self.controls.is_among(resting.account, self.controls.kin_of(taker.account));
         if let Some(reason) = (doom.or(is_own.then_some(RemoveReason::SelfTrade)))
             .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly))
         {

@@ -8,6 +8,7 @@ mod activation;
 mod admin;
 mod booking;
 mod close;
+mod controls;
 mod debt;
 mod depth;
 mod direct;
@@ -108,15 +109,17 @@ impl Engine {
             Op::SetDeadMan { at } => self.shard_mut(account).set_dead_man(account, *at, out),
             Op::SetLeverage { market, leverage, mode } => {
                 self.count_op(account)?;
+                self.controls.check_milder(account, AccountStatus::Frozen)?;
                 self.set_leverage(account, *market, *leverage, *mode, out)
             }
             Op::AdjustIsolated { market, amount } => {
                 self.count_op(account)?;
+                self.controls.check_milder(account, AccountStatus::Frozen)?;
                 self.adjust_isolated(account, *market, **amount, out)
             }
             Op::Withdraw(amount) => {
                 self.count_op(account)?;
-                self.withdraw(account, **amount, out)
+                self.withdraw(account, **amount, TransferReason::Withdrawal, out)
             }
             Op::SetPrices(prices) => {
                 self.quote_prices(KeyId(0), prices, out).map(|()| self.answer_moves(out))
@@ -133,6 +136,8 @@ impl Engine {
             | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
+            | Op::OpenSubAccount(_)
+            | Op::ApproveAgent(_)
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
         }
     }

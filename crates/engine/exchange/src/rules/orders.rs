@@ -101,6 +101,7 @@ impl<S: Reads> Shard<'_, S> {
         extras: &OrderExtras,
     ) -> Result<(), Reject> {
         let market = self.common.known_market(order.market)?;
+        check(self.common.controls.status(account).allows(order), Reject::AccountRestricted)?;
         market.check_open()?;
         market.check_price(order.price)?;
         if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = extras.trigger {
@@ -125,6 +126,7 @@ impl<S: Reads> Shard<'_, S> {
     #[inline(always)]
     pub(super) fn check_replace(&self, account: AccountId, order: &Order) -> Result<(), Reject> {
         let market = self.common.market_row(order.market);
+        check(self.common.controls.status(account).allows(order), Reject::AccountRestricted)?;
         market.check_open()?;
         market.check_price(order.price)?;
         check_size(order.lots)?;

@@ -34,18 +34,37 @@ impl Engine {
     }
 
     /// Takes what an account owes, as far as it is withdrawable. Says how much.
-    pub fn collect(&mut self, account: AccountId, out: &mut Output) -> Atoms {
+    pub fn collect(
+        &mut self,
+        account: AccountId,
+        reason: TransferReason,
+        out: &mut Output,
+    ) -> Atoms {
+        let taken = self.take_back(account, self.owed(account), reason, out);
+        if taken > Atoms::ZERO {
+            self.add_owed(account, -taken);
+        }
+        taken
+    }
+
+    /// Takes up to so much that custody does not hold, as far as it is withdrawable. Says how much.
+    pub fn take_back(
+        &mut self,
+        account: AccountId,
+        most: Atoms,
+        reason: TransferReason,
+        out: &mut Output,
+    ) -> Atoms {
         if self.collateral(Pool::Cross(account)) <= Atoms::ZERO {
             return Atoms::ZERO;
         }
         let free = self.account(account).map_or(Atoms::ZERO, |it| it.withdrawable);
-        let taken = free.min(self.owed(account));
+        let taken = free.min(most);
         if taken > Atoms::ZERO {
             self.use_late_money(account, taken);
-            self.add_owed(account, -taken);
             self.add_collateral(Pool::Cross(account), -taken);
             self.venue.net_deposits -= taken;
-            out.transfer(account, -taken, TransferReason::Withdrawal);
+            out.transfer(account, -taken, reason);
         }
         taken
     }

@@ -35,9 +35,12 @@ impl Common {
     pub(crate) fn limits_of(&self, account: AccountId) -> AccountLimits {
         let own = self.own_limits_of(account);
         let Limits { open_orders_max, ops_per_block_max, .. } = self.venue.limits;
+        let ceilings = self.controls.of(account).ceilings;
         AccountLimits {
-            open_orders_max: open_orders_max.max(own.open_orders_max),
-            ops_per_block_max: ops_per_block_max.max(own.ops_per_block_max),
+            open_orders_max: open_orders_max.max(own.open_orders_max).min(ceilings.open_orders_max),
+            ops_per_block_max: ops_per_block_max
+                .max(own.ops_per_block_max)
+                .min(ceilings.ops_per_block_max),
         }
     }
 }
@@ -52,7 +55,8 @@ impl AccountShard {
 impl<S: Reads> Shard<'_, S> {
     #[inline(always)]
     pub(crate) fn has_ops_left(&self, id: AccountId) -> bool {
-        self.ops_of(id) < self.common.venue.limits.ops_per_block_max
+        let ceiling = self.common.controls.of(id).ceilings.ops_per_block_max;
+        self.ops_of(id) < self.common.venue.limits.ops_per_block_max.min(ceiling)
             || self.common.action.is_some()
             || self.ops_of(id) < self.common.limits_of(id).ops_per_block_max
     }
@@ -66,7 +70,8 @@ impl<S: Reads> Shard<'_, S> {
     #[inline]
     pub(crate) fn has_room_for_order(&self, account: AccountId) -> bool {
         let open = self.accounts[account].open_orders;
-        open < self.common.venue.limits.open_orders_max
+        let ceiling = self.common.controls.of(account).ceilings.open_orders_max;
+        open < self.common.venue.limits.open_orders_max.min(ceiling)
             || open < self.common.limits_of(account).open_orders_max
     }
 }

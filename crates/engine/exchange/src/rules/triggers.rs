@@ -128,7 +128,10 @@ impl Engine {
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };
         let is_new = !extras.trigger.is_some_and(Firing::is_unfinished);
         self.block.is_firing_older = self.is_older_than_doubt(&waiting);
-        if let Some(reason) = self.doom_of(&waiting) {
+        let is_forbidden = !self.controls.status(account).allows(incoming.order);
+        if let Some(reason) =
+            self.doom_of(&waiting).or(is_forbidden.then_some(RemoveReason::Operator))
+        {
             self.evict(slot, reason, out);
         } else if let Err(reject) = match is_new {
             true => self.enter(incoming, triggered, out),

@@ -386,7 +386,8 @@ impl Engine {
         let maker =
             party(self.stake_id(heir, market), side.opposite(), FillKind::Maker, heirs.maker);
         let taker = party(stake, side, FillKind::Taker, its.taker);
-        if self.affords(&maker, &deal, 0) && self.affords(&taker, &deal, 0) {
+        let may_inherit = self.controls.status(heir) < AccountStatus::ReduceOnly;
+        if may_inherit && self.affords(&maker, &deal, 0) && self.affords(&taker, &deal, 0) {
             self.trade(&deal, &maker, &taker, out);
             self.clear_leftovers(out);
         }

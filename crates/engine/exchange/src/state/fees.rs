@@ -55,7 +55,7 @@ impl Engine {
     /// The table of fee tiers, and perhaps an account's tier.
     pub fn fees(&self, account: Option<AccountId>) -> Result<FeesInfo, Reject> {
         account.map_or(Ok(()), |it| self.check_account(it))?;
-        let tier = account.map(|it| self.stored_tier(it)).unwrap_or_default();
+        let tier = account.map(|it| self.tier_of(it)).unwrap_or_default();
         Ok(FeesInfo { tier, tiers: self.fee_table.into() })
     }
 
@@ -64,8 +64,10 @@ impl Engine {
         self.fee_tiers.iter().map(|(key, tier)| (key.0, tier.0))
     }
 
-    fn stored_tier(&self, account: AccountId) -> FeeTier {
-        self.fee_tiers.get(&(account, ALL_MARKETS)).map(|it| it.0).unwrap_or_default()
+    /// A sub-account without a tier of its own has its master's.
+    fn tier_of(&self, account: AccountId) -> FeeTier {
+        let stored = |account| self.fee_tiers.get(&(account, ALL_MARKETS)).map(|it| it.0);
+        stored(account).or_else(|| stored(self.controls.own(account).master?)).unwrap_or_default()
     }
 
     pub(crate) fn set_fee_table(&mut self, tiers: &[FeeRates]) -> Result<(), Reject> {
@@ -87,6 +89,8 @@ impl Engine {
 
     /// Call it when an account's tier may have changed, which no undoing does.
     pub(crate) fn note_fee_tier(&mut self, account: AccountId) {
-        self.shards[account].accounts[account].headroom.fee_tier = self.stored_tier(account);
+        for member in self.controls.with_sub_accounts(account) {
+            self.shards[member].accounts[member].headroom.fee_tier = self.tier_of(member);
+        }
     }
 }

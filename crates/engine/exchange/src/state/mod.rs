@@ -3,6 +3,7 @@
 mod accounts;
 mod alarms;
 mod bookmarks;
+mod controls;
 mod deal;
 mod dooms;
 mod examine;
@@ -42,6 +43,7 @@ mod watch;
 mod work;
 
 pub use accounts::{AccountRow, Pool, StakeId, stake_key};
+pub use controls::{Control, Controls};
 pub use deal::{Deal, Party};
 pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
@@ -154,6 +156,7 @@ pub struct Common {
     pub(crate) guards: Guards,
     pub(crate) markets: Markets,
     pub(crate) account_ids: AccountIds,
+    pub(crate) controls: Controls,
     pub(crate) own_limits: VenueTable<AccountLimits>,
     /// What accounts have been paid beyond their due, and have yet to give up.
     pub(crate) owed: VenueTable<Atoms>,
@@ -229,6 +232,7 @@ impl Engine {
             guards: Guards::default(),
             markets: Markets::default(),
             account_ids: AccountIds::default(),
+            controls: Controls::default(),
             own_limits: Table::new(Some(b'm')),
             owed: Table::new(Some(b'o')),
             block: BlockUse::default(),

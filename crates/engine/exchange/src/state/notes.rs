@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 6;
-pub const VENUE_TABLES: usize = 7;
+pub const VENUE_TABLES: usize = 8;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -36,6 +36,7 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn tables(&self) -> [&dyn AnyTable; VENUE_TABLES] {
         [
+            &self.controls.rows,
             &self.discredited,
             &self.levies,
             &self.own_limits,
@@ -49,6 +50,7 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; VENUE_TABLES] {
         [
+            &mut self.common.controls.rows,
             &mut self.discredited,
             &mut self.levies,
             &mut self.common.own_limits,

@@ -280,6 +280,24 @@ fn a_crowd_with_thin_margins_tags_stops_and_protection_needs_no_exact_check_and_
 }
 
 #[test]
+fn a_crowd_with_sub_accounts_ceilings_and_no_withdrawals_needs_no_exact_check() {
+    let mut desk = holding(&[1_000; 2], &[RICH; CROWD as usize / 2]);
+    let ceilings = SomeAccountLimits { open_orders_max: Some(5), ops_per_block_max: Some(5) };
+    for master in (1..=CROWD / 2).map(AccountId) {
+        let account = desk.exchange.open_sub_account(master).unwrap();
+        desk.admin(Admin::Deposit { account, amount: Atoms(RICH) });
+        desk.exchange.set_ceilings(master, ceilings);
+        desk.exchange.set_status(master, AccountStatus::NoWithdrawals, &mut desk.out);
+    }
+    let trades = trade_in_a_crowd(&mut desk, "ioc").trades.len() as u64;
+    assert!(trades > 2 * u64::from(CROWD));
+    assert_eq!(
+        desk.exchange.match_counts(),
+        MatchCounts { exact: 0, by_bounds: trades, caught_up: 0 }
+    );
+}
+
+#[test]
 fn funding_that_the_ledger_has_yet_to_pay_goes_before_its_fill_without_an_exact_check() {
     let [exact, lean] = [true, false].map(|is_exact| {
         let mut desk = holding(&[1_000; 2], &[RICH; CROWD as usize]);

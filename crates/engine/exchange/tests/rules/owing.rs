@@ -87,6 +87,9 @@ fn it_is_not_taken_or_locked_away_before_a_close_collects_it() {
     assert_eq!(desk.apply(1, lower), "1 MarginShort");
     let taken = desk.exchange.debit(DEBTOR, Atoms(1_001), TransferReason::Gas, &mut desk.out);
     assert_eq!(taken, Err(Reject::MarginShort));
-    assert_eq!(desk.step(|it, out| _ = it.collect(DEBTOR, out)), "1 Withdrawal -29000");
+    assert_eq!(
+        desk.step(|it, out| _ = it.collect(DEBTOR, TransferReason::Withdrawal, out)),
+        "1 Withdrawal -29000"
+    );
     assert!(!desk.exchange.owes(DEBTOR));
 }

@@ -61,6 +61,12 @@ impl Machine {
 
     fn check_roles(&self, key: KeyId, op: &Op) -> Result<Gravity, Reject> {
         let (needs, gravity) = op.authority(|id| self.keys.get((VENUE, id))?.role());
+        let gravity = match op {
+            Op::Move(it) if let Funds::ReverseDeposit(deposit) = &it.funds => {
+                self.unrecovered(deposit).map_or(gravity, |(_, left)| Gravity::Moves(left))
+            }
+            _ => gravity,
+        };
         check(needs.are_met_by(&self.operators.roles(key)), Reject::NotPermitted).map(|()| gravity)
     }
 

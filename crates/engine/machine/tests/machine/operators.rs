@@ -51,6 +51,10 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         SetLimits(Limits::default()) => [Risk],
         SetGuards(Guards::default()) => [Risk],
         SetAccountLimits { account, limits: <_>::default() } => [Risk],
+        SetTwoStepWithdrawals { on: true } => [Custody],
+        SetAccountStatus { account, status: AccountStatus::Frozen } => [Risk],
+        CancelOrders { account, market: None } => [Risk],
+        SetAccountCeilings { account, ceilings: <_>::default() } => [Risk],
         SetPositionCap { market, value: amount } => [Risk],
         SetUpgradeDelay(UPGRADE_DELAY) => [Risk],
         PauseProgram { program: account, paused: true } => [Risk],
@@ -66,7 +70,12 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         Guards(<_>::default()) => [Risk],
         AccountLimits { account, limits: <_>::default() } => [Risk],
     };
-    let movements = table! { |it| under("wire", it), Funds but Withdraw:
+    let request = RequestedWithdrawal { account, reference: "rent".parse().unwrap(), amount };
+    let movements = table! { |it| under("wire", it),
+        Funds but Withdraw, RequestWithdrawal, Transfer, SubAccountTransfer:
+        ConfirmWithdrawal(request.clone()) => [Custody],
+        VoidWithdrawal(request.clone()) => [Custody],
+        ReverseDeposit(request.reference) => [Custody],
         OpenAccount { owners: vec![key(7)], deposit: amount } => [Custody],
         Deposit { account, amount } => [Custody],
         FundInsurance(amount) => [Custody],

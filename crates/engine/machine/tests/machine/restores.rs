@@ -5,16 +5,16 @@ use kestrel_examples::probe;
 use kestrel_machine::PaidState::*;
 use kestrel_types::*;
 
-const HISTORY: HistoryId = HistoryId(1 << 37);
-const OPERATOR: AccountId = AccountId::VENUE;
+pub const HISTORY: HistoryId = HistoryId(1 << 37);
+pub const OPERATOR: AccountId = AccountId::VENUE;
 
-fn restored(mut venue: Venue, restore: Restore) -> Venue {
+pub fn restored(mut venue: Venue, restore: Restore) -> Venue {
     venue.apply(Entry::Branch(HISTORY));
     venue.apply(Entry::Restore(Restore { generation: Generation(1), ..restore }.into()));
     reloaded(venue)
 }
 
-fn reloaded(mut venue: Venue) -> Venue {
+pub fn reloaded(mut venue: Venue) -> Venue {
     venue.seal(0);
     let mut loaded = kestrel_machine::Machine::new();
     loaded.apply_records(&venue.machine.all_records()).unwrap();
@@ -24,7 +24,7 @@ fn reloaded(mut venue: Venue) -> Venue {
 }
 
 /// Sends in a session that is later than the restore, and gives the result.
-fn send_with(venue: &mut Venue, (account, key): (AccountId, KeyId), op: Op) -> Option<Event> {
+pub fn send_with(venue: &mut Venue, (account, key): (AccountId, KeyId), op: Op) -> Option<Event> {
     let mut request = venue.request(account, key, [op]);
     request.id.session = SessionId::at(HISTORY.time() + Millis(1), 0);
     venue.run(&request);
@@ -33,7 +33,7 @@ fn send_with(venue: &mut Venue, (account, key): (AccountId, KeyId), op: Op) -> O
     answer.map(|it| it.events[0].clone())
 }
 
-fn send(venue: &mut Venue, account: AccountId, op: Op) -> Event {
+pub fn send(venue: &mut Venue, account: AccountId, op: Op) -> Event {
     let key = account.generation().key(0);
     send_with(venue, (account, key), op).expect("the request runs")
 }
@@ -55,12 +55,12 @@ fn paid(account: AccountId, amount: Atoms, reference: &str) -> PaidOut {
     PaidOut { account, reference: reference.parse().unwrap(), amount }
 }
 
-fn withdrawals(venue: &mut Venue) -> WithdrawalsInfo {
+pub fn withdrawals(venue: &mut Venue) -> WithdrawalsInfo {
     let Reply::Withdrawals(info) = venue.ask(Query::Withdrawals) else { unreachable!() };
     info
 }
 
-fn release(venue: &mut Venue) {
+pub fn release(venue: &mut Venue) {
     assert_eq!(send(venue, OPERATOR, admin(Admin::HoldWithdrawals { held: false })), Event::Done);
 }
 

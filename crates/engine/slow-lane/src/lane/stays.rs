@@ -116,6 +116,14 @@ impl SlowLane {
         Ok(())
     }
 
+    /// Keeps every queued call of these accounts from committing.
+    pub fn cancel_calls_of(&mut self, senders: &[AccountId]) {
+        let theirs = self.queue.calls().iter().filter(|it| senders.contains(&it.sender));
+        for (sender, call) in Vec::from_iter(theirs.map(|it| (it.sender, it.id))) {
+            self.expire(sender, call, Millis::ZERO).expect("it is queued");
+        }
+    }
+
     /// The venue's time has stepped back. Each queued call keeps the time that it had left.
     pub fn step_back(&mut self, by: Millis) {
         if self.row.rules.expires_calls_at_settling() {

@@ -16,11 +16,9 @@ pub async fn first_unknown(
     records: &[Recorded],
 ) -> Result<Option<RecordPlace>, ClientError> {
     let check = async |record: &Recorded| -> Result<_, ClientError> {
-        let Event::Custody(custody) = &record.event else { return Ok(None) };
-        let Custody { account, amount, reference: Some(reference) } = (**custody).clone() else {
+        let Some((sender, reference, account, amount)) = movement_of(&record.event) else {
             return Ok(None);
         };
-        let sender = if amount < Atoms::ZERO { account } else { AccountId::VENUE };
         let moved = match client.movement(sender, reference).await {
             Err(ClientError::Read(ReadError::Query(QueryError::Rejected(_)))) => None,
             other => other?,
@@ -30,6 +28,24 @@ pub async fn first_unknown(
     };
     let checks = stream::iter(Vec::from_iter(records.iter().map(check))).buffered(QUERIES_AT_ONCE);
     Ok(checks.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
+}
+
+/// The sender and the reference of a record of the feed, whose money it is, and its [inflow](Funds::inflow).
+fn movement_of(event: &Event) -> Option<(AccountId, Reference, AccountId, Atoms)> {
+    use CustodyStepKind::*;
+    match event.clone() {
+        Event::Custody(it) => {
+            let sender = if it.amount < Atoms::ZERO { it.account } else { AccountId::VENUE };
+            Some((sender, it.reference?, it.account, it.amount))
+        }
+        Event::CustodyStep(it) => Some(match it.step {
+            Requested { .. } => (it.account, it.reference, it.account, Atoms::ZERO),
+            Confirmed { under, .. } | Voided { under } | Reversed { under } => {
+                (AccountId::VENUE, under, it.account, Atoms::ZERO)
+            }
+        }),
+        _ => None,
+    }
 }
 
 pub fn refusal(place: RecordPlace) -> anyhow::Error {
@@ -53,11 +69,12 @@ impl Total {
         let left = match totals {
             Reply::Venue(venue) => venue.net_deposits,
             Reply::Withdrawals(it) => {
-                if it.taken_again != Atoms::ZERO {
-                    let taken = crate::output::money(it.taken_again);
+                let untold = it.taken_again - it.requested_again;
+                if untold > Atoms::ZERO {
+                    let taken = crate::output::money(untold);
                     remark!("The feed leaves out {taken} that was paid before a restore.");
                 }
-                it.net_deposits + it.taken_again
+                it.net_deposits + it.pending + untold
             }
             _ => bail!(ClientError::Unexpected),
         };
@@ -67,8 +84,10 @@ impl Total {
     /// Takes the next page. Nothing is left to check after the last, or once blocks are known to be missing.
     pub fn add(mut self, page: &RecordsPage) -> Result<Option<Self>> {
         for record in page.records.iter().filter(|it| it.place.block <= self.until) {
-            if let Event::Custody(custody) = &record.event {
-                self.left -= custody.amount;
+            match &record.event {
+                Event::Custody(custody) => self.left -= custody.amount,
+                Event::CustodyStep(step) => self.left += step.outflow(),
+                _ => {}
             }
         }
         if page.whole_since.is_some() || page.next.is_some() {

@@ -158,7 +158,7 @@ pub async fn run(command: RecordsCommand) -> Result<()> {
             print(
                 &mut client,
                 AccountId::VENUE,
-                RecordKinds::of(&[RecordKind::Custody]),
+                RecordKinds::of(&[RecordKind::Custody, RecordKind::CustodyStep]),
                 range,
                 total,
             )

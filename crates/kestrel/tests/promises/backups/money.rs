@@ -333,3 +333,50 @@ async fn the_folder_of_a_restore_that_knew_too_little_spares_a_second_one_no_con
     let said = site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&old)]).await;
     assert_says(said.unwrap(), "nothing here tells of the blocks after");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_reversals_transfers_and_a_freeze_stand_after_a_restore() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    let admin = async |site: &Site, line: &str| site.admin(&Vec::from_iter(line.split(' '))).await;
+    for line in ["withdrawals two-step on", "deposit 1 77 --reference wrong", "reverse wrong"] {
+        admin(&site, line).await.unwrap();
+    }
+    let request = Funds::RequestWithdrawal { amount: PAID, destination: "DE02".parse().unwrap() };
+    let transfer = Funds::Transfer { to: AccountId(2), amount: PAID };
+    let own =
+        [movement(request.clone(), "paid"), movement(request, "open"), movement(transfer, "gift")];
+    for op in own.clone() {
+        assert!(site.is_let_in(&site.keys[0], op).await);
+    }
+    for line in ["withdrawals confirm 1 paid --reference sepa-1", "account 2 frozen"] {
+        admin(&site, line).await.unwrap();
+    }
+    site.next_boundary(2).await;
+    site.shelve(&ALL, "old");
+    let old = site.path("old-2");
+    let said =
+        site.restore_to(2, &site.data(2), "backup", &["--abandoned", text(&old)]).await.unwrap();
+    assert_says(
+        &said,
+        "confirmation of request paid of account 1 for 1000, with reference sepa-1, stands",
+    );
+    assert!(!said.contains("send it again"), "{said}");
+    site.start(&[2]);
+    site.restore(&[1, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+
+    admin(&site, "withdrawals release").await.unwrap();
+    assert_says(admin(&site, "deposit 1 77 --reference wrong").await.unwrap(), "a repeat");
+    assert_says(admin(&site, "withdrawals void 1 paid").await.unwrap_err(), "no pending");
+    assert_says(admin(&site, "account 2").await.unwrap(), "frozen");
+    admin(&site, "withdrawals void 1 open").await.unwrap();
+    assert_eq!(site.collateral(&site.keys[1]).await, RICH + PAID);
+    for op in own {
+        assert!(site.is_let_in(&site.keys[0], op).await);
+    }
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID - PAID);
+    let file = site.venue.cluster.config().path();
+    let feed = run(&["records", "custody", "--cluster", text(&file)]).await.unwrap();
+    assert!(!feed.contains("is pending"), "{feed}");
+}

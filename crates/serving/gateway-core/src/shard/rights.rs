@@ -86,11 +86,14 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Liquidatable(_) => None,
         Query::ShownAccount { viewer, .. } => viewer,
         Query::Withheld(account) | Query::Fees(account) => account,
-        Query::Directory { .. } | Query::Operators => Some(AccountId::VENUE),
+        Query::PendingWithdrawals { account, .. } => account.or(Some(AccountId::VENUE)),
+        Query::Directory { .. } | Query::Operators | Query::Payees(_) => Some(AccountId::VENUE),
         Query::Account(account)
         | Query::Viewers(account)
         | Query::Permissions(account)
         | Query::Keys(account)
+        | Query::Profile(account)
+        | Query::WithdrawalRequest { account, .. }
         | Query::Key { account: Some(account), .. }
         | Query::Orders { account, .. }
         | Query::Order { account, .. }

@@ -2,8 +2,9 @@
 
 use super::making::{CancelAllWire, LeaseWire, ProtectWire, Quotes};
 use super::owning::{GrantWire, ManageWire};
+use super::self_service::OwnersAction;
 use crate::error::{Result, invalid};
-use crate::hex_text::{Hex, HexBytes};
+use crate::hex_text::HexBytes;
 use crate::signing::Signed;
 use kestrel_types::{decimal::*, *};
 use serde::{Deserialize, Deserializer, de::Error};
@@ -39,10 +40,8 @@ pub enum Action {
         ntli: i64,
     },
     Noop,
-    Withdraw3 {
-        destination: Hex<20>,
-        amount: String,
-    },
+    #[serde(skip)]
+    Owners(OwnersAction),
     KestrelCall(CallWire),
     KestrelManage {
         program: AccountId,
@@ -88,6 +87,9 @@ impl Action {
             "cancel" | "cancelByCloid" => Self::Cancel(serde_json::from_str(json)?),
             "batchModify" => Self::BatchModify(serde_json::from_str(json)?),
             "kestrelQuote" => Self::KestrelQuote(serde_json::from_str(json)?),
+            kind if OwnersAction::KINDS.contains(&kind) => {
+                Self::Owners(serde_json::from_str(json)?)
+            }
             _ => serde_json::from_str(json)?,
         };
         match action {

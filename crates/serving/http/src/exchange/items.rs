@@ -1,10 +1,10 @@
 //! Turns an action into native operations, mostly one for each of its items.
 
 use super::action::{Action, ModifiesWire, ModifyWire, OrderWire, OrdersWire};
-use super::{ITEMS_MAX, Ids, signer::Signer};
+use super::{ITEMS_MAX, Ids, self_service::OwnersAction, signer::Signer};
 use crate::error::{ApiError, Result, invalid};
 use crate::venue::{Markets, Venue, ask};
-use kestrel_types::{decimal::Scale, *};
+use kestrel_types::*;
 use std::sync::Arc;
 
 pub struct Batch {
@@ -14,6 +14,8 @@ pub struct Batch {
     pub ops: Arc<[Op]>,
     pub items: Vec<Item>,
     pub markets: Markets,
+    /// The action, if it is an owner's.
+    pub owners: Option<Box<OwnersAction>>,
 }
 
 /// An item that cannot run still takes an operation's place, with one that does nothing. So the
@@ -34,6 +36,7 @@ impl Batch {
     ) -> Result<Self> {
         let (account, mut markets) = (signer.key.account, Markets::default());
         let mut is_told: fn(usize) -> bool = |_| true;
+        let mut owners = None;
         let (kind, results): (_, Vec<Result<Op>>) = match action {
             Action::Order(OrdersWire { orders, grouping }) => {
                 if grouping.is_some_and(|grouping| grouping != "na") {
@@ -74,10 +77,15 @@ impl Batch {
                 ("default", vec![Ok(lease.into()), Ok(attempt)])
             }
             Action::KestrelGrant(wire) => ("default", vec![Ok(wire.into_op(venue).await?)]),
+            Action::Owners(action) => {
+                let op = Box::pin(action.to_op(venue, signer, nonce)).await;
+                owners = Some(action.into());
+                ("default", vec![op])
+            }
             Action::KestrelCall(call) => {
                 ("kestrelCall", vec![Ok(Op::Call(Box::new(call.try_into()?)))])
             }
-            other => ("default", Vec::from_iter(setting(other, signer, nonce)?.map(Ok))),
+            other => ("default", Vec::from_iter(setting(other)?.map(Ok))),
         };
         let (mut ops, mut items) = (Vec::with_capacity(results.len() + 1), Vec::new());
         for (at, result) in results.into_iter().enumerate() {
@@ -89,7 +97,7 @@ impl Batch {
             items.push(Item { is_told: is_told(at), fault });
         }
         ops.extend((ids.are_numbered || !has_orders(&ops)).then(|| ids.mark()));
-        Ok(Self { kind, ops: ops.into(), items, markets })
+        Ok(Self { kind, ops: ops.into(), items, markets, owners })
     }
 }
 
@@ -98,7 +106,7 @@ pub fn has_orders(ops: &[Op]) -> bool {
 }
 
 /// The operation of an action that names no order, unless it has none.
-fn setting(action: Action, signer: &Signer, nonce: u64) -> Result<Option<Op>> {
+fn setting(action: Action) -> Result<Option<Op>> {
     Ok(Some(match action {
         Action::ScheduleCancel { time } => Op::SetDeadMan { at: time },
         Action::UpdateLeverage { asset, is_cross, leverage } => {
@@ -107,16 +115,6 @@ fn setting(action: Action, signer: &Signer, nonce: u64) -> Result<Option<Op>> {
         }
         Action::UpdateIsolatedMargin { asset, ntli } => {
             Op::AdjustIsolated { market: asset, amount: Atoms(ntli.into()).into() }
-        }
-        Action::Withdraw3 { destination, .. } if destination != signer.address => {
-            return invalid(
-                "This venue pays only an account's owner: the destination must be the wallet that signs.",
-            );
-        }
-        Action::Withdraw3 { destination, amount } => {
-            let reference = format!("{destination}-{nonce}").parse().expect("it is short ASCII");
-            let funds = Funds::Withdraw(Atoms(Scale::MONEY.parse(&amount)?));
-            Op::Move(Movement { reference, funds }.into())
         }
         Action::KestrelManage { program, action } => action.into_action()?.of(program),
         Action::KestrelRevoke { program } => Op::Grant { program, grant: None },

@@ -10,6 +10,7 @@ mod checks;
 mod items;
 mod making;
 mod owning;
+mod self_service;
 mod signer;
 mod statuses;
 mod turn;
@@ -122,6 +123,7 @@ impl Checked {
     /// An account's revoked token still lets its bot cancel, and learn what became of an action that
     /// has run. The operator's counts as no token.
     async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
+        self_service::check_meant_here(sender, signed)?;
         let (venue, scope) = (&api.venue, sender.scope);
         let only_cancels =
             matches!(&*signed.kind()?, "cancel" | "cancelByCloid" | "kestrelCancelAll" | "noop");
@@ -243,7 +245,10 @@ impl Checked {
         if let Some(why) = self.bar.filter(|_| is_refused_as(Reject::Expired)) {
             return invalid(why);
         }
-        let body = statuses::response(&self.batch, &ack.update)?;
+        let body = match self.batch.owners.as_ref().and_then(|it| it.response(venue, &ack.update)) {
+            Some(response) => statuses::ok(response),
+            None => statuses::response(&self.batch, &ack.update)?,
+        };
         let [Op::CancelOnDisconnect(lease), Op::Cancel(attempt), ..] = &*self.batch.ops else {
             return Ok(body.into());
         };

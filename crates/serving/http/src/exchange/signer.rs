@@ -41,7 +41,7 @@ pub struct Signer {
     pub hash: [u8; 32],
     pub address: Hex<20>,
     /// Whether something other than its address said which account it acts for.
-    is_named: bool,
+    pub is_named: bool,
 }
 
 /// The dialect in which each account last signed, by its number modulo their count. Trying that first
@@ -103,7 +103,12 @@ impl Signer {
         (scope, rules): (Scope, Rules),
         signed: &Signed,
     ) -> Result<Self> {
-        let account = named_account(venue, (scope, rules), signed.vault_address)?;
+        let mut account = named_account(venue, (scope, rules), signed.vault_address)?;
+        // A wallet without a token cannot look its account up, so it may name only the venue.
+        account.take_if(|it| {
+            *it == AccountId::VENUE
+                && signed.kind().is_ok_and(|it| super::self_service::is_about_tokens(&it))
+        });
         let last = &DIALECTS[account.unwrap_or_default().0 as usize % DIALECTS.len()];
         let (first, known) =
             (Dialect(last.load(Relaxed)), |it: Hex<20>| venue.directory.known(account, it.into()));

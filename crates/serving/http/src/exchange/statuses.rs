@@ -100,11 +100,17 @@ fn status(batch: &Batch, item: &Item, op: &Op, events: &[Event]) -> Result<Statu
         (&Event::Rejected { reason, .. }, _) => match (reason, op) {
             (Reject::SettingOutOfRange, Op::Quote(_)) => failure(LADDER_UNFIT),
             (Reject::SettingOutOfRange, _) if op.target().is_some() => failure(MODIFY_UNFIT),
-            (Reject::MarginShort, Op::Move(_)) => failure("Insufficient balance for withdrawal."),
+            (Reject::MarginShort, Op::Move(_)) => failure(match op.class().purpose {
+                Purpose::Withdraws => "Insufficient balance for withdrawal.",
+                _ => "Insufficient balance for transfer.",
+            }),
             _ => failure(rejection(reason)),
         },
         (Event::Gone(_), _) => match (&item.fault, op) {
             (Some(fault), _) => failure(fault.clone()),
+            (None, _) if batch.owners.is_some() => {
+                failure("The action was invalid when it was first sent.")
+            }
             (None, Op::Cancel(_)) => failure(CANCEL_MISSING),
             (None, Op::Place { .. } | Op::Quote(_)) => {
                 failure("Order was invalid when it was first sent.")

@@ -104,7 +104,7 @@ pub async fn transfers(caller: &Caller, topic: Topic, range: Range) -> Result<Pa
     let Some(past) = past(caller, range.user).await? else { return Ok(nothing()) };
     let Happenings { items, since } =
         past.events(page_of(topic, range.start_time, range.end_time)).await?;
-    let rows = shapes::transfers(past.venue, past.account, &items).await?;
+    let rows = shapes::transfers(past.venue, (past.account, range.user), &items).await?;
     Ok(Partial { value: Answer::of(rows), since })
 }
 

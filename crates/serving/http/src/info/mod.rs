@@ -7,6 +7,7 @@ mod fees;
 mod grouping;
 mod history;
 mod market;
+mod profile;
 mod programs;
 mod slow_reader;
 
@@ -110,6 +111,19 @@ pub enum Info {
     KestrelGrants {
         user: Hex<20>,
     },
+    ExtraAgents {
+        user: Hex<20>,
+    },
+    SubAccounts {
+        user: Hex<20>,
+    },
+    UserRole {
+        user: Hex<20>,
+    },
+    KestrelProfile {
+        user: Hex<20>,
+    },
+    KestrelVenue,
     KestrelBoundaries,
     KestrelMarks,
     KestrelDryRun {
@@ -181,6 +195,11 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::ActiveAssetData { user, coin } => account::asset_data(caller, user, &coin).await?,
         Info::UserFees { user } => fees::user_fees(caller, user).await?,
         Info::KestrelProtections { user } => account::protections(caller, user).await?,
+        Info::ExtraAgents { user } => profile::agents(caller, user).await?,
+        Info::SubAccounts { user } => profile::sub_accounts(caller, user).await?,
+        Info::UserRole { user } => profile::role(caller, user).await?,
+        Info::KestrelProfile { user } => profile::own(caller, user).await?,
+        Info::KestrelVenue => Answer::of(json!({"address": venue.address_of(AccountId::VENUE)})),
         Info::OpenOrders { user } => return history::open_orders(caller, user).await,
         Info::HistoricalOrders { user } => return history::all_orders(caller, user).await,
         Info::OrderStatus { user, oid } => {

@@ -16,9 +16,20 @@ fn kinds(topic: Topic) -> RecordKinds {
     RecordKinds::of(match topic {
         Topic::Fills => &[Fill],
         Topic::Funding => &[Funding],
-        Topic::Ledger => {
-            &[Deposit, Withdrawal, Insurance, LiquidationFee, LiquidationReward, Program, Gas]
-        }
+        Topic::Ledger => &[
+            Deposit,
+            Withdrawal,
+            Insurance,
+            LiquidationFee,
+            LiquidationReward,
+            Program,
+            Gas,
+            WithdrawalRequest,
+            WithdrawalVoid,
+            DepositReversal,
+            Transfer,
+            SubAccountTransfer,
+        ],
         Topic::Receipt(_) => &[Receipt],
         Topic::Endings => &[],
     })

@@ -149,7 +149,7 @@ fn fill(spec: &MarketSpec, it: &Traded) -> Object<impl Fields> {
 /// Whole updates' transfers of one topic, as `userFunding` and `userNonFundingLedgerUpdates` list them.
 pub async fn transfers(
     venue: &Venue,
-    account: AccountId,
+    (account, user): (AccountId, Hex<20>),
     events: &[Happening],
 ) -> Result<Vec<Value>> {
     let mut all = Vec::new();
@@ -161,13 +161,18 @@ pub async fn transfers(
         let words =
             [account.0.into(), it.head.id.number.0, it.update.0, place].map(u64::to_be_bytes);
         let hash = Hex::<32>(std::array::from_fn(|at| words[at / 8][at % 8]));
-        let delta = delta(venue, **amount, *reason).await?;
+        let delta = delta(venue, user, **amount, *reason).await?;
         all.push(json!({"time": it.head.time, "hash": hash, "delta": delta}));
     }
     Ok(all)
 }
 
-async fn delta(venue: &Venue, amount: Atoms, reason: TransferReason) -> Result<Value> {
+async fn delta(
+    venue: &Venue,
+    user: Hex<20>,
+    amount: Atoms,
+    reason: TransferReason,
+) -> Result<Value> {
     let spec =
         async |id| Ok::<_, crate::ApiError>(venue.listings([id]).await?.get(id)?.spec.clone());
     let usdc = money(amount);
@@ -182,9 +187,21 @@ async fn delta(venue: &Venue, amount: Atoms, reason: TransferReason) -> Result<V
             "nSamples": null,
         }))
     };
+    let transfer = |kind, other| {
+        let other = venue.address_of(other);
+        let [from, to] = if amount < Atoms::ZERO { [user, other] } else { [other, user] };
+        let usdc = money(amount.max(-amount));
+        json!({"type": kind, "usdc": usdc, "user": from, "destination": to, "fee": "0.0"})
+    };
     Ok(match reason {
         TransferReason::Deposit => json!({"type": "deposit", "usdc": usdc}),
-        TransferReason::Withdrawal => {
+        TransferReason::Transfer(other) => transfer("internalTransfer", other),
+        TransferReason::SubAccount(other) => transfer("subAccountTransfer", other),
+        TransferReason::WithdrawalVoided => {
+            json!({"type": "kestrelWithdrawalVoided", "usdc": usdc})
+        }
+        TransferReason::DepositReversed => json!({"type": "kestrelDepositReversed", "usdc": usdc}),
+        TransferReason::Withdrawal | TransferReason::WithdrawalRequested => {
             json!({"type": "withdraw", "usdc": money(-amount), "fee": "0.0"})
         }
         TransferReason::Funding(market) => return funding(market, None).await,

@@ -1,9 +1,10 @@
 //! Hyperliquid's action signatures: secp256k1 over EIP-712, around a hash of the action. Its clients
-//! sign a withdrawal field by field instead.
+//! sign a few actions field by field instead.
 
 mod packing;
+mod typed;
 
-use crate::error::{Result, invalid};
+use crate::error::Result;
 use crate::{Hex, json::Json};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, PublicKey, SecretKey};
@@ -64,17 +65,6 @@ pub struct Reading {
     message: Message,
 }
 
-/// A withdrawal as Hyperliquid's clients sign it.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct TypedWithdrawal {
-    signature_chain_id: String,
-    hyperliquid_chain: String,
-    destination: String,
-    amount: String,
-    time: u64,
-}
-
 pub fn keccak(parts: &[&[u8]]) -> [u8; 32] {
     parts.iter().fold(Keccak256::new(), Digest::chain_update).finalize().into()
 }
@@ -97,40 +87,11 @@ impl Signed {
 
     /// What the signature covers, if its client has this dialect.
     pub fn reading(&self, dialect: Dialect) -> Result<Reading> {
-        #[derive(Deserialize)]
-        #[serde(rename_all = "camelCase")]
-        struct Chain {
-            signature_chain_id: Option<serde::de::IgnoredAny>,
-        }
-        if self.kind()? == "withdraw3"
-            && Chain::deserialize(&*self.action)?.signature_chain_id.is_some()
-        {
-            return self.typed_withdrawal();
+        if let Some(reading) = self.typed_reading()? {
+            return Ok(reading);
         }
         let hash = self.hash(dialect.reorders())?;
         Ok(Reading { hash, message: agent_message(&hash, dialect.source()) })
-    }
-
-    /// Its signature covers neither the nonce nor a `vaultAddress`, so those must add nothing.
-    fn typed_withdrawal(&self) -> Result<Reading> {
-        let it = TypedWithdrawal::deserialize(&*self.action)?;
-        let chain = it.signature_chain_id.strip_prefix("0x").map(|it| u64::from_str_radix(it, 16));
-        let Some(Ok(chain)) = chain else { return invalid("signatureChainId must be in hex.") };
-        if it.time != self.nonce {
-            return invalid("A withdrawal's time must be its nonce.");
-        } else if self.vault_address.is_some() {
-            return invalid(
-                "This withdrawal's signature does not cover vaultAddress. Leave that out, or sign \
-                 the withdrawal as an order is signed, without signatureChainId.",
-            );
-        }
-        let shape = "HyperliquidTransaction:Withdraw(string hyperliquidChain,string destination,\
-                     string amount,uint64 time)";
-        let texts = [shape, &it.hyperliquid_chain, &it.destination, &it.amount];
-        let texts = texts.map(|text| keccak(&[text.as_bytes()]));
-        let hash = keccak(&[texts.as_flattened(), &[0; 24], &it.time.to_be_bytes()]);
-        let message = typed_message(&domain("HyperliquidSignTransaction", chain), &hash);
-        Ok(Reading { hash, message })
     }
 
     /// The hash of everything that the signature covers.

@@ -233,7 +233,8 @@ impl<'a> UserFeed<'a> {
             _ => Vec::new(),
         };
         let fills = || shapes::fills(venue, self.user, news.fills);
-        let transfers = shapes::transfers(venue, account, &news.transfers).await?.into_iter();
+        let transfers =
+            shapes::transfers(venue, (account, self.user), &news.transfers).await?.into_iter();
         let (channel, field, rows): (_, _, Box<dyn Iterator<Item = Json> + Send>) = match self.kind
         {
             Kind::Events => {

@@ -378,6 +378,8 @@ impl Exchange {
             | Op::Grant { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
+            | Op::OpenSubAccount(_)
+            | Op::ApproveAgent(_)
             | Op::ExpireCall { .. }
             | Op::CancelOnDisconnect(_)
             | Op::Disconnect { .. }

@@ -53,6 +53,7 @@ impl World {
             amends,
             unsure_keys: (0..self.range(0..4)).map(|_| (self.anyone(), self.key())).collect(),
             ops: (0..self.range(0..4)).filter_map(|_| self.tightening()).collect(),
+            movements: Vec::new(),
             paid: (0..self.range(0..5)).map(|_| self.paid_out()).collect(),
             unknown_after: self.chance(50).then_some(at.1.number),
         }

@@ -101,7 +101,9 @@ impl Line {
                         )
                     }
                     Funding(market) | LiquidationFee(market) => (Some(market), String::new()),
-                    Program(_) | LiquidationReward(_) => (None, describe_reason(reason, markets)),
+                    Program(_) | LiquidationReward(_) | Transfer(_) | SubAccount(_) => {
+                        (None, describe_reason(reason, markets))
+                    }
                     _ => (None, String::new()),
                 };
                 Self { market: market.map(|it| markets.name(it)), detail, change: **amount, ..line }

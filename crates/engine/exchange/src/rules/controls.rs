@@ -1,0 +1,73 @@
+//! The operator's control of an account, and transfers between accounts. See `docs/accounts.md`.
+
+use crate::limits::check_amount;
+use crate::state::{Controls, Pool};
+use crate::{Engine, Output};
+use kestrel_types::*;
+
+impl Engine {
+    /// Each account's status, ceilings and master.
+    pub fn controls(&self) -> &Controls {
+        &self.controls
+    }
+
+    /// Sets the status of a customer's account, and ends the orders that it forbids.
+    pub fn set_status(&mut self, account: AccountId, status: AccountStatus, out: &mut Output) {
+        self.controls.change(account, |it| it.status = status);
+        match status {
+            AccountStatus::Active | AccountStatus::NoWithdrawals => {}
+            AccountStatus::ReduceOnly => {
+                for member in self.controls.with_sub_accounts(account) {
+                    for stake in self.shards[member].stakes_with_orders(member) {
+                        self.doom_quotes(stake, RemoveReason::Operator);
+                    }
+                }
+                self.return_vacated();
+            }
+            AccountStatus::Frozen => self.cancel_orders(account, None, out),
+        }
+    }
+
+    /// Removes the orders of an account and its sub-accounts, in one market or in all.
+    pub fn cancel_orders(
+        &mut self,
+        account: AccountId,
+        market: Option<MarketId>,
+        out: &mut Output,
+    ) {
+        for member in self.controls.with_sub_accounts(account) {
+            match market.map(|market| self.find_stake(member, market)) {
+                None => self.sweep_account(member, RemoveReason::Operator, out),
+                Some(Some(stake)) => self.sweep_stake(stake, RemoveReason::Operator, out),
+                Some(None) => {}
+            }
+        }
+        self.return_vacated();
+    }
+
+    /// Sets the most that the limits of an account and its sub-accounts can be.
+    pub fn set_ceilings(&mut self, account: AccountId, ceilings: SomeAccountLimits) {
+        self.controls.change(account, |it| it.ceilings = ceilings);
+        self.block.swept.clear();
+    }
+
+    /// Opens the next account, as a sub-account of one that is none itself.
+    pub fn open_sub_account(&mut self, master: AccountId) -> Result<AccountId, Reject> {
+        let account = self.open_account()?;
+        self.controls.change(account, |it| it.master = Some(master));
+        self.note_fee_tier(account);
+        Ok(account)
+    }
+
+    /// Takes the amount of a transfer, which the caller must [pay in](Self::receive_transfer) before the block closes.
+    pub fn send_transfer(&mut self, from: AccountId, amount: Atoms) -> Result<(), Reject> {
+        check_amount(amount)?;
+        self.check_caught_up()?;
+        self.draw(Pool::Cross(from), amount)
+    }
+
+    /// Adds the amount of a transfer to an account.
+    pub fn receive_transfer(&mut self, to: AccountId, amount: Atoms) {
+        self.add_collateral(Pool::Cross(to), amount);
+    }
+}

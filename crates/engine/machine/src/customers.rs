@@ -1,0 +1,76 @@
+//! The tables of withdrawal requests, reversals, sub-accounts and agents, as one part of the state.
+
+use crate::agents::{KeyNote, KeyNotes};
+use crate::reversals::RecoveredRow;
+use crate::side_table::SideTable;
+use crate::sub_accounts::{Arrival, NameRow};
+use crate::two_steps::{RequestRow, Requests, TwoStepRow};
+use kestrel_types::{record::ChangeSink, table::Edits};
+
+#[derive(Default)]
+pub(crate) struct Customers {
+    pub two_step: SideTable<TwoStepRow>,
+    pub key_notes: KeyNotes,
+    pub names: SideTable<NameRow>,
+    pub recovered: SideTable<RecoveredRow>,
+    pub requests: Requests,
+    /// What waits for the close. It is empty at every boundary, and so in no record.
+    pub arrivals: Vec<Arrival>,
+}
+
+/// In the order of their letters.
+#[derive(Default)]
+pub(crate) struct CustomerEdits(
+    Edits<TwoStepRow>,
+    Edits<KeyNote>,
+    Edits<NameRow>,
+    Edits<RecoveredRow>,
+    Edits<RequestRow>,
+);
+
+impl CustomerEdits {
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.0.net(sink);
+        self.1.net(sink);
+        self.2.net(sink);
+        self.3.net(sink);
+        self.4.net(sink);
+    }
+}
+
+impl Customers {
+    /// Applies a record, unless it is of none of these tables.
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        (self.requests.load(key, value))
+            .or_else(|| self.key_notes.load(key, value))
+            .or_else(|| self.names.load(key, value).map(drop))
+            .or_else(|| self.recovered.load(key, value).map(drop))
+            .or_else(|| self.two_step.load(key, value).map(drop))
+    }
+
+    pub fn take_edits(&mut self) -> CustomerEdits {
+        CustomerEdits(
+            self.two_step.take_edits(),
+            self.key_notes.rows.take_edits(),
+            self.names.take_edits(),
+            self.recovered.take_edits(),
+            self.requests.rows.take_edits(),
+        )
+    }
+
+    pub fn all(&self) -> CustomerEdits {
+        let Self { two_step, key_notes, names, recovered, requests, .. } = self;
+        CustomerEdits(
+            two_step.all(),
+            key_notes.rows.all(),
+            names.all(),
+            recovered.all(),
+            requests.rows.all(),
+        )
+    }
+
+    pub fn bytes(&self) -> usize {
+        let Self { key_notes, names, recovered, requests, .. } = self;
+        key_notes.rows.bytes() + names.bytes() + recovered.bytes() + requests.rows.bytes()
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes a wrong deposit back. See `docs/custody.md`.
+
+use crate::Machine;
+use crate::movements::Run;
+use crate::side_table::{Letter, SIDE_TABLES};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+
+/// What the reversals of one deposit have taken back. It is positive.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RecoveredRow(Atoms);
+
+impl Row for RecoveredRow {
+    const TABLE: u8 = SIDE_TABLES;
+    type Key = (Letter<b'r'>, Reference);
+}
+
+impl Machine {
+    fn recovered(&self, deposit: &Reference) -> Atoms {
+        self.customers.recovered.get(&(Letter, deposit.clone())).map_or(Atoms::ZERO, |it| it.0)
+    }
+
+    pub(crate) fn add_recovered(&mut self, deposit: &Reference, amount: Atoms) {
+        if amount > Atoms::ZERO {
+            let row = RecoveredRow(self.recovered(deposit) + amount);
+            self.customers.recovered.set((Letter, deposit.clone()), Some(row));
+        }
+    }
+
+    /// The account that a deposit went to, and how much of it has not been taken back.
+    pub(crate) fn unrecovered(&self, deposit: &Reference) -> Result<(AccountId, Atoms), Reject> {
+        let moved = self.movements.get(AccountId::VENUE, deposit).ok_or(Reject::UnknownDeposit)?;
+        match moved.movement.funds {
+            Funds::Deposit { amount, .. } | Funds::OpenAccount { deposit: amount, .. } => {
+                Ok((moved.account, amount - self.recovered(deposit)))
+            }
+            _ => Err(Reject::UnknownDeposit),
+        }
+    }
+
+    /// Gives the deposit's account.
+    pub(crate) fn reverse_deposit(
+        &mut self,
+        deposit: &Reference,
+        under: Reference,
+        run: Run,
+    ) -> Result<AccountId, Reject> {
+        let (account, due) = self.unrecovered(deposit)?;
+        self.answer_done(AccountId::VENUE, run);
+        let (mut left, reason) = (due, TransferReason::DepositReversed);
+        for member in self.exchange.controls().with_sub_accounts(account) {
+            left -= self.exchange.take_back(member, left, reason, &mut self.outbox.open.raw);
+            self.slow.note_withdrawal(member);
+        }
+        self.add_recovered(deposit, due - left);
+        self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
+        self.tell_custody(
+            (account, deposit.clone()),
+            due - left,
+            CustodyStepKind::Reversed { under },
+        );
+        Ok(account)
+    }
+}

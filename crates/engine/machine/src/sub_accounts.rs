@@ -1,0 +1,160 @@
+//! Sub-accounts and transfers. See `docs/accounts.md`.
+//!
+//! Whatever a request gives to another account arrives at the close. So shards can still accept a piece's
+//! requests side by side, and no client can tell, since it is acknowledged only after that close.
+
+use crate::Machine;
+use crate::movements::Run;
+use crate::side_table::{Letter, SIDE_TABLES};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NameRow(String);
+
+impl Row for NameRow {
+    const TABLE: u8 = SIDE_TABLES;
+    type Key = (Letter<b'n'>, AccountId);
+}
+
+/// What an account gets at the close.
+pub(crate) enum Arrival {
+    Money(AccountId, Atoms, TransferReason),
+    Key(AccountId, KeyGrant),
+    Revocation(AccountId, PublicKey),
+}
+
+/// Checks the name of a sub-account or an agent.
+pub(crate) fn check_label(name: &str) -> Result<(), Reject> {
+    let is_plain = name.len() <= LABEL_BYTES_MAX && !name.contains(char::is_control);
+    if is_plain { Ok(()) } else { Err(Reject::SettingOutOfRange) }
+}
+
+impl Machine {
+    pub(crate) fn check_no_sub_account(&self, account: AccountId) -> Result<(), Reject> {
+        self.exchange.controls().own(account).master.map_or(Ok(()), |_| Err(Reject::NotPermitted))
+    }
+
+    pub(crate) fn named_sub_accounts(&self, master: AccountId) -> Vec<(AccountId, String)> {
+        let named = |id| (id, self.customers.names[&(Letter, id)].0.clone());
+        self.exchange.controls().sub_accounts(master).into_iter().map(named).collect()
+    }
+
+    pub(crate) fn open_sub_account(&mut self, master: AccountId, name: &str) -> Result<(), Reject> {
+        self.exchange.count_op(master)?;
+        self.check_no_sub_account(master)?;
+        self.check_active(master)?;
+        if self.exchange.controls().ceilings(master) != SomeAccountLimits::default() {
+            return Err(Reject::AccountRestricted);
+        }
+        check_label(name)?;
+        let others = self.named_sub_accounts(master);
+        if name.is_empty() {
+            return Err(Reject::SettingOutOfRange);
+        } else if others.iter().any(|it| it.1 == name) {
+            return Err(Reject::AlreadyInUse);
+        } else if others.len() >= SUB_ACCOUNTS_MAX {
+            return Err(Reject::TableFull);
+        }
+        let account = self.exchange.open_sub_account(master)?;
+        self.customers.names.set((Letter, account), Some(NameRow(name.into())));
+        // It has the master's wallets, so an action that names neither could run in both.
+        self.keys.permissions.set(account, Permission::UnboundActions, false)?;
+        let keys = self.keys.live(master).map(|(_, grant)| Arrival::Key(account, grant));
+        self.customers.arrivals.extend(keys);
+        self.emit(master, Event::AccountOpened(account));
+        Ok(())
+    }
+
+    /// Has each sub-account of an account get something at the close.
+    pub(crate) fn pass_on(&mut self, master: AccountId, arrival: impl Fn(AccountId) -> Arrival) {
+        let sub_accounts = self.exchange.controls().sub_accounts(master);
+        self.customers.arrivals.extend(sub_accounts.into_iter().map(arrival));
+    }
+
+    pub(crate) fn transfer(
+        &mut self,
+        [from, to]: [AccountId; 2],
+        amount: Atoms,
+        run: Run,
+    ) -> Result<(), Reject> {
+        self.check_customer(to)?;
+        self.check_no_sub_account(from)?;
+        if from == to {
+            return Err(Reject::NotPermitted);
+        } else if run == Run::First {
+            self.withdrawals.check(false)?;
+        }
+        self.send_money([from, from, to], amount, TransferReason::Transfer, run)
+    }
+
+    pub(crate) fn transfer_within(
+        &mut self,
+        [master, sub_account]: [AccountId; 2],
+        amount: Atoms,
+        run: Run,
+    ) -> Result<(), Reject> {
+        if self.exchange.controls().own(sub_account).master != Some(master) {
+            return Err(Reject::NotPermitted);
+        }
+        let [from, to] =
+            if amount < Atoms::ZERO { [sub_account, master] } else { [master, sub_account] };
+        let amount = Atoms(amount.0.saturating_abs());
+        self.send_money([master, from, to], amount, TransferReason::SubAccount, run)
+    }
+
+    fn send_money(
+        &mut self,
+        [sender, from, to]: [AccountId; 3],
+        amount: Atoms,
+        reason: fn(AccountId) -> TransferReason,
+        run: Run,
+    ) -> Result<(), Reject> {
+        if run == Run::First {
+            if self.exchange.owes(from) {
+                return Err(Reject::WithdrawalsHeld);
+            }
+            self.check_active(from)?;
+            self.exchange.count_op(sender)?;
+        }
+        self.exchange.send_transfer(from, amount)?;
+        self.slow.note_withdrawal(from);
+        self.answer_done(sender, run);
+        self.emit(from, Event::Transfer { amount: (-amount).into(), reason: reason(to) });
+        self.customers.arrivals.push(Arrival::Money(to, amount, reason(from)));
+        Ok(())
+    }
+
+    /// The transfers that have left one account, and have yet to reach the other.
+    pub(crate) fn money_in_transit(&self) -> Atoms {
+        let amount = |it: &Arrival| {
+            if let Arrival::Money(_, amount, _) = *it { amount } else { Atoms::ZERO }
+        };
+        self.customers.arrivals.iter().map(amount).sum()
+    }
+
+    /// Ends the agents whose time has come, and gives each account what waits for it.
+    pub(crate) fn deliver_arrivals(&mut self) {
+        self.end_due_agents();
+        for arrival in std::mem::take(&mut self.customers.arrivals) {
+            match arrival {
+                Arrival::Money(account, amount, reason) => {
+                    self.exchange.receive_transfer(account, amount);
+                    self.emit(account, Event::Transfer { amount: amount.into(), reason });
+                }
+                Arrival::Key(account, grant) => {
+                    if let Ok(id) = self.keys.add(account, grant, self.rules()) {
+                        self.emit(account, Event::KeyAdded(id));
+                    }
+                }
+                Arrival::Revocation(account, public) => {
+                    if let Some((key, _)) =
+                        self.keys.find(account, public).filter(|it| !it.1.revoked)
+                    {
+                        self.end_key(key);
+                    }
+                }
+            }
+        }
+    }
+}

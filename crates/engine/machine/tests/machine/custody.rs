@@ -1,0 +1,254 @@
+//! Withdrawals in two steps and reversed deposits, also through a restore.
+
+use crate::operators::{add, under};
+use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored, send, withdrawals};
+use crate::venue::*;
+use kestrel_types::*;
+
+fn name(text: &str) -> Reference {
+    text.parse().unwrap()
+}
+
+pub fn request(reference: &str, amount: i128) -> Op {
+    under(reference, Funds::RequestWithdrawal { amount: Atoms(amount), destination: name("DE02") })
+}
+
+fn named(reference: &str, amount: i128) -> RequestedWithdrawal {
+    RequestedWithdrawal { account: ALICE, reference: name(reference), amount: Atoms(amount) }
+}
+
+pub fn confirm(own: &str, reference: &str, amount: i128) -> Op {
+    under(own, Funds::ConfirmWithdrawal(named(reference, amount)))
+}
+
+fn void(own: &str, reference: &str, amount: i128) -> Op {
+    under(own, Funds::VoidWithdrawal(named(reference, amount)))
+}
+
+fn deposit(reference: &str, amount: i128) -> Op {
+    under(reference, Funds::Deposit { account: ALICE, amount: Atoms(amount) })
+}
+
+fn reverse(own: &str, deposit: &str) -> Op {
+    under(own, Funds::ReverseDeposit(name(deposit)))
+}
+
+pub fn two_steps() -> Op {
+    admin(Admin::SetTwoStepWithdrawals { on: true })
+}
+
+impl Venue {
+    #[track_caller]
+    pub fn accepts(&mut self, account: AccountId, op: Op) {
+        assert_eq!(rejection(&[send(self, account, op)]), None);
+    }
+
+    #[track_caller]
+    pub fn refuses(&mut self, account: AccountId, op: Op, reason: Reject) {
+        assert_eq!(rejection(&[send(self, account, op)]), Some(reason));
+    }
+
+    /// Beyond its first deposit.
+    pub fn gain(&mut self, account: AccountId) -> i128 {
+        (self.account(account).collateral - FUNDS).0
+    }
+
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.feed.updates.iter().flat_map(|it| &it.1.events)
+    }
+
+    fn assert_feed_balances(&mut self) {
+        let inflow = |event: &Event| match event {
+            Event::Custody(it) => it.amount,
+            Event::CustodyStep(it) => -it.outflow(),
+            _ => Atoms::ZERO,
+        };
+        let it = withdrawals(self);
+        let held = it.net_deposits + it.pending + it.taken_again - it.requested_again;
+        assert_eq!(self.events().map(inflow).sum::<Atoms>(), held);
+    }
+
+    fn unrecovered(&self) -> Option<i128> {
+        self.events()
+            .rev()
+            .find_map(|it| if let Event::Unrecovered(left) = it { Some(left.0) } else { None })
+    }
+}
+
+/// Restores a backup, knowing all that a venue which went on from it has told.
+pub fn restored_after(backup: impl Fn() -> Venue, later: impl FnOnce(&mut Venue)) -> Venue {
+    let (mut venue, mut findings) = (backup(), Findings::default());
+    let kept = venue.feed.updates.len();
+    later(&mut venue);
+    for (block, Update { head, events }) in &venue.feed.updates[kept..] {
+        let at = (HistoryId::ORIGINAL, *block);
+        for event in events {
+            findings.note_event((head.account, at), event, START);
+            if let Event::Moved(it) = event
+                && it.movement.funds.needs_reference()
+            {
+                findings.movements.insert(((at, head.seq), it.sender(), it.movement.clone()));
+            }
+        }
+    }
+    let ending = backup().machine.end_restore(None, &findings, HISTORY);
+    let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };
+    restored(backup(), *restore)
+}
+
+#[test]
+fn a_request_holds_its_money_until_custody_ends_it_once() {
+    let mut venue = Venue::new(2);
+    venue.refuses(ALICE, request("a", 70), Reject::NotTwoStep);
+    venue.accepts(OPERATOR, two_steps());
+    venue.refuses(ALICE, Op::Withdraw(Atoms(1).into()), Reject::NeedsDestination);
+    venue.refuses(ALICE, under("a", Funds::Withdraw(Atoms(1))), Reject::NeedsDestination);
+    for op in [request("a", 70), request("a", 70), request("b", 5)] {
+        venue.accepts(ALICE, op);
+    }
+    venue.refuses(ALICE, request("c", FUNDS.0), Reject::MarginShort);
+    let mut venue = reloaded(venue);
+    assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-75, Atoms(75)));
+    venue.assert_feed_balances();
+    let mut pending = |account, after| {
+        let Reply::WithdrawalRequests(all) =
+            venue.ask(Query::PendingWithdrawals { account, after })
+        else {
+            panic!()
+        };
+        all.len()
+    };
+    assert_eq!(
+        [
+            pending(None, None),
+            pending(Some(BOB), None),
+            pending(Some(ALICE), Some((ALICE, name("a"))))
+        ],
+        [2, 0, 1]
+    );
+
+    venue.refuses(ALICE, confirm("1", "a", 70), Reject::NotPermitted);
+    venue.refuses(OPERATOR, confirm("1", "a", 71), Reject::NotPending);
+    venue.accepts(OPERATOR, admin(Admin::HoldWithdrawals { held: true }));
+    venue.refuses(OPERATOR, confirm("1", "a", 70), Reject::WithdrawalsHeld);
+    release(&mut venue);
+    for op in [confirm("1", "a", 70), confirm("1", "a", 70), void("2", "b", 5), void("2", "b", 5)] {
+        venue.accepts(OPERATOR, op);
+    }
+    let mut venue = reloaded(venue);
+    for op in [confirm("3", "a", 70), void("3", "a", 70), confirm("3", "b", 5), void("3", "b", 5)] {
+        venue.refuses(OPERATOR, op, Reject::NotPending);
+    }
+    assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-70, Atoms::ZERO));
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_client_of_protocol_4_sees_nothing_to_pay_and_the_right_collateral() {
+    let mut venue = Venue::new(1);
+    venue.accepts(OPERATOR, deposit("wire", 9));
+    let told = venue.feed.updates.len();
+    venue.accepts(OPERATOR, two_steps());
+    venue.send(ALICE, [request("a", 70), request("b", 5)]);
+    venue.send(OPERATOR, [confirm("1", "a", 70), void("2", "b", 5), reverse("3", "wire")]);
+    let mut change = 0;
+    for (_, update) in &venue.feed.updates[told..] {
+        let client_wire::FromGateway::Answered(old) =
+            client_wire::FromGateway::Answered(update.clone()).for_protocol_4()
+        else {
+            panic!()
+        };
+        for event in old.events {
+            match event {
+                Event::Transfer { amount, reason: TransferReason::Program(OPERATOR) } => {
+                    change += amount.0
+                }
+                other => assert_eq!(other, Event::Done),
+            }
+        }
+    }
+    assert_eq!(change, -79);
+}
+
+#[test]
+fn reversals_take_a_deposit_back_once_even_from_a_sub_account_and_tell_what_is_left() {
+    let mut venue = Venue::new(1);
+    venue.accepts(OPERATOR, two_steps());
+    venue.accepts(OPERATOR, deposit("wire", 100));
+    venue.accepts(ALICE, Op::OpenSubAccount("hidden".into()));
+    venue.accepts(
+        ALICE,
+        under("t", Funds::SubAccountTransfer { sub_account: BOB, amount: Atoms(20) }),
+    );
+    venue.accepts(ALICE, request("a", FUNDS.0 + 30));
+    venue.close();
+    venue.refuses(OPERATOR, reverse("r", "other"), Reject::UnknownDeposit);
+    venue.accepts(OPERATOR, reverse("r", "wire"));
+    assert_eq!(venue.unrecovered(), Some(30));
+    venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 30));
+    let mut venue = reloaded(venue);
+    for (own, left, gain) in [("r", 30, 30), ("s", 0, 0), ("t", 0, 0)] {
+        venue.accepts(OPERATOR, reverse(own, "wire"));
+        assert_eq!((venue.unrecovered(), venue.gain(ALICE)), (Some(left), gain));
+    }
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_large_confirmation_or_reversal_and_going_back_to_one_step_need_a_second_key() {
+    let mut venue = Venue::new(1);
+    let safeguards = Safeguards { approval_above: Some(Atoms(10)), daily_cap: None };
+    venue.send(OPERATOR, [two_steps(), deposit("wire", 11), add(2, Role::Operator)]);
+    venue.send(OPERATOR, [admin(Admin::SetSafeguards(Some(safeguards)))]);
+    venue.send(ALICE, [request("a", 11)]);
+    for op in [
+        confirm("1", "a", 11),
+        reverse("2", "wire"),
+        admin(Admin::SetTwoStepWithdrawals { on: false }),
+    ] {
+        let [Event::Proposed(proposal)] = &venue.send(OPERATOR, [op])[..] else { panic!() };
+        assert_eq!(
+            venue.send_with(OPERATOR, KeyId(2), [admin(Admin::Approve(proposal.id))])[0],
+            Event::Done
+        );
+    }
+    assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-11, Atoms::ZERO));
+}
+
+#[test]
+fn every_step_since_a_backup_has_had_its_effect_once_after_the_restore() {
+    let backup = || {
+        let mut venue = Venue::new(2);
+        venue.send(OPERATOR, [two_steps(), deposit("wire", 10_000)]);
+        venue.send(ALICE, [request("a", 1), request("b", 2)]);
+        venue
+    };
+    let steps = [
+        (OPERATOR, confirm("1", "a", 1)),
+        (OPERATOR, void("2", "b", 2)),
+        (ALICE, request("c", 10)),
+        (OPERATOR, confirm("3", "c", 10)),
+        (ALICE, request("d", 20)),
+        (OPERATOR, void("4", "d", 20)),
+        (ALICE, request("e", 100)),
+        (ALICE, under("f", Funds::Transfer { to: BOB, amount: Atoms(1_000) })),
+        (OPERATOR, reverse("5", "wire")),
+    ];
+    let take_steps =
+        |venue: &mut Venue| steps.iter().for_each(|(who, op)| venue.accepts(*who, op.clone()));
+    let mut venue = restored_after(backup, take_steps);
+    release(&mut venue);
+    for _ in 0..2 {
+        assert_eq!(
+            [venue.gain(ALICE), venue.gain(BOB), withdrawals(&mut venue).pending.0],
+            [-1_111, 1_000, 100]
+        );
+        venue.assert_feed_balances();
+        take_steps(&mut venue);
+    }
+    let is_request = |it: &&Event| matches!(it, Event::CustodyStep(it) if matches!(it.step, CustodyStepKind::Requested { .. }));
+    assert_eq!(venue.events().filter(is_request).count(), 2);
+    venue.refuses(OPERATOR, void("6", "a", 1), Reject::NotPending);
+    venue.accepts(OPERATOR, confirm("6", "e", 100));
+    venue.assert_feed_balances();
+}

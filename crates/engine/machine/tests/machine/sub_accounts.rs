@@ -1,0 +1,191 @@
+//! Sub-accounts, transfers and agents.
+
+use crate::controls::ceilings;
+use crate::operators::{add, under};
+use crate::restores::{OPERATOR, reloaded};
+use crate::venue::*;
+use kestrel_machine::Workers;
+use kestrel_types::{Reject::NotPermitted, *};
+
+pub const SUB: AccountId = CAROL;
+const HALF: Atoms = Atoms(FUNDS.0 / 2);
+
+fn within(reference: &str, sub_account: AccountId, amount: Atoms) -> Op {
+    under(reference, Funds::SubAccountTransfer { sub_account, amount })
+}
+
+fn transfer(reference: &str, to: AccountId, amount: Atoms) -> Op {
+    under(reference, Funds::Transfer { to, amount })
+}
+
+fn agent(key: Option<PublicKey>, until: Option<Millis>) -> Op {
+    Op::ApproveAgent(Agent { name: "bot".into(), key, until }.into())
+}
+
+/// Alice has half her money in a sub-account, and Bob has none.
+pub fn family() -> Venue {
+    let mut venue = Venue::new(2);
+    venue.send(ALICE, [Op::OpenSubAccount("hedge".into()), within("first", SUB, HALF)]);
+    reloaded(venue)
+}
+
+impl Venue {
+    pub fn profile(&mut self, account: AccountId) -> AccountProfile {
+        let Reply::Profile(profile) = self.ask(Query::Profile(account)) else { unreachable!() };
+        profile
+    }
+
+    fn keys(&mut self, account: AccountId) -> Vec<PublicKey> {
+        let Reply::Keys(keys) = self.ask(Query::Keys(account)) else { unreachable!() };
+        keys.into_iter().map(|it| it.1.key).collect()
+    }
+}
+
+#[test]
+fn a_family_never_trades_with_itself_whether_or_not_takers_are_held() {
+    let sibling = AccountId(4);
+    for (maker, taker) in [(ALICE, SUB), (SUB, ALICE), (SUB, sibling)] {
+        for holds in [false, true] {
+            let mut venue = family();
+            venue.send(
+                ALICE,
+                [Op::OpenSubAccount("other".into()), within("a", sibling, Atoms(HALF.0 / 2))],
+            );
+            venue.send(OPERATOR, [admin(Admin::HoldTakers { market: MARKET, holds })]);
+            let mut venue = reloaded(venue);
+            for (id, account) in [(1, BOB), (1, maker), (2, BOB)] {
+                venue.send(account, [limit(id, Side::Sell, MARK, 1)]);
+            }
+            let taking = venue.request(taker, KeyId(0), [immediate(Side::Buy, MARK, 3)]);
+            venue.run(&taking);
+            assert_eq!(venue.account(taker).positions[0].lots, NetLots(2));
+            assert!(
+                venue
+                    .events()
+                    .any(|it| matches!(it, Event::Removed { reason: RemoveReason::SelfTrade, .. }))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_sub_account_earns_its_masters_rebate_whichever_came_first() {
+    let (mut venue, later) = (family(), AccountId(4));
+    let tiers = Admin::SetFeeTiers(vec![FeeRates { maker: Ppm(-100), taker: Ppm(100) }]);
+    venue
+        .send(OPERATOR, [tiers, Admin::SetFeeTier { account: ALICE, tier: FeeTier(1) }].map(admin));
+    venue.send(ALICE, [Op::OpenSubAccount("other".into()), within("a", later, HALF)]);
+    for _ in 0..2 {
+        for account in [SUB, later] {
+            let before = venue.gain(account);
+            venue.send(account, [limit(1, Side::Sell, MARK, 1)]);
+            venue.send(BOB, [immediate(Side::Buy, MARK, 1)]);
+            assert_eq!(venue.gain(account) - before, 10);
+        }
+        venue = reloaded(venue);
+    }
+}
+
+#[test]
+fn money_moves_once_and_leaves_a_sub_account_only_to_its_master() {
+    let (mut venue, one) = (family(), Atoms(1));
+    venue.refuses(ALICE, Op::OpenSubAccount("hedge".into()), Reject::AlreadyInUse);
+    venue.refuses(ALICE, Op::OpenSubAccount("two\nlines".into()), Reject::SettingOutOfRange);
+    for op in [Op::Withdraw(one.into()), transfer("a", BOB, one), Op::OpenSubAccount("a".into())] {
+        venue.refuses(SUB, op, NotPermitted);
+    }
+    for op in [within("a", SUB, -one), transfer("a", BOB, one), transfer("a", OPERATOR, one)] {
+        venue.refuses(BOB, op, NotPermitted);
+    }
+    venue.refuses(BOB, transfer("a", ALICE, -one), Reject::AmountOutOfRange);
+    venue.refuses(ALICE, within("a", SUB, -HALF - one), Reject::MarginShort);
+    for _ in 0..2 {
+        venue.send(ALICE, [within("a", SUB, -HALF), transfer("b", BOB, one)]);
+        assert_eq!([ALICE, BOB, SUB].map(|it| venue.gain(it)), [-1, 1, -FUNDS.0]);
+    }
+    for batch in 0..2 {
+        venue.send(BOB, (0..1_000).map(|it| transfer(&format!("{batch}-{it}"), SUB, one)));
+    }
+    reloaded(venue).refuses(BOB, transfer("more", SUB, one), Reject::TooManyTransfers);
+}
+
+#[test]
+fn an_agent_trades_in_every_sub_account_moves_no_money_and_ends_in_all() {
+    let mut venue = family();
+    venue.send(ALICE, [agent(Some(key(7)), None)]);
+    assert_eq!(venue.keys(SUB), [key(1), key(7)]);
+    assert_eq!(rejection(&venue.send_with(SUB, KeyId(1), [limit(1, Side::Buy, MARK, 1)])), None);
+    for op in [transfer("a", BOB, HALF), within("a", SUB, HALF), agent(Some(key(9)), None)] {
+        assert_eq!(rejection(&venue.send_with(ALICE, KeyId(1), [op])), Some(NotPermitted));
+    }
+    venue.refuses(SUB, add(9, Role::Owner), NotPermitted);
+    venue.refuses(ALICE, agent(Some(key(8)), Some(START)), Reject::TimeOutOfRange);
+    venue.send(ALICE, [agent(Some(key(8)), Some(START + Millis(2_500)))]);
+    let mut venue = reloaded(venue);
+    assert_eq!([ALICE, SUB].map(|it| venue.keys(it)), [[key(1), key(8)]; 2]);
+    venue.seal(0);
+    assert_eq!([ALICE, SUB].map(|it| venue.keys(it)), [[key(1)]; 2]);
+    assert_eq!(venue.profile(ALICE).agents, []);
+    venue.send(ALICE, [add(5, Role::Owner), Op::RevokeKey(KeyId(0))]);
+    assert_eq!(venue.keys(SUB), [key(5)]);
+}
+
+#[test]
+fn an_address_names_the_master_and_gets_money_only_where_the_operator_put_it() {
+    let (mut venue, wallet) = (Venue::new(1), PublicKey::Address([7; 20]));
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: wallet, role: Role::Owner }.into())]);
+    assert_eq!(venue.ask(Query::Payees(wallet)), Reply::Accounts(Vec::new()));
+    venue.send(
+        OPERATOR,
+        [admin(Admin::OpenAccount { owners: vec![key(2), wallet], deposit: FUNDS })],
+    );
+    venue.send(BOB, [Op::OpenSubAccount("hedge".into())]);
+    venue.close();
+    venue.send_with(CAROL, KeyId(1), [Op::cancel(ClientOrderId(BOUND_MARK))]);
+    let mut venue = reloaded(venue);
+    assert_eq!(venue.ask(Query::Payees(wallet)), Reply::Accounts(vec![BOB]));
+    assert!(
+        matches!(venue.ask(Query::Key { account: None, key: wallet }), Reply::Key(it) if it.account == BOB)
+    );
+}
+
+#[test]
+fn sub_accounts_with_ceilings_quote_within_their_shards_with_the_same_results() {
+    let [in_turn, staged] = [Workers::INLINE, Workers::shuffled(1)].map(|workers| {
+        let mut venue = family();
+        let holding = admin(Admin::HoldTakers { market: MARKET, holds: true });
+        venue.send(OPERATOR, [holding, ceilings(SUB, Some(30), Some(40))]);
+        venue.machine.set_workers(workers);
+        let quotes =
+            |account| (account, Vec::from_iter((0..50).map(|id| limit(id, Side::Buy, MARK, 1))));
+        let large =
+            |account, id| (account, vec![limit(id, Side::Buy, MARK, FUNDS.0 as u64 / 20_000)]);
+        let blocks = [
+            vec![(ALICE, vec![within("a", SUB, Atoms(1_000_000_000) - HALF)]), large(SUB, 90)],
+            vec![
+                quotes(ALICE),
+                quotes(SUB),
+                (
+                    ALICE,
+                    vec![
+                        Op::OpenSubAccount("b".into()),
+                        transfer("b", BOB, HALF),
+                        agent(Some(key(7)), None),
+                    ],
+                ),
+                quotes(BOB),
+            ],
+        ];
+        for block in blocks {
+            let requests = Vec::from_iter(
+                block.into_iter().map(|(account, ops)| venue.request(account, KeyId(0), ops)),
+            );
+            venue.apply(Entry::Requests(requests.iter().collect()));
+            venue.seal(0);
+        }
+        assert_eq!(venue.account(SUB).open_orders, 30);
+        venue
+    });
+    assert!(in_turn.feed == staged.feed);
+    assert_eq!(staged.machine.staged_ops(), 151);
+}

@@ -1,0 +1,190 @@
+//! The actions with which an owner's wallet moves money or grants a right. See `docs/http-api.md`.
+//!
+//! The engine checks that the wallet is an owner. What only a gateway can check is that it meant this venue.
+
+use super::signer::{Signer, UNNAMED};
+use crate::error::{ApiError, Result, invalid};
+use crate::json::{Json, object, text};
+use crate::signing::Signed;
+use crate::venue::{Venue, ask};
+use crate::{Hex, Sender, Token};
+use kestrel_types::{decimal::Scale, *};
+use serde::Deserialize;
+
+/// Hyperliquid's clients put an agent's last time into its name, after this.
+const VALID_UNTIL: &str = "valid_until ";
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum OwnersAction {
+    Withdraw3 {
+        destination: Hex<20>,
+        amount: String,
+    },
+    UsdSend {
+        destination: Hex<20>,
+        amount: String,
+    },
+    ApproveAgent {
+        agent_address: Hex<20>,
+        agent_name: Option<String>,
+    },
+    CreateSubAccount {
+        name: String,
+    },
+    SubAccountTransfer {
+        sub_account_user: Hex<20>,
+        is_deposit: bool,
+        usd: u64,
+    },
+    KestrelNewToken {
+        secret: Secret,
+        #[serde(default)]
+        owner: bool,
+    },
+    KestrelRevokeToken {
+        id: KeyId,
+    },
+}
+
+/// A token's. It needs all its digits, so that nobody takes a short one.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Secret([u8; 32]);
+
+impl TryFrom<String> for Secret {
+    type Error = &'static str;
+    fn try_from(text: String) -> std::result::Result<Self, Self::Error> {
+        let digits = text.strip_prefix("0x").unwrap_or(&text);
+        hex::FromHex::from_hex(digits).map(Self).or(Err("a secret is 64 random hex digits"))
+    }
+}
+
+/// Whether an action of this kind changes the account's tokens, and so cannot rely on one.
+pub fn is_about_tokens(kind: &str) -> bool {
+    matches!(kind, "kestrelNewToken" | "kestrelRevokeToken")
+}
+
+/// Refuses such an action unless its signature names this venue, or an owner token vouches for that.
+pub fn check_meant_here(sender: Sender, signed: &Signed) -> Result<()> {
+    let kind = &*signed.kind()?;
+    if signed.vault_address.is_some() || !OwnersAction::KINDS.contains(&kind) {
+        Ok(())
+    } else if is_about_tokens(kind) {
+        invalid(
+            "Sign this with a vaultAddress: your account's, or the one that kestrelVenue gives.",
+        )
+    } else if !sender.is_owner {
+        invalid(
+            "This action could have been signed for another venue, so it needs an owner token of your \
+             account in the base URL. kestrelNewToken makes one, and so does `kestrel token new --owner`.",
+        )
+    } else {
+        Ok(())
+    }
+}
+
+impl OwnersAction {
+    pub const KINDS: [&str; 7] = [
+        "withdraw3",
+        "usdSend",
+        "approveAgent",
+        "createSubAccount",
+        "subAccountTransfer",
+        "kestrelNewToken",
+        "kestrelRevokeToken",
+    ];
+
+    pub async fn to_op(&self, venue: &Venue, signer: &Signer, nonce: u64) -> Result<Op> {
+        let (account, has_all) = (signer.key.account, venue.rules().await?.has_sub_accounts());
+        let money = |text: &str| Ok::<_, ApiError>(Atoms(Scale::MONEY.parse(text)?));
+        let funds = match *self {
+            // Only before rules 4, when a token does not choose the account.
+            Self::Withdraw3 { .. } if !signer.is_named => return invalid(UNNAMED),
+            Self::Withdraw3 { destination: to, ref amount } => {
+                let amount = money(amount)?;
+                if has_all
+                    && ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.two_step
+                {
+                    let destination = to.to_string().parse().expect("it is short ASCII");
+                    Funds::RequestWithdrawal { amount, destination }
+                } else if to == signer.address {
+                    Funds::Withdraw(amount)
+                } else {
+                    return invalid(
+                        "This venue pays only an account's owner: the destination must be the wallet that signs.",
+                    );
+                }
+            }
+            Self::KestrelNewToken { secret, owner } => {
+                let key = token(account, secret, owner).key().public();
+                return Ok(Op::AddKey(KeyGrant { key, role: Role::Reader }.into()));
+            }
+            Self::KestrelRevokeToken { id } => {
+                let keys = ask!(venue, Query::Keys(account), Reply::Keys(it) => it)?.1;
+                return match keys.iter().any(|it| it.0 == id && it.1.role == Role::Reader) {
+                    true => Ok(Op::RevokeKey(id)),
+                    false => invalid(format!("No live token has id {id}.")),
+                };
+            }
+            _ if !has_all => {
+                return invalid("This action needs rules 5, which are yet to be activated.");
+            }
+            Self::UsdSend { destination: to, ref amount } => {
+                Funds::Transfer { amount: money(amount)?, to: venue.payee(to).await? }
+            }
+            Self::SubAccountTransfer { sub_account_user: address, is_deposit, usd } => {
+                let Some(sub_account) = venue.account_at(address) else {
+                    return invalid(format!("Invalid sub-account {address}."));
+                };
+                let amount = Atoms(if is_deposit { usd.into() } else { -i128::from(usd) });
+                Funds::SubAccountTransfer { sub_account, amount }
+            }
+            Self::CreateSubAccount { ref name } => {
+                return Ok(Op::OpenSubAccount(name.as_str().into()));
+            }
+            Self::ApproveAgent { agent_address: address, ref agent_name } => {
+                return Ok(Op::ApproveAgent(
+                    agent(address, agent_name.as_deref().unwrap_or_default())?.into(),
+                ));
+            }
+        };
+        let reference = format!("{}-{nonce}", signer.address).parse().expect("it is short ASCII");
+        Ok(Op::Move(Movement { reference, funds }.into()))
+    }
+
+    /// The response to its result, unless that is the default one.
+    pub fn response(&self, venue: &Venue, answer: &Update) -> Option<Json> {
+        let account = answer.head.account;
+        match (self, answer.events.first()?) {
+            (Self::CreateSubAccount { .. }, Event::AccountOpened(opened)) => {
+                Some(text(&object! {"type": "createSubAccount", "data": venue.address_of(*opened)}))
+            }
+            (&Self::KestrelNewToken { secret, owner }, Event::KeyAdded(id)) => {
+                let (token, address) =
+                    (token(account, secret, owner).text(), venue.address_of(account));
+                let data =
+                    object! {"id": id, "token": token, "account": account, "address": address};
+                Some(text(&object! {"type": "kestrelNewToken", "data": data}))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn token(account: AccountId, Secret(secret): Secret, is_owners: bool) -> Token {
+    Token { account, secret, is_owners }
+}
+
+/// The address zero only ends the agent of that name.
+fn agent(address: Hex<20>, name: &str) -> Result<Agent> {
+    let (name, until) = match name.rsplit_once(VALID_UNTIL).map(|(name, time)| (name, time.parse()))
+    {
+        Some((name, Ok(until))) => (name.trim_end(), Some(until)),
+        Some(_) => {
+            return invalid("After valid_until, an agent's name must have a time in milliseconds.");
+        }
+        None => (name, None),
+    };
+    Ok(Agent { name: name.into(), key: (address.0 != [0; 20]).then(|| address.into()), until })
+}
