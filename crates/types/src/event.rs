@@ -39,6 +39,10 @@ pub enum RemoveReason {
     Disconnected,
     /// The operator cancelled it, or restricted its account.
     Operator,
+    /// Its bracket has no more use for it.
+    Bracket,
+    /// A new order has taken its place.
+    Superseded,
 }
 
 /// Why collateral changed other than by a fill.

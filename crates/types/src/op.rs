@@ -153,24 +153,33 @@ pub enum Op {
     OpenSubAccount(Box<str>),
     /// Adds a trader's key under a name, and ends the one that had the name.
     ApproveAgent(Box<crate::Agent>),
+    /// Makes a bracket of orders that the request goes on to place.
+    Bracket(Box<crate::Bracket>),
+    /// As `Modify`, but for another trigger or tag it places a new order instead of the old one.
+    Supersede(Box<Modify>),
 }
 
-/// A live order as its sender wants it to be. Only its price and open size may differ.
+/// A live order as its sender wants it to be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Modify {
     /// Which order.
     pub name: OrderRef,
-    /// What it becomes. It keeps its own client id and time in force.
+    /// What it becomes. It keeps its own time in force, and its client id unless it is superseded.
     pub order: Order,
     /// Its trigger, and perhaps its tag.
     pub extras: OrderExtras,
 }
 
 impl Modify {
+    /// Whether it asks for no more than a new price, size and tag, and another trigger in place of one.
+    pub fn is_of_kind(&self, live: &Order, extras: &OrderExtras) -> bool {
+        let kind = |it: &Order| (it.market, it.side, it.reduce_only, it.tif.is_immediate());
+        kind(&self.order) == kind(live) && self.extras.trigger.is_some() == extras.trigger.is_some()
+    }
+
     /// Whether a new price and size are all that it asks of a live order.
     pub fn fits(&self, live: &Order, extras: &OrderExtras) -> bool {
-        let kind = |it: &Order| (it.market, it.side, it.reduce_only, it.tif.is_immediate());
-        kind(&self.order) == kind(live)
+        self.is_of_kind(live, extras)
             && self.extras.trigger == extras.trigger
             && self.extras.tag.is_none_or(|tag| Some(tag) == extras.tag)
     }

@@ -72,7 +72,7 @@ impl Op {
     #[inline]
     pub fn order_ids(&self) -> u64 {
         match self {
-            Self::Place { .. } | Self::Replace { .. } | Self::Modify(_) => 1,
+            Self::Place { .. } | Self::Replace { .. } | Self::Modify(_) | Self::Supersede(_) => 1,
             Self::Quote(ladder) => ladder.levels().min(LADDER_LEVELS_MAX) as u64,
             _ => 0,
         }
@@ -87,7 +87,9 @@ impl Op {
             Self::Quote(ladder) if ladder.levels() == 0 => (Other, OwnerOrTrader, None),
             Self::Place { .. } | Self::Quote(_) => (AddsRisk, OwnerOrTrader, None),
             Self::Replace { order, .. } => (AddsRisk, OwnerOrTrader, Some(order)),
-            Self::Modify(modify) => (AddsRisk, OwnerOrTrader, Some(&modify.name)),
+            Self::Modify(modify) | Self::Supersede(modify) => {
+                (AddsRisk, OwnerOrTrader, Some(&modify.name))
+            }
             Self::Cancel(order) => (Cancels, OwnerOrTrader, Some(order)),
             Self::CancelAll { .. }
             | Self::SetDeadMan { .. }
@@ -96,6 +98,7 @@ impl Op {
             Self::SetLeverage { .. }
             | Self::AdjustIsolated { .. }
             | Self::Protect { .. }
+            | Self::Bracket(_)
             | Self::ExpireCall { .. } => (Other, OwnerOrTrader, None),
             Self::Call(call) if call.grant.spend == Atoms::ZERO => (AddsRisk, OwnerOrTrader, None),
             Self::Call(_) => (AddsRisk, Owner, None),

@@ -74,6 +74,7 @@ impl Rules {
             | Op::Disconnect { .. } => Self::FIRST_FOR_MAKERS,
             Op::ReserveMemory { .. } => Self::FIRST_WITH_DEPOSITS,
             Op::Permit { .. } => Self::FIRST_WITH_PERMISSIONS,
+            Op::Bracket(_) | Op::Supersede(_) => Self::FIRST_WITH_BRACKETS,
             Op::Admin(admin) => match **admin {
                 Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
@@ -130,6 +131,7 @@ impl Rules {
     const FIRST_FOR_MAKERS: Self = Self(4);
     const FIRST_WITH_DEPOSITS: Self = Self(4);
     const FIRST_WITH_AMENDS: Self = Self(4);
+    const FIRST_WITH_BRACKETS: Self = Self(5);
     const FIRST_WITH_TIERS: Self = Self(5);
     const FIRST_WITH_ROLES: Self = Self(5);
     const FIRST_WITH_OWNERS: Self = Self(5);
@@ -308,6 +310,12 @@ impl Rules {
     /// The state knows when each order id was given out.
     pub fn dates_orders(self) -> bool {
         self >= Self(4)
+    }
+
+    /// There are [`Op::Bracket`] and [`Op::Supersede`], and an exit for the
+    /// [whole position](crate::Lots::WHOLE_POSITION) is cut to it when it fires.
+    pub fn has_brackets(self) -> bool {
+        self >= Self::FIRST_WITH_BRACKETS
     }
 
     /// There is [`Op::Modify`].

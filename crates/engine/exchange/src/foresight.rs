@@ -110,7 +110,7 @@ impl Foresight {
             Op::Replace { ref order, price, .. } => {
                 self.replaces.push(self.ops, removal(order, price))
             }
-            Op::Modify(ref modify) => {
+            Op::Modify(ref modify) | Op::Supersede(ref modify) => {
                 self.replaces.push(self.ops, removal(&modify.name, modify.order.price))
             }
             Op::CancelAll { .. } => self.sweepers.push(account),

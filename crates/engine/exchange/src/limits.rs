@@ -10,7 +10,7 @@ pub const MARKETS_MAX: usize = 4_096;
 /// The most accounts, programs included.
 pub const ACCOUNTS_MAX: usize = 1 << 24;
 /// The largest order.
-pub const ORDER_LOTS_MAX: Lots = Lots((1 << 36) - 1);
+pub const ORDER_LOTS_MAX: Lots = Lots::WHOLE_POSITION;
 /// The most atoms that one lot may be worth.
 pub const LOT_VALUE_MAX: u64 = 10u64.pow(14);
 /// The largest single movement of money.

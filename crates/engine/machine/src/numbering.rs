@@ -12,7 +12,7 @@ pub(crate) fn likely_ids(
     places.map(move |(at, _)| ClientOrderId::numbered(update, at))
 }
 
-/// Holds one numbered place at a time, and reuses its memory.
+/// Holds one numbered operation at a time, and reuses its memory.
 #[derive(Default)]
 pub(crate) struct Numbering(Option<Op>);
 
@@ -28,8 +28,25 @@ impl Numbering {
                 let order = Order { client_id: ClientOrderId::numbered(update, at), ..*order };
                 self.place(order, extras.as_deref())
             }
+            (Some(update), Op::Bracket(_) | Op::Supersede(_)) => self.other(op, update, at),
             _ => op,
         }
+    }
+
+    #[inline(never)]
+    fn other(&mut self, op: &Op, update: UpdateSeq, at: usize) -> &Op {
+        let number = |(at, id): (usize, &mut ClientOrderId)| {
+            if *id == ClientOrderId::TO_BE_NUMBERED {
+                *id = ClientOrderId::numbered(update, at);
+            }
+        };
+        let op = self.0.insert(op.clone());
+        match op {
+            Op::Bracket(orders) => (at + 1..).zip(orders.ids_mut()).for_each(number),
+            Op::Supersede(new) => number((at, &mut new.order.client_id)),
+            _ => {}
+        }
+        op
     }
 
     fn place(&mut self, order: Order, extras: Option<&OrderExtras>) -> &Op {

@@ -204,8 +204,8 @@ impl Machine {
         let may_ask = is_address && self.rules().serves_wallets();
         let numbers = may_ask.then(|| self.streams[account].next(account));
         let mut numbering = Numbering::default();
-        let is_live = is_live(request, self.rules(), self.head.time);
-        let is_plain = is_live && !self.exchange.owes(account);
+        let mut bar = (!is_live(request, self.rules(), self.head.time)).then_some(Reject::Expired);
+        let mut is_plain = bar.is_none() && !self.exchange.owes(account);
         self.leases[account].note_request(request);
         let turns_before = self.exchange.turns_left();
         ahead.skip(&request.ops[..ops_done]);
@@ -214,7 +214,8 @@ impl Machine {
             ahead.prepare(&mut self.exchange, account, op);
             let (before, out) = (self.exchange.last_order(), &mut self.outbox.open.raw);
             if !(is_plain && trades(role) && self.exchange.apply_plainly(account, op, out)) {
-                role = self.run_in_full(request, (at, op), role, is_live, call_before);
+                role = self.run_in_full(request, (at, op), role, &mut bar, call_before);
+                is_plain &= bar.is_none();
             }
             self.exchange.use_up_ids(before, op.order_ids());
         }
@@ -224,13 +225,14 @@ impl Machine {
     }
 
     /// Runs one of a request's operations, and gives the role that its key has afterwards.
+    /// `bar` is why all that are left must be rejected.
     #[inline(never)]
     fn run_in_full(
         &mut self,
         request: &Request,
         (at, op): (usize, &Op),
         role: Option<Role>,
-        is_live: bool,
+        bar: &mut Option<Reject>,
         call_before: CallId,
     ) -> Option<Role> {
         let account = request.account;
@@ -238,8 +240,8 @@ impl Machine {
             // An answer begins with a result, so these removals are updates of their own.
             self.outbox.number_all_but(None, &mut self.streams);
         }
-        let result = if !is_live {
-            Err(Reject::Expired)
+        let result = if let Some(reason) = *bar {
+            Err(reason)
         } else if !permits(role, op) {
             Err(Reject::NotPermitted)
         } else if self.exchange.owes(account) && op.class().purpose == Purpose::AddsRisk {
@@ -254,6 +256,12 @@ impl Machine {
         }
         if let Err(reason) = result {
             self.emit(account, Event::Rejected { client_id: client_id(op), reason });
+        }
+        // Its exits would else be placed without it, and could close another position.
+        if let (Op::Bracket(_), Some(&(_, Event::Rejected { reason, .. }))) =
+            (op, self.outbox.open.raw.events.last())
+        {
+            *bar = Some(reason);
         }
         if self.rules().echoes_rejected_orders() {
             echo_if_rejected(account, op, &mut self.outbox.open.raw);

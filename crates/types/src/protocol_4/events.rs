@@ -133,7 +133,7 @@ impl RemoveReason {
             Unfilled | CancelAll | SelfTrade | MarginShort | ReduceOnly | DeadMan | Liquidation
             | MarketSettled | WorkLimit | PriceBand | StalePrice | LossLimit | Protection
             | Disconnected => self,
-            Operator => CancelAll,
+            Operator | Bracket | Superseded => CancelAll,
         }
     }
 }

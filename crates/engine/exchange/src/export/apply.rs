@@ -97,9 +97,9 @@ impl Engine {
                 self.known_market(id).ok()?;
                 self.market_mut(id).last_close = read_versioned(value)?;
             }
-            Key::Due(name) => {
+            Key::Stage(stage, name) => {
                 read_versioned::<()>(value)?;
-                self.set_due(name, value.is_some());
+                self.set_stage((stage, name), value.is_some());
             }
             Key::Meter(id) => {
                 self.check_account(id).ok()?;
@@ -147,6 +147,7 @@ impl Engine {
                 }
                 self.discount_doomed(key, doomed);
                 self.note_protections(key.0);
+                self.shards[key].review_brackets_later(key);
                 self.note_fee_tier(key.0);
             }
             Key::Order(..) => unreachable!("orders are applied apart"),

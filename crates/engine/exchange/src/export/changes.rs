@@ -2,7 +2,7 @@
 
 use super::records::{Key, Value, Versioned, stored};
 use crate::Engine;
-use crate::state::{SealedJournal, ShardJournal, SmallTables, StakeKey};
+use crate::state::{SealedJournal, ShardJournal, SmallTables, Stage, StakeKey};
 use kestrel_book::{Resting, ShardId, prefetch};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
@@ -139,14 +139,17 @@ impl Writer<'_> {
                 },
             );
         }
-        by_key(
-            common.map(|it| &it.due[..]),
-            |(name, _)| name.0.0,
-            |&(name, first), &(_, last)| {
-                let [was, is] = [!first, last].map(|is_due| is_due.then_some(&Versioned(())));
-                self.put(Key::Due(name), was, is);
-            },
-        );
+        for stage in Stage::STORED {
+            let all = common.iter().flat_map(|it| &it.stages);
+            by_key(
+                [&Vec::from_iter(all.filter(|it| it.0.0 == stage).copied())[..]],
+                |((_, name), _)| name.0.0,
+                |&((_, name), first), &(_, last)| {
+                    let [was, is] = [!first, last].map(|is_at| is_at.then_some(&Versioned(())));
+                    self.put(Key::Stage(stage, name), was, is);
+                },
+            );
+        }
         by_key(
             shards.iter().map(|it| &it.meters[..]),
             |change| change.0.0.into(),

@@ -22,6 +22,7 @@
 //! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
 //! | `0x14` | `e`, account, market | [`ExitDoom`] |
 //! | `0x14` | `f`, account, market | [`Funded`] |
+//! | `0x14` | `k`, account, market | version, its [`crate::state::LiveBracket`]s |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
 //! | `0x14` | `n`, account, `0xffff` | [`crate::state::LateMoney`]; for account 0, the sums |
@@ -29,6 +30,7 @@
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
+//! | `0x14` | `0xfd`, order id, account, client id | version: that order is asleep |
 //! | `0x14` | `0xfe`, order id, account, client id | version: that order is due |
 //! | `0x14` | `0xff`, account | [`Meter`] |
 //! | `0x15` | order id; then account and client id as varints | [`OrderValue`]; its first place, then extras, each if flagged |
@@ -39,7 +41,7 @@
 use crate::Engine;
 use crate::state::{
     AccountRow, Doom, ExitDoom, Feed, ForPrograms, Fund, LastClose, Letter, Levying, Market, Meter,
-    Note, OrderName, Position, Reserves, Risk, Round, StakeKey, SteppedBack, Turns, Venue,
+    Note, OrderName, Position, Reserves, Risk, Round, Stage, StakeKey, SteppedBack, Turns, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -62,7 +64,8 @@ const RESERVES: u8 = b'w';
 const LAST_CLOSE: u8 = 0xff;
 /// A doom has no letter, so its account's first byte must be no table's. After a restore it can be any.
 const HIGH_DOOM: u8 = 0x01;
-/// No table has this letter, so these come just before the meters.
+/// No table has these two letters, so their rows come just before the meters.
+const ASLEEP: u8 = 0xfd;
 const DUE: u8 = 0xfe;
 /// No table has this one either, so meters come after all other notes and before the orders.
 const METER: u8 = 0xff;
@@ -86,7 +89,7 @@ pub enum Key {
     Reserves,
     Market(MarketId),
     LastClose(MarketId),
-    Due(OrderName),
+    Stage(Stage, OrderName),
     Account(AccountId),
     Meter(AccountId),
     Position((AccountId, MarketId)),
@@ -114,8 +117,9 @@ impl Key {
             Self::Market(market) => encode_into(&(MARKET, market.0.to_be_bytes()), out),
             Self::Reserves => out.extend([VENUE, RESERVES]),
             Self::LastClose(id) => encode_into(&(MARKET, LAST_CLOSE, id.0.to_be_bytes()), out),
-            Self::Due((id, account, client_id)) => {
-                encode_into(&(NOTE, DUE, id.0.to_be_bytes(), account, client_id), out)
+            Self::Stage(stage, (id, account, client_id)) => {
+                let letter = if stage == Stage::Due { DUE } else { ASLEEP };
+                encode_into(&(NOTE, letter, id.0.to_be_bytes(), account, client_id), out)
             }
             Self::Account(account) => encode_into(&(ACCOUNT, account.0.to_be_bytes()), out),
             Self::Meter(account) => encode_into(&(NOTE, METER, account.0.to_be_bytes()), out),
@@ -157,7 +161,8 @@ impl Key {
             POSITION => pair(rest).map(Self::Position),
             NOTE => match rest {
                 [METER, id @ ..] => account(id).map(Self::Meter),
-                [DUE, name @ ..] => order(name).map(Self::Due),
+                [DUE, name @ ..] => Some(Self::Stage(Stage::Due, order(name)?)),
+                [ASLEEP, name @ ..] => Some(Self::Stage(Stage::Asleep, order(name)?)),
                 [0, ..] => Some(Self::Note(None, pair(rest)?)),
                 [HIGH_DOOM, stake @ ..] => Some(Self::Note(None, pair(stake)?)),
                 [letter, stake @ ..] => Some(Self::Note(Some(*letter), pair(stake)?)),
@@ -225,7 +230,9 @@ impl<T: Serialize> Value for Versioned<T> {
     }
 }
 
-impl Note for Versioned<FeeTier> {
+impl<T: Serialize + DeserializeOwned + Default + Clone + Send + Sync + 'static> Note
+    for Versioned<T>
+{
     fn read(value: &[u8]) -> Option<Self> {
         read_versioned(Some(value)).map(Self)
     }
@@ -415,7 +422,9 @@ impl Engine {
         self.notes()
             .into_iter()
             .for_each(|(letter, key, value)| put(Key::Note(letter, key), value));
-        self.waiting.due().for_each(|name| put(Key::Due(name), &Versioned(())));
+        for stage in Stage::STORED {
+            self.waiting.at_stage(stage).for_each(|it| put(Key::Stage(stage, it), &Versioned(())));
+        }
         self.metered_from(AccountId(0))
             .for_each(|id| put(Key::Meter(id), &self.shards[id].meters[&id]));
         let mut orders: Vec<_> =

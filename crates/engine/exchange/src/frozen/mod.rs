@@ -98,6 +98,8 @@ impl Frozen {
             | Op::SetViewer { .. }
             | Op::Quote(_)
             | Op::Protect { .. }
+            | Op::Bracket(_)
+            | Op::Supersede(_)
             | Op::CancelOnDisconnect(_)
             | Op::Disconnect { .. }
             | Op::Manage { .. }

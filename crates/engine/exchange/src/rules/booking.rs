@@ -329,6 +329,7 @@ impl ShardMut<'_> {
             }
             let realised = position.trade(market, side, deal.price, deal.lots);
             cash += realised - fee;
+            self.count_in_brackets((account, id), &party, deal.lots, &position);
             let untagged = Party { tag: None, lots_left: *lots_left, ..party };
             let mut fill =
                 done.boxes.fill(|| untagged.fill(deal, *trade, [fee, realised], position.lots));

@@ -39,7 +39,9 @@ impl Engine {
         self.keep_ledger(before, &funded, out);
         self.run_waterfall(out);
         self.release_settled(out);
+        self.review_brackets(out);
         self.fire_triggers(out);
+        self.review_brackets(out);
         self.make_triggers_due(self.market_ids());
         self.return_withheld(out);
         self.hold_further_jumps();

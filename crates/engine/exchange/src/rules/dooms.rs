@@ -242,12 +242,7 @@ impl Engine {
             if order.reduce_only && self.action.is_some() {
                 self.pay_for_exits(account, order);
             }
-            self.remove_if_doomed(self.find_named(account, order.client_id), out);
-            let tag = extras.as_ref().and_then(|it| it.tag);
-            self.remove_if_doomed(
-                tag.and_then(|it| self.shards[account].find_tagged(account, it)),
-                out,
-            );
+            self.free_names(account, order.client_id, extras.as_ref().and_then(|it| it.tag), out);
             // One for one, so that doomed orders take no more memory than the limits allow.
             if self.has_ops_left(account)
                 && self.shards[account].accounts[account].open_orders
@@ -272,8 +267,23 @@ impl Engine {
             }
         } else {
             self.remove_if_doomed(op.target().and_then(|name| self.find_order(account, name)), out);
+            if let Op::Supersede(new) = op {
+                self.free_names(account, new.order.client_id, new.extras.tag, out);
+            }
         }
         self.return_vacated();
+    }
+
+    fn free_names(
+        &mut self,
+        account: AccountId,
+        id: ClientOrderId,
+        tag: Option<OrderTag>,
+        out: &mut Output,
+    ) {
+        self.remove_if_doomed(self.find_named(account, id), out);
+        let tagged = tag.and_then(|it| self.shards[account].find_tagged(account, it));
+        self.remove_if_doomed(tagged, out);
     }
 
     /// No rate limit binds a program, so its work counts the look at its other exits.

@@ -39,6 +39,7 @@ impl Engine {
                 None => self.block.work.take(Phase::Exits),
             };
             if !is_allowed {
+                self.remove_entries(self.key_of(stake), side, out);
                 return self.doom_exits(stake, side, self.venue.last_order);
             }
             // It costs no work, since gas would count a stranger's stops.
@@ -46,11 +47,14 @@ impl Engine {
         }
     }
 
-    /// An exit that was sent behind a held entry is meant for that entry's position, and stays.
+    /// An exit that was sent behind a held entry, or a bracket's live one, is meant for that entry's position, and stays.
     /// One in the book goes all the same, as it could else be left there with nothing to reduce.
     fn first_ended_exit(&mut self, stake: StakeId, side: Side) -> Option<Slot> {
         let first = self.first_reducing(stake, side)?;
-        if self.held.left().first().is_none_or(|it| self.books.get(first).id < it.id) {
+        let order = &self.books.get(first);
+        if self.held.left().first().is_none_or(|it| order.id < it.id)
+            && self.entry_of(order).is_none()
+        {
             return Some(first);
         }
         let ((account, market), books) = (self.key_of(stake), &self.books);
@@ -58,6 +62,7 @@ impl Engine {
         let entry = self.held.first_entry(key, |it| books.is_at(it.slot, it.id));
         let is_spared = |it: Resting| {
             entry.is_some_and(|entry| it.id > entry) && (it.flags.waiting() || it.flags.is_held())
+                || it.flags.waiting() && self.entry_of(&it).is_some()
         };
         self.reducing(stake, side).find(|&slot| !is_spared(self.books.get(slot)))
     }

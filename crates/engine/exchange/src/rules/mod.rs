@@ -7,6 +7,7 @@ mod actions;
 mod activation;
 mod admin;
 mod booking;
+mod brackets;
 mod close;
 mod controls;
 mod debt;
@@ -100,6 +101,14 @@ impl Engine {
             Op::Modify(modify) => {
                 self.count_op(account)?;
                 self.modify(account, modify, out)
+            }
+            Op::Supersede(modify) => {
+                self.count_op(account)?;
+                self.supersede(account, modify, out)
+            }
+            Op::Bracket(orders) => {
+                self.count_op(account)?;
+                self.add_bracket(account, **orders, out)
             }
             Op::CancelAll { market } => self.cancel_all(account, *market, out),
             Op::Quote(ladder) => self.quote_ladder(account, ladder, out),

@@ -1,8 +1,11 @@
-//! A replace that states the whole order, and only ever adds liquidity.
+//! Replaces that state the whole order, and only ever add liquidity.
 
+use super::entry::Incoming;
 use super::orders::keeps_place;
 use crate::limits::check;
+use crate::state::StakeId;
 use crate::{Engine, Output};
+use kestrel_book::Slot;
 use kestrel_types::*;
 
 impl Engine {
@@ -12,21 +15,73 @@ impl Engine {
         modify: &Modify,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        let Order { market, side, price, lots, .. } = modify.order;
+        let Order { price, lots, .. } = modify.order;
         if let Some(slot) = self.find_order(account, &modify.name) {
             let (live, extras) = (self.books.get(slot), self.extras_of(slot));
             check(modify.fits(&live.order(), &extras), Reject::SettingOutOfRange)?;
-            let waits = extras.trigger.is_some();
-            // It would be held, and could then trade at its turn.
-            let crosses = match self.held.is_allowed && self.market_row(market).risk.holds_takers {
-                true => self.books.crossed(market, side, price).is_some(),
-                false => !waits && self.would_trade(&modify.order),
-            };
-            check(waits || !crosses, Reject::WouldCross)?;
-            // Entry would take the order out of its place, and then remove it.
-            let stays = waits || keeps_place(&live, price, lots);
-            check(stays || self.within_band(&modify.order) == price, Reject::PriceOutOfRange)?;
+            self.check_only_adds(modify, keeps_place(&live, price, lots))?;
         }
         self.replace(account, &modify.name, price, lots, out)
+    }
+
+    fn check_only_adds(&mut self, modify: &Modify, keeps_place: bool) -> Result<(), Reject> {
+        let Order { market, side, price, .. } = modify.order;
+        if modify.extras.trigger.is_some() {
+            return Ok(());
+        }
+        // It would be held, and could then trade at its turn.
+        let crosses = match self.held.is_allowed && self.market_row(market).risk.holds_takers {
+            true => self.books.crossed(market, side, price).is_some(),
+            false => self.would_trade(&modify.order),
+        };
+        check(!crosses, Reject::WouldCross)?;
+        // Entry would take the order out of its place, and then remove it.
+        check(keeps_place || self.within_band(&modify.order) == price, Reject::PriceOutOfRange)
+    }
+
+    pub(super) fn supersede(
+        &mut self,
+        account: AccountId,
+        modify: &Modify,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let needs_new_order = |&slot: &Slot| {
+            let (live, extras) = (&self.books.get(slot).order(), &self.extras_of(slot));
+            modify.is_of_kind(live, extras) && !modify.fits(live, extras)
+        };
+        match self.find_order(account, &modify.name).filter(needs_new_order) {
+            Some(slot) => self.place_instead(slot, modify, out),
+            None => self.modify(account, modify, out),
+        }
+    }
+
+    fn place_instead(
+        &mut self,
+        slot: Slot,
+        modify: &Modify,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let old = self.books.get(slot);
+        let (account, order) = (old.account, Order { tif: old.flags.tif(), ..modify.order });
+        let tag = modify.extras.tag.or(self.extras_of(slot).tag);
+        let extras = OrderExtras { tag, ..modify.extras };
+        self.check_only_adds(modify, false)?;
+        self.shard(account).check_replace(account, &order)?;
+        if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = extras.trigger {
+            self.market_row(order.market).check_price(level)?;
+        }
+        let tagged = tag.and_then(|tag| self.shards[account].find_tagged(account, tag));
+        let is_free = self.find_named(account, order.client_id).is_none()
+            && tagged.is_none_or(|it| it == slot);
+        check(is_free, Reject::DuplicateClientId)?;
+        let new = Incoming::new(account, StakeId(old.group), &order, &extras);
+        let placed = |order_id| Event::Placed { order, order_id, extras: Some(extras.into()) };
+        self.enter(&Incoming { replaces: Some(slot), ..new }, placed, out)?;
+        out.removed_live(&old, RemoveReason::Superseded);
+        self.shards[account].change_brackets((account, order.market), |all| {
+            let ids = all.iter_mut().flat_map(|it| it.orders.ids_mut());
+            ids.filter(|id| **id == old.client_id).for_each(|id| *id = order.client_id);
+        });
+        Ok(())
     }
 }

@@ -126,7 +126,7 @@ impl Engine {
                     self.waiting.insert(&order, trigger, slot);
                 } else {
                     self.waiting.remove(&order, trigger);
-                    self.forget_due(&order);
+                    self.forget_stage(&order);
                 }
             }
         }

@@ -166,6 +166,9 @@ impl<'a> Accepting<'a> {
             Op::Modify(modify) => {
                 this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
             }
+            Op::Supersede(modify) if this.only_modifies(account, modify) => {
+                this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
+            }
             Op::Quote(ladder) => this.run_quote(account, ladder, out),
             Op::CancelAll { market } => this.run_cancel_all(account, *market, out),
             Op::SetDeadMan { at } => this.shard.set_dead_man(account, *at, out).map_err(Stop::from),
@@ -259,6 +262,13 @@ impl Acceptor<'_, Staged<'_>> {
         let Some(slot) = self.find(account, name, out) else { return Ok(()) };
         let old = &self.shard.orders.get(slot);
         self.replace((slot, old), to, false, out)
+    }
+
+    #[inline(never)]
+    fn only_modifies(&self, account: AccountId, modify: &Modify) -> bool {
+        let (shard, name) = (&self.shard, &modify.name);
+        let fits = |slot| modify.fits(&shard.orders.get(slot).order(), &shard.extras_of(slot));
+        shard.find_order(account, name).is_none_or(fits)
     }
 
     #[inline(never)]

@@ -37,7 +37,7 @@ impl Engine {
         let mut passes: VecDeque<Pass> = self.market_ids().filter_map(pass).collect();
         let first = std::mem::take(&mut self.venue.turns.triggers);
         passes.rotate_left(passes.partition_point(|pass| pass.market < first));
-        let next = self.in_turns(passes, Phase::Triggers, |this, slot| this.fire(slot, out));
+        let next = self.in_turns(passes, Phase::Triggers, |this, slot| this.reach(slot, out));
         self.venue.turns.triggers = next.unwrap_or_default();
     }
 
@@ -47,7 +47,12 @@ impl Engine {
         if self.rules.heeds_every_mark() {
             let pass = |id| Pass::new(id, self.market_row(id).mark, Firing::NOT_DUE);
             let passes = markets.filter(|&id| self.mark_can_liquidate(id)).map(pass).collect();
-            self.in_turns(passes, Phase::Due, Self::make_due);
+            self.in_turns(passes, Phase::Due, |this, slot| {
+                match this.must_sleep(&this.books.get(slot)) {
+                    true => this.put_to_sleep(slot),
+                    false => this.make_due(slot),
+                }
+            });
         }
     }
 
@@ -110,6 +115,18 @@ impl Engine {
             }
         }
         self.venue.turns.unfinished = skipped.unwrap_or_default();
+    }
+
+    /// Deals with an order that is due, or that the close's mark reaches.
+    fn reach(&mut self, slot: Slot, out: &mut Output) {
+        let order = &self.books.get(slot);
+        if self.doom_of(order).is_none() {
+            if self.must_sleep(order) {
+                return self.put_to_sleep(slot);
+            }
+            self.prepare_exit(slot, out);
+        }
+        self.fire(slot, out);
     }
 
     fn fire(&mut self, slot: Slot, out: &mut Output) {

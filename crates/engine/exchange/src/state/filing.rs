@@ -66,7 +66,7 @@ impl Engine {
         shard.remove_uncounted(slot, order);
         shard.orders.free(slot);
         if order.flags.waiting() {
-            self.forget_due(order);
+            self.forget_stage(order);
         }
         if !order.flags.is_held() {
             self.journal.orders.push((order.shard(), in_queue));

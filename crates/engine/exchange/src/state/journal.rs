@@ -168,8 +168,8 @@ impl ShardJournal {
 pub struct Journal {
     /// The shard of each change that the whole engine has made to an order, and where a removed one stood.
     pub orders: Vec<(ShardId, Behind)>,
-    /// Waiting orders that have become due, or have ceased to be.
-    pub due: Vec<(OrderName, bool)>,
+    /// Waiting orders that have come to a stage, or have left it.
+    pub stages: Vec<((super::Stage, OrderName), bool)>,
     /// The market of each trade, which took a number there.
     pub trades: Vec<MarketId>,
     pub effects: Vec<(AccountId, Effect)>,
@@ -179,7 +179,7 @@ pub struct Journal {
 pub struct SealedJournal {
     pub shards: Vec<ShardJournal>,
     pub notes: Vec<Box<dyn AnyLog>>,
-    pub due: Vec<(OrderName, bool)>,
+    pub stages: Vec<((super::Stage, OrderName), bool)>,
     spares: Spares,
 }
 
@@ -209,7 +209,7 @@ pub struct Savepoint {
     shards: u32,
     orders: u32,
     ladders: u32,
-    due: u32,
+    stages: u32,
     notes: [u32; VENUE_TABLES],
     trades: u32,
     effects: u32,
@@ -239,7 +239,7 @@ impl AccountShard {
 impl Engine {
     /// Marks the present, before programs' actions.
     pub fn savepoint(&self) -> Savepoint {
-        let Journal { orders, due, trades, effects } = &self.journal;
+        let Journal { orders, stages, trades, effects } = &self.journal;
         Savepoint {
             pools: [self.venue.insurance, self.venue.fees, self.venue.funding],
             last_order: self.venue.last_order,
@@ -247,7 +247,7 @@ impl Engine {
             shards: self.shards.savepoint(),
             orders: orders.len() as u32,
             ladders: self.lazy.change_count() as u32,
-            due: due.len() as u32,
+            stages: stages.len() as u32,
             notes: self.tables().map(|table| table.change_count() as u32),
             trades: trades.len() as u32,
             effects: effects.len() as u32,
@@ -271,10 +271,10 @@ impl Engine {
             self.undo_order(shard, in_queue);
         }
         let filed = self.roll_ladders_back(to.ladders as usize);
-        while self.journal.due.len() > to.due as usize
-            && let Some((name, is_due)) = self.journal.due.pop()
+        while self.journal.stages.len() > to.stages as usize
+            && let Some((name, is_at)) = self.journal.stages.pop()
         {
-            self.put_due(name, !is_due);
+            self.put_stage(name, !is_at);
         }
         for (table, count) in self.tables_mut().into_iter().zip(to.notes) {
             table.undo_to(count as usize);
@@ -345,7 +345,7 @@ impl Engine {
         SealedJournal {
             shards,
             notes: self.tables_mut().map(|table| table.take_log()).into(),
-            due: std::mem::take(&mut self.journal.due),
+            stages: std::mem::take(&mut self.journal.stages),
             spares: self.spare_journals.clone(),
         }
     }

@@ -3,6 +3,7 @@
 mod accounts;
 mod alarms;
 mod bookmarks;
+mod brackets;
 mod controls;
 mod deal;
 mod dooms;
@@ -43,6 +44,7 @@ mod watch;
 mod work;
 
 pub use accounts::{AccountRow, Pool, StakeId, stake_key};
+pub use brackets::LiveBracket;
 pub use controls::{Control, Controls};
 pub use deal::{Deal, Party};
 pub use dooms::{Doom, ExitDoom};
@@ -71,7 +73,7 @@ pub use stakes::Stakes;
 pub use trust::{Doubt, Judged, TrustRule};
 pub use unbooked::*;
 pub use venue::*;
-pub use waiting::{Firing, OrderName};
+pub use waiting::{Firing, OrderName, Stage};
 pub use work::{Phase, Work};
 
 use derive_more::{Deref, DerefMut};

@@ -11,7 +11,7 @@ pub type StakeKey = (AccountId, MarketId);
 /// What follows the table byte in a row's key, if anything.
 pub type Letter = Option<u8>;
 
-pub const SHARD_TABLES: usize = 6;
+pub const SHARD_TABLES: usize = 7;
 pub const VENUE_TABLES: usize = 8;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
@@ -21,14 +21,16 @@ impl AccountShard {
     /// A new table needs only its field and a place here.
     #[inline(always)]
     pub(crate) fn tables(&self) -> [&dyn AnyTable; SHARD_TABLES] {
-        let Self { dooms, absorbed, borrowed, exit_dooms, funded, protections, .. } = self;
-        [dooms, absorbed, borrowed, exit_dooms, funded, protections]
+        let Self { dooms, absorbed, borrowed, exit_dooms, funded, brackets, protections, .. } =
+            self;
+        [dooms, absorbed, borrowed, exit_dooms, funded, brackets, protections]
     }
 
     #[inline(always)]
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; SHARD_TABLES] {
-        let Self { dooms, absorbed, borrowed, exit_dooms, funded, protections, .. } = self;
-        [dooms, absorbed, borrowed, exit_dooms, funded, protections]
+        let Self { dooms, absorbed, borrowed, exit_dooms, funded, brackets, protections, .. } =
+            self;
+        [dooms, absorbed, borrowed, exit_dooms, funded, brackets, protections]
     }
 }
 
@@ -85,7 +87,7 @@ impl Engine {
 }
 
 /// A row's value.
-pub trait Note: Value + Copy + Send + Sync + 'static {
+pub trait Note: Value + Clone + Send + Sync + 'static {
     fn read(value: &[u8]) -> Option<Self>;
 }
 
@@ -126,18 +128,19 @@ impl<V: Note, const PARTS: usize> Table<V, PARTS> {
     }
 
     pub fn set(&mut self, key: StakeKey, new: Option<V>) {
-        let old = self.put(key, new);
+        let old = self.put(key, new.clone());
         self.log.changes.push((key, [old, new]));
     }
 
     fn put(&mut self, key: StakeKey, new: Option<V>) -> Option<V> {
+        let is_there = new.is_some();
         let old = match new {
             Some(value) => self.rows.insert(key, value),
             None => self.rows.remove(&key),
         };
         let at = key.0.slot() / PARTS;
         self.counts.resize(self.counts.len().max(at + 1), 0);
-        self.counts[at] = self.counts[at] + u16::from(new.is_some()) - u16::from(old.is_some());
+        self.counts[at] = self.counts[at] + u16::from(is_there) - u16::from(old.is_some());
         old
     }
 }

@@ -115,6 +115,7 @@ impl AccountShard {
         let stake = StakeId(order.group);
         self.accounts[order.account].open_orders -= 1;
         self.remove_bookmark(order, slot);
+        self.review_brackets_later((order.account, order.market));
         if order.flags.reduce_only() {
             self.reducing.remove(&reducing_key(order));
             self.accounts[order.account].count(0, -1);

@@ -52,6 +52,7 @@ pub struct AccountShard {
     /// What their positions have lived on of that, and so could not give back.
     pub absorbed: Table<Atoms>,
     pub protections: Table<Guard>,
+    pub(super) brackets: Table<crate::export::Versioned<Vec<LiveBracket>>>,
 
     pub(super) stake_index: Index,
     pub stakes_of: ByAccount<Vec<StakeList>>,
@@ -61,6 +62,8 @@ pub struct AccountShard {
     pub(super) reducing: BTreeMap<ReducingKey, Slot>,
     /// By stake, its [lazy ladder](LazyLadders) if it has one.
     pub lazy_ladders: BTreeMap<u32, usize>,
+    /// At least the stakes whose brackets a review would change.
+    pub unreviewed_brackets: BTreeSet<StakeKey>,
     /// The stakes with a chosen leverage, as every isolated one has.
     pub(super) chosen: BTreeSet<(MarketId, AccountId)>,
     /// Up to rules 3, the positions of the accounts that were found past their loss limit, with their signs.
@@ -96,6 +99,8 @@ impl AccountShard {
             borrowed: Table::new(Some(b'b')),
             absorbed: Table::new(Some(b'a')),
             protections: Table::new(Some(b'p')),
+            brackets: Table::new(Some(b'k')),
+            unreviewed_brackets: BTreeSet::new(),
             stake_index: Index::default(),
             stakes_of: ByAccount::default(),
             bookmarks: BTreeMap::new(),

@@ -22,14 +22,22 @@ impl Direction {
     }
 }
 
-/// Whether an order fires whatever the mark, as an earlier one has reached it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
+/// What the mark means to an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// It fires whatever the mark, as an earlier one has reached it.
     Due,
     Waiting,
+    /// No mark fires it, as its bracket has nothing to close.
+    Asleep,
 }
 
-/// One of the four parts of a market's firing order.
+impl Stage {
+    /// Those that have records, in the order of their keys.
+    pub const STORED: [Self; 2] = [Self::Asleep, Self::Due];
+}
+
+/// One of the six parts of a market's firing order.
 type Queue = (Stage, Direction);
 
 /// A place in a market's firing order.
@@ -92,21 +100,21 @@ pub struct Triggers {
     /// These are in neither of the others.
     unfinished: BTreeMap<(MarketId, OrderId), Slot>,
     /// The only part that is in records of its own. An order's node has no bit to spare for it.
-    due: BTreeSet<OrderName>,
+    stages: BTreeSet<(Stage, OrderName)>,
 }
 
 impl Triggers {
     pub fn entries(&self) -> usize {
-        self.by_stake.len() + self.firsts.len() + self.unfinished.len() + self.due.len()
+        self.by_stake.len() + self.firsts.len() + self.unfinished.len() + self.stages.len()
     }
 
-    pub fn due(&self) -> impl Iterator<Item = OrderName> {
-        self.due.iter().copied()
+    pub fn at_stage(&self, stage: Stage) -> impl Iterator<Item = OrderName> {
+        self.stages.iter().filter(move |it| it.0 == stage).map(|it| it.1)
     }
 
     fn place_of(&self, order: &Resting, trigger: Trigger) -> Firing {
-        let is_due = self.due.contains(&name_of(order));
-        Firing::of(order, trigger, if is_due { Stage::Due } else { Stage::Waiting })
+        let is_at = |stage: &Stage| self.stages.contains(&(*stage, name_of(order)));
+        Firing::of(order, trigger, Stage::STORED.into_iter().find(is_at).unwrap_or(Stage::Waiting))
     }
 
     fn first_of(&self, stake: StakeId, queue: Queue) -> Option<(Firing, Slot)> {
@@ -156,9 +164,9 @@ impl Triggers {
         from: Firing,
         mark: Option<Ticks>,
     ) -> Option<(Firing, Slot)> {
-        let queues =
-            [Stage::Due, Stage::Waiting].map(|it| [(it, Direction::Up), (it, Direction::Down)]);
-        queues.into_iter().flatten().find_map(|queue| {
+        let asleep = mark.is_none().then_some(Stage::Asleep);
+        let stages = [Stage::Due, Stage::Waiting].into_iter().chain(asleep);
+        stages.flat_map(|it| [(it, Direction::Up), (it, Direction::Down)]).find_map(|queue| {
             let (from, to) = (from.max(Firing::first(queue)), Firing::last(queue, mark));
             let mut due = (from <= to).then(|| self.firsts.range((market, from)..=(market, to)))?;
             due.next().map(|(key, &slot)| (key.1, slot))
@@ -168,28 +176,39 @@ impl Triggers {
 
 impl Engine {
     pub(crate) fn make_due(&mut self, slot: Slot) {
-        self.set_due(name_of(&self.books.get(slot)), true);
+        self.set_stage((Stage::Due, name_of(&self.books.get(slot))), true);
+    }
+
+    pub(crate) fn put_to_sleep(&mut self, slot: Slot) {
+        let name = name_of(&self.books.get(slot));
+        self.set_stage((Stage::Due, name), false);
+        self.set_stage((Stage::Asleep, name), true);
+    }
+
+    pub(crate) fn wake(&mut self, slot: Slot) {
+        self.set_stage((Stage::Asleep, name_of(&self.books.get(slot))), false);
     }
 
     /// Call it when a waiting order has been removed.
     #[inline(never)]
-    pub(crate) fn forget_due(&mut self, order: &Resting) {
-        self.set_due(name_of(order), false);
+    pub(crate) fn forget_stage(&mut self, order: &Resting) {
+        Stage::STORED.into_iter().for_each(|it| self.set_stage((it, name_of(order)), false));
     }
 
-    pub(crate) fn set_due(&mut self, name: OrderName, is_due: bool) {
-        if self.waiting.due.contains(&name) != is_due {
-            self.journal.due.push((name, is_due));
-            self.put_due(name, is_due);
+    pub(crate) fn set_stage(&mut self, key: (Stage, OrderName), is_at: bool) {
+        if self.waiting.stages.contains(&key) != is_at {
+            self.journal.stages.push((key, is_at));
+            self.put_stage(key, is_at);
         }
     }
 
     /// The order need not be live, since its record comes after this one.
-    pub(super) fn put_due(&mut self, name @ (id, account, client_id): OrderName, is_due: bool) {
+    pub(super) fn put_stage(&mut self, key: (Stage, OrderName), is_at: bool) {
+        let (id, account, client_id) = key.1;
         let slot = self.find_named(account, client_id).filter(|&it| self.books.get(it).id == id);
         let filed = slot.and_then(|it| Some((self.books.get(it), self.extras_of(it).trigger?, it)));
         filed.inspect(|(order, trigger, _)| self.waiting.remove(order, *trigger));
-        _ = if is_due { self.waiting.due.insert(name) } else { self.waiting.due.remove(&name) };
+        _ = if is_at { self.waiting.stages.insert(key) } else { self.waiting.stages.remove(&key) };
         filed.inspect(|(order, trigger, slot)| self.waiting.insert(order, *trigger, *slot));
     }
 }

@@ -2,6 +2,7 @@
 
 mod bankruptcy;
 mod bounds;
+mod brackets;
 mod caps;
 mod crowds;
 mod debt;

@@ -63,7 +63,17 @@ pub enum Action {
 #[derive(Deserialize)]
 pub struct OrdersWire {
     pub orders: Vec<OrderWire>,
-    pub grouping: Option<String>,
+    pub grouping: Option<Grouping>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Grouping {
+    Na,
+    /// An entry, and then its exits.
+    NormalTpsl,
+    /// Exits for the position, which is what any reduce-only order is here.
+    PositionTpsl,
 }
 
 #[derive(Deserialize)]
@@ -263,7 +273,10 @@ impl OrderWire {
             market: self.market,
             side,
             price: limit,
-            lots: lots_of(spec, &self.size)?,
+            lots: match lots_of(spec, &self.size)? {
+                Lots::ZERO if self.reduce_only && trigger.is_some() => Lots::WHOLE_POSITION,
+                lots => lots,
+            },
             tif,
             reduce_only: self.reduce_only,
         };

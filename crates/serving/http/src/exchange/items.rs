@@ -1,6 +1,6 @@
 //! Turns an action into native operations, mostly one for each of its items.
 
-use super::action::{Action, ModifiesWire, ModifyWire, OrderWire, OrdersWire};
+use super::action::{Action, Grouping, ModifiesWire, ModifyWire, OrderWire, OrdersWire};
 use super::{ITEMS_MAX, Ids, self_service::OwnersAction, signer::Signer};
 use crate::error::{ApiError, Result, invalid};
 use crate::venue::{Markets, Venue, ask};
@@ -39,12 +39,14 @@ impl Batch {
         let mut owners = None;
         let (kind, results): (_, Vec<Result<Op>>) = match action {
             Action::Order(OrdersWire { orders, grouping }) => {
-                if grouping.is_some_and(|grouping| grouping != "na") {
-                    return invalid("Groupings other than \"na\" are not supported.");
-                }
                 markets = venue.listings(orders.iter().map(|it| it.market)).await?;
                 let place = |(at, wire)| place(&markets, wire, ids.nth(at));
-                ("order", counted(&orders)?.iter().enumerate().map(place).collect())
+                let mut ops = Vec::from_iter(counted(&orders)?.iter().enumerate().map(place));
+                if grouping == Some(Grouping::NormalTpsl) && ops.len() > 1 {
+                    ops.insert(0, Ok(bracket_of(&ops)?));
+                    is_told = |at| at > 0;
+                }
+                ("order", ops)
             }
             Action::Cancel(it) => (
                 "cancel",
@@ -87,6 +89,9 @@ impl Batch {
             }
             other => ("default", Vec::from_iter(setting(other)?.map(Ok))),
         };
+        if results.iter().flatten().any(needs_brackets) && !venue.rules().await?.has_brackets() {
+            return invalid("Brackets, and stops of size 0, need the venue's rules 5.");
+        }
         let (mut ops, mut items) = (Vec::with_capacity(results.len() + 1), Vec::new());
         for (at, result) in results.into_iter().enumerate() {
             let (op, fault) = match result {
@@ -122,6 +127,31 @@ fn setting(action: Action) -> Result<Option<Op>> {
         Action::KestrelCancelAll(wire) => Op::CancelAll { market: wire.asset },
         _ => return Ok(None),
     }))
+}
+
+/// The bracket of an entry and its exits. If one of them cannot be read, none is placed.
+fn bracket_of(places: &[Result<Op>]) -> Result<Op> {
+    let places = places.iter().cloned().collect::<Result<Vec<_>>>()?;
+    let is_exit = |op: &Op, entry: &Order| {
+        matches!(op, Op::Place { order, extras: Some(extras) } if extras.trigger.is_some()
+            && order.reduce_only && order.market == entry.market && order.side != entry.side)
+    };
+    match &places[..] {
+        [Op::Place { order: entry, .. }, exits @ ..]
+            if exits.len() <= 2 && exits.iter().all(|it| is_exit(it, entry)) =>
+        {
+            let (Order { market, side, .. }, id) = (*entry, ClientOrderId::TO_BE_NUMBERED);
+            let other_exit = exits.get(1).map(|_| id);
+            Ok(Op::Bracket(Bracket { market, side, entry: id, exit: id, other_exit }.into()))
+        }
+        _ => invalid(
+            "A normalTpsl group is an order, and then one or two reduce-only trigger orders on the other side of its market.",
+        ),
+    }
+}
+
+fn needs_brackets(op: &Op) -> bool {
+    matches!(op, Op::Bracket(_) | Op::Place { order: Order { lots: Lots::WHOLE_POSITION, .. }, .. })
 }
 
 fn is_second(at: usize) -> bool {
@@ -168,11 +198,24 @@ async fn modifies_of(
         let (order, extras) = order.to_order(spec, ClientOrderId::default())?;
         Ok(Modify { name: (*oid).into(), order, extras })
     });
-    if venue.rules().await?.has_modify() {
-        return Ok(modifies.map(|modify| Ok(Op::Modify(Box::new(modify?)))).collect());
+    let rules = venue.rules().await?;
+    if rules.has_modify() {
+        return Ok(modifies.map(|modify| Ok(modify_op(modify?, rules))).collect());
     }
     let replace = async |modify: Result<_>| replace_2(venue, account, modify?).await;
     Ok(futures_util::future::join_all(modifies.map(replace)).await)
+}
+
+/// Only the engine knows whether a stated trigger or tag is a new one.
+fn modify_op(mut modify: Modify, rules: Rules) -> Op {
+    let OrderExtras { tag, trigger } = modify.extras;
+    let keeps_tag =
+        tag.is_none_or(|tag| matches!(&modify.name, OrderRef::Tag(name) if **name == tag));
+    if (keeps_tag && trigger.is_none()) || !rules.has_brackets() {
+        return Op::Modify(modify.into());
+    }
+    modify.order.client_id = ClientOrderId::TO_BE_NUMBERED;
+    Op::Supersede(modify.into())
 }
 
 /// Stands for a modify until rules 3 are active, by reading the live order first.

@@ -10,8 +10,9 @@ use serde::Serialize;
 use std::borrow::Cow;
 
 pub const MODIFY_MISSING: &str = "Cannot modify canceled or filled order";
-pub const MODIFY_UNFIT: &str =
-    "A modify can change only price and size; cancel and place for the rest, or set always_place.";
+pub const MODIFY_UNFIT: &str = "A modify can change only price and size, and under rules 5 a trigger and a cloid; cancel and place \
+    for the rest, or set always_place.";
+const ENTRY_FAILED: &str = "Order is canceled, since its parent order failed.";
 const LADDER_UNFIT: &str = "A ladder has at most 500 levels, each side best first, and their prices must neither \
     repeat nor cross once they are on ticks.";
 const CANCEL_MISSING: &str = "Order was never placed, already canceled, or filled.";
@@ -55,10 +56,14 @@ pub fn response(batch: &Batch, answer: &Update) -> Result<Json> {
     {
         return invalid(rejection(*reason));
     }
+    let is_bracket = matches!(batch.ops[..], [Op::Bracket(_), ..]);
     let told = batch.items.iter().zip(&*batch.ops).zip(answer.per_op()).filter(|it| it.0.0.is_told);
-    let statuses = Vec::from_iter(told.map(|((item, op), events)| {
+    let mut statuses = Vec::from_iter(told.map(|((item, op), events)| {
         status(batch, item, op, events).unwrap_or_else(|error| failure(error.to_string()))
     }));
+    if let (true, [Status::Error(_), exits @ ..]) = (is_bracket, &mut statuses[..]) {
+        exits.fill_with(|| failure(ENTRY_FAILED));
+    }
     // A single modify has no status of its own, and `err` would say that it had no effect.
     let is_undone = matches!(
         (&statuses[..], &answer.events[..]),

@@ -47,14 +47,15 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
             (format!("{kind} {style}"), level.as_str(), format!("Price {way} {}", level.as_str()))
         }
     });
+    let size = |lots: Lots| size(spec, if lots == Lots::WHOLE_POSITION { 0 } else { lots.0 });
     text(&object! {
         "coin": &spec.name,
         "side": it.terms.map(|terms| side(terms.side)),
         "limitPx": it.terms.map(|terms| price(spec, terms.price)),
-        "sz": size(spec, it.lots.0),
+        "sz": size(it.lots),
         "oid": it.id,
         "timestamp": it.stated.map(|(time, _)| time),
-        "origSz": it.stated.map(|(_, lots)| size(spec, lots.0)),
+        "origSz": it.stated.map(|(_, lots)| size(lots)),
         "cloid": it.tag().map(cloid),
         "reduceOnly": it.terms.map(|terms| terms.reduce_only),
         "orderType": words.as_ref().map(|it| &it.0),
@@ -62,7 +63,7 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         "isTrigger": trigger.as_ref().map(Option::is_some),
         "triggerPx": words.as_ref().map(|it| it.1),
         "triggerCondition": words.as_ref().map(|it| &it.2),
-        "isPositionTpsl": false,
+        "isPositionTpsl": it.lots == Lots::WHOLE_POSITION,
         "children": [(); 0],
     })
 }

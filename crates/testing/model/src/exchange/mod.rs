@@ -372,6 +372,7 @@ impl Exchange {
             Op::Protect { market, protection } => {
                 self.protect(who, *market, protection.as_deref().copied())?
             }
+            Op::Bracket(_) | Op::Supersede(_) => return Err(Reject::NotPermitted),
             Op::SetPrices(_) => unreachable!("prices come with their key"),
             Op::SetViewer { .. }
             | Op::Manage { .. }

@@ -1,0 +1,107 @@
+//! Exits that close only what their entry has opened. See `docs/brackets.md`.
+
+use crate::limits::check;
+use crate::state::{LiveBracket, StakeKey};
+use crate::{Engine, Output};
+use kestrel_book::{Resting, Slot};
+use kestrel_types::*;
+use std::collections::BTreeSet;
+
+impl Engine {
+    pub(super) fn add_bracket(
+        &mut self,
+        account: AccountId,
+        orders: Bracket,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        self.known_market(orders.market)?;
+        let (key, shard) = ((account, orders.market), &mut self.shards[account]);
+        let others = shard.brackets_of(key);
+        let is_new = |id| {
+            let all = others.iter().flat_map(|it| it.orders.ids()).chain(orders.ids());
+            all.filter(|it| *it == id).count() == 1 && shard.find_named(account, id).is_none()
+        };
+        check(orders.ids().all(is_new), Reject::DuplicateClientId)?;
+        check(others.len() < BRACKETS_MAX, Reject::OpenOrderLimit)?;
+        shard.change_brackets(key, |all| all.push(LiveBracket { orders, open: Lots::ZERO }));
+        out.done(account);
+        Ok(())
+    }
+
+    /// Whether it is the exit of a bracket that has nothing to close.
+    pub(super) fn must_sleep(&self, order: &Resting) -> bool {
+        self.shards[order].bracket_with_exit(order).is_some_and(|it| it.open == Lots::ZERO)
+    }
+
+    /// The live entry of the bracket of which this order is an exit.
+    pub(super) fn entry_of(&self, exit: &Resting) -> Option<Slot> {
+        let shard = &self.shards[exit];
+        shard.find_in((exit.account, exit.market), shard.bracket_with_exit(exit)?.orders.entry)
+    }
+
+    /// Ends the entry of an order that is about to fire, and cuts the order to what it is to close.
+    pub(super) fn prepare_exit(&mut self, slot: Slot, out: &mut Output) {
+        let exit @ Resting { account, client_id, market, id, price, .. } = self.books.get(slot);
+        if let Some(entry) = self.entry_of(&exit) {
+            self.evict(entry, RemoveReason::Bracket, out);
+        }
+        let closes_all = exit.lots == Lots::WHOLE_POSITION
+            && exit.flags.reduce_only()
+            && self.rules.has_brackets();
+        let lots = match self.shards[account].bracket_with_exit(&exit) {
+            Some(bracket) => bracket.open,
+            None if closes_all => {
+                self.position(crate::state::StakeId(exit.group)).closable(exit.side)
+            }
+            None => return,
+        };
+        if Lots::ZERO < lots && lots < exit.lots {
+            self.resize_order(slot, lots);
+            out.emit(account, || Event::Replaced { client_id, market, order_id: id, price, lots });
+        }
+    }
+
+    /// Call it when a stake's exits on a side are all doomed, so that no entry goes on without its own.
+    pub(super) fn remove_entries(&mut self, key: StakeKey, exits: Side, out: &mut Output) {
+        for bracket in self.shards[key].brackets_of(key).to_vec() {
+            if bracket.orders.side != exits {
+                self.remove_bracketed(key, bracket.orders.entry, out);
+            }
+        }
+    }
+
+    fn remove_bracketed(&mut self, key: StakeKey, id: ClientOrderId, out: &mut Output) {
+        if let Some(slot) = self.shards[key].find_in(key, id) {
+            self.evict(slot, RemoveReason::Bracket, out);
+        }
+    }
+
+    /// By the rule it reviews them all. Only a fill or a removal changes what it finds, and those have
+    /// been paid for, so it needs no budget.
+    pub(super) fn review_brackets(&mut self, out: &mut Output) {
+        let mut stakes = BTreeSet::new();
+        for shard in self.shards.all_mut().iter_mut() {
+            stakes.append(&mut shard.unreviewed_brackets);
+        }
+        for key in stakes {
+            let mut brackets = self.shards[key].brackets_of(key).to_vec();
+            brackets.retain(|it| self.review_bracket(key, it, out));
+            self.shards[key].change_brackets(key, |all| *all = brackets);
+            self.shards[key].unreviewed_brackets.remove(&key);
+            self.return_vacated();
+        }
+    }
+
+    /// Whether it goes on.
+    fn review_bracket(&mut self, key: StakeKey, bracket: &LiveBracket, out: &mut Output) -> bool {
+        let (LiveBracket { orders, open }, shard) = (*bracket, &self.shards[key]);
+        let exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
+        if open > Lots::ZERO {
+            exits.iter().for_each(|&slot| self.wake(slot));
+        } else if shard.find_in(key, orders.entry).is_none() {
+            exits.iter().for_each(|&slot| self.evict(slot, RemoveReason::Bracket, out));
+            return false;
+        }
+        !exits.is_empty()
+    }
+}
