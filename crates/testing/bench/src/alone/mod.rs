@@ -43,6 +43,9 @@ pub struct Args {
     /// Send orders as wallets' signed actions, each order with a tag.
     #[arg(long)]
     signed: bool,
+    /// Spread the accounts over eight fee tiers, half of them with a rebate.
+    #[arg(long)]
+    fee_tiers: bool,
     /// Planning threads.
     #[arg(long, default_value_t = 3)]
     planners: usize,

@@ -35,6 +35,9 @@ impl<'a> Traffic<'a> {
         setup.close();
         let roster = Roster::with_key(workload, &operator);
         setup.open_accounts(workload, &roster);
+        if args.fee_tiers {
+            setup.give_fee_tiers(&roster);
+        }
         let can_go_stale = workload.scenario.quiet_markets > 0;
         setup.prices = can_go_stale.then(|| Op::SetPrices(workload.oracle_prices(0.0)));
         let makers = setup.preload(workload, &roster);
@@ -98,6 +101,14 @@ impl Setup<'_> {
             let open = Op::SetViewer { viewer: roster.deployer(), sees: true };
             self.send(roster.holder(number), [Op::place(holder.opening_order()), open]);
         }
+    }
+
+    fn give_fee_tiers(&mut self, roster: &Roster) {
+        let rates = |tier| FeeRates { maker: Ppm(100 - 25 * tier), taker: Ppm(400 - 25 * tier) };
+        self.administer([Admin::SetFeeTiers((1..=8).map(rates).collect())]);
+        let give =
+            |id| Admin::SetFeeTier { account: AccountId(id), tier: FeeTier(1 + (id % 8) as u8) };
+        self.administer((1..=roster.deployer().0).map(give));
     }
 
     fn preload(&mut self, workload: &Workload, roster: &Roster) -> Vec<Maker> {
