@@ -149,6 +149,7 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
                 format!("market {market} was set to cancels only")
             }
             Admin::SetStatus { market, .. } => format!("market {market} was halted"),
+            Admin::SetSafeguards(_) => "the safeguards were tightened".into(),
             Admin::SetOperator { key, ref roles } => {
                 let (PublicKey::Ed25519([a, b, c, d, ..]) | PublicKey::Address([a, b, c, d, ..])) =
                     key;
