@@ -3,6 +3,7 @@
 
 use crate::auction::{self, PerShare};
 use crate::ladder::{self, Secured};
+use crate::upgrades::{self, NO_NEW_LOANS, VaultCode};
 use crate::{Lender, UNPRICED};
 use kestrel_example_messages::lender::Collateral;
 use kestrel_example_messages::{Input, vault};
@@ -75,7 +76,7 @@ impl Lender<'_> {
         self.terms.collateral.as_ref().unwrap_or_else(|| abort("this pool takes no collateral"))
     }
 
-    /// None if the vault is paused, or would refuse to give a price. Its revert cannot be caught.
+    /// None if the vault is paused or upgraded, or would refuse to give a price. Its revert cannot be caught.
     pub fn try_haircut(&self) -> Option<Haircut> {
         let haircut = self.haircut.get().unwrap_or_else(|| self.find_haircut());
         self.haircut.set(Some(haircut));
@@ -84,6 +85,9 @@ impl Lender<'_> {
 
     fn find_haircut(&self) -> Option<Haircut> {
         let Some(terms) = &self.terms.collateral else { return Some(Haircut::default()) };
+        if self.vault_code() == VaultCode::Replaced {
+            return None;
+        }
         let account = act::appraise(terms.vault).unwrap_or_default();
         if !account.is_sure() {
             return None;
@@ -99,15 +103,27 @@ impl Lender<'_> {
         self.try_haircut().unwrap_or_else(|| abort(UNPRICED))
     }
 
+    /// The most that may be owed against a pledge of this value before anyone may enforce the loan.
+    pub fn debt_max(&self, value: Atoms) -> Atoms {
+        let cover = self.haircut().cover(value);
+        if self.vault_code() == VaultCode::LoansAreDue { 0 } else { cover }
+    }
+
     pub fn pledge(&self, holder: AccountId) -> Pledge {
         let Some(terms) = &self.terms.collateral else { return Pledge::default() };
+        let borrow_ppm = match self.vault_code() {
+            VaultCode::Trusted => terms.borrow_ppm,
+            VaultCode::Ending | VaultCode::LoansAreDue => 0,
+            VaultCode::Replaced => return Pledge::default(),
+        };
         let vault::Outcome { shares, amount, .. } = self.ask_vault(vault::Command::Lien { holder });
-        Pledge { shares, value: amount, lendable: ppm(amount, terms.borrow_ppm, Round::Down) }
+        Pledge { shares, value: amount, lendable: ppm(amount, borrow_ppm, Round::Down) }
     }
 
     /// Checks what the vault can do, and learns roughly what its shares are worth. It is for the constructor.
     pub fn meet_vault(&self) {
         let Some(terms) = &self.terms.collateral else { return };
+        upgrades::trust(terms.vault);
         let version = self.ask_vault(vault::Command::Lien { holder: self.context.program }).lots;
         require(
             version >= vault::LIEN_VERSION,
@@ -125,6 +141,7 @@ impl Lender<'_> {
     pub fn secure(&self, holder: AccountId, owed: Atoms) -> i128 {
         let borrow_ppm = self.terms.collateral.as_ref().map_or(0, |terms| terms.borrow_ppm);
         require(borrow_ppm > 0, NOT_ENOUGH);
+        require(self.vault_code() == VaultCode::Trusted, NO_NEW_LOANS);
         let value = mul_div(owed, MILLION, borrow_ppm.into(), Round::Up);
         self.ask_vault(vault::Command::Secure { holder, value }).shares
     }

@@ -37,12 +37,12 @@ impl Lender<'_> {
         let (debt, has_died) =
             (self.pool.debt(debt.account), debt.loan.defaulted != found.loan.defaulted);
         let owed = self.all_owed(&debt);
-        if pledge.shares == 0 || owed <= haircut.cover(pledge.value) + self.credit(&debt) {
+        if pledge.shares == 0 || owed <= self.debt_max(pledge.value) + self.credit(&debt) {
             // A debt that is covered is private.
             let outcome = Outcome { debt: if has_died { owed } else { 0 }, ..Outcome::default() };
             return if has_died || is_uncounted { Ok(outcome) } else { Err(COVERED) };
         }
-        let (price, is_new) = self.price(debt.account, owed, (&pledge, haircut), spend);
+        let (price, is_new) = self.price(&debt, owed, (&pledge, haircut), spend);
         if spend == 0 && price > 0 {
             let has_changed = has_died || is_uncounted || is_new;
             return has_changed
@@ -60,7 +60,7 @@ impl Lender<'_> {
     /// at once as far as the borrower can spare it. Any more is auctioned, whoever pays for it.
     fn price(
         &self,
-        borrower: AccountId,
+        debt: &Debt,
         owed: Atoms,
         (pledge, haircut): (&Pledge, Haircut),
         spend: Atoms,
@@ -70,18 +70,22 @@ impl Lender<'_> {
             let age = age.unwrap_or(0).into();
             mul_div(pledge.value - sale_value, age, AUCTION_FALL_MS.into(), Round::Down)
         };
-        if owed > sale_value {
+        // Only an upgrade of the vault has made such a loan due, so its borrower owes nobody a reward.
+        let (borrower, is_sound) =
+            (debt.account, owed <= haircut.cover(pledge.value) + self.credit(debt));
+        if owed > sale_value && !is_sound {
             let (start, age) = auction::of_short(borrower, now, pledge);
             let floor = haircut.floor(pledge.value, pledge.shares, start);
             return ((pledge.value - drop(age)).min(owed).max(floor), age.is_none());
         }
         let age = auction::of_covered(borrower, now, owed, pledge);
-        // Whoever pays is content with the sale value.
+        // Whoever pays is content with the first price.
         let opens = age.is_none() && spend == 0;
         if opens {
             auction::open_covered(borrower, now, owed, pledge);
         }
-        ((sale_value - drop(age)).max(owed), opens)
+        let (first, last) = if is_sound { (pledge.value, sale_value) } else { (sale_value, owed) };
+        ((first - drop(age)).max(last), opens)
     }
 
     /// Takes `paid` from the sender, for that part of a pledge whose whole costs `price`.

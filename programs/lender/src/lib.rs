@@ -22,6 +22,7 @@ mod listing;
 mod pool;
 mod stakes;
 mod suppliers;
+mod upgrades;
 mod valuing;
 
 use collateral::Haircut;

@@ -6,10 +6,11 @@
 use crate::Lender;
 use crate::lines::Line;
 use crate::pool::Debt;
+use crate::upgrades::VaultCode;
 use alloc::vec::Vec;
 use kestrel_example_messages::lender::{LISTED_ACCOUNTS, Loans};
 use kestrel_program::math::{Round, mul_div};
-use kestrel_program::{AccountId, act};
+use kestrel_program::{AccountId, act, require};
 
 impl Lender<'_> {
     pub fn list(&self, around: AccountId) -> Loans {
@@ -25,8 +26,12 @@ impl Lender<'_> {
         let accounts = (0..LISTED_ACCOUNTS).map(|place| page * LISTED_ACCOUNTS + place);
         let debts: Vec<Debt> = accounts.filter_map(|it| self.pool.debt_at_boundary(it)).collect();
         let shares: i128 = debts.iter().map(|debt| debt.loan.pledged).sum();
+        require(
+            shares == 0 || self.vault_code() != VaultCode::Replaced,
+            "the vault has been upgraded, so its shares have no price here",
+        );
         let worth = (shares > 0).then(|| self.worth(shares));
-        let cover = worth.map_or(0, |worth| self.haircut().cover(worth));
+        let cover = worth.map_or(0, |worth| self.debt_max(worth));
         let is_past = |Debt { loan, owed, .. }: &Debt| {
             loan.pledged > 0 && *owed > mul_div(cover, loan.pledged, shares, Round::Down)
         };
@@ -43,7 +48,7 @@ impl Lender<'_> {
         let is_past = || {
             let owed = self.all_owed(debt);
             let pledge = (owed > credit).then(|| self.pledge(debt.account));
-            pledge.is_some_and(|it| it.shares > 0 && owed > credit + self.haircut().cover(it.value))
+            pledge.is_some_and(|it| it.shares > 0 && owed > credit + self.debt_max(it.value))
         };
         matches!(self.line(debt), Line::Dead { .. }) || is_past()
     }

@@ -27,7 +27,10 @@ use trading::Manager;
 /// The band of the manager's orders, and whether anyone may send them.
 const TRADING: Constant<(u32, bool)> = Constant::new(b't');
 
-kestrel_program::program!(init, call);
+kestrel_program::program!(init, call, migrate);
+
+/// Storage is as every vault that can be upgraded has left it.
+fn migrate(_: &Context, (): ()) {}
 
 fn init(_: &Context, terms: Terms) {
     require(i128::from(terms.band_ppm) < MILLION, "the band must be below 100%");

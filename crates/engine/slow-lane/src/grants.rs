@@ -55,25 +55,29 @@ impl Snapshot {
             .collect()
     }
 
-    /// Gives or revokes a grant, and drops the account's dead ones. Says whether a live one came or went.
-    pub fn set_grant(
+    /// Gives a grant, and drops the account's dead ones.
+    pub fn give_grant(
         &self,
         key @ (account, program): GrantKey,
-        grant: Option<&LastingGrant>,
+        grant: &LastingGrant,
         exchange: &Exchange,
-    ) -> Result<bool, Reject> {
-        let (live, dead): (Vec<_>, Vec<_>) =
-            self.grants_of(account, exchange.time()).into_iter().partition(|it| it.1.is_some());
-        let was_live = live.iter().any(|it| it.0 == program);
-        if let Some(grant) = grant {
-            check_terms(grant, exchange)?;
-            check(was_live || live.len() < GRANTS_MAX, Reject::TableFull)?;
-        }
+    ) -> Result<(), Reject> {
+        check_terms(grant, exchange)?;
+        let others =
+            self.grants_of(account, exchange.time()).into_iter().filter(|it| it.0 != program);
+        let (live, dead): (Vec<_>, Vec<_>) = others.partition(|it| it.1.is_some());
+        check(live.len() < GRANTS_MAX, Reject::TableFull)?;
         let upgrades = self.owners.read().upgrades_of(program);
         let mut all = self.grants.write();
         dead.into_iter().for_each(|(to, _)| drop(all.set((account, to), None)));
-        all.set(key, grant.map(|it| GrantRow { upgrades, left: it.clone() }));
-        Ok(was_live || grant.is_some())
+        all.set(key, Some(GrantRow { upgrades, left: grant.clone() }));
+        Ok(())
+    }
+
+    /// Says whether it was live. No rate limit holds this back, so it looks at no other grant.
+    pub fn revoke_grant(&self, key: GrantKey, now: Millis) -> bool {
+        let old = self.grants.write().set(key, None);
+        old.is_some_and(|row| self.is_live(key.1, &row, now))
     }
 }
 

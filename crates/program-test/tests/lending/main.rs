@@ -12,4 +12,5 @@ mod privacy;
 mod releases;
 mod slides;
 mod stakes;
+mod upgrades;
 mod world;

@@ -11,5 +11,6 @@ mod large_lots;
 mod leaving;
 mod manager;
 mod marks;
+mod owner;
 mod queue;
 mod world;

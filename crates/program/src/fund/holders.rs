@@ -95,6 +95,10 @@ impl Fund<'_> {
     /// Aborts if the sender is in its lock-up. `debited` are shares of its own that are neither in its
     /// balance nor set aside.
     pub fn require_unlocked(&self, state: &State, debited: i128) {
+        // A deposit just before the announcement could otherwise be locked for all of the delay.
+        if self.limits.lock_up_ms > 0 && self.ownership().is_upgrade_near() {
+            return;
+        }
         let lock = LOCKS.get(self.context.sender);
         when(lock.until.above(self.context.time), || {
             let is_alone = owns(self.context.sender, state.shares - debited);

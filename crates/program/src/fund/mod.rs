@@ -23,7 +23,7 @@ pub use supply::{Exit, Redeemed, State};
 
 use crate::risk;
 use crate::storage::Constant;
-use crate::{AccountId, Context, MarketId, Ticks, order::Side, read, require};
+use crate::{AccountId, Context, MarketId, Ticks, host, order::Side, read, require};
 use alloc::{vec, vec::Vec};
 use core::cell::Cell;
 
@@ -51,9 +51,15 @@ pub struct Fund<'a> {
 }
 
 impl<'a> Fund<'a> {
-    /// Fixes the fund's terms for good. Call it from the constructor.
+    /// Fixes the fund's terms. Call it from the constructor. If the program can be upgraded, the lock-up must not be longer than the delay.
     pub fn found(manager: AccountId, mut limits: Limits) {
         limits.check();
+        let context: Context = host::ask_for(host::Op::Context, &[]).unwrap_or_default();
+        let delay_ms = read::program(context.program).delay_ms;
+        require(
+            delay_ms == 0 || limits.lock_up_ms <= delay_ms,
+            "the lock-up would outlast the delay of upgrades; deploy with a longer --upgrade-delay",
+        );
         risk::limit_loss(0);
         let mut bits = vec![];
         let allow = |market: MarketId| {
@@ -80,6 +86,11 @@ impl<'a> Fund<'a> {
         let (period, allowance) =
             (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));
         Self { context, manager, limits, period, allowance, steps_left: STEPS_MAX.into() }
+    }
+
+    /// Reading this never makes gas late.
+    fn ownership(&self) -> crate::Ownership {
+        read::program(self.context.program)
     }
 
     /// Who was named as the manager.

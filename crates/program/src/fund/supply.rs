@@ -87,6 +87,11 @@ impl Fund<'_> {
     /// Takes a deposit from the sender, starts its lock-up, and makes shares that the caller must
     /// give to it.
     pub fn issue(&self, state: &mut State, deposit: Atoms) -> Num {
+        // The depositor would have less than the whole delay in which to leave.
+        require(
+            (self.ownership().is_upgrading == 0).into(),
+            "an upgrade is under way, so no deposit is taken",
+        );
         let ((_, assets), amount) = (self.look(state), Num::from(deposit));
         // Unowned money would make one share dearer than any small deposit.
         let to_the_manager = || {

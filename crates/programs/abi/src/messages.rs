@@ -294,6 +294,13 @@ impl Appraisal {
     }
 }
 
+impl Ownership {
+    /// Whether an upgrade is under way, and half of its delay has passed.
+    pub fn is_upgrade_near(&self) -> bool {
+        self.is_upgrading == 1 && self.left_ms <= self.delay_ms / 2
+    }
+}
+
 impl Market {
     /// What one lot is worth at the mark price.
     pub fn lot_value(&self) -> Atoms {

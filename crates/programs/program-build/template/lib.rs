@@ -29,11 +29,19 @@ pub enum Command {
     Cut,
 }
 
-kestrel_program::program!(init, call);
+kestrel_program::program!(init, call, migrate);
 
 fn init(context: &Context, (): ()) {
-    Fund::found(context.sender, Limits::default());
+    let mut limits = Limits::default();
+    // In a sandbox, upgrades may wait for less than the usual lock-up.
+    if let delay_ms @ 1.. = read::program(context.program).delay_ms {
+        limits.lock_up_ms = limits.lock_up_ms.min(delay_ms);
+    }
+    Fund::found(context.sender, limits);
 }
+
+/// Runs once when this code takes the place of older code. Without it, the code can never change.
+fn migrate(_: &Context, (): ()) {}
 
 /// Each command ends in `finish`, whose closure's steps are all that holds up matching.
 fn call(context: &Context, command: Command) {

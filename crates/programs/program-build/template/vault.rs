@@ -8,7 +8,8 @@ fn depositors_share_what_the_manager_earns() {
     let mut venue = Venue::new();
     let market = venue.list_market(Ticks(1_000));
     let [manager, alice, maker] = [(); 3].map(|()| venue.open_account(Atoms(1_000_000_000)));
-    let vault = venue.deploy(manager, &build(env!("CARGO_MANIFEST_DIR")), &());
+    let code = build(env!("CARGO_MANIFEST_DIR"));
+    let vault = venue.deploy(manager, &code, &());
 
     let grant = Grant { spend: Atoms(50_000), trade: false };
     let deposit = venue.call(alice, vault, &Command::Deposit { amount: 50_000 }, grant);
@@ -24,6 +25,10 @@ fn depositors_share_what_the_manager_earns() {
 
     let theft = venue.call(manager, vault, &Command::Redeem { shares }, Grant::default());
     assert_eq!(theft.outcome, Err(Revert::Aborted("not enough shares".into())));
+
+    // The shares outlast an upgrade.
+    venue.announce(manager, vault, &code, &());
+    assert!(venue.finish_upgrade(vault).outcome.is_ok());
 
     // Rounding goes against whoever leaves.
     let redemption = venue.call(alice, vault, &Command::Redeem { shares }, Grant::default());

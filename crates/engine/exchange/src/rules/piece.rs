@@ -69,7 +69,7 @@ impl Engine {
                 | Op::Protect { .. }
                 | Op::SetDeadMan { .. }
                 | Op::Withdraw(_)
-        );
+        ) || matches!(op, Op::Manage { action, .. } if matches!(**action, Manage::SetDeadMan { .. }));
         if !needs_no_book || self.piece.shards[account].unconfirmed.contains_key(&account) {
             self.file_before(at, outs);
         }

@@ -245,8 +245,12 @@ impl SlowLane {
         out: &mut Output,
     ) -> Result<(), Reject> {
         self.program(program).ok_or(Reject::UnknownProgram)?;
-        grant.map_or(Ok(()), |_| self.check_not_upgrading(program))?;
-        let is_change = self.snapshot.set_grant((by, program), grant, exchange)?;
+        if let Some(grant) = grant {
+            self.check_not_upgrading(program)?;
+            self.snapshot.give_grant((by, program), grant, exchange)?;
+        }
+        let is_change =
+            grant.is_some() || self.snapshot.revoke_grant((by, program), exchange.time());
         out.events.push((by, Event::Done));
         if is_change {
             let change = ProgramChange::Granted(grant.cloned());

@@ -1,0 +1,85 @@
+//! An owner who tries to keep depositors in, or to take their money.
+
+use crate::world::*;
+use kestrel_examples::probe;
+use kestrel_examples::vault::{self, Command};
+use kestrel_program_test::*;
+
+const HOUR: u64 = 3_600_000;
+
+#[test]
+fn whoever_deposited_just_before_a_thiefs_announcement_gets_out_with_everything() {
+    let mut world = World::new();
+    let World { manager, alice, bob, vault, .. } = world;
+    world.deposit(manager, 1_000_000);
+    let shares = world.deposit(alice, 1_000_000);
+    let theft = [probe::take(vault, Atoms(1_000_000)), probe::pay(manager, Atoms(1_000_000))];
+    world.venue.announce(manager, vault, probe::WASM, &theft.to_vec());
+    world.venue.manage(manager, vault, Manage::Pause);
+    world.refused(
+        bob,
+        Command::Deposit { amount: 1_000, min_shares: 0 },
+        "an upgrade is under way, so no deposit is taken",
+    );
+    // An announcement must not be the owner's way to a short visit.
+    world.venue.pass_time(Millis(11 * HOUR));
+    world.refused(alice, redeem(shares), "the shares are in their lock-up");
+    world.venue.pass_time(Millis(HOUR));
+    assert_eq!(world.redeem(alice, shares).amount, 1_000_000);
+    assert!(world.venue.finish_upgrade(vault).outcome.is_ok());
+    assert_eq!(world.equity(), 0, "the owner has taken its own deposit");
+}
+
+#[test]
+fn no_pause_freeze_or_switch_stops_a_redemption_from_a_vault_of_any_release() {
+    for code in [vault::WASM, vault::WASM_0_4, vault::WASM_0_3, vault::WASM_0_2] {
+        let mut world = World::with(code, vault::loose_terms);
+        let World { manager, alice, vault, .. } = world;
+        let shares = world.deposit(alice, 1_000_000);
+        world.take(0, 500);
+        let protection =
+            Protection { window: Millis(1_000), size: Some(Atoms(1)), net: None, freeze: None };
+        world.venue.manage(
+            manager,
+            vault,
+            Manage::Protect { market: None, protection: Some(protection.into()) },
+        );
+        world.run(manager, trade(0, 10, 1_000, false));
+        world.quote(0, -1, 1_000);
+        let at = Some(world.venue.time() + Millis(1_500));
+        for action in [Manage::SetDeadMan { at }, Manage::Pause, Manage::HandOver(None)] {
+            world.venue.manage(manager, vault, action);
+        }
+        world.quote(0, 501, 1_000);
+        assert_eq!(world.redeem(alice, shares).amount, 1_000_000);
+    }
+}
+
+#[test]
+fn a_lock_up_cannot_outlast_the_delay_and_a_vault_that_knows_of_none_is_never_upgraded() {
+    let mut world = World::with(vault::WASM_0_4, vault::terms);
+    assert_eq!(world.venue.ownership(world.vault).upgrade_delay, None);
+    let mut terms = vault::terms(world.manager);
+    terms.limits.lock_up_ms = DAY.0 + 1;
+    let deploys = [None, Some(DAY + Millis(1))].map(|delay| {
+        let call = vault::deploy(&terms);
+        world
+            .venue
+            .run(world.manager, Call { target: call.target.with_delay(delay), ..call })
+            .outcome
+            .is_ok()
+    });
+    assert_eq!(deploys, [false, true]);
+}
+
+#[test]
+fn depositors_who_stay_keep_their_shares_through_an_upgrade() {
+    let mut world = World::new();
+    let shares = world.deposit(world.alice, 1_000_000);
+    world.take(0, 500);
+    world.venue.announce(world.manager, world.vault, vault::WASM, &());
+    assert!(world.venue.finish_upgrade(world.vault).outcome.is_ok());
+    world.deposit(world.bob, 1_000_000);
+    world.quote(0, 500, 1_000);
+    assert_eq!(world.redeem(world.alice, shares).amount, 1_000_000);
+}
