@@ -304,10 +304,9 @@ impl Machine {
     }
 
     /// Whether the state has a withdrawal already, as it does those of its log's last entries.
-    fn has_paid(&self, PaidOut { account, reference, .. }: &PaidOut) -> bool {
-        let has_run = |id| self.is_spent(*account, id) == Some(true);
-        self.movements.get(*account, reference).is_some()
-            || reference.request().is_some_and(has_run)
+    fn has_paid(&self, paid: &PaidOut) -> bool {
+        let has_run = |id| self.is_spent(paid.account, id) == Some(true);
+        !self.lacks(paid) || paid.reference.request().is_some_and(has_run)
     }
 
     /// Cancels the orders of the accounts that have too little free for their withdrawals, and names those.
@@ -330,6 +329,9 @@ impl Machine {
         };
         let mut free = BTreeMap::new();
         let take = |paid: PaidOut| {
+            if self.unconfirmed(&paid).is_some_and(|it| it.state == WithdrawalState::Pending) {
+                return Retaken { taken: paid.amount, paid };
+            }
             let free = free.entry(paid.account).or_insert_with(|| free_at_first(paid.account));
             let taken = paid.amount.min(*free);
             *free -= taken;

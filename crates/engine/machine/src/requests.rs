@@ -348,6 +348,9 @@ impl Machine {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
             }
             Op::Manage { program, action } => {
+                if matches!(**action, Manage::HandOver(_) | Manage::Announce(_)) {
+                    self.exchange.controls().check_milder(account, AccountStatus::NoWithdrawals)?;
+                }
                 self.slow.manage([account, *program], action, &mut self.exchange, out)?
             }
             Op::Grant { program, grant } => {

@@ -24,7 +24,7 @@ impl Machine {
     /// Where it stands with a withdrawal that another history tells of. Of one without a reference, the caller
     /// must know that its request has not run here.
     pub fn paid_state(&self, told_by: HistoryId, paid: &PaidOut) -> PaidState {
-        if self.movements.get(paid.account, &paid.reference).is_some() {
+        if !self.lacks(paid) {
             PaidState::Taken
         } else if self.known(paid.account).is_ok()
             && self.forks.generation_after(told_by) > Generation::FIRST
@@ -37,8 +37,8 @@ impl Machine {
 
     pub(crate) fn retake(&mut self, paid: &[PaidOut]) {
         self.run_held();
-        let is_new = |it: &&PaidOut| self.movements.get(it.account, &it.reference).is_none();
-        let accounts = BTreeSet::from_iter(paid.iter().filter(is_new).map(|it| it.account));
+        let accounts =
+            BTreeSet::from_iter(paid.iter().filter(|it| self.lacks(it)).map(|it| it.account));
         paid.iter().for_each(|it| self.take_again(it));
         self.collect_owed();
         for account in accounts {

@@ -184,6 +184,33 @@ impl Machine {
         Ok(())
     }
 
+    /// The request behind a paid withdrawal, if this history has not confirmed it.
+    pub(crate) fn unconfirmed(&self, paid: &PaidOut) -> Option<WithdrawalRequest> {
+        let request = self.customers.requests.get(paid.account, &paid.reference)?;
+        let is_confirmed = matches!(request.state, WithdrawalState::Confirmed(_));
+        (request.withdrawal.amount == paid.amount && !is_confirmed).then_some(request)
+    }
+
+    /// Whether a paid withdrawal is missing here, as far as its reference tells.
+    pub(crate) fn lacks(&self, paid: &PaidOut) -> bool {
+        self.movements.get(paid.account, &paid.reference).is_none()
+            || self.unconfirmed(paid).is_some()
+    }
+
+    /// Ends a request that custody confirmed in an abandoned block.
+    pub(crate) fn confirm_as_paid(&mut self, request: WithdrawalRequest) {
+        let WithdrawalRequest { withdrawal, destination, block, .. } = request;
+        let under: Reference = "already-paid".parse().expect("it is short ASCII");
+        if self.confirm_withdrawal(&withdrawal, under.clone(), Run::Again).is_err() {
+            // A void has given the money back, and has ended the request in the feed.
+            let RequestedWithdrawal { account, reference, amount } = withdrawal;
+            self.exchange.add_owed(account, amount);
+            let row =
+                RequestRow { amount, destination, block, state: WithdrawalState::Confirmed(under) };
+            self.customers.requests.set((account, reference), row);
+        }
+    }
+
     pub(crate) fn tell_custody(
         &mut self,
         (account, reference): Name,

@@ -107,6 +107,9 @@ impl Machine {
     /// Uses up a paid withdrawal's reference, and has its account owe the money. Custody is not told
     /// again, since it would pay again.
     pub(crate) fn take_again(&mut self, paid: &PaidOut) {
+        if let Some(request) = self.unconfirmed(paid) {
+            return self.confirm_as_paid(request);
+        }
         let &PaidOut { account, ref reference, amount } = paid;
         if self.known(account).is_err() || self.movements.get(account, reference).is_some() {
             return;

@@ -142,7 +142,7 @@ impl Flows {
         all.filter(|it| it.amount > Atoms::ZERO).collect()
     }
 
-    /// The withdrawals. One may come several times.
+    /// The withdrawals, with the confirmed requests. One may come several times.
     pub fn withdrawals(&self) -> Payouts {
         let mut sums = BTreeMap::<_, Atoms>::new();
         for (at, (account, amount), request) in self.unnamed().filter(|it| it.1.1 < Atoms::ZERO) {
@@ -160,7 +160,11 @@ impl Flows {
             let paid = PaidOut { account, reference, amount: -inflow };
             (inflow < Atoms::ZERO).then_some(Payout { is_retaken, at, paid })
         };
-        Payouts(named.chain(unnamed).filter_map(payout).collect())
+        let confirmed = self.to_redo.iter().filter_map(|((at, _), _, movement)| {
+            let Funds::ConfirmWithdrawal(it) = &movement.funds else { return None };
+            Some(((*at, (it.account, -it.amount)), it.reference.clone(), false))
+        });
+        Payouts(named.chain(unnamed).chain(confirmed).filter_map(payout).collect())
     }
 }
 
@@ -212,5 +216,30 @@ mod tests {
         assert_eq!(paid, ["already-paid:0.1.1 5", "already-paid:0.1.2 7", "earlier 5", "named 5"]);
         let named = Vec::from_iter(flows.deposits().into_iter().map(|it| it.reference.is_some()));
         assert_eq!(named, [true, false, false]);
+    }
+
+    #[test]
+    fn a_request_counts_as_paid_only_if_it_was_confirmed() {
+        let request = |reference: &str| RequestedWithdrawal {
+            account: OWNER,
+            reference: reference.parse().unwrap(),
+            amount: Atoms(5),
+        };
+        let asked =
+            Funds::RequestWithdrawal { amount: Atoms(5), destination: "DE02".parse().unwrap() };
+        let mut flows = Flows::default();
+        for (account, event) in [
+            (OWNER, moved(asked, "pending")),
+            (AccountId::VENUE, moved(Funds::VoidWithdrawal(request("voided")), "1")),
+            (AccountId::VENUE, moved(Funds::ConfirmWithdrawal(request("paid")), "2")),
+        ] {
+            let place = RecordPlace { block: BlockId::FIRST, update: UpdateSeq(0), item: 0 };
+            flows.note((HistoryId::ORIGINAL, place), (account, None), &event);
+        }
+        let paid = Vec::from_iter(flows.withdrawals().0.into_iter().map(|it| it.paid));
+        assert_eq!(
+            paid,
+            [PaidOut { account: OWNER, reference: "paid".parse().unwrap(), amount: Atoms(5) }]
+        );
     }
 }

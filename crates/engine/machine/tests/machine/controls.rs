@@ -4,6 +4,7 @@ use crate::custody::{confirm, request, restored_after, two_steps};
 use crate::operators::under;
 use crate::restores::{OPERATOR, reloaded};
 use crate::sub_accounts::{SUB, family};
+use crate::upgrades::{MIGRATE, idle_code, sandbox};
 use crate::venue::*;
 use AccountStatus::*;
 use kestrel_examples::probe;
@@ -152,4 +153,14 @@ fn a_restore_lifts_no_status_no_ceiling_and_not_the_two_steps() {
         venue.refuses(BOB, sale(1, false, None), Reject::OpenOrderLimit);
         venue.refuses(BOB, Op::Withdraw(Atoms(1).into()), Reject::NeedsDestination);
     }
+}
+
+#[test]
+fn a_barred_owner_can_pause_its_program_but_neither_give_it_away_nor_change_its_code() {
+    let (mut venue, program) = sandbox();
+    venue.accepts(OPERATOR, set(NoWithdrawals));
+    for action in [Manage::HandOver(Some(BOB)), Manage::Announce(idle_code(MIGRATE))] {
+        assert_eq!(venue.manage(ALICE, program, action), Some(AccountRestricted));
+    }
+    assert_eq!(venue.manage(ALICE, program, Manage::Pause), None);
 }

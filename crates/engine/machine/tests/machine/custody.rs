@@ -3,6 +3,7 @@
 use crate::operators::{add, under};
 use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored, send, withdrawals};
 use crate::venue::*;
+use kestrel_machine::PaidState::{Lacking, Taken};
 use kestrel_types::*;
 
 fn name(text: &str) -> Reference {
@@ -251,4 +252,26 @@ fn every_step_since_a_backup_has_had_its_effect_once_after_the_restore() {
     venue.refuses(OPERATOR, void("6", "a", 1), Reject::NotPending);
     venue.accepts(OPERATOR, confirm("6", "e", 100));
     venue.assert_feed_balances();
+}
+
+#[test]
+fn a_confirmation_that_comes_to_light_later_takes_its_money_once_whatever_became_of_the_request() {
+    let mut venue = restored_after(|| Venue::new(1), |it| it.accepts(OPERATOR, two_steps()));
+    release(&mut venue);
+    let amounts = [("pending", 1), ("voided", 10), ("confirmed", 100), ("unknown", 1_000)];
+    amounts[..3].iter().for_each(|it| venue.accepts(ALICE, request(it.0, it.1)));
+    venue.accepts(OPERATOR, void("1", "voided", 10));
+    venue.accepts(OPERATOR, confirm("2", "confirmed", 100));
+    let paid =
+        amounts.map(|it| PaidOut { account: ALICE, reference: name(it.0), amount: Atoms(it.1) });
+    for expected in [[Lacking, Lacking, Taken, Lacking], [Taken; 4]] {
+        assert_eq!(
+            paid.each_ref().map(|it| venue.machine.paid_state(HistoryId::ORIGINAL, it)),
+            expected
+        );
+        venue.apply(Entry::Retake(paid.to_vec()));
+        venue = reloaded(venue);
+        assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-1_111, Atoms::ZERO));
+        venue.assert_feed_balances();
+    }
 }

@@ -95,3 +95,16 @@ fn a_migration_cannot_use_what_was_granted_to_the_old_code() {
     venue.announce(program, upgrade(1, &[take_granted(100), pay(ALICE, Atoms(100))]));
     assert_eq!(venue.seconds(6)[0].outcome, REFUSED);
 }
+
+#[test]
+fn a_grant_gets_round_neither_a_status_nor_a_ceiling() {
+    let (mut venue, program) = trusted();
+    let bar = Admin::SetAccountStatus { account: CAROL, status: AccountStatus::NoWithdrawals };
+    venue.send(AccountId::VENUE, [admin(bar), crate::controls::ceilings(CAROL, None, Some(5))]);
+    for step in [take_granted(1), orders(CAROL, &[immediate(Side::Buy, MARK, 1)]).granted()] {
+        assert_eq!(
+            venue.script(program, &[step]).outcome,
+            Err(Revert::Refused(Reject::AccountRestricted))
+        );
+    }
+}
