@@ -58,15 +58,7 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
             "set the limits: {} open orders, {} operations a block, marks stale after {} ms, funding every {} ms",
             it.open_orders_max, it.ops_per_block_max, it.price_age_max, it.funding_interval
         ),
-        Admin::SetGuards(it) => format!(
-            "set the guards: jump {} with a wait of {} ms, doubt {}, tolerance {}, band {}, funding depth {}",
-            percent(it.jump),
-            it.jump_wait,
-            percent(it.doubt),
-            percent(it.tolerance),
-            percent(it.band),
-            money(it.funding_depth)
-        ),
+        Admin::SetGuards(it) => describe_guards(it),
         Admin::SetAccountLimits { account, limits } => {
             let own =
                 |limit: u32| if limit == 0 { "the venue's".into() } else { limit.to_string() };
@@ -174,6 +166,18 @@ pub fn describe_ceilings(ceilings: SomeAccountLimits) -> String {
         .chain(ops)
         .reduce(|one, other| format!("{one}, {other}"))
         .unwrap_or("none".into())
+}
+
+fn describe_guards(it: Guards) -> String {
+    format!(
+        "set the guards: jump {} with a wait of {} ms, doubt {}, tolerance {}, band {}, funding depth {}",
+        percent(it.jump),
+        it.jump_wait,
+        percent(it.doubt),
+        percent(it.tolerance),
+        percent(it.band),
+        money(it.funding_depth)
+    )
 }
 
 fn describe_terms(terms: &MarketTerms, position_max: String) -> String {

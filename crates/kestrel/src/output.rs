@@ -154,24 +154,7 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
                 [&it.voters, &it.observers].map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)));
             format!("rules {}, with voters {voters:?} and observers {observers:?}", it.rules)
         }
-        Event::Memo(ref memo) => match **memo {
-            Memo::Viewer { account, viewer, sees: true } => {
-                format!("account {account} added viewer {viewer}")
-            }
-            Memo::Viewer { account, viewer, .. } => {
-                format!("account {account} removed viewer {viewer}")
-            }
-            Memo::Permit { account, permission, allowed } => {
-                let verb = if allowed { "allowed" } else { "denied" };
-                format!("account {account} {verb} {}", permission_text(permission))
-            }
-            Memo::Revoked { account, key, .. } => {
-                format!("key {} of account {account} was revoked", key.0)
-            }
-            Memo::Ahead { account, key, .. } => {
-                format!("key {} of account {account} has a fast clock", key.0)
-            }
-        },
+        Event::Memo(ref memo) => describe_memo(memo),
         Event::Proposed(ref it) => format!(
             "proposal {0}, to {1}, waits for a second key to run `kestrel admin approve {0}`",
             it.id,
@@ -199,6 +182,27 @@ fn describe_step(CustodyStep { account, reference, amount, step }: &CustodyStep)
         CustodyStepKind::Reversed { under } => format!(
             "{amount} of deposit {reference} is taken back from account {account} (reference {under})"
         ),
+    }
+}
+
+fn describe_memo(memo: &Memo) -> String {
+    match *memo {
+        Memo::Viewer { account, viewer, sees: true } => {
+            format!("account {account} added viewer {viewer}")
+        }
+        Memo::Viewer { account, viewer, .. } => {
+            format!("account {account} removed viewer {viewer}")
+        }
+        Memo::Permit { account, permission, allowed } => {
+            let verb = if allowed { "allowed" } else { "denied" };
+            format!("account {account} {verb} {}", permission_text(permission))
+        }
+        Memo::Revoked { account, key, .. } => {
+            format!("key {} of account {account} was revoked", key.0)
+        }
+        Memo::Ahead { account, key, .. } => {
+            format!("key {} of account {account} has a fast clock", key.0)
+        }
     }
 }
 

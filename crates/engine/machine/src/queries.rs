@@ -100,23 +100,12 @@ impl Machine {
     fn look_up(&mut self, query: &Query) -> Result<Reply, Reject> {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
-            Query::Key { account: Some(account), key } => {
-                self.key_reply(self.keys.find(*account, *key).filter(|it| !it.1.revoked))?
+            Query::Key { .. } | Query::Keys(_) | Query::Holder { .. } | Query::IsSpent { .. } => {
+                self.look_up_rights(query)?
             }
-            Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
-            Query::Holder { key, among: Among::Only(account) } => {
-                self.key_reply(self.keys.find(*account, *key))?
+            Query::Permissions(_) | Query::Viewers(_) | Query::Payees(_) => {
+                self.look_up_rights(query)?
             }
-            Query::Holder { key, among: Among::ShownTo(viewer) } => {
-                let mut claims = Vec::from_iter(self.keys.claims(*key));
-                // Or anybody could answer for an address, by adding it and showing its own account.
-                claims.retain(|it @ ((account, _), _)| {
-                    self.is_proven(it) || Some(*account) == *viewer
-                });
-                claims.retain(|((account, _), _)| self.shown_account(*account, *viewer).is_ok());
-                self.best_claim(claims.into_iter())?
-            }
-            Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
             Query::Account(account) => Reply::Account(self.exchange.account_for_owner(*account)?),
             Query::Orders { account, after, limit } => {
                 Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)
@@ -124,17 +113,7 @@ impl Machine {
             Query::Order { account, order } => Reply::Orders(
                 self.exchange.order(self.known(*account)?, order).into_iter().collect(),
             ),
-            Query::OrderTimes { account, orders } => {
-                let account = self.known(*account)?;
-                let time = |id: &ClientOrderId| {
-                    let (origin, place) = self.exchange.places_of(account, *id)?;
-                    let OrderTime { origin, not_before, .. } = self.order_times.time_of(origin)?;
-                    Some(OrderTime { origin, not_before, ..self.order_times.time_of(place)? })
-                };
-                Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
-            }
             Query::Profile(account) => Reply::Profile(self.profile(self.known(*account)?)),
-            Query::Payees(address) => Reply::Accounts(self.payees(*address)),
             Query::WithdrawalRequest { account, reference } => {
                 let found = self.customers.requests.get(self.known(*account)?, reference);
                 Reply::WithdrawalRequests(found.into_iter().collect())
@@ -143,6 +122,7 @@ impl Machine {
                 let account = account.map(|it| self.known(it)).transpose()?;
                 Reply::WithdrawalRequests(self.customers.requests.page(account, after.clone()))
             }
+            Query::OrderTimes { account, orders } => self.times_of(self.known(*account)?, orders),
             Query::Markets => Reply::Markets(self.exchange.markets()),
             Query::Book { market, depth } => {
                 Reply::Book(self.exchange.book(*market, PAGE_MAX.min(*depth))?)
@@ -173,7 +153,6 @@ impl Machine {
             Query::ShownAccount { account, viewer } => {
                 Reply::Account(self.shown_account(*account, *viewer)?)
             }
-            Query::Viewers(account) => Reply::Accounts(self.slow.viewers(self.known(*account)?)),
             Query::Liquidatable(first) => {
                 let rest = self.exchange.account_ids().starting_at(first.slot() as u32);
                 let mut page = Vec::from_iter(rest.take(PAGE_MAX as usize));
@@ -182,9 +161,6 @@ impl Machine {
             }
             Query::Directory { from_slot } => Reply::Directory(self.directory(*from_slot)?),
             Query::Withdrawals => Reply::Withdrawals(self.withdrawals_info()),
-            Query::Permissions(account) => {
-                Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
-            }
             Query::Operators => Reply::Operators(self.operators_info()),
             Query::Fees(account) => Reply::Fees(self.exchange.fees(*account)?),
             Query::Fund => Reply::Fund(self.exchange.fund()),
@@ -194,10 +170,6 @@ impl Machine {
             }
             Query::Maker(account) => Reply::Maker(self.exchange.maker(*account)?),
             Query::Memory(account) => Reply::Memory(self.slow.memory_of(self.known(*account)?)),
-            Query::IsSpent { account, id } => {
-                let is_spent = self.is_spent(*account, *id);
-                Reply::IsSpent(is_spent.ok_or(Reject::UnknownKey)?)
-            }
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::Funded(account) => Reply::Funded(self.exchange.funding_of(*account)?),
@@ -219,6 +191,47 @@ impl Machine {
             | Query::KeyedRecords(_)
             | Query::Records(_) => unreachable!("`query` deals with these"),
         })
+    }
+
+    fn look_up_rights(&mut self, query: &Query) -> Result<Reply, Reject> {
+        Ok(match query {
+            Query::Key { account: Some(account), key } => {
+                self.key_reply(self.keys.find(*account, *key).filter(|it| !it.1.revoked))?
+            }
+            Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
+            Query::Holder { key, among: Among::Only(account) } => {
+                self.key_reply(self.keys.find(*account, *key))?
+            }
+            Query::Holder { key, among: Among::ShownTo(viewer) } => {
+                let mut claims = Vec::from_iter(self.keys.claims(*key));
+                // Or anybody could answer for an address, by adding it and showing its own account.
+                claims.retain(|it @ ((account, _), _)| {
+                    self.is_proven(it) || Some(*account) == *viewer
+                });
+                claims.retain(|((account, _), _)| self.shown_account(*account, *viewer).is_ok());
+                self.best_claim(claims.into_iter())?
+            }
+            Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
+            Query::Payees(address) => Reply::Accounts(self.payees(*address)),
+            Query::Viewers(account) => Reply::Accounts(self.slow.viewers(self.known(*account)?)),
+            Query::Permissions(account) => {
+                Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
+            }
+            Query::IsSpent { account, id } => {
+                let is_spent = self.is_spent(*account, *id);
+                Reply::IsSpent(is_spent.ok_or(Reject::UnknownKey)?)
+            }
+            _ => unreachable!("`look_up` deals with the others"),
+        })
+    }
+
+    fn times_of(&mut self, account: AccountId, orders: &[ClientOrderId]) -> Reply {
+        let time = |id: &ClientOrderId| {
+            let (origin, place) = self.exchange.places_of(account, *id)?;
+            let OrderTime { origin, not_before, .. } = self.order_times.time_of(origin)?;
+            Some(OrderTime { origin, not_before, ..self.order_times.time_of(place)? })
+        };
+        Reply::OrderTimes(orders.iter().take(PAGE_MAX as usize).map(time).collect())
     }
 
     fn shown_account(

@@ -5,7 +5,6 @@ use crate::{
     decoding::{Requests, Section, Sorted, foresee},
     keys::{Keys, permits, trades},
     numbering::{Numbering, likely_ids},
-    operators::is_about_operators,
     sessions::{Admission, Admitting, PREFETCH_AHEAD, Slot},
 };
 use kestrel_exchange::{Exchange, Foresight, LookAhead, Output, prefetch};
@@ -356,10 +355,6 @@ impl Machine {
             Op::Grant { program, grant } => {
                 self.slow.grant([account, *program], grant.as_deref(), &self.exchange, out)?
             }
-            Op::Admin(admin) if let Admin::SetUpgradeDelay(delay) = **admin => {
-                self.slow.set_upgrade_delay(delay)?;
-                self.emit(account, Event::Done);
-            }
             Op::AddKey(grant) => {
                 self.check_may_change(account, Some(grant.role))?;
                 let id = self.add_key(account, **grant)?;
@@ -373,40 +368,7 @@ impl Machine {
             }
             Op::OpenSubAccount(name) => self.open_sub_account(account, name)?,
             Op::ApproveAgent(agent) => self.approve_agent(account, agent)?,
-            Op::Admin(admin) if let Admin::SetAccountStatus { account, status } = **admin => {
-                self.set_status(account, status)?
-            }
-            Op::Admin(admin) if let Admin::CancelOrders { account, market } = **admin => {
-                self.cancel_orders(account, market)?
-            }
-            Op::Admin(admin) if let Admin::SetAccountCeilings { account, ceilings } = **admin => {
-                self.check_customer(account)?;
-                self.exchange.set_ceilings(account, ceilings);
-                self.emit(AccountId::VENUE, Event::Done);
-            }
-            Op::Admin(admin) if let Admin::SetTwoStepWithdrawals { on } = **admin => {
-                self.change_two_step(|it| it.is_on = on);
-                self.emit(account, Event::Done);
-            }
-            Op::Admin(admin) if let Admin::GrantOwner { account, key } = **admin => {
-                self.grant_key(account, KeyGrant { key, role: Role::Owner })?
-            }
-            Op::Admin(admin) if let Admin::GrantReader { account, key } = **admin => {
-                self.grant_key(account, KeyGrant { key, role: Role::Reader })?
-            }
-            Op::Admin(admin) if is_about_operators(admin) => {
-                let result = self.govern(admin)?;
-                self.emit(account, result);
-            }
             Op::Permit { permission, allowed } => self.permit(account, *permission, *allowed)?,
-            Op::Admin(admin) if let Admin::OpenAccount { owners, .. } = &**admin => {
-                self.keys.check_owners(owners, rules)?;
-                self.exchange.apply(account, op, out);
-                if let Event::AccountOpened(opened) = out.events[result_at].1 {
-                    self.keys.add_owners(opened, owners, rules);
-                    owners.iter().for_each(|owner| self.note_payee(opened, *owner));
-                }
-            }
             Op::SetViewer { viewer, sees } => {
                 let viewer = self.known(*viewer)?;
                 let saw = self.slow.viewers(account).contains(&viewer);
@@ -432,30 +394,12 @@ impl Machine {
                 return self.run_op(account, &whole, None);
             }
             Op::Move(movement) => self.run_movement(account, movement)?,
-            Op::Admin(admin) if matches!(**admin, Admin::ListMarket { .. }) => {
-                self.exchange.apply(account, op, out);
-                self.exchange.number_above(self.forks.history().floor());
-            }
-            Op::Admin(admin) if let Admin::WithdrawFees(amount) = **admin => {
-                self.withdrawals.check(self.exchange.owes(account))?;
-                self.exchange.withdraw_fees(amount, self.slow.fees(), out)?;
-            }
-            Op::Admin(admin) if let Admin::HoldWithdrawals { held } = **admin => {
-                self.withdrawals.hold(held);
-                self.emit(account, Event::Done);
-            }
-            Op::Admin(admin) if let Admin::PauseProgram { program, paused } = **admin => {
-                self.slow.pause(program, paused)?;
-                self.emit(account, Event::Done);
-                if paused && self.rules().serves_funds() {
-                    self.exchange.pull_orders(program, &mut self.outbox.open.raw);
-                }
-            }
             Op::Withdraw(_) => {
                 self.check_may_withdraw(account, false)?;
                 self.exchange.apply(account, op, &mut self.outbox.open.raw);
                 self.slow.note_withdrawal(account);
             }
+            Op::Admin(admin) => self.administer(account, op, admin)?,
             _ => self.exchange.apply_in_full(account, op, out),
         }
         if matches!(op, Op::Admin(_) | Op::Withdraw(_)) && self.rules().keeps_ledger() {

@@ -298,6 +298,16 @@ pub struct LimitsArgs {
 
 impl LimitsArgs {
     /// The actions that set them, of which there is at least one.
+    async fn send(self, client: &Client, connect: &ConnectArgs, output: Output) -> Result<()> {
+        for action in self.given(client).await? {
+            // A sender can settle only its first request.
+            let sender = Sender::connect(connect, ClusterConfig::operator_key).await?;
+            let answered = sender.again(Op::Admin(action.into()), None).await?;
+            answered.report(&Markets(Vec::new()), output)?;
+        }
+        Ok(())
+    }
+
     async fn given(self, client: &Client) -> Result<Vec<Admin>> {
         let (open_orders_max, ops_per_block_max) = (self.open_orders, self.ops_per_block);
         if let Some(account) = self.account {
@@ -363,6 +373,7 @@ fn remark_on_daily_rate(funding_interval: Millis, rules: Rules) {
 }
 
 pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Result<()> {
+    refuse_the_venue(&command)?;
     let sender = match command {
         AdminCommand::Price(_) => Sender::connect(&connect, ClusterConfig::oracle_key).await?,
         _ => Sender::connect(&connect, ClusterConfig::operator_key).await?,
@@ -380,21 +391,11 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         set(Admin::SetStatus { market: markets.find(&it.market)?.id, status }).await
     };
     let answered = match command {
-        AdminCommand::OpenAccount { owner: owners, new_key: None, deposit, reference } => {
-            let has_only_wallets = owners.iter().all(|it| matches!(it, PublicKey::Address(_)));
-            let opening = move_money(Funds::OpenAccount { owners, deposit }, reference).await;
-            if has_only_wallets {
-                return privacy::report_with_token(opening?, &connect, output).await;
-            }
-            opening
-        }
-        AdminCommand::OpenAccount { owner: owners, new_key: Some(path), deposit, reference } => {
+        AdminCommand::OpenAccount { owner: owners, new_key, deposit, reference } => {
             let opening = Opening { owners, deposit, reference: reference.reference };
-            return new_key::open_account(&sender, opening, &path, output).await;
+            return open_account(&sender, opening, new_key, &connect, output).await;
         }
-        AdminCommand::Deposit { account: AccountId::VENUE, .. } => anyhow::bail!(
-            "account 0 is the venue itself, and takes no deposit; `kestrel admin insure` adds to its fund"
-        ),
+        AdminCommand::Limits(limits) => return limits.send(&sender.client, &connect, output).await,
         AdminCommand::Deposit { account, amount, reference } => {
             move_money(Funds::Deposit { account, amount }, reference).await
         }
@@ -461,25 +462,46 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::GrantOwner { account, owner: key } => {
             once(Admin::GrantOwner { account, key }).await
         }
-        AdminCommand::GrantToken { account: AccountId::VENUE } => anyhow::bail!(
-            "account 0 is the venue itself, and its token reads every account; `kestrel token new` makes that"
-        ),
         AdminCommand::GrantToken { account } => {
             return privacy::new_token(&sender, (account, false), &connect, output).await;
         }
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
         }
-        AdminCommand::Limits(limits) => {
-            for action in limits.given(&sender.client).await? {
-                // A sender can settle only its first request.
-                let sender = Sender::connect(&connect, ClusterConfig::operator_key).await?;
-                sender.again(Op::Admin(action.into()), None).await?.report(&markets, output)?;
-            }
-            return Ok(());
-        }
     };
     answered?.report(&markets, output)
+}
+
+fn refuse_the_venue(command: &AdminCommand) -> Result<()> {
+    match command {
+        AdminCommand::Deposit { account: AccountId::VENUE, .. } => anyhow::bail!(
+            "account 0 is the venue itself, and takes no deposit; `kestrel admin insure` adds to its fund"
+        ),
+        AdminCommand::GrantToken { account: AccountId::VENUE } => anyhow::bail!(
+            "account 0 is the venue itself, and its token reads every account; `kestrel token new` makes that"
+        ),
+        _ => Ok(()),
+    }
+}
+
+async fn open_account(
+    sender: &Sender,
+    opening: Opening,
+    new_key: Option<PathBuf>,
+    connect: &ConnectArgs,
+    output: Output,
+) -> Result<()> {
+    if let Some(path) = new_key {
+        return new_key::open_account(sender, opening, &path, output).await;
+    }
+    let Opening { owners, deposit, reference } = opening;
+    let has_only_wallets = owners.iter().all(|it| matches!(it, PublicKey::Address(_)));
+    let funds = Funds::OpenAccount { owners, deposit };
+    let answered = sender.move_money(funds, Naming::Given(reference), None).await?;
+    match has_only_wallets {
+        true => privacy::report_with_token(answered, connect, output).await,
+        false => answered.report(&Markets(Vec::new()), output),
+    }
 }
 
 async fn send_price(

@@ -57,17 +57,7 @@ impl Engine {
             Admin::ListMarket { ref spec, mark } => {
                 result = Event::MarketListed(self.list(spec, mark)?)
             }
-            Admin::SetStatus { market, status } => {
-                self.unsettled_market(market)?;
-                check(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
-                let now = self.venue.time;
-                let row = self.market_mut(market);
-                row.status = status;
-                if status == MarketStatus::Halted {
-                    row.feed.leave(row.mark, now);
-                }
-                self.note_trust(market);
-            }
+            Admin::SetStatus { market, status } => self.set_market_status(market, status)?,
             Admin::SettleMarket { market, price } => {
                 self.unsettled_market(market)?.check_price(price)?;
                 self.set_final_mark(market, price);
@@ -162,6 +152,19 @@ impl Engine {
         self.venue.net_deposits -= amount;
         out.done(AccountId::VENUE);
         out.transfer(AccountId::VENUE, -stray, TransferReason::Withdrawal);
+        Ok(())
+    }
+
+    fn set_market_status(&mut self, market: MarketId, status: MarketStatus) -> Result<(), Reject> {
+        self.unsettled_market(market)?;
+        check(status != MarketStatus::Settled, Reject::SettingOutOfRange)?;
+        let now = self.venue.time;
+        let row = self.market_mut(market);
+        row.status = status;
+        if status == MarketStatus::Halted {
+            row.feed.leave(row.mark, now);
+        }
+        self.note_trust(market);
         Ok(())
     }
 
