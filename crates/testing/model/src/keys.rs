@@ -164,8 +164,12 @@ impl Keys {
         self.all.get_mut(&who)?.get_mut(&id)
     }
 
+    pub fn public(&self, who: AccountId, id: KeyId) -> PublicKey {
+        self.all[&who][&id].grant.key
+    }
+
     pub fn is_address(&self, who: AccountId, id: KeyId) -> bool {
-        matches!(self.all[&who][&id].grant.key, PublicKey::Address(_))
+        matches!(self.public(who, id), PublicKey::Address(_))
     }
 
     pub fn live(&self, who: AccountId) -> Vec<(KeyId, KeyGrant)> {
@@ -246,7 +250,7 @@ impl Keys {
     }
 
     pub fn memo_of_revoking(&self, who: AccountId, id: KeyId) -> Event {
-        let public = self.all[&who][&id].grant.key;
+        let public = self.public(who, id);
         Event::Memo(Memo::Revoked { account: who, key: id, public }.into())
     }
 

@@ -8,6 +8,8 @@
 //! It has only the newest rules, and takes over from earlier ones at an activation. Left out,
 //! because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸ orders.
 
+mod accounts;
+mod custody;
 mod exchange;
 mod held;
 mod host;
@@ -56,6 +58,13 @@ pub struct Model {
     permissions: BTreeMap<(AccountId, Permission), bool>,
     /// What each sender has moved under a reference, oldest first.
     moved: Vec<(AccountId, Moved)>,
+    /// What reversals have recovered of each deposit.
+    recovered: BTreeMap<Reference, i128>,
+    /// Those of sub-accounts.
+    names: BTreeMap<AccountId, String>,
+    /// Revoked ones too.
+    agents: BTreeMap<(AccountId, KeyId), Agent>,
+    deferred: Vec<(AccountId, accounts::Deferred)>,
     /// The numbers of each account's first and last update.
     updates: BTreeMap<AccountId, (u64, u64)>,
     /// Those of the last restore, unless it was a bare fork.
@@ -98,6 +107,10 @@ impl Model {
             operators: operators::Operators::default(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),
+            recovered: BTreeMap::new(),
+            names: BTreeMap::new(),
+            agents: BTreeMap::new(),
+            deferred: Vec::new(),
             updates: BTreeMap::new(),
             cutoffs: None,
             amended: None,
@@ -126,6 +139,10 @@ impl Model {
         self.now.exchange.fork(history);
         self.restores.insert(history, None);
         self.slow.last_call = history.floor();
+    }
+
+    fn open_block(&self) -> BlockNumber {
+        BlockNumber(self.last.id.number.0 + 1)
     }
 
     fn next_update(&self, account: AccountId) -> u64 {

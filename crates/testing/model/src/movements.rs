@@ -11,7 +11,7 @@ impl Model {
         self.moved_by(who).find(|it| it.movement.reference == *reference).cloned()
     }
 
-    fn moved_by(&self, who: AccountId) -> impl Iterator<Item = &Moved> {
+    pub(crate) fn moved_by(&self, who: AccountId) -> impl Iterator<Item = &Moved> {
         self.moved.iter().filter(move |(sender, _)| *sender == who).map(|(_, moved)| moved)
     }
 
@@ -24,22 +24,29 @@ impl Model {
                 _ => Event::Done,
             };
             self.now.exchange.tell(who, result);
+            if let Funds::ReverseDeposit(deposit) = &sent.funds {
+                let (_, left) = self.unrecovered(deposit)?;
+                self.now.exchange.tell(who, Event::Unrecovered(Atoms(left).into()));
+            }
             self.now.exchange.tell(who, Event::Moved(Box::new(Moved { repeat: true, ..first })));
             return Ok(());
         }
         need(!sent.reference.as_str().starts_with("already-paid:"), Reject::ReferenceInUse)?;
+        let told = self.now.exchange.events.len();
+        let Some(op) = sent.funds.unreferenced() else {
+            self.step(who, sent, false)?;
+            self.now.exchange.events.insert(told, (who, Event::Done));
+            return Ok(());
+        };
         let account = match sent.funds {
             Funds::OpenAccount { .. } => self.now.exchange.next_account(),
             Funds::Deposit { account, .. } => account,
-            Funds::FundInsurance(_) | Funds::WithdrawFees(_) => AccountId::VENUE,
             Funds::Withdraw(amount) => {
-                self.now.exchange.withdrawals.check(who)?;
+                self.now.exchange.check_withdrawing(who, false)?;
                 self.check_room(who, amount).map(|()| who)?
             }
-            _ => return Err(Reject::NotPermitted),
+            _ => AccountId::VENUE,
         };
-        let told = self.now.exchange.events.len();
-        let op = sent.funds.unreferenced().ok_or(Reject::NotPermitted)?;
         self.perform(request, &op, Some(&sent.reference))?;
         if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
             self.note_movement(who, sent.clone(), account);
@@ -49,7 +56,7 @@ impl Model {
 
     /// Uses up the reference of money that `who` has moved to or from `account`.
     pub(crate) fn note_movement(&mut self, who: AccountId, movement: Movement, account: AccountId) {
-        let block = BlockNumber(self.last.id.number.0 + 1);
+        let block = self.open_block();
         let moved = Moved { movement, account, block, repeat: false };
         for told in [who].into_iter().chain((account != who).then_some(account)) {
             self.now.exchange.tell(told, Event::Moved(Box::new(moved.clone())));
@@ -57,10 +64,12 @@ impl Model {
         self.moved.push((who, moved));
     }
 
-    fn check_room(&self, who: AccountId, amount: Atoms) -> Result<(), Reject> {
+    pub(crate) fn check_room(&self, who: AccountId, amount: Atoms) -> Result<(), Reject> {
         let (mut count, mut sum) = (1, amount.0.max(0));
         for earlier in self.moved_by(who) {
-            if let Funds::Withdraw(amount) = earlier.movement.funds {
+            if let Funds::Withdraw(amount) | Funds::RequestWithdrawal { amount, .. } =
+                earlier.movement.funds
+            {
                 (count, sum) = (count + 1, sum.saturating_add(amount.0));
             }
         }

@@ -29,7 +29,7 @@ impl Model {
         exchange.withdrawals.check_risk(who, op)?;
         exchange.make_way(who, op);
         if matches!(op, Op::Withdraw(_)) {
-            exchange.withdrawals.check(who)?;
+            exchange.check_withdrawing(who, false)?;
         }
         if matches!(
             op,
@@ -38,13 +38,34 @@ impl Model {
                 | Op::Call(_)
                 | Op::ReserveMemory { .. }
                 | Op::Permit { .. }
+                | Op::OpenSubAccount(_)
+                | Op::ApproveAgent(_)
         ) {
             exchange.admit_ops(who, 1)?;
         }
+        if matches!(op, Op::Call(_) | Op::ReserveMemory { .. }) {
+            exchange.check_status(who, AccountStatus::NoWithdrawals)?;
+            let trades = matches!(op, Op::Call(call) if call.grant.trade);
+            need(
+                !trades || exchange.ceilings(who).ops_per_block_max.is_none(),
+                Reject::AccountRestricted,
+            )?;
+        }
+        let is_sub_account = exchange.master(who).is_some();
         let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
         match op {
-            Op::AddKey(grant) => exchange.tell(who, Event::KeyAdded(self.keys.add(who, **grant)?)),
+            Op::AddKey(grant) => {
+                need(!is_sub_account || grant.role != Role::Owner, Reject::NotPermitted)?;
+                let id = self.add_key(who, **grant)?;
+                self.now.exchange.tell(who, Event::KeyAdded(id));
+            }
+            Op::OpenSubAccount(name) => self.open_sub_account(who, name)?,
+            Op::ApproveAgent(agent) => self.approve_agent(who, agent)?,
             Op::RevokeKey(key) => {
+                need(
+                    !is_sub_account || self.keys.role_of(who, *key) != Some(Role::Owner),
+                    Reject::NotPermitted,
+                )?;
                 self.keys.check_revoking(who, *key)?;
                 self.revoke(who, *key);
             }
@@ -103,18 +124,14 @@ impl Model {
                 }
             }
             Admin::WithdrawFees(amount) => exchange.withdraw_fees(amount.0, self.slow.gas_fees)?,
+            Admin::SetAccountStatus { account, .. }
+            | Admin::CancelOrders { account, .. }
+            | Admin::SetAccountCeilings { account, .. } => self.control(account, admin)?,
             Admin::SetOperator { key, ref roles } => self.set_operator(key, roles)?,
             Admin::SetSafeguards(safeguards) => self.set_safeguards(safeguards)?,
             _ => exchange.execute(AccountId::VENUE, &op),
         }
         Ok(())
-    }
-
-    /// Revokes a live key.
-    pub(crate) fn revoke(&mut self, who: AccountId, key: KeyId) {
-        self.now.exchange.cut_leases_short(who, key);
-        self.strike(who, key);
-        self.now.exchange.tell(AccountId::VENUE, self.keys.memo_of_revoking(who, key));
     }
 
     fn pause(&mut self, program: AccountId, paused: bool) -> Result<(), Reject> {

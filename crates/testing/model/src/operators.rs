@@ -25,21 +25,6 @@ impl Operators {
     }
 }
 
-/// What counts against safeguards.
-fn amount_of(op: &Op) -> i128 {
-    match op {
-        Op::Move(it) => it.funds.unreferenced().as_ref().map_or(0, amount_of),
-        Op::Admin(admin) => match **admin {
-            Admin::OpenAccount { deposit: amount, .. }
-            | Admin::Deposit { amount, .. }
-            | Admin::FundInsurance(amount)
-            | Admin::WithdrawFees(amount) => amount.0,
-            _ => 0,
-        },
-        _ => 0,
-    }
-}
-
 fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
     use Admin::*;
     let any_of: &[OperatorRole] = match admin {
@@ -94,6 +79,25 @@ impl Model {
         keys
     }
 
+    /// What counts against safeguards.
+    fn amount_of(&self, op: &Op) -> i128 {
+        match op {
+            Op::Move(it) => match &it.funds {
+                Funds::ConfirmWithdrawal(request) => request.amount.0,
+                Funds::ReverseDeposit(deposit) => self.unrecovered(deposit).map_or(0, |it| it.1),
+                funds => funds.unreferenced().map_or(0, |op| self.amount_of(&op)),
+            },
+            Op::Admin(admin) => match **admin {
+                Admin::OpenAccount { deposit: amount, .. }
+                | Admin::Deposit { amount, .. }
+                | Admin::FundInsurance(amount)
+                | Admin::WithdrawFees(amount) => amount.0,
+                _ => 0,
+            },
+            _ => 0,
+        }
+    }
+
     fn moved_today(&self, key: KeyId) -> i128 {
         let today = self.now.exchange.now.0 / DAY_MS;
         self.operators.totals.get(&key).filter(|it| it.0 == today).map_or(0, |it| it.1)
@@ -133,21 +137,26 @@ impl Model {
             Op::Admin(it) if let Admin::SetOperator { roles, .. } = &**it => {
                 has_two || roles.len() < 4
             }
-            Op::Admin(it) if let Admin::GrantOwner { .. } = **it => true,
+            Op::Admin(it)
+                if let Admin::GrantOwner { .. } | Admin::SetTwoStepWithdrawals { on: false } =
+                    **it =>
+            {
+                true
+            }
             Op::Admin(it) if let Admin::SetSafeguards(new) = **it => new.is_none_or(|new| {
                 loosens(new.daily_cap, daily_cap) || loosens(new.approval_above, approval_above)
             }),
             _ => {
                 let left_today = daily_cap.map(|cap| cap.0 - self.moved_today(key));
                 let mut limits = left_today.into_iter().chain(approval_above.map(|it| it.0));
-                limits.any(|limit| amount_of(op) > limit.max(0))
+                limits.any(|limit| self.amount_of(op) > limit.max(0))
             }
         }
     }
 
     /// Takes an operation of an operator's key.
     pub(crate) fn operate(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
-        let key = request.id.key;
+        let (key, amount) = (request.id.key, self.amount_of(op));
         self.check_roles(key, op)?;
         match op {
             Op::Move(it) if self.moved_under(VENUE, &it.reference).is_some() => {
@@ -157,11 +166,9 @@ impl Model {
             _ if self.needs_approval(key, op) => return self.propose(key, op),
             _ => {}
         }
-        if self.run_for_operator(request, op)?
-            && self.operators.safeguards.is_some()
-            && amount_of(op) > 0
+        if self.run_for_operator(request, op)? && self.operators.safeguards.is_some() && amount > 0
         {
-            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + amount_of(op));
+            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + amount);
             self.operators.totals.insert(key, total);
         }
         Ok(())

@@ -54,6 +54,18 @@ impl Model {
             }
             Query::Fees(who) => Reply::Fees(exchange.fees_info(who)?),
             Query::Operators => Reply::Operators(self.operators_info()),
+            Query::Profile(who) => {
+                Reply::Profile(exchange.check_account(who).ok().map(|()| self.profile(who))?)
+            }
+            Query::WithdrawalRequest { account, ref reference } => {
+                exchange.check_account(account).ok()?;
+                Reply::WithdrawalRequests(Vec::from_iter(
+                    exchange.withdrawals.requests.get(&(account, reference.clone())).cloned(),
+                ))
+            }
+            Query::PendingWithdrawals { account: None, after: None } => Reply::WithdrawalRequests(
+                exchange.withdrawals.pending().take(PAGE_MAX as usize).cloned().collect(),
+            ),
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
@@ -89,6 +101,7 @@ impl Model {
         queries.extend([
             Query::Liquidatable(AccountId(0)),
             Query::Withdrawals,
+            Query::PendingWithdrawals { account: None, after: None },
             Query::Operators,
             Query::Withheld(None),
         ]);
@@ -99,6 +112,7 @@ impl Model {
                 Query::ShownAccount { account, viewer: Some(AccountId(1)) },
                 Query::Viewers(account),
                 Query::Funded(account),
+                Query::Profile(account),
                 Query::Fees(Some(account)),
                 Query::Memory(account),
                 Query::Maker(account),
@@ -120,6 +134,10 @@ impl Model {
             sender: *sender,
             reference: moved.movement.reference.clone(),
         }));
+        let requests = self.now.exchange.withdrawals.requests.keys().cloned();
+        queries.extend(
+            requests.map(|(account, reference)| Query::WithdrawalRequest { account, reference }),
+        );
         queries.extend(self.slow.queue.back().map(|queued| Query::QueuePlace(queued.id)));
         queries
     }

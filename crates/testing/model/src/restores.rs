@@ -33,6 +33,14 @@ impl Model {
         }
         entry.ops.iter().for_each(|(who, op)| self.act_for(*who, op));
         self.now.exchange.end_request();
+        for (who, movement) in &entry.movements {
+            if self.now.exchange.check_account(*who).is_ok()
+                && self.moved_under(*who, &movement.reference).is_none()
+            {
+                _ = self.step(*who, movement, true);
+                self.do_what_waits();
+            }
+        }
         entry.paid.iter().for_each(|paid| self.take_again(paid.clone()));
         self.now.exchange.collect_what_is_owed();
         self.now.exchange.withdrawals.hold_for_restore(entry.unknown_after);
@@ -265,6 +273,15 @@ impl Model {
             {
                 self.act(Admin::PauseProgram { program, paused: true });
             }
+            Right::Unrestricted(account, status)
+                if self.check_customer(account).is_ok()
+                    && exchange.own_status(account) < status =>
+            {
+                self.act(Admin::SetAccountStatus { account, status });
+            }
+            Right::OneStepWithdrawals if !exchange.withdrawals.two_step => {
+                self.act(Admin::SetTwoStepWithdrawals { on: true })
+            }
             Right::OwnLimits(account) => {
                 let none = Admin::SetAccountLimits { account, limits: <_>::default() };
                 let own = Amendment::AccountLimits { account, limits: <_>::default() };
@@ -291,17 +308,15 @@ impl Model {
         who: AccountId,
         grant: KeyGrant,
     ) -> Result<(), Reject> {
-        let exchange = &mut self.now.exchange;
-        exchange.check_account(who)?;
+        self.check_customer(who)?;
         let owns = |it: &KeyGrant| {
             it.role == Role::Owner
                 && matches!(it.key, PublicKey::Ed25519(_))
                 && !it.key.is_nobodys()
         };
         let is_owned = self.keys.live(who).iter().any(|(_, key)| owns(key));
-        let is_nobodys = self.now.programs.contains_key(&who) || exchange.fund.account == Some(who);
-        need(!is_owned && !is_nobodys && who != AccountId::VENUE, Reject::NotPermitted)?;
-        let id = self.keys.add(who, grant)?;
+        need(!is_owned, Reject::NotPermitted)?;
+        let (id, exchange) = (self.add_key(who, grant)?, &mut self.now.exchange);
         self.keys.raise_floor((who, id, SessionId(self.keys.is_address(who, id).into())));
         exchange.tell(AccountId::VENUE, Event::Done);
         exchange.tell(who, Event::KeyAdded(id));

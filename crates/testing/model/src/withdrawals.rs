@@ -9,11 +9,23 @@ pub struct Withdrawals {
     hold: Option<WithdrawalHold>,
     owed: BTreeMap<AccountId, i128>,
     taken_again: i128,
+    pub two_step: bool,
+    pub requests: BTreeMap<(AccountId, Reference), WithdrawalRequest>,
+    requested_again: i128,
 }
 
 impl Withdrawals {
     pub fn check(&self, who: AccountId) -> Result<(), Reject> {
         need(self.hold.is_none() && !self.owed.contains_key(&who), Reject::WithdrawalsHeld)
+    }
+
+    pub fn request_again(&mut self, who: AccountId, amount: i128) {
+        *self.owed.entry(who).or_default() += amount;
+        self.requested_again += amount;
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = &WithdrawalRequest> {
+        self.requests.values().filter(|it| it.state == WithdrawalState::Pending)
     }
 
     pub fn owed_by(&self, who: AccountId) -> i128 {
@@ -42,21 +54,45 @@ impl Withdrawals {
 }
 
 impl Exchange {
+    /// Whether an account may withdraw at all, in so many steps.
+    pub fn check_withdrawing(&self, who: AccountId, two_step: bool) -> Result<(), Reject> {
+        need(self.withdrawals.two_step || !two_step, Reject::NotTwoStep)?;
+        need(two_step || !self.withdrawals.two_step, Reject::NeedsDestination)?;
+        need(self.master(who).is_none(), Reject::NotPermitted)?;
+        self.withdrawals.check(who)?;
+        self.check_status(who, AccountStatus::NoWithdrawals)
+    }
+
     pub fn collect_what_is_owed(&mut self) {
         for (who, owed) in std::mem::take(&mut self.withdrawals.owed) {
             let amount = owed.min(self.account_info(who).expect("it exists").withdrawable.0);
-            self.take_out(who, amount, TransferReason::Withdrawal);
+            let reason = if self.withdrawals.two_step {
+                TransferReason::WithdrawalRequested
+            } else {
+                TransferReason::Withdrawal
+            };
+            self.take_out(who, amount, reason);
             self.withdrawals.taken_again += amount;
             self.withdrawals.owed.extend((amount < owed).then_some((who, owed - amount)));
         }
     }
 
     pub fn withdrawals_info(&self) -> WithdrawalsInfo {
-        let Withdrawals { hold, ref owed, taken_again } = self.withdrawals;
+        let Withdrawals { hold, ref owed, taken_again, two_step, requested_again, .. } =
+            self.withdrawals;
         let owed =
             owed.iter().take(PAGE_MAX as usize).map(|(who, it)| (*who, Atoms(*it))).collect();
         let (taken_again, net_deposits) = (Atoms(taken_again), Atoms(self.net_deposits));
-        WithdrawalsInfo { hold, owed, taken_again, net_deposits, ..WithdrawalsInfo::default() }
+        let pending = Atoms(self.withdrawals.pending().map(|it| it.withdrawal.amount.0).sum());
+        WithdrawalsInfo {
+            hold,
+            owed,
+            taken_again,
+            net_deposits,
+            two_step,
+            pending,
+            requested_again: Atoms(requested_again),
+        }
     }
 }
 

@@ -68,6 +68,7 @@ impl Exchange {
                 self.repay_old_debt();
                 self.net_deposits += amount.0;
             }
+            Admin::SetTwoStepWithdrawals { on } => self.withdrawals.two_step = on,
             Admin::HoldWithdrawals { held } => self.withdrawals.hold_for_operator(held),
             Admin::SetFeeTiers(ref tiers) => self.set_tiers(tiers)?,
             Admin::SetFeeTier { account, tier } => self.set_tier(account, tier)?,
@@ -142,7 +143,7 @@ impl Exchange {
         );
         self.tell(operator, result);
         if let Some((account, amount)) = deposit {
-            self.deposit(account, amount.0);
+            self.deposit(account, amount.0, TransferReason::Deposit);
         }
         Ok(())
     }

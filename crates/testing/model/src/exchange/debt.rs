@@ -46,7 +46,7 @@ impl Exchange {
         credit.min(pro_rata(money.min(self.net_deposits.max(0)), part, whole))
     }
 
-    pub(super) fn deposit(&mut self, who: AccountId, amount: i128) {
+    pub fn deposit(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
         if self.debt() > 0 && amount > 0 {
             let (part, whole) = self.rate();
             let is_capped = BigInt::from(part) >= BigInt::from(whole) * RATE_MAX;
@@ -55,7 +55,7 @@ impl Exchange {
             late.credit +=
                 if is_capped { amount * RATE_MAX } else { pro_rata(amount, part, whole) };
         }
-        self.bring_in(who, amount, TransferReason::Deposit);
+        self.bring_in(who, amount, reason);
     }
 
     /// Takes money out of an account and the venue, late money first.
@@ -72,16 +72,25 @@ impl Exchange {
         self.bring_in(who, -amount, reason);
     }
 
-    pub(super) fn pay_out(&mut self, who: AccountId, amount: i128) -> Result<(), Reject> {
+    pub fn check_can_pay(&self, who: AccountId, amount: i128) -> Result<(), Reject> {
         check_amount(amount)?;
         need(!self.fund.is_behind, Reject::LiquidationsPending)?;
-        self.check_withdrawable(who, Pool::Cross, amount)?;
+        self.check_withdrawable(who, Pool::Cross, amount)
+    }
+
+    pub fn pay_out(
+        &mut self,
+        who: AccountId,
+        amount: i128,
+        reason: TransferReason,
+    ) -> Result<(), Reject> {
+        self.check_can_pay(who, amount)?;
         need(self.debt() == 0 || amount <= self.net_deposits, Reject::VenueInDebt)?;
         let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
         let left = (pro_rata(amount, part, whole) - credit).clamp(0, self.debt());
         self.check_withdrawable(who, Pool::Cross, amount + left).or(Err(Reject::VenueInDebt))?;
         self.tell(who, Event::Done);
-        self.take_out(who, amount, TransferReason::Withdrawal);
+        self.take_out(who, amount, reason);
         if left > 0 {
             self.insure(who, Pool::Cross, -left);
             *self.fund.withheld.entry(who).or_default() += left;

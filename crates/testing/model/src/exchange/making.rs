@@ -172,7 +172,12 @@ impl Exchange {
     }
 
     /// In these markets, or in all if there is none.
-    fn pull_quotes(&mut self, who: AccountId, markets: &[MarketId], reason: RemoveReason) {
+    pub(super) fn pull_quotes(
+        &mut self,
+        who: AccountId,
+        markets: &[MarketId],
+        reason: RemoveReason,
+    ) {
         for market in self.market_ids() {
             if (markets.is_empty() || markets.contains(&market))
                 && self

@@ -162,7 +162,7 @@ impl Exchange {
 
     fn meet(&mut self, taker: Party, resting: Live) -> Meeting {
         let (market, maker) = (resting.order.market, Party::with_order(resting, FillKind::Maker));
-        let own = (maker.who == taker.who).then_some(RemoveReason::SelfTrade);
+        let own = self.are_kin(maker.who, taker.who).then_some(RemoveReason::SelfTrade);
         let idle = (self.room(maker, market) == 0).then_some(RemoveReason::ReduceOnly);
         let is_pulled = resting.is_quote() && self.pulls_due.contains(&maker.who);
         let pulled = is_pulled.then_some(RemoveReason::Protection);

@@ -18,6 +18,7 @@ mod making;
 mod margin;
 mod matching;
 mod orders;
+mod profiles;
 mod tiers;
 mod triggers;
 mod trust;
@@ -125,6 +126,9 @@ struct Account {
     meter: Option<loss_limit::Meter>,
     limits: AccountLimits,
     tier: FeeTier,
+    status: AccountStatus,
+    ceilings: SomeAccountLimits,
+    master: Option<AccountId>,
     guards: BTreeMap<Option<MarketId>, making::Guard>,
     ops_in_block: usize,
     met_in_vain: u64,
@@ -309,10 +313,16 @@ impl Exchange {
     }
 
     fn limits_of(&self, who: AccountId) -> AccountLimits {
-        let (own, all) = (self.account(who).limits, self.limits);
+        let (own, all, ceilings) = (self.account(who).limits, self.limits, self.ceilings(who));
         AccountLimits {
-            open_orders_max: own.open_orders_max.max(all.open_orders_max),
-            ops_per_block_max: own.ops_per_block_max.max(all.ops_per_block_max),
+            open_orders_max: own
+                .open_orders_max
+                .max(all.open_orders_max)
+                .min(ceilings.open_orders_max.unwrap_or(u32::MAX)),
+            ops_per_block_max: own
+                .ops_per_block_max
+                .max(all.ops_per_block_max)
+                .min(ceilings.ops_per_block_max.unwrap_or(u32::MAX)),
         }
     }
 
@@ -356,16 +366,18 @@ impl Exchange {
                 self.cancel_all(who, RemoveReason::CancelAll, |m| market.is_none_or(|x| x == m));
                 return Ok(());
             }
-            Op::Withdraw(amount) => return self.pay_out(who, amount.0),
+            Op::Withdraw(amount) => return self.pay_out(who, amount.0, TransferReason::Withdrawal),
             Op::Admin(admin) => return self.admin(who, admin),
             Op::SetDeadMan { at } => {
                 need(at.is_none_or(|at| at > self.now), Reject::TimeOutOfRange)?;
                 self.account_mut(who).dead_man = *at;
             }
             Op::SetLeverage { market, leverage, mode } => {
+                self.check_status(who, AccountStatus::Frozen)?;
                 self.set_leverage(who, *market, *leverage, *mode)?;
             }
             Op::AdjustIsolated { market, amount } => {
+                self.check_status(who, AccountStatus::Frozen)?;
                 self.adjust_isolated(who, *market, amount.0)?
             }
             Op::Quote(ladder) => return self.quote(who, ladder),
@@ -374,20 +386,7 @@ impl Exchange {
             }
             Op::Bracket(_) | Op::Supersede(_) => return Err(Reject::NotPermitted),
             Op::SetPrices(_) => unreachable!("prices come with their key"),
-            Op::SetViewer { .. }
-            | Op::Manage { .. }
-            | Op::Grant { .. }
-            | Op::ReserveMemory { .. }
-            | Op::Permit { .. }
-            | Op::OpenSubAccount(_)
-            | Op::ApproveAgent(_)
-            | Op::ExpireCall { .. }
-            | Op::CancelOnDisconnect(_)
-            | Op::Disconnect { .. }
-            | Op::AddKey(_)
-            | Op::RevokeKey(_)
-            | Op::Call(_)
-            | Op::Move(_) => {
+            _ => {
                 unreachable!("not the exchange's")
             }
         }
@@ -406,6 +405,7 @@ impl Exchange {
         if amount != 0 {
             check_amount(amount.abs())?;
             if amount < 0 {
+                self.check_status(who, AccountStatus::NoWithdrawals)?;
                 self.check_withdrawable(who, Pool::Cross, self.withdrawals.owed_by(who) - amount)?;
             }
             self.transfer(who, Pool::Cross, amount, reason);
@@ -432,6 +432,11 @@ impl Exchange {
         self.transfer(who, Pool::Cross, amount, reason);
     }
 
+    /// Changes an account's cross collateral, whatever that leaves.
+    pub fn credit(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
+        self.transfer(who, Pool::Cross, amount, reason);
+    }
+
     fn transfer(&mut self, who: AccountId, pool: Pool, amount: i128, reason: TransferReason) {
         if amount != 0 {
             *self.account_mut(who).wallet.collateral_mut(pool) += amount;
@@ -447,7 +452,7 @@ impl Exchange {
         need(self.accounts.contains_key(&who), Reject::UnknownAccount)
     }
 
-    fn check_market(&self, market: MarketId) -> Result<(), Reject> {
+    pub fn check_market(&self, market: MarketId) -> Result<(), Reject> {
         need(usize::from(market.0) < self.markets.len(), Reject::UnknownMarket)
     }
 

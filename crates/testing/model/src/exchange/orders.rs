@@ -60,6 +60,7 @@ impl Exchange {
     ) -> Result<(), Reject> {
         let extras = sent_extras.as_deref().copied().unwrap_or_default();
         self.check_market(order.market)?;
+        self.check_may_place(who, order)?;
         let market = self.market(order.market);
         need(market.status == MarketStatus::Open, Reject::MarketNotOpen)?;
         market.check_price(order.price)?;
@@ -105,6 +106,7 @@ impl Exchange {
             return Ok(());
         };
         let Order { client_id, market, .. } = old.order;
+        self.check_may_place(who, old.order)?;
         need(self.market(market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
         self.market(market).check_price(price)?;
         check_size(lots)?;

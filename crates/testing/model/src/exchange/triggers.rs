@@ -144,6 +144,9 @@ impl Exchange {
     /// Gives the reason for which it must go instead.
     fn enter_triggered(&mut self, live: Live) -> Option<RemoveReason> {
         let Order { client_id, market, .. } = live.order;
+        if self.check_may_place(live.owner, live.order).is_err() {
+            return Some(RemoveReason::Operator);
+        }
         let fired = Live { extras: OrderExtras { trigger: None, ..live.extras }, ..live };
         let result = |order_id| Event::Triggered { client_id, market, order_id };
         let source = if is_unfinished(&live) { Source::Unfinished } else { Source::Trigger };

@@ -4,6 +4,7 @@
 
 mod calls;
 mod compare;
+mod customers;
 mod dooms;
 mod generate;
 mod holding;

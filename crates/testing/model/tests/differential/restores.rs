@@ -33,6 +33,7 @@ impl World {
             Right::View { account, viewer: AccountId(1) },
             Right::Permitted(self.trader(), Permission::UnboundActions),
             Right::OwnLimits(self.trader()),
+            self.rare_right(),
             Right::Holds(self.operators_key(), self.pick(&OperatorRole::ALL)),
         ];
         let amends = Amends {
@@ -53,9 +54,16 @@ impl World {
             amends,
             unsure_keys: (0..self.range(0..4)).map(|_| (self.anyone(), self.key())).collect(),
             ops: (0..self.range(0..4)).filter_map(|_| self.tightening()).collect(),
-            movements: Vec::new(),
+            movements: (0..self.range(0..6)).filter_map(|_| self.known_movement()).collect(),
             paid: (0..self.range(0..5)).map(|_| self.paid_out()).collect(),
             unknown_after: self.chance(50).then_some(at.1.number),
+        }
+    }
+
+    fn rare_right(&mut self) -> Right {
+        match self.range(0..4) {
+            0 => Right::OneStepWithdrawals,
+            _ => Right::Unrestricted(self.account(), self.pick(&AccountStatus::RESTRICTIONS)),
         }
     }
 
@@ -90,6 +98,16 @@ impl World {
                     SetAccountLimits { .. } | SetTerms { .. } | SetPositionCap { .. }
                 );
         is_listed.then(|| (AccountId::VENUE, Op::Admin(admin.into())))
+    }
+
+    /// One whose amount some history could have accepted.
+    fn known_movement(&mut self) -> Option<(AccountId, Movement)> {
+        Some(self.custody_step()).filter(|it| match it.1.funds {
+            Funds::RequestWithdrawal { amount, .. } | Funds::Deposit { amount, .. } => {
+                (1..1 << 72).contains(&amount.0)
+            }
+            _ => true,
+        })
     }
 
     fn paid_out(&mut self) -> PaidOut {

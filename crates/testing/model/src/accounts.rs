@@ -1,0 +1,142 @@
+//! The operator's control of accounts, sub-accounts and agents, as `docs/accounts.md` gives them.
+
+use crate::{Model, exchange::need};
+use kestrel_types::*;
+
+/// What an account gets at the close.
+#[derive(Clone, Copy, Debug)]
+pub enum Deferred {
+    Credit(i128, TransferReason),
+    Key(KeyGrant),
+    Revocation(PublicKey),
+}
+
+fn check_name(name: &str, least: usize) -> Result<(), Reject> {
+    need(
+        (least..=64).contains(&name.len()) && !name.contains(char::is_control),
+        Reject::SettingOutOfRange,
+    )
+}
+
+impl Model {
+    pub(crate) fn check_customer(&self, who: AccountId) -> Result<(), Reject> {
+        self.now.exchange.check_account(who)?;
+        let is_nobodys =
+            self.now.programs.contains_key(&who) || self.now.exchange.fund.account == Some(who);
+        need(!is_nobodys && who != AccountId::VENUE, Reject::NotPermitted)
+    }
+
+    pub(crate) fn control(&mut self, who: AccountId, admin: &Admin) -> Result<(), Reject> {
+        self.check_customer(who)?;
+        let exchange = &mut self.now.exchange;
+        if let Admin::CancelOrders { market: Some(market), .. } = *admin {
+            exchange.check_market(market)?;
+        }
+        exchange.tell(AccountId::VENUE, Event::Done);
+        match *admin {
+            Admin::SetAccountStatus { status, .. } => {
+                exchange.set_status(who, status);
+                let (all, is_restricted) =
+                    (exchange.with_sub_accounts(who), status != AccountStatus::Active);
+                let barred =
+                    self.slow.queue.iter().filter(|it| is_restricted && all.contains(&it.sender));
+                self.now.expiries.extend(barred.map(|it| (it.id, Millis(0))));
+            }
+            Admin::CancelOrders { market, .. } => exchange.cancel_for_operator(who, market),
+            Admin::SetAccountCeilings { ceilings, .. } => exchange.set_ceilings(who, ceilings),
+            _ => unreachable!("it controls no account"),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open_sub_account(&mut self, master: AccountId, name: &str) -> Result<(), Reject> {
+        let (others, exchange) = (self.profile(master).sub_accounts, &mut self.now.exchange);
+        need(exchange.master(master).is_none(), Reject::NotPermitted)?;
+        exchange.check_status(master, AccountStatus::NoWithdrawals)?;
+        need(exchange.ceilings(master) == SomeAccountLimits::default(), Reject::AccountRestricted)?;
+        check_name(name, 1)?;
+        need(others.iter().all(|it| it.1 != name), Reject::AlreadyInUse)?;
+        need(others.len() < 50, Reject::TableFull)?;
+        let who = exchange.open_sub_account(master);
+        exchange.tell(master, Event::AccountOpened(who));
+        self.names.insert(who, name.into());
+        self.permissions.insert((who, Permission::UnboundActions), false);
+        self.deferred
+            .extend(self.keys.live(master).into_iter().map(|it| (who, Deferred::Key(it.1))));
+        Ok(())
+    }
+
+    fn agents_of(&self, who: AccountId) -> Vec<(KeyId, Agent)> {
+        let live = self.keys.live(who).into_iter();
+        live.filter_map(|(id, _)| Some((id, self.agents.get(&(who, id))?.clone()))).collect()
+    }
+
+    pub(crate) fn approve_agent(&mut self, who: AccountId, agent: &Agent) -> Result<(), Reject> {
+        check_name(&agent.name, 0)?;
+        need(agent.until.is_none_or(|it| it > self.now.exchange.now), Reject::TimeOutOfRange)?;
+        let mut namesakes = self.agents_of(who);
+        namesakes.retain(|it| it.1.name == agent.name);
+        let same = namesakes.iter().find(|it| it.1.key == agent.key).map(|it| it.0);
+        let new =
+            agent.key.filter(|_| same.is_none()).map(|key| KeyGrant { key, role: Role::Trader });
+        let new = new.map(|grant| self.add_key(who, grant)).transpose()?;
+        for (id, old) in namesakes {
+            self.agents.insert((who, id), Agent { until: Some(Millis(0)), ..old });
+        }
+        self.agents.extend(same.or(new).map(|id| ((who, id), agent.clone())));
+        self.now.exchange.tell(who, new.map_or(Event::Done, Event::KeyAdded));
+        Ok(())
+    }
+
+    fn pass_on(&mut self, master: AccountId, change: Deferred) {
+        let heirs = self.now.exchange.with_sub_accounts(master).into_iter().skip(1);
+        self.deferred.extend(heirs.map(|who| (who, change)));
+    }
+
+    pub(crate) fn add_key(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+        let id = self.keys.add(who, grant)?;
+        self.pass_on(who, Deferred::Key(grant));
+        Ok(id)
+    }
+
+    /// Revokes a live key.
+    pub(crate) fn revoke(&mut self, who: AccountId, key: KeyId) {
+        self.now.exchange.cut_leases_short(who, key);
+        self.strike(who, key);
+        self.now.exchange.tell(AccountId::VENUE, self.keys.memo_of_revoking(who, key));
+        self.pass_on(who, Deferred::Revocation(self.keys.public(who, key)));
+    }
+
+    pub(crate) fn do_what_waits(&mut self) {
+        let live =
+            self.agents.iter().filter(|((who, key), _)| self.keys.role_of(*who, *key).is_some());
+        let mut ended: Vec<_> = live.filter_map(|(key, it)| Some((it.until?, *key))).collect();
+        ended.retain(|it| it.0 <= self.now.exchange.now);
+        ended.sort();
+        ended.into_iter().for_each(|(_, (who, key))| self.revoke(who, key));
+        for (who, change) in std::mem::take(&mut self.deferred) {
+            match change {
+                Deferred::Credit(amount, reason) => self.now.exchange.credit(who, amount, reason),
+                Deferred::Key(grant) => {
+                    _ = self
+                        .keys
+                        .add(who, grant)
+                        .map(|id| self.now.exchange.tell(who, Event::KeyAdded(id)))
+                }
+                Deferred::Revocation(key) => {
+                    let live = self.keys.live(who).into_iter().filter(|it| it.1.key == key);
+                    live.for_each(|(id, _)| self.revoke(who, id));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn profile(&self, who: AccountId) -> AccountProfile {
+        let sub_accounts = self.now.exchange.with_sub_accounts(who).into_iter().skip(1);
+        AccountProfile {
+            sub_accounts: sub_accounts.map(|it| (it, self.names[&it].clone())).collect(),
+            agents: self.agents_of(who).into_iter().map(|it| it.1).collect(),
+            ..self.now.exchange.profile(who)
+        }
+    }
+}
