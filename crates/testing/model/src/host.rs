@@ -1,12 +1,13 @@
 //! Drives one call through the interpreter, and answers its host calls.
 
 use crate::exchange::{Effect, Exchange, need};
+use crate::owners::Title;
 use crate::slow_lane::{Lanes, Program, Queued};
 use bytes::Bytes;
 use kestrel_abi::{Figures, manner};
 use kestrel_types::{
-    AccountId, AccountInfo, Atoms, Boundary, Event, Fill, Op, Reject, Revert, Target,
-    TransferReason,
+    AccountId, AccountInfo, Atoms, Boundary, DAY_MS, Event, Fill, Millis, Op, Order, Reject,
+    Revert, Target, TransferReason,
 };
 use kestrel_vm::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,13 @@ fn subject(asked: &HostCall) -> Option<AccountId> {
 fn totals(mut info: AccountInfo) -> Reply {
     let positions = info.positions.drain(..).count();
     Reply::Totals(Some((info, positions)))
+}
+
+/// Notes an operation's result, for each of a ladder's levels too.
+fn is_refused(op: &Op, result: OpResult, traded: &mut Traded) -> bool {
+    let levels = if let Op::Quote(ladder) = op { ladder.levels() } else { 0 };
+    traded.results.extend(vec![result; 1 + levels]);
+    result.refusal().is_some()
 }
 
 type Marked = (Lanes, Vec<(AccountId, Fill)>, LateWrites);
@@ -90,23 +98,29 @@ impl<'a> Host<'a> {
         let Queued { id, sender, call, .. } = self.queued;
         let Lanes { expiries, paused, exchange, .. } = self.boundary;
         let is_expired = expiries.get(id).is_some_and(|at| *at < exchange.now);
-        if is_expired || paused.iter().any(|program| call.target == Target::Program(*program)) {
-            if let Target::Program(program) = call.target {
-                self.program = Some(program);
-            }
+        self.program = call.target.program();
+        if is_expired || self.program.is_some_and(|it| paused.contains(&it)) {
             self.meter.charge(call.gas_limit.min(kestrel_types::Gas(2_000)))?;
             return Err(if is_expired { Revert::Expired } else { Revert::Paused });
         }
+        let mut new_code = None;
         let (program, entry) = match &call.target {
+            Target::Upgrade(program, wasm) => {
+                let code = new_code.insert(Code::deploy(
+                    wasm,
+                    kestrel_types::Rules::NEWEST,
+                    &mut self.meter,
+                )?);
+                need(code.migrates(), Reject::NotUpgradable).map_err(Revert::Refused)?;
+                self.meter.mark_late();
+                (*program, Entry::Migrate)
+            }
             Target::Program(program) => (*program, Entry::Call),
-            Target::Deploy(wasm) => {
+            Target::Deploy(wasm) | Target::DeployWithDelay(wasm, _) => {
                 let code = Code::deploy(wasm, kestrel_types::Rules::NEWEST, &mut self.meter)?;
                 (self.deploy(code, wasm.len()), Entry::Init)
             }
-            Target::DeployWithDelay(..) | Target::CopyWithDelay(..) | Target::Upgrade(..) => {
-                unimplemented!("the model has no owners")
-            }
-            Target::DeployCopy(original) => {
+            Target::DeployCopy(original) | Target::CopyWithDelay(original, _) => {
                 self.meter.charge(gas::deploy(0))?;
                 let Program { code, code_bytes, .. } = &self.boundary.programs[original];
                 (self.deploy(code.clone(), *code_bytes), Entry::Init)
@@ -123,7 +137,7 @@ impl<'a> Host<'a> {
             boundary,
             time,
         };
-        let code = &self.now.programs[&program].code;
+        let code = new_code.as_ref().unwrap_or(&self.now.programs[&program].code);
         let (mut run, mut step) = Run::start(code, entry, context, &call.input, self.meter);
         loop {
             match step {
@@ -166,8 +180,15 @@ impl<'a> Host<'a> {
     fn deploy(&mut self, code: Code, code_bytes: usize) -> AccountId {
         self.meter.mark_late();
         let (id, deployer) = (self.now.exchange.open_account(), self.queued.sender);
-        let program = Program { code, code_bytes, deployer, cash: 0, storage: Default::default() };
-        self.now.programs.insert(id, program);
+        let delay = self
+            .queued
+            .call
+            .target
+            .upgrade_delay()
+            .unwrap_or(Millis(DAY_MS))
+            .max(self.now.delay_min);
+        let title = Title { owner: Some(deployer), delay, ..Title::default() };
+        self.now.programs.insert(id, Program::new(code, code_bytes, deployer, title));
         id
     }
 
@@ -272,7 +293,7 @@ impl<'a> Host<'a> {
                 }
             }
             HostCall::Code(other) => {
-                let program = then.programs.get(&other).filter(|_| !then.paused.contains(&other));
+                let program = then.programs.get(&other).filter(|_| !then.is_stopped(other));
                 Reply::Code(program.map(|it| it.code.clone()))
             }
             HostCall::CurrentAccount(who) | HostCall::CurrentTotals(who)
@@ -289,16 +310,7 @@ impl<'a> Host<'a> {
                 info.map_or(Reply::Appraisal(None), |info| self.appraise(info, positions))
             }
             HostCall::Add { key, amounts, prunes } => {
-                let key = Bytes::from(key.to_vec());
-                let Some(sums) = added(program.storage.get(&key[..]), &amounts) else {
-                    return Reply::Acted(Err(Reject::AmountOutOfRange));
-                };
-                self.wrote.keys.insert((id, key.clone()));
-                match prunes && sums.iter().all(|byte| *byte == 0) {
-                    true => program.storage.remove(&key),
-                    false => program.storage.insert(key, sums),
-                };
-                Reply::Acted(Ok(()))
+                Reply::Acted(self.add(id, key.to_vec().into(), &amounts, prunes))
             }
             HostCall::RequireMargin { account, free } => {
                 Reply::Acted(exchange.require_margin(account, free.0))
@@ -308,27 +320,19 @@ impl<'a> Host<'a> {
             HostCall::Orders { account, ops, strict } => {
                 Reply::Traded(self.orders(account, &ops, strict))
             }
-            HostCall::Sees { account, viewer } => {
-                let deployer = then.programs.get(&viewer).map(|it| it.deployer);
-                let viewers = self.now.viewers_of(account);
-                let is_viewer =
-                    deployer.into_iter().chain([viewer]).any(|it| viewers.contains(&it));
-                let sees = account == viewer || then.programs.contains_key(&account) || is_viewer;
-                Reply::Acted(need(sees, Reject::NotPermitted))
-            }
+            HostCall::Sees { account, viewer } => Reply::Acted(self.check_sees(account, viewer)),
             HostCall::Ownership(other) => {
                 let program = if other == id { Some(&*program) } else { then.programs.get(&other) };
-                Reply::Ownership(program.map(|it| {
-                    Box::new(kestrel_types::Ownership {
-                        owner: Some(it.deployer),
-                        code_hash: it.code.hash(),
-                        upgrade_delay: it.code.migrates().then_some(kestrel_types::UPGRADE_DELAY),
-                        ..Default::default()
-                    })
-                }))
+                Reply::Ownership(program.map(|it| it.ownership().into()))
             }
-            HostCall::Wake(_) | HostCall::TakeGranted { .. } | HostCall::OrdersGranted { .. } => {
-                unimplemented!("the model has no schedules")
+            HostCall::Wake(it) => {
+                Reply::Acted(self.now.wake(id, &it, then.exchange.program_time()))
+            }
+            HostCall::TakeGranted { from, amount } => {
+                Reply::Acted(self.take_granted(id, from, amount))
+            }
+            HostCall::OrdersGranted { account, ops, strict } => {
+                self.orders_granted(id, account, &ops, strict)
             }
             HostCall::UnixTime => Reply::Time(then.exchange.now),
             HostCall::Mark(depth) => {
@@ -344,12 +348,12 @@ impl<'a> Host<'a> {
             HostCall::Risk(action) => self.manage_risk(id, action),
             HostCall::Liquidate { account, market } => {
                 let mut traded = Traded::default();
-                self.trade(id, &mut traded, |exchange| {
+                let result = self.trade(id, &mut traded, |exchange| {
                     exchange
                         .liquidate(id, account, market)
                         .map_or_else(OpResult::Rejected, |()| OpResult::Done)
                 });
-                Reply::Traded(traded)
+                Reply::Traded(Traded { results: vec![result], ..traded })
             }
         }
     }
@@ -360,6 +364,68 @@ impl<'a> Host<'a> {
         self.now.exchange.move_margin(who, amount, TransferReason::Program(id))?;
         self.note_payment(id, who, amount);
         Ok(())
+    }
+
+    fn check_sees(&self, account: AccountId, viewer: AccountId) -> Result<(), Reject> {
+        let (programs, viewers) = (&self.boundary.programs, self.now.viewers_of(account));
+        let deployer = programs.get(&viewer).map(|it| it.deployer);
+        let is_viewer = deployer.into_iter().chain([viewer]).any(|it| viewers.contains(&it));
+        need(
+            account == viewer || programs.contains_key(&account) || is_viewer,
+            Reject::NotPermitted,
+        )
+    }
+
+    fn add(
+        &mut self,
+        id: AccountId,
+        key: Bytes,
+        amounts: &[i128],
+        prunes: bool,
+    ) -> Result<(), Reject> {
+        let storage = &mut self.now.program_mut(id).storage;
+        let sums = added(storage.get(&key), amounts).ok_or(Reject::AmountOutOfRange)?;
+        self.wrote.keys.insert((id, key.clone()));
+        match prunes && sums.iter().all(|byte| *byte == 0) {
+            true => storage.remove(&key),
+            false => storage.insert(key, sums),
+        };
+        Ok(())
+    }
+
+    fn take_granted(
+        &mut self,
+        id: AccountId,
+        from: AccountId,
+        amount: Atoms,
+    ) -> Result<(), Reject> {
+        need(amount <= self.now.live_grant(from, id)?.spend, Reject::NotPermitted)?;
+        self.pay(id, from, -amount.0)?;
+        self.now.live_grant(from, id).map(|it| it.spend.0 -= amount.0)
+    }
+
+    fn orders_granted(&mut self, id: AccountId, who: AccountId, ops: &[Op], strict: bool) -> Reply {
+        if let Err(reason) = self.now.live_grant(who, id) {
+            return Reply::Acted(Err(reason));
+        }
+        let mut traded = Traded::default();
+        for op in ops {
+            let first = traded.fills.len();
+            let result = match self.now.granted_order(who, id, op) {
+                Ok(order) => self.order(who, &Op::place(order), &mut traded),
+                Err(reason) => OpResult::Rejected(reason),
+            };
+            for fill in &traded.fills[first..] {
+                let markets = self.now.live_grant(who, id).expect("it still is").markets.iter_mut();
+                markets
+                    .filter(|it| it.market == fill.market)
+                    .for_each(|it| it.on(fill.side).0 -= fill.lots.0);
+            }
+            if is_refused(op, result, &mut traded) && strict {
+                break;
+            }
+        }
+        Reply::Traded(traded)
     }
 
     fn note_payment(&mut self, id: AccountId, who: AccountId, amount: i128) {
@@ -412,31 +478,58 @@ impl<'a> Host<'a> {
     fn orders(&mut self, who: AccountId, ops: &[Op], strict: bool) -> Traded {
         let mut traded = Traded::default();
         for op in ops {
-            traded.work += gas::searching(
-                op,
-                || self.now.exchange.stake_count(who),
-                kestrel_types::Rules::NEWEST,
-            );
-            let result = self.trade(who, &mut traded, |exchange| {
-                exchange.make_way(who, op);
-                let first = exchange.events.len();
-                exchange.execute(who, op);
-                let results = || exchange.events[first..].iter().map(|(_, event)| event);
-                let rejection = results().find_map(|event| match event {
-                    Event::Rejected { reason, .. } => Some(OpResult::Rejected(*reason)),
-                    _ => None,
-                });
-                let is_gone = matches!(results().next(), Some(Event::Gone(_)));
-                rejection.unwrap_or(if is_gone { OpResult::Gone } else { OpResult::Done })
-            });
-            if let Op::Quote(ladder) = op {
-                traded.results.extend(vec![result; ladder.levels()]);
-            }
-            if strict && result.refusal().is_some() {
+            if is_refused(op, self.order_unless_paused(who, op, &mut traded), &mut traded) && strict
+            {
                 break;
             }
         }
         traded
+    }
+
+    /// A program is told `CannotFill` for whatever its owner can bring about.
+    fn order_unless_paused(&mut self, who: AccountId, op: &Op, traded: &mut Traded) -> OpResult {
+        let Some(program) = self.now.programs.get(&who) else { return self.order(who, op, traded) };
+        let mut refuse = |client_id| {
+            self.now
+                .exchange
+                .tell(who, Event::Rejected { client_id, reason: Reject::WouldIncrease });
+            OpResult::Rejected(Reject::CannotFill)
+        };
+        let (op, hidden) = match *op {
+            Op::Place { order, .. } if program.title.is_paused && !order.reduce_only => {
+                if !order.tif.is_immediate() {
+                    return refuse(Some(order.client_id));
+                }
+                (Op::place(Order { reduce_only: true, ..order }), Reject::WouldIncrease)
+            }
+            Op::Quote(ref ladder) if program.title.is_paused && ladder.levels() > 0 => {
+                return refuse(None);
+            }
+            _ => (op.clone(), Reject::Frozen),
+        };
+        let result = self.order(who, &op, traded);
+        if result == OpResult::Rejected(hidden) {
+            OpResult::Rejected(Reject::CannotFill)
+        } else {
+            result
+        }
+    }
+
+    fn order(&mut self, who: AccountId, op: &Op, traded: &mut Traded) -> OpResult {
+        traded.work +=
+            gas::searching(op, || self.now.exchange.stake_count(who), kestrel_types::Rules::NEWEST);
+        self.trade(who, traded, |exchange| {
+            exchange.make_way(who, op);
+            let first = exchange.events.len();
+            exchange.execute(who, op);
+            let results = || exchange.events[first..].iter().map(|(_, event)| event);
+            let rejection = results().find_map(|event| match event {
+                Event::Rejected { reason, .. } => Some(OpResult::Rejected(*reason)),
+                _ => None,
+            });
+            let is_gone = matches!(results().next(), Some(Event::Gone(_)));
+            rejection.unwrap_or(if is_gone { OpResult::Gone } else { OpResult::Done })
+        })
     }
 
     /// Runs one action in the books, and adds what it did for `who` to `traded`.
@@ -458,7 +551,6 @@ impl<'a> Host<'a> {
             }
         }
         traded.work += work;
-        traded.results.push(result);
         result
     }
 }

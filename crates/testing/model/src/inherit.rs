@@ -3,7 +3,7 @@
 //! Their format is that of released builds, so it never changes. It is read here with none of the
 //! engine's code, and a record that is not understood is a failure.
 
-use crate::{Model, slow_lane::Program};
+use crate::{Model, owners::Title, slow_lane::Program};
 use bytes::Bytes;
 use kestrel_types::{record::Records, table::Key, *};
 use kestrel_vm::Code;
@@ -108,9 +108,10 @@ impl Model {
             0x80 => (_, slow.last_call, slow.gas_fees) = value.next::<(Rules, _, _)>(),
             0x82 => {
                 let (deployer, first_user, cash) = value.next();
-                let (wasm, storage) = (&code[&first_user], BTreeMap::new());
+                let (wasm, title) =
+                    (&code[&first_user], Title { is_old: true, ..Title::default() });
                 let code = Code::compile(wasm.clone(), Rules::NEWEST).expect("it was deployed");
-                let program = Program { code, code_bytes: wasm.len(), deployer, cash, storage };
+                let program = Program { cash, ..Program::new(code, wasm.len(), deployer, title) };
                 now.programs.insert(key.key(), program);
             }
             0x83 => {

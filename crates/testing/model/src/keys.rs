@@ -149,6 +149,19 @@ impl Key {
             | Op::SetViewer { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. } => &[Role::Owner],
+            Op::Grant { grant: Some(_), .. } => &[Role::Owner],
+            Op::Manage { action, .. }
+                if matches!(
+                    **action,
+                    Manage::Resume
+                        | Manage::HandOver(_)
+                        | Manage::SetDelay(_)
+                        | Manage::Announce(_)
+                        | Manage::CallOff
+                ) =>
+            {
+                &[Role::Owner]
+            }
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
             Op::SetPrices(_) => &[Role::Oracle],
             Op::Move(it) if matches!(it.funds, Funds::Withdraw(_)) => &[Role::Owner],

@@ -27,6 +27,11 @@ impl Memory {
         self.reserved.extend(reserved.into_iter().map(|(who, bytes)| ((deployer, who), bytes)));
     }
 
+    pub fn add(&mut self, deployer: AccountId, bytes: i64) {
+        let used = self.used.entry(deployer).or_default();
+        *used = used.saturating_add_signed(bytes);
+    }
+
     fn reservations(&self, deployer: AccountId) -> impl Iterator<Item = u64> {
         self.reserved.iter().filter(move |(key, _)| key.0 == deployer).map(|(_, bytes)| *bytes)
     }
@@ -67,6 +72,7 @@ impl Lanes {
         let mut bytes = BTreeMap::new();
         for program in self.programs.values() {
             let values = program.storage.iter().map(|(key, value)| 96 + key.len() + value.len());
+            let values = values.chain(program.wake_ups.values().map(crate::schedules::memory_of));
             *bytes.entry(program.deployer).or_default() += 768 + values.sum::<usize>() as i64;
         }
         bytes

@@ -1,6 +1,6 @@
 //! Checks an operation's key, and hands the operation to the part of the venue that it concerns.
 
-use crate::{Model, exchange::need};
+use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
 
 impl Model {
@@ -38,6 +38,7 @@ impl Model {
                 | Op::Call(_)
                 | Op::ReserveMemory { .. }
                 | Op::Permit { .. }
+                | Op::Grant { grant: Some(_), .. }
                 | Op::OpenSubAccount(_)
                 | Op::ApproveAgent(_)
         ) {
@@ -92,6 +93,10 @@ impl Model {
                 self.retract(request.id.key, id)?
             }
             Op::Admin(admin) => self.administer(admin)?,
+            Op::Manage { program, action } => self.manage(who, *program, action)?,
+            Op::Grant { program, grant } => {
+                self.now.grant(who, *program, grant.as_deref().cloned())?
+            }
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => {
                 let is_traders = self.keys.role_of(who, request.id.key) == Some(Role::Trader);
@@ -127,6 +132,11 @@ impl Model {
             Admin::SetAccountStatus { account, .. }
             | Admin::CancelOrders { account, .. }
             | Admin::SetAccountCeilings { account, .. } => self.control(account, admin)?,
+            Admin::SetUpgradeDelay(delay) => {
+                Lanes::check_delay(delay, Millis(1_000))?;
+                self.now.delay_min = delay;
+                exchange.tell(AccountId::VENUE, Event::Done);
+            }
             Admin::SetOperator { key, ref roles } => self.set_operator(key, roles)?,
             Admin::SetSafeguards(safeguards) => self.set_safeguards(safeguards)?,
             _ => exchange.execute(AccountId::VENUE, &op),

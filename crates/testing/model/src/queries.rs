@@ -66,6 +66,14 @@ impl Model {
             Query::PendingWithdrawals { account: None, after: None } => Reply::WithdrawalRequests(
                 exchange.withdrawals.pending().take(PAGE_MAX as usize).cloned().collect(),
             ),
+            Query::Ownership(id) => Reply::Ownership(programs.get(&id)?.ownership()),
+            Query::WakeUps { program, from } => {
+                let later = programs.get(&program)?.wake_ups.range(from..).map(|it| it.1.clone());
+                Reply::WakeUps(exchange.program_time(), later.take(PAGE_MAX as usize).collect())
+            }
+            Query::Grants(who) => {
+                Reply::Grants(exchange.check_account(who).ok().map(|()| self.now.live_grants(who))?)
+            }
             Query::Marks => Reply::Marks(exchange.marks()),
             Query::Book { market, depth } => {
                 let mut book =
@@ -112,6 +120,9 @@ impl Model {
                 Query::ShownAccount { account, viewer: Some(AccountId(1)) },
                 Query::Viewers(account),
                 Query::Funded(account),
+                Query::Ownership(account),
+                Query::WakeUps { program: account, from: 0 },
+                Query::Grants(account),
                 Query::Profile(account),
                 Query::Fees(Some(account)),
                 Query::Memory(account),
@@ -152,7 +163,12 @@ impl Model {
         let (exchange, accounts) = (&self.now.exchange, self.now.exchange.account_ids());
         let cash: i128 = self.now.programs.values().map(|program| program.cash).sum();
         let escrow: i128 = self.slow.queue.iter().map(|queued| queued.escrow()).sum();
-        let escrow = escrow + self.now.memory.deposits();
+        let mut escrow = escrow + self.now.memory.deposits();
+        for (id, program) in &self.now.programs {
+            let wake_ups =
+                program.wake_ups.values().map(|it| crate::schedules::call_of(*id, it).escrow());
+            escrow += program.title.escrow() + wake_ups.sum::<i128>();
+        }
         let fees = exchange.fees + self.slow.gas_fees;
         let pools = exchange.fund.untold + exchange.funding_pool + fees + cash + escrow;
         assert_eq!(

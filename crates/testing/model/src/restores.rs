@@ -21,6 +21,7 @@ impl Model {
     /// Ends a restore.
     pub fn restore(&mut self, entry: &Restore) {
         self.run_held();
+        self.now.end_upgrades_and_grants();
         let (accounts, exchange) = (self.now.exchange.account_ids().len(), &mut self.now.exchange);
         (0..entry.set_aside).for_each(|_| _ = exchange.open_account());
         exchange.generation = exchange.generation.max(entry.generation.0.into()).min(127);
@@ -281,6 +282,18 @@ impl Model {
             }
             Right::OneStepWithdrawals if !exchange.withdrawals.two_step => {
                 self.act(Admin::SetTwoStepWithdrawals { on: true })
+            }
+            Right::Unpaused(program)
+                if programs
+                    .get(&program)
+                    .is_some_and(|it| it.title.owner.is_some() && !it.title.is_paused) =>
+            {
+                self.now.set_paused(program, true, false)
+            }
+            Right::Own { program, owner }
+                if programs.get(&program).is_some_and(|it| it.title.owner == Some(owner)) =>
+            {
+                self.now.hand_over(program, None, false)
             }
             Right::OwnLimits(account) => {
                 let none = Admin::SetAccountLimits { account, limits: <_>::default() };

@@ -2,6 +2,7 @@
 
 use crate::exchange::{Exchange, ceil, need};
 use crate::host::{Host, LateWrites};
+use crate::owners::Title;
 use bytes::Bytes;
 use kestrel_types::*;
 use kestrel_vm::Code;
@@ -22,12 +23,37 @@ pub struct Lanes {
     pub paused: std::collections::BTreeSet<AccountId>,
     pub expiries: BTreeMap<CallId, Millis>,
     pub memory: crate::memory::Memory,
+    /// By account and program. Some may have run out.
+    pub grants: BTreeMap<(AccountId, AccountId), LastingGrant>,
+    pub delay_min: Millis,
 }
 
 impl Lanes {
     pub fn new(exchange: Exchange) -> Self {
-        let (programs, viewers, paused, expiries, memory) = Default::default();
-        Self { exchange, programs, viewers, paused, expiries, memory }
+        let (programs, viewers, paused, expiries, memory, grants) = Default::default();
+        Self {
+            exchange,
+            programs,
+            viewers,
+            paused,
+            expiries,
+            memory,
+            grants,
+            delay_min: Millis(DAY_MS),
+        }
+    }
+
+    pub fn program_ids(&self) -> Vec<AccountId> {
+        self.programs.keys().copied().collect()
+    }
+
+    pub fn program_mut(&mut self, id: AccountId) -> &mut Program {
+        self.programs.get_mut(&id).expect("it exists")
+    }
+
+    /// Whether the operator has paused a program, or its upgrade is in the queue.
+    pub fn is_stopped(&self, id: AccountId) -> bool {
+        self.paused.contains(&id) || self.programs[&id].title.is_upgrade_queued()
     }
 }
 
@@ -38,6 +64,15 @@ pub struct Program {
     pub deployer: AccountId,
     pub cash: i128,
     pub storage: BTreeMap<Bytes, Bytes>,
+    pub title: Title,
+    pub wake_ups: BTreeMap<u64, WakeUp>,
+}
+
+impl Program {
+    pub fn new(code: Code, code_bytes: usize, deployer: AccountId, title: Title) -> Self {
+        let (cash, storage, wake_ups) = Default::default();
+        Self { code, code_bytes, deployer, cash, storage, title, wake_ups }
+    }
 }
 
 #[derive(Clone)]
@@ -60,7 +95,7 @@ pub struct SlowLane {
     pub last_call: u64,
     /// The last boundary, a copy of its state, and how many calls were queued at it.
     boundary: Boundary,
-    snapshot: Lanes,
+    pub snapshot: Lanes,
     ready: u32,
 }
 
@@ -69,7 +104,13 @@ fn fee(price: u64, gas: Gas, late_gas: Gas) -> i128 {
 }
 
 fn code_bytes(call: &Call) -> usize {
-    if let Target::Deploy(code) = &call.target { code.len() } else { 0 }
+    call.target.code().map_or(0, Bytes::len)
+}
+
+pub fn check_limits(call: &Call) -> Result<(), Reject> {
+    let (gas, late) = (call.gas_limit.0, call.late_gas_limit.0);
+    need((1..=250_000_000).contains(&gas) && late <= gas.min(10_000_000), Reject::GasOutOfRange)?;
+    need(call.input.len() <= 64 << 10 && code_bytes(call) <= 256 << 10, Reject::TooLarge)
 }
 
 /// The weight and late gas of some calls.
@@ -81,6 +122,11 @@ fn load<'a>(calls: impl Iterator<Item = &'a Queued>) -> (u64, u64) {
 }
 
 impl Queued {
+    pub fn new(sender: AccountId, call: Call, price: u64) -> Self {
+        let (id, is_traders, is_restricted, overran) = Default::default();
+        Self { id, sender, call, is_traders, is_restricted, price, overran }
+    }
+
     pub fn escrow(&self) -> i128 {
         fee(self.price, self.call.gas_limit, self.call.late_gas_limit)
     }
@@ -98,15 +144,20 @@ impl SlowLane {
 
     pub fn inherit_call(&mut self, id: CallId, row: (CallId, AccountId, u64, Call)) {
         let (_, sender, price, call) = row;
-        self.queue.push_back(Queued {
-            id,
-            sender,
-            call,
-            is_traders: false,
-            is_restricted: false,
-            price,
-            overran: Gas::ZERO,
-        });
+        self.queue.push_back(Queued { id, ..Queued::new(sender, call, price) });
+    }
+
+    pub fn price(&self, sender: AccountId) -> u64 {
+        let had = load(self.queue.iter().filter(|queued| queued.sender == sender));
+        let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
+        1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths
+    }
+
+    /// Numbers a call, and puts it at the end.
+    pub fn push(&mut self, new: Queued) -> CallId {
+        self.last_call += 1;
+        self.queue.push_back(Queued { id: CallId(self.last_call), ..new });
+        CallId(self.last_call)
     }
 
     pub fn admit(
@@ -116,28 +167,18 @@ impl SlowLane {
         call: &Call,
         (is_traders, is_restricted): (bool, bool),
     ) -> Result<(), Reject> {
-        let (gas, late) = (call.gas_limit.0, call.late_gas_limit.0);
-        need(
-            (1..=250_000_000).contains(&gas) && late <= gas.min(10_000_000),
-            Reject::GasOutOfRange,
-        )?;
-        need(call.input.len() <= 64 << 10 && code_bytes(call) <= 256 << 10, Reject::TooLarge)?;
+        check_limits(call)?;
         need((0..=1 << 96).contains(&call.grant.spend.0), Reject::AmountOutOfRange)?;
-        if let Target::Program(program) | Target::DeployCopy(program) = &call.target {
-            need(now.programs.contains_key(program), Reject::UnknownProgram)?;
+        need(!matches!(call.target, Target::Upgrade(..)), Reject::NotPermitted)?;
+        if let Some(id) = call.target.program().or(call.target.original()) {
+            let program = now.programs.get(&id).ok_or(Reject::UnknownProgram)?;
+            need(!program.title.is_upgrade_queued(), Reject::Upgrading)?;
         }
-        let had = load(self.queue.iter().filter(|queued| queued.sender == sender));
-        let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
-        let price = 1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths;
-        let id = CallId(self.last_call + 1);
+        call.target.upgrade_delay().map_or(Ok(()), |it| Lanes::check_delay(it, now.delay_min))?;
         let new = Queued {
-            id,
-            sender,
-            call: call.clone(),
             is_traders,
             is_restricted,
-            price,
-            overran: Gas::ZERO,
+            ..Queued::new(sender, call.clone(), self.price(sender))
         };
         let all = || self.queue.iter().chain([&new]);
         let own = load(all().filter(|queued| queued.sender == sender));
@@ -152,10 +193,8 @@ impl SlowLane {
         need(fits && has_room, Reject::QueueFull)?;
         let result_at = now.exchange.events.len();
         now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
-        let result = Event::Queued { call: new.id, ahead: self.queue.len() as u32 };
-        now.exchange.events.insert(result_at, (sender, result));
-        self.last_call += 1;
-        self.queue.push_back(new);
+        let (ahead, call) = (self.queue.len() as u32, self.push(new));
+        now.exchange.events.insert(result_at, (sender, Event::Queued { call, ahead }));
         Ok(())
     }
 
@@ -164,6 +203,17 @@ impl SlowLane {
         let mut late = LateWrites::default();
         let settled: Vec<Queued> = self.queue.drain(..calls as usize).collect();
         let receipts: Vec<_> = settled.iter().map(|call| self.run(now, &mut late, call)).collect();
+        let upgrades = settled.iter().zip(&receipts).filter_map(|(queued, receipt)| {
+            match queued.call.target {
+                Target::Upgrade(program, _) => Some((program, receipt.outcome.is_ok())),
+                _ => None,
+            }
+        });
+        BTreeMap::from_iter(upgrades)
+            .into_iter()
+            .for_each(|(id, is_ok)| now.end_upgrade(id, is_ok));
+        self.queue_wake_ups(now);
+        self.queue_upgrades(now);
         now.exchange.effects.clear();
         now.paused.iter().for_each(|program| now.exchange.pull_orders(*program));
         now.exchange.finish_pulls();
@@ -191,9 +241,11 @@ impl SlowLane {
         let Host { meter, mut program, mut fills, wrote, .. } = host;
         let has_expired = now.expiries.get(&queued.id).is_some_and(|at| *at < now.exchange.now);
         let outcome = if has_expired { Err(Revert::Expired) } else { outcome };
-        let outcome = outcome.and_then(|output| {
-            now.count_memory(&before, queued.sender, code_bytes(&queued.call)).map(|()| output)
-        });
+        // An upgrade's code was counted when it was announced.
+        let code =
+            if queued.call.target.program().is_some() { 0 } else { code_bytes(&queued.call) };
+        let outcome = outcome
+            .and_then(|output| now.count_memory(&before, queued.sender, code).map(|()| output));
         if meter.is_late() {
             late.keys.extend(wrote.keys);
         }

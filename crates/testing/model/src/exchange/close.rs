@@ -155,7 +155,7 @@ impl Exchange {
         left
     }
 
-    pub(super) fn is_live(&self, market: MarketId) -> bool {
+    pub fn is_live(&self, market: MarketId) -> bool {
         self.market(market).status == MarketStatus::Open && self.is_trusted(market)
     }
 

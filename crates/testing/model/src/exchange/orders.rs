@@ -150,8 +150,12 @@ impl Exchange {
 
     /// An order's price, kept within the band.
     pub(super) fn banded(&self, order: Order) -> Ticks {
+        self.within_band(order, self.guards.band)
+    }
+
+    pub fn within_band(&self, order: Order, band: Ppm) -> Ticks {
         let (mark, price) = (i128::from(self.market(order.market).mark.0), order.price.0.into());
-        let width = floor(mark * i128::from(self.guards.band.0), MILLION);
+        let width = floor(mark * i128::from(band.0), MILLION);
         Ticks(match order.side {
             Side::Buy => (mark + width).min(price),
             Side::Sell => (mark - width).max(price),

@@ -181,6 +181,11 @@ impl Exchange {
         self.trust(id) == Trust::Fresh
     }
 
+    /// Whether each of an account's positions could be traded.
+    pub fn can_close_all(&self, who: AccountId) -> bool {
+        self.market_ids().into_iter().all(|id| self.stake(who, id).lots == 0 || self.is_live(id))
+    }
+
     fn plausible(&self, id: MarketId) -> [Ticks; 2] {
         let market = self.market(id);
         let mut prices: Vec<Ticks> = market.oracle.jumps.iter().map(|jump| jump.price).collect();

@@ -12,6 +12,7 @@ mod limits;
 mod making;
 mod marks;
 mod operator;
+mod owners;
 mod restores;
 mod roles;
 mod script;

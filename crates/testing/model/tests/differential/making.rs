@@ -45,7 +45,7 @@ impl World {
         self.log.log(request);
     }
 
-    fn protection(&mut self) -> Protection {
+    pub fn protection(&mut self) -> Protection {
         let [window, freeze] = [(); 2].map(|()| {
             let time = self.pick(&[100, 300, 5_000]);
             Millis(self.or_extreme(time, &[99, 3_600_001, u64::MAX]))

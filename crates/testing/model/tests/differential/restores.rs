@@ -33,6 +33,8 @@ impl World {
             Right::View { account, viewer: AccountId(1) },
             Right::Permitted(self.trader(), Permission::UnboundActions),
             Right::OwnLimits(self.trader()),
+            Right::Unpaused(self.account()),
+            Right::Own { program: self.account(), owner: AccountId(1) },
             self.rare_right(),
             Right::Holds(self.operators_key(), self.pick(&OperatorRole::ALL)),
         ];

@@ -35,6 +35,8 @@ pub fn names(block: &Block, replies: &[Option<Reply>]) -> Vec<String> {
                     let has_passed = marks.windows(2).any(|it| it[0].market == it[1].market);
                     names.extend(has_passed.then(|| "PassedMark".into()));
                 }
+                Event::ProgramChanged(it) => names.push(format!("Program:{}", variant(&it.change))),
+                Event::Queued { .. } if update.head.answer.is_none() => names.push("WakeUp".into()),
                 Event::Memo(memo) => names.push(format!("Memo:{}", variant(memo))),
                 Event::Administered(admin) => names.push(format!("Admin:{}", variant(admin))),
                 Event::KeyAdded(key) if key.0 >= 1 << 16 => names.push("FreshKey".into()),

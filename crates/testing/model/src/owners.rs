@@ -1,0 +1,257 @@
+//! Programs' owners and upgrades, as `docs/owners.md` gives them.
+
+use crate::Model;
+use crate::exchange::need;
+use crate::slow_lane::{Lanes, Program, Queued, SlowLane, check_limits};
+use kestrel_types::*;
+use kestrel_vm::Code;
+
+const DELAY_MAX: Millis = Millis(3_660 * DAY_MS);
+const OWNERS_UPGRADES_MAX: usize = 32;
+
+/// Who controls a program.
+#[derive(Clone, Default)]
+pub struct Title {
+    pub owner: Option<AccountId>,
+    /// Whether it is from before rules 5.
+    pub is_old: bool,
+    pub is_paused: bool,
+    pub delay: Millis,
+    pub upgrades: u32,
+    pub upgrade: Option<Announced>,
+}
+
+#[derive(Clone)]
+pub struct Announced {
+    /// It gets its id in the queue.
+    queued: Queued,
+    /// Zero once it is there.
+    left: Millis,
+    counted_to: Millis,
+}
+
+impl Announced {
+    fn code(&self) -> &bytes::Bytes {
+        self.queued.call.target.code().expect("an upgrade has code")
+    }
+
+    fn memory(&self) -> i64 {
+        (4_096 + 8 * self.code().len() + self.queued.call.input.len()) as i64
+    }
+}
+
+impl Title {
+    pub fn is_upgrade_queued(&self) -> bool {
+        self.upgrade.as_ref().is_some_and(|it| it.left.0 == 0)
+    }
+
+    /// That of an upgrade which is not yet in the queue.
+    pub fn escrow(&self) -> i128 {
+        self.upgrade.iter().filter(|it| it.left.0 > 0).map(|it| it.queued.escrow()).sum()
+    }
+}
+
+impl Program {
+    pub fn ownership(&self) -> Ownership {
+        let Title { owner, is_old, is_paused, delay, upgrades, ref upgrade } = self.title;
+        Ownership {
+            owner,
+            reader: if is_old { Some(self.deployer) } else { owner },
+            is_paused,
+            code_hash: self.code.hash(),
+            upgrades,
+            upgrade_delay: (owner.is_some() && self.code.migrates()).then_some(delay),
+            upgrade: upgrade.as_ref().map(|it| PendingUpgrade {
+                code_hash: Code::hash_of(it.code()),
+                input: it.queued.call.input.clone(),
+                left: it.left,
+            }),
+        }
+    }
+}
+
+impl Lanes {
+    pub fn title(&mut self, program: AccountId) -> &mut Title {
+        &mut self.program_mut(program).title
+    }
+
+    pub fn check_delay(delay: Millis, least: Millis) -> Result<(), Reject> {
+        need((least..=DELAY_MAX).contains(&delay), Reject::TimeOutOfRange)
+    }
+
+    /// Tells a change of its owner's, which is told too if it `has_sent` an operation.
+    fn tell_change(&mut self, program: AccountId, change: ProgramChange, has_sent: bool) {
+        let by = self.title(program).owner.expect("only an owner changes it");
+        let event = Event::ProgramChanged(ProgramChanged { program, by, change }.into());
+        for who in has_sent.then_some(by).into_iter().chain([program, AccountId::VENUE]) {
+            self.exchange.tell(who, event.clone());
+        }
+    }
+
+    fn call_off(&mut self, program: AccountId, has_sent: bool) {
+        let refund = self.title(program).escrow();
+        if let Some(upgrade) = self.title(program).upgrade.take() {
+            self.exchange.credit(upgrade.queued.sender, refund, TransferReason::Gas);
+            self.memory.add(self.programs[&program].deployer, -upgrade.memory());
+            self.tell_change(program, ProgramChange::CalledOff, has_sent);
+        }
+    }
+
+    /// Follows the settling of an upgrade's call.
+    pub fn end_upgrade(&mut self, id: AccountId, has_committed: bool) {
+        let program = self.program_mut(id);
+        let Some(upgrade) = program.title.upgrade.take_if(|_| has_committed) else {
+            return self.call_off(id, false);
+        };
+        program.code = Code::compile(upgrade.code().clone(), Rules::NEWEST).expect("it has run");
+        program.code_bytes = upgrade.code().len();
+        program.title.upgrades += 1;
+        self.memory.add(self.programs[&id].deployer, -(upgrade.queued.call.input.len() as i64));
+        self.grants.retain(|key, _| key.1 != id);
+        self.tell_change(id, ProgramChange::Upgraded(Code::hash_of(upgrade.code())), false);
+    }
+
+    /// Runs an operation of a program's account, whose only told result is `Cancelled`.
+    fn act_as(&mut self, program: AccountId, op: &Op) -> Result<(), Reject> {
+        self.exchange.make_way(program, op);
+        let result_at = self.exchange.events.len();
+        self.exchange.execute(program, op);
+        match self.exchange.events.remove(result_at) {
+            (_, Event::Rejected { reason, .. }) => return Err(reason),
+            (_, Event::Gone(_)) => return Err(Reject::UnknownOrder),
+            (_, Event::Done) => {}
+            cancelled => self.exchange.events.insert(result_at, cancelled),
+        }
+        Ok(())
+    }
+
+    pub fn set_paused(&mut self, program: AccountId, paused: bool, has_sent: bool) {
+        if std::mem::replace(&mut self.title(program).is_paused, paused) != paused {
+            self.tell_change(program, ProgramChange::Paused(paused), has_sent);
+        }
+        if paused {
+            self.act_as(program, &Op::CancelAll { market: None }).expect("nothing refuses it");
+        }
+    }
+
+    pub fn hand_over(&mut self, program: AccountId, heir: Option<AccountId>, has_sent: bool) {
+        if self.title(program).owner != heir {
+            self.call_off(program, has_sent);
+            self.tell_change(program, ProgramChange::HandedOver(heir), has_sent);
+            self.title(program).owner = heir;
+        }
+    }
+
+    /// Begins a restore.
+    pub fn end_upgrades_and_grants(&mut self) {
+        for id in self.program_ids() {
+            match self.programs[&id].title.upgrade {
+                Some(Announced { left: Millis(0), ref queued, .. }) => {
+                    _ = self.expiries.insert(queued.id, Millis(0))
+                }
+                _ => self.call_off(id, false),
+            }
+        }
+        self.grants.clear();
+    }
+}
+
+impl SlowLane {
+    pub fn queue_upgrades(&mut self, now: &mut Lanes) {
+        for id in now.program_ids() {
+            let was_paused = now.paused.contains(&id) || self.snapshot.paused.contains(&id);
+            let (counts, time) =
+                (!was_paused && now.exchange.can_close_all(id), now.exchange.program_time());
+            let Some(upgrade) = now.title(id).upgrade.as_mut().filter(|it| it.left.0 > 0) else {
+                continue;
+            };
+            let passed = time - std::mem::replace(&mut upgrade.counted_to, time);
+            upgrade.left.0 = upgrade.left.0.saturating_sub(if counts { passed.0 } else { 0 });
+            if upgrade.left.0 == 0 {
+                let call = self.push(upgrade.queued.clone());
+                upgrade.queued.id = call;
+                now.tell_change(id, ProgramChange::Queued(call), false);
+            }
+        }
+    }
+}
+
+impl Model {
+    pub(crate) fn manage(
+        &mut self,
+        who: AccountId,
+        id: AccountId,
+        action: &Manage,
+    ) -> Result<(), Reject> {
+        use Manage::*;
+        let (result_at, now) = (self.now.exchange.events.len(), &mut self.now);
+        let cancels = matches!(action, Cancel(_) | CancelAll { .. });
+        if !cancels && !matches!(action, SetDeadMan { .. } | Pause) {
+            now.exchange.admit_ops(who, 1)?;
+        }
+        let Ownership { owner, reader, .. } =
+            now.programs.get(&id).ok_or(Reject::UnknownProgram)?.ownership();
+        need(Some(who) == if cancels { reader } else { owner }, Reject::NotPermitted)?;
+        let unqueued = need(!now.title(id).is_upgrade_queued(), Reject::Upgrading);
+        match action.clone() {
+            Cancel(order) => now.act_as(id, &Op::Cancel(order))?,
+            CancelAll { market } => now.act_as(id, &Op::CancelAll { market })?,
+            SetDeadMan { at } => now.act_as(id, &Op::SetDeadMan { at })?,
+            Protect { market, protection } => {
+                now.act_as(id, &Op::Protect { market, protection })?
+            }
+            Pause | Resume => now.set_paused(id, *action == Pause, true),
+            HandOver(heir) => {
+                need(heir.is_none_or(|it| self.check_customer(it).is_ok()), Reject::UnknownAccount)
+                    .and(unqueued)?;
+                self.now.hand_over(id, heir, true);
+            }
+            SetDelay(delay) => {
+                let title = now.title(id);
+                Lanes::check_delay(delay, title.delay).and(unqueued)?;
+                let longer = delay - std::mem::replace(&mut title.delay, delay);
+                title.upgrade.iter_mut().for_each(|it| it.left.0 += longer.0);
+                if longer.0 > 0 {
+                    now.tell_change(id, ProgramChange::Delay(delay), true);
+                }
+            }
+            Announce(upgrade) => self.announce(who, id, upgrade)?,
+            CallOff => unqueued.map(|()| now.call_off(id, true))?,
+        }
+        self.now.exchange.events.insert(result_at, (who, Event::Done));
+        Ok(())
+    }
+
+    fn announce(&mut self, who: AccountId, id: AccountId, upgrade: Upgrade) -> Result<(), Reject> {
+        let (Upgrade { code, input, gas_limit, late_gas_limit }, now) = (upgrade, &mut self.now);
+        let (program, hash) = (&now.programs[&id], Code::hash_of(&code));
+        need(program.code.migrates(), Reject::NotUpgradable)?;
+        need(program.title.upgrade.is_none(), Reject::Upgrading)?;
+        let call = Call {
+            target: Target::Upgrade(id, code),
+            input,
+            gas_limit,
+            late_gas_limit,
+            grant: Grant::default(),
+        };
+        check_limits(&call)?;
+        let own = now
+            .programs
+            .values()
+            .filter(|it| it.title.owner == Some(who) && it.title.upgrade.is_some());
+        need(own.count() < OWNERS_UPGRADES_MAX, Reject::TableFull)?;
+        let queued = Queued::new(who, call, self.slow.price(who));
+        let upgrade = Announced {
+            queued,
+            left: program.title.delay,
+            counted_to: now.exchange.program_time(),
+        };
+        let MemoryInfo { used, limit } = now.memory.info(program.deployer);
+        need(used + upgrade.memory() as u64 <= limit, Reject::MemoryFull)?;
+        now.exchange.move_margin(who, -upgrade.queued.escrow(), TransferReason::Gas)?;
+        now.memory.add(program.deployer, upgrade.memory());
+        now.title(id).upgrade = Some(upgrade);
+        now.tell_change(id, ProgramChange::Announced(hash), true);
+        Ok(())
+    }
+}
