@@ -114,8 +114,18 @@ impl Account {
                     self.calls.push_back(*call);
                     let may_be_held =
                         head.answer.is_some_and(|it| self.requests.may_have_been_held(it.id));
-                    let place = (block.id.number, ordinal.unwrap_or(0));
+                    // A wake-up follows all requests of its boundary's block.
+                    let place = (block.id.number, ordinal.unwrap_or(u32::MAX));
                     all.calls.queued(*call, place, may_be_held, &mut all.verdict);
+                }
+                // An upgrade's call is its owner's, and is queued by no request.
+                Event::ProgramChanged(it)
+                    if let ProgramChange::Queued(call) = it.change
+                        && it.by == self.id =>
+                {
+                    self.first_call.get_or_insert(call);
+                    self.calls.push_back(call);
+                    all.calls.queued(call, (block.id.number, u32::MAX), false, &mut all.verdict);
                 }
                 Event::Receipt(receipt) => {
                     self.receipt(receipt.call, &mut all.verdict);

@@ -232,6 +232,12 @@ fn answers(result: &Event, op: &Op) -> bool {
         |order: &OrderRef, id| matches!(order, OrderRef::Tag(_)) || *order == OrderRef::Id(id);
     match (op, result) {
         (_, Event::Rejected { .. }) => true,
+        (Op::Admin(_) | Op::Move(_) | Op::AddKey(_) | Op::RevokeKey(_), Event::Proposed(it)) => {
+            it.op == *op
+        }
+        // Its result is that of the proposal's operation.
+        (Op::Admin(it), _) if matches!(**it, Admin::Approve(_)) => true,
+        (Op::Admin(it), Event::KeyAdded(_)) => matches!(**it, Admin::SetOperator { .. }),
         // The venue may shrink a reduce-only order to the position.
         (Op::Place { order: sent, .. }, Event::Placed { order, .. }) => {
             let is_numbered = sent.client_id == ClientOrderId::TO_BE_NUMBERED;

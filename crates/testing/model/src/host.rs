@@ -325,6 +325,12 @@ impl<'a> Host<'a> {
                 let program = if other == id { Some(&*program) } else { then.programs.get(&other) };
                 Reply::Ownership(program.map(|it| it.ownership().into()))
             }
+            HostCall::TakeGranted { .. } | HostCall::OrdersGranted { .. }
+                if program.title.is_upgrade_queued()
+                    && matches!(self.queued.call.target, Target::Upgrade(..)) =>
+            {
+                Reply::Acted(Err(Reject::NotPermitted))
+            }
             HostCall::Wake(it) => {
                 Reply::Acted(self.now.wake(id, &it, then.exchange.program_time()))
             }

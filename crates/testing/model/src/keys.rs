@@ -164,7 +164,17 @@ impl Key {
             }
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
             Op::SetPrices(_) => &[Role::Oracle],
-            Op::Move(it) if matches!(it.funds, Funds::Withdraw(_)) => &[Role::Owner],
+            Op::Move(it)
+                if matches!(
+                    it.funds,
+                    Funds::Withdraw(_)
+                        | Funds::RequestWithdrawal { .. }
+                        | Funds::Transfer { .. }
+                        | Funds::SubAccountTransfer { .. }
+                ) =>
+            {
+                &[Role::Owner]
+            }
             Op::Admin(_) | Op::Move(_) => &[Role::Operator],
             _ => &[Role::Owner, Role::Trader],
         };

@@ -125,19 +125,19 @@ impl Lanes {
         Ok(())
     }
 
-    pub fn set_paused(&mut self, program: AccountId, paused: bool, has_sent: bool) {
+    fn set_paused(&mut self, program: AccountId, paused: bool) {
         if std::mem::replace(&mut self.title(program).is_paused, paused) != paused {
-            self.tell_change(program, ProgramChange::Paused(paused), has_sent);
+            self.tell_change(program, ProgramChange::Paused(paused), true);
         }
         if paused {
             self.act_as(program, &Op::CancelAll { market: None }).expect("nothing refuses it");
         }
     }
 
-    pub fn hand_over(&mut self, program: AccountId, heir: Option<AccountId>, has_sent: bool) {
+    fn hand_over(&mut self, program: AccountId, heir: Option<AccountId>) {
         if self.title(program).owner != heir {
-            self.call_off(program, has_sent);
-            self.tell_change(program, ProgramChange::HandedOver(heir), has_sent);
+            self.call_off(program, true);
+            self.tell_change(program, ProgramChange::HandedOver(heir), true);
             self.title(program).owner = heir;
         }
     }
@@ -200,11 +200,11 @@ impl Model {
             Protect { market, protection } => {
                 now.act_as(id, &Op::Protect { market, protection })?
             }
-            Pause | Resume => now.set_paused(id, *action == Pause, true),
+            Pause | Resume => now.set_paused(id, *action == Pause),
             HandOver(heir) => {
                 need(heir.is_none_or(|it| self.check_customer(it).is_ok()), Reject::UnknownAccount)
                     .and(unqueued)?;
-                self.now.hand_over(id, heir, true);
+                self.now.hand_over(id, heir);
             }
             SetDelay(delay) => {
                 let title = now.title(id);

@@ -148,7 +148,7 @@ impl Model {
         let (venue, exchange) = (AccountId::VENUE, &mut self.now.exchange);
         let mut lost = Vec::from_iter(amends.rights.iter().filter(|it| !it.2).map(|it| it.0));
         lost.retain(
-            |it| !matches!(it, Right::Permitted(who, _) if exchange.check_account(*who).is_err()),
+            |it| !matches!(it, Right::Permitted(who, _) | Right::Unrestricted(who, _) if exchange.check_account(*who).is_err()),
         );
         let known = amends.accounts.max(exchange.account_ids().len() as u32);
         let keeps_numbers = exchange.generation == 0;
@@ -288,12 +288,13 @@ impl Model {
                     .get(&program)
                     .is_some_and(|it| it.title.owner.is_some() && !it.title.is_paused) =>
             {
-                self.now.set_paused(program, true, false)
+                let owner = programs[&program].title.owner.expect("it has one");
+                _ = self.manage(owner, program, &Manage::Pause);
             }
             Right::Own { program, owner }
                 if programs.get(&program).is_some_and(|it| it.title.owner == Some(owner)) =>
             {
-                self.now.hand_over(program, None, false)
+                _ = self.manage(owner, program, &Manage::HandOver(None));
             }
             Right::OwnLimits(account) => {
                 let none = Admin::SetAccountLimits { account, limits: <_>::default() };

@@ -37,7 +37,10 @@ impl Withdrawals {
         let adds_risk = match op {
             Op::Place { order, .. } => !order.reduce_only,
             Op::Quote(ladder) => ladder.levels() > 0,
-            _ => matches!(op, Op::Call(_) | Op::Replace { .. } | Op::Modify(_)),
+            _ => matches!(
+                op,
+                Op::Call(_) | Op::Grant { grant: Some(_), .. } | Op::Replace { .. } | Op::Modify(_)
+            ),
         };
         need(!adds_risk || !self.owed.contains_key(&who), Reject::OwesWithdrawal)
     }

@@ -19,7 +19,7 @@ impl Exchange {
         self.master(one).unwrap_or(one) == self.master(other).unwrap_or(other)
     }
 
-    fn with_master(&self, who: AccountId) -> impl Iterator<Item = &Account> {
+    pub(super) fn with_master(&self, who: AccountId) -> impl Iterator<Item = &Account> {
         [who].into_iter().chain(self.master(who)).map(|it| self.account(it))
     }
 

@@ -29,7 +29,7 @@ impl Exchange {
         let MarketTerms { maker_fee: mut maker, taker_fee: mut taker, .. } =
             self.market(market).spec.terms;
         let lowest = self.tiers.iter().map(|it| it.taker).fold(taker, Ord::min);
-        if let FeeTier(tier @ 1..) = self.account(who).tier {
+        if let Some(tier) = self.with_master(who).map(|it| it.tier.0).find(|it| *it > 0) {
             let own = self.tiers[usize::from(tier) - 1];
             (maker, taker) = (maker.min(own.maker), taker.min(own.taker));
         }
