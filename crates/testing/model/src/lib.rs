@@ -193,12 +193,16 @@ impl Model {
         let Request { account, id, .. } = *request;
         let mut request = request.clone();
         for (at, op) in (0..).zip(&mut request.ops) {
-            if let Op::Place { order, .. } = op
-                && order.client_id.0 == u64::MAX
-                && self.keys.is_address(account, id.key)
-            {
-                let run = self.next_update(account) % ((1 << 42) - 11);
-                order.client_id.0 = (1 << 52) + 1_024 * run + at;
+            let (first, ids) = match op {
+                Op::Place { order, .. } => (at, vec![&mut order.client_id]),
+                Op::Bracket(bracket) => (at + 1, bracket.ids_mut().collect()),
+                _ => continue,
+            };
+            for (at, client_id) in (first..).zip(ids) {
+                if client_id.0 == u64::MAX && self.keys.is_address(account, id.key) {
+                    let run = self.next_update(account) % ((1 << 42) - 11);
+                    client_id.0 = (1 << 52) + 1_024 * run + at;
+                }
             }
         }
         let request = &request;
@@ -207,7 +211,7 @@ impl Model {
             self.publish();
         }
         self.now.exchange.begin_request(request);
-        let call_before = self.slow.last_call;
+        let (call_before, mut bracket) = (self.slow.last_call, Ok(()));
         for op in &request.ops {
             let op = &match *op {
                 Op::ExpireCall { call: None, at } if self.slow.last_call > call_before => {
@@ -216,13 +220,18 @@ impl Model {
                 _ => op.clone(),
             };
             let last = self.now.exchange.order_id_after(ids_used_up(op));
-            if let Err(reason) = self.operation(request, op) {
+            if let Err(reason) = bracket.and_then(|()| self.operation(request, op)) {
                 let client_id = match (op, op.target()) {
                     (Op::Place { order, .. }, _) => Some(order.client_id),
                     (_, Some(OrderRef::Id(id))) => Some(*id),
                     _ => None,
                 };
                 self.now.exchange.tell(account, Event::Rejected { client_id, reason });
+            }
+            if let (Op::Bracket(_), Some((_, Event::Rejected { reason, .. }))) =
+                (op, self.now.exchange.events.last())
+            {
+                bracket = Err(*reason);
             }
             self.now.exchange.decline_if_rejected(account, op);
             self.now.exchange.use_up_order_ids(last);
@@ -309,7 +318,7 @@ impl Model {
 
 fn ids_used_up(op: &Op) -> usize {
     match op {
-        Op::Place { .. } | Op::Replace { .. } | Op::Modify(_) => 1,
+        Op::Place { .. } | Op::Replace { .. } | Op::Modify(_) | Op::Supersede(_) => 1,
         Op::Quote(ladder) => ladder.levels().min(LADDER_LEVELS_MAX),
         _ => 0,
     }

@@ -39,7 +39,11 @@ impl Withdrawals {
             Op::Quote(ladder) => ladder.levels() > 0,
             _ => matches!(
                 op,
-                Op::Call(_) | Op::Grant { grant: Some(_), .. } | Op::Replace { .. } | Op::Modify(_)
+                Op::Call(_)
+                    | Op::Grant { grant: Some(_), .. }
+                    | Op::Replace { .. }
+                    | Op::Modify(_)
+                    | Op::Supersede(_)
             ),
         };
         need(!adds_risk || !self.owed.contains_key(&who), Reject::OwesWithdrawal)

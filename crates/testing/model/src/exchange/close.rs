@@ -60,8 +60,10 @@ impl Exchange {
         self.keep_ledger(before, &funded);
         self.waterfall();
         self.release_settled(items_left);
+        self.review_brackets();
         self.resume_unfinished();
         self.fire_triggers();
+        self.review_brackets();
         self.make_due(&self.markets_with_triggers());
         self.return_what_is_withheld();
         self.tell_the_fund();

@@ -158,6 +158,10 @@ impl Exchange {
                 let tag = extras.as_ref().and_then(|it| it.tag).map(|it| OrderRef::Tag(it.into()));
                 [OrderRef::Id(order.client_id)].into_iter().chain(tag).collect()
             }
+            Op::Supersede(it) => {
+                let tag = it.extras.tag.map(|it| OrderRef::Tag(it.into()));
+                [it.name.clone(), OrderRef::Id(it.order.client_id)].into_iter().chain(tag).collect()
+            }
             _ => Vec::from_iter(op.target().cloned()),
         };
         for name in names {

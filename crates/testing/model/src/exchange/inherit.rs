@@ -129,6 +129,7 @@ impl Exchange {
         let left_over = ended.filter(|last| reduce_only && id <= *last);
         let doom = Doom { reason, is_by_cancel_all: all.is_some(), is_new: false, left_over };
         self.insert(Live {
+            is_asleep: false,
             owner,
             id,
             filled: Lots::ZERO,

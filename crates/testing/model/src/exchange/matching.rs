@@ -407,6 +407,7 @@ impl Exchange {
             realised: Atoms(realised),
             position: NetLots(position as i64),
         };
+        self.count_in_brackets(who, &fill);
         self.tell_about(who, order, Event::Filled(fill.into()));
     }
 }

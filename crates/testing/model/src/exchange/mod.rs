@@ -4,6 +4,7 @@
 //! it is needed, and work that may have to be taken back is done after saving a whole copy.
 
 mod admin;
+mod brackets;
 mod close;
 mod debt;
 mod dooms;
@@ -51,6 +52,7 @@ pub struct Exchange {
     pub limits: Limits,
     guards: Guards,
     tiers: Vec<FeeRates>,
+    brackets: BTreeMap<(AccountId, MarketId), Vec<brackets::Tied>>,
     /// How many live oracle keys the venue has, as of the running operation.
     pub oracle_keys: usize,
     accounts: BTreeMap<AccountId, Account>,
@@ -143,6 +145,8 @@ struct Live {
     filled: Lots,
     /// Whether a mark has reached its trigger.
     is_due: bool,
+    /// Whether it is a bracket's exit that no mark reaches.
+    is_asleep: bool,
     order: Order,
     extras: OrderExtras,
     doom: dooms::Doom,
@@ -356,6 +360,8 @@ impl Exchange {
             Op::Place { order, extras } => return self.place(who, *order, extras.clone()),
             Op::Replace { order, price, lots } => return self.replace(who, order, *price, *lots),
             Op::Modify(modify) => return self.modify(who, modify),
+            Op::Supersede(modify) => return self.supersede(who, modify),
+            Op::Bracket(bracket) => self.tie(who, **bracket)?,
             Op::Cancel(order) => {
                 self.cancel(who, order);
                 return Ok(());
@@ -384,7 +390,6 @@ impl Exchange {
             Op::Protect { market, protection } => {
                 self.protect(who, *market, protection.as_deref().copied())?
             }
-            Op::Bracket(_) | Op::Supersede(_) => return Err(Reject::NotPermitted),
             Op::SetPrices(_) => unreachable!("prices come with their key"),
             _ => {
                 unreachable!("not the exchange's")

@@ -81,8 +81,8 @@ impl Exchange {
             Reject::OpenOrderLimit,
         )?;
         let result = |order_id| Event::Placed { order, order_id, extras: sent_extras.clone() };
-        let (id, filled, is_due, doom, holding) = Default::default();
-        let new = Live { owner: who, id, filled, is_due, order, extras, doom, holding };
+        let (id, filled, is_due, is_asleep, doom, holding) = Default::default();
+        let new = Live { owner: who, id, filled, is_due, is_asleep, order, extras, doom, holding };
         self.enter(Source::Operation, None, new, result)
     }
 
@@ -106,11 +106,7 @@ impl Exchange {
             return Ok(());
         };
         let Order { client_id, market, .. } = old.order;
-        self.check_may_place(who, old.order)?;
-        need(self.market(market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
-        self.market(market).check_price(price)?;
-        check_size(lots)?;
-        self.check_value(who, Order { price, lots, ..old.order })?;
+        self.check_replacement(who, Order { price, lots, ..old.order })?;
         let result = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
         if old.keeps_place(price, lots) {
             self.resize(old, lots);
@@ -127,12 +123,59 @@ impl Exchange {
         let Modify { name, order: new, extras } = modify;
         if let Some(old) = self.find(who, name) {
             need(modify.fits(&old.order, &old.extras), Reject::SettingOutOfRange)?;
-            let crosses = self.would_cross(*new) || self.may_hold(*new) && self.reaches_any(*new);
-            need(extras.trigger.is_some() || !crosses, Reject::WouldCross)?;
-            let enters = extras.trigger.is_none() && !old.keeps_place(new.price, new.lots);
-            need(!enters || self.banded(*new) == new.price, Reject::PriceOutOfRange)?;
+            if extras.trigger.is_none() {
+                self.check_rests(*new, old.keeps_place(new.price, new.lots))?;
+            }
         }
         self.replace(who, name, new.price, new.lots)
+    }
+
+    fn check_replacement(&self, who: AccountId, order: Order) -> Result<(), Reject> {
+        self.check_may_place(who, order)?;
+        need(self.market(order.market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
+        self.market(order.market).check_price(order.price)?;
+        check_size(order.lots)?;
+        self.check_value(who, order)
+    }
+
+    fn check_rests(&self, new: Order, keeps_place: bool) -> Result<(), Reject> {
+        let crosses = self.would_cross(new) || self.may_hold(new) && self.reaches_any(new);
+        need(!crosses, Reject::WouldCross)?;
+        need(keeps_place || self.banded(new) == new.price, Reject::PriceOutOfRange)
+    }
+
+    pub(super) fn supersede(&mut self, who: AccountId, modify: &Modify) -> Result<(), Reject> {
+        let differs = |it: &Live| {
+            modify.is_of_kind(&it.order, &it.extras) && !modify.fits(&it.order, &it.extras)
+        };
+        let Some(old) = self.find(who, &modify.name).filter(differs) else {
+            return self.modify(who, modify);
+        };
+        let order = Order { tif: old.order.tif, ..modify.order };
+        let extras = OrderExtras { tag: modify.extras.tag.or(old.extras.tag), ..modify.extras };
+        if extras.trigger.is_none() {
+            self.check_rests(order, false)?;
+        }
+        self.check_replacement(who, order)?;
+        if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = extras.trigger {
+            self.market(order.market).check_price(level)?;
+        }
+        let tag =
+            extras.tag.filter(|it| old.extras.tag != Some(*it)).map(|it| OrderRef::Tag(it.into()));
+        let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
+        need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
+        let new = Live { order, extras, filled: Lots::ZERO, holding: Holding::No, ..old };
+        let result_at = self.events.len();
+        self.enter(Source::Operation, Some(old), new, |order_id| Event::Placed {
+            order,
+            order_id,
+            extras: Some(extras.into()),
+        })?;
+        let consequences = self.events.split_off(result_at + 1);
+        self.tell_removed(old, RemoveReason::Superseded);
+        self.events.extend(consequences);
+        self.rename_in_brackets(old, order.client_id);
+        Ok(())
     }
 
     pub(super) fn cancel(&mut self, who: AccountId, name: &OrderRef) {
@@ -188,7 +231,7 @@ impl Exchange {
         let saved = (is_whole && !waits && !is_held).then(|| self.clone());
         old.inspect(|old| self.withdraw(*old));
         if source != Source::Unfinished {
-            (new.id, new.is_due) = (self.next_order_id(), false);
+            (new.id, new.is_due, new.is_asleep) = (self.next_order_id(), false, false);
             self.tell(new.owner, result(new.id));
         }
         if source == Source::Operation {
@@ -380,8 +423,12 @@ impl Exchange {
 
     /// Removes an order, and tells its owner why.
     pub(super) fn remove(&mut self, live: Live, reason: RemoveReason) {
-        let Order { client_id, market, lots, .. } = live.order;
         self.withdraw(live);
+        self.tell_removed(live, reason);
+    }
+
+    fn tell_removed(&mut self, live: Live, reason: RemoveReason) {
+        let Order { client_id, market, lots, .. } = live.order;
         if !matches!(reason, RemoveReason::Unfilled | RemoveReason::CancelAll) {
             self.tell_filled(live, Some(reason));
         }

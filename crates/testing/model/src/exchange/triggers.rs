@@ -30,8 +30,9 @@ impl Exchange {
         let mut waiting: Vec<Live> =
             orders.filter(|live| firing(live).is_some()).copied().collect();
         waiting.sort_by_key(|live| {
-            firing(live)
-                .map(|(up, level)| (!live.is_due, !up, if up { level } else { -level }, live.id))
+            firing(live).map(|(up, level)| {
+                (live.is_asleep, !live.is_due, !up, if up { level } else { -level }, live.id)
+            })
         });
         waiting
     }
@@ -92,13 +93,18 @@ impl Exchange {
             && let Some(live) = self.next_in_turn(&mut turns)
         {
             self.made_due += 1;
-            self.account_mut(live.owner).orders.insert(live.name(), Live { is_due: true, ..live });
+            if !self.falls_asleep(live) {
+                self.account_mut(live.owner)
+                    .orders
+                    .insert(live.name(), Live { is_due: true, ..live });
+            }
         }
     }
 
     fn is_reached(&self, live: &Live) -> bool {
         let mark = i64::from(self.market(live.order.market).mark.0);
         !is_unfinished(live)
+            && !live.is_asleep
             && firing(live).is_some_and(|(up, at)| if up { mark >= at } else { mark <= at })
     }
 
@@ -132,7 +138,13 @@ impl Exchange {
     }
 
     /// Returns its steps.
-    fn fire(&mut self, live: Live) -> u64 {
+    fn fire(&mut self, mut live: Live) -> u64 {
+        if live.doomed().is_none() && !is_unfinished(&live) {
+            if self.falls_asleep(live) {
+                return 0;
+            }
+            live = self.cut_to_size(live);
+        }
         let steps = self.steps;
         if let Some(reason) = live.doomed().or_else(|| self.enter_triggered(live)) {
             self.remove(live, reason);

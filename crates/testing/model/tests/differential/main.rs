@@ -2,6 +2,7 @@
 //!
 //! `KESTREL_SEEDS=1000..5000` runs other seeds. A failure prints its seed and a shrunken history.
 
+mod brackets;
 mod calls;
 mod compare;
 mod customers;
