@@ -17,8 +17,6 @@ impl Model {
         }
         self.publish();
         self.book_fills_as_told();
-        self.do_what_waits();
-        self.publish();
     }
 
     fn book_fills_as_told(&mut self) {

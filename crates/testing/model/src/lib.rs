@@ -255,6 +255,7 @@ impl Model {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
         self.now.exchange.end_leases(time);
         self.run_held();
+        self.do_what_waits();
         let step_back = self.last.time.0.saturating_sub(time.0);
         self.now.expiries.values_mut().for_each(|at| at.0 = at.0.saturating_sub(step_back));
         self.now.exchange.close(time);

@@ -93,7 +93,13 @@ impl Model {
                 self.retract(request.id.key, id)?
             }
             Op::Admin(admin) => self.administer(admin)?,
-            Op::Manage { program, action } => self.manage(who, *program, action)?,
+            Op::Manage { program, action } => {
+                use Manage::*;
+                if !matches!(**action, Cancel(_) | CancelAll { .. } | SetDeadMan { .. } | Pause) {
+                    exchange.admit_ops(who, 1)?;
+                }
+                self.manage(who, *program, action)?;
+            }
             Op::Grant { program, grant } => {
                 self.now.grant(who, *program, grant.as_deref().cloned())?
             }

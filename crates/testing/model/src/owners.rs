@@ -186,9 +186,6 @@ impl Model {
         use Manage::*;
         let (result_at, now) = (self.now.exchange.events.len(), &mut self.now);
         let cancels = matches!(action, Cancel(_) | CancelAll { .. });
-        if !cancels && !matches!(action, SetDeadMan { .. } | Pause) {
-            now.exchange.admit_ops(who, 1)?;
-        }
         let Ownership { owner, reader, .. } =
             now.programs.get(&id).ok_or(Reject::UnknownProgram)?.ownership();
         need(Some(who) == if cancels { reader } else { owner }, Reject::NotPermitted)?;

@@ -21,6 +21,7 @@ impl Model {
     /// Ends a restore.
     pub fn restore(&mut self, entry: &Restore) {
         self.run_held();
+        self.do_what_waits();
         self.now.end_upgrades_and_grants();
         let (accounts, exchange) = (self.now.exchange.account_ids().len(), &mut self.now.exchange);
         (0..entry.set_aside).for_each(|_| _ = exchange.open_account());

@@ -31,9 +31,9 @@ impl Lanes {
         let (gas, late) = (new.gas_limit.0, new.late_gas_limit.0);
         let mut refund =
             self.programs[&id].wake_ups.get(&new.name).map_or(0, |old| call_of(id, old).escrow());
+        need(gas <= 5_000_000 && late <= gas.min(1_000_000), Reject::GasOutOfRange)?;
+        need(new.at <= time + YEAR, Reject::TimeOutOfRange)?;
         if gas > 0 {
-            need(gas <= 5_000_000 && late <= gas.min(1_000_000), Reject::GasOutOfRange)?;
-            need(new.at <= time + YEAR, Reject::TimeOutOfRange)?;
             refund -= call_of(id, new).escrow();
         }
         self.exchange.move_margin(id, refund, TransferReason::Gas)?;

@@ -31,7 +31,7 @@ impl Exchange {
         let all = [self.brackets_in(who, new.market), vec![(new, 0)]].concat();
         let uses = |id| all.iter().flat_map(|it| it.0.ids()).filter(|it| *it == id).count();
         need(
-            new.ids().all(|id| uses(id) == 1 && self.live_in(who, new.market, id).is_none()),
+            new.ids().all(|id| uses(id) == 1 && self.find(who, &OrderRef::Id(id)).is_none()),
             Reject::DuplicateClientId,
         )?;
         need(all.len() <= STAKE_BRACKETS_MAX, Reject::OpenOrderLimit)?;
