@@ -42,7 +42,7 @@ impl Machine {
         paid.iter().for_each(|it| self.take_again(it));
         self.collect_owed();
         for account in accounts {
-            if self.exchange.owes(account) {
+            if self.exchange.owed(account) > Atoms::ZERO {
                 _ = self.run_op(account, &Op::CancelAll { market: None }, None);
             }
         }
