@@ -322,7 +322,7 @@ impl<'a> Host<'a> {
             }
             HostCall::Sees { account, viewer } => Reply::Acted(self.check_sees(account, viewer)),
             HostCall::Ownership(other) => {
-                let program = if other == id { Some(&*program) } else { then.programs.get(&other) };
+                let program = then.programs.get(&other).or((other == id).then_some(&*program));
                 Reply::Ownership(program.map(|it| it.ownership().into()))
             }
             HostCall::TakeGranted { .. } | HostCall::OrdersGranted { .. }

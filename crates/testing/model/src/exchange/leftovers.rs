@@ -31,12 +31,12 @@ impl Exchange {
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
             let exits_max = if self.in_action { ACTION_EXITS_MAX } else { EXITS_MAX };
-            self.remove_entries(who, market, side.opposite());
             let mut exits = self.exits_of(who, market, side);
             exits.retain(|exit| !self.is_behind_a_held_entry(exit));
             exits.retain(|exit| exit.extras.trigger.is_none() || !self.has_live_entry(*exit));
             for live in exits {
                 if self.exits == exits_max {
+                    self.remove_entries(who, market, side.opposite());
                     self.exits_of(who, market, side).into_iter().for_each(|it| self.leave_over(it));
                     break;
                 }

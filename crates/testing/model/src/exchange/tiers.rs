@@ -25,11 +25,15 @@ impl Exchange {
         Ok(())
     }
 
+    fn tier(&self, who: AccountId) -> FeeTier {
+        self.with_master(who).map(|it| it.tier).find(|it| it.0 > 0).unwrap_or_default()
+    }
+
     pub(super) fn rates(&self, who: AccountId, market: MarketId) -> FeeRates {
         let MarketTerms { maker_fee: mut maker, taker_fee: mut taker, .. } =
             self.market(market).spec.terms;
         let lowest = self.tiers.iter().map(|it| it.taker).fold(taker, Ord::min);
-        if let Some(tier) = self.with_master(who).map(|it| it.tier.0).find(|it| *it > 0) {
+        if let FeeTier(tier @ 1..) = self.tier(who) {
             let own = self.tiers[usize::from(tier) - 1];
             (maker, taker) = (maker.min(own.maker), taker.min(own.taker));
         }
@@ -37,7 +41,9 @@ impl Exchange {
     }
 
     pub fn fees_info(&self, who: Option<AccountId>) -> Option<FeesInfo> {
-        let tier = who.map_or(Some(FeeTier(0)), |who| Some(self.accounts.get(&who)?.tier))?;
+        let tier = who.map_or(Some(FeeTier(0)), |who| {
+            self.check_account(who).ok().map(|()| self.tier(who))
+        })?;
         Some(FeesInfo { tier, tiers: self.tiers.clone() })
     }
 }
