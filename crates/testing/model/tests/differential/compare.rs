@@ -318,6 +318,9 @@ impl Comparison {
                 Event::Queued { call, .. } => {
                     _ = self.queued_in.insert(*call, block.head.id.number)
                 }
+                Event::ProgramChanged(it) if let ProgramChange::Queued(call) = it.change => {
+                    _ = self.queued_in.insert(call, block.head.id.number)
+                }
                 Event::Receipt(it) if self.queued_in[&it.call].0 + 10 <= it.read.block().0 => {
                     names.push("Slipped".into());
                 }
