@@ -80,7 +80,7 @@ impl Model {
         Ok(())
     }
 
-    fn tell_custody(&mut self, of: RequestedWithdrawal, step: CustodyStepKind) {
+    pub(crate) fn tell_custody(&mut self, of: RequestedWithdrawal, step: CustodyStepKind) {
         let RequestedWithdrawal { account, reference, amount } = of;
         self.now.exchange.tell(
             VENUE,

@@ -414,6 +414,9 @@ impl<'a> Host<'a> {
         if let Err(reason) = self.now.live_grant(who, id) {
             return Reply::Acted(Err(reason));
         }
+        if self.now.exchange.ceilings(who).ops_per_block_max.is_some() {
+            return Reply::Acted(Err(Reject::AccountRestricted));
+        }
         let mut traded = Traded::default();
         for op in ops {
             let first = traded.fills.len();

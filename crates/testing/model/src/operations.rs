@@ -98,6 +98,9 @@ impl Model {
                 if !matches!(**action, Cancel(_) | CancelAll { .. } | SetDeadMan { .. } | Pause) {
                     exchange.admit_ops(who, 1)?;
                 }
+                if matches!(**action, HandOver(_) | Announce(_)) {
+                    exchange.check_status(who, AccountStatus::NoWithdrawals)?;
+                }
                 self.manage(who, *program, action)?;
             }
             Op::Grant { program, grant } => {

@@ -43,7 +43,7 @@ impl Model {
                 self.do_what_waits();
             }
         }
-        entry.paid.iter().for_each(|paid| self.take_again(paid.clone()));
+        entry.paid.iter().for_each(|paid| _ = self.take_again(paid.clone()));
         self.now.exchange.collect_what_is_owed();
         self.now.exchange.withdrawals.hold_for_restore(entry.unknown_after);
         self.publish();
@@ -52,11 +52,11 @@ impl Model {
     /// Takes again the withdrawals that have come to light since a restore.
     pub fn retake(&mut self, paid: &[PaidOut]) {
         self.run_held();
-        let known = self.moved.len();
-        paid.iter().for_each(|paid| self.take_again(paid.clone()));
+        let taken = paid.iter().filter(|it| self.take_again((*it).clone()));
+        let accounts = BTreeSet::from_iter(taken.map(|it| it.account));
         let exchange = &mut self.now.exchange;
         exchange.collect_what_is_owed();
-        for who in BTreeSet::from_iter(self.moved[known..].iter().map(|it| it.0)) {
+        for who in accounts {
             if exchange.withdrawals.owed_by(who) > 0 {
                 exchange.execute(who, &Op::CancelAll { market: None });
             }

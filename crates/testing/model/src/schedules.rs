@@ -92,6 +92,7 @@ impl Lanes {
             markets.iter().try_for_each(|it| self.exchange.check_market(it.market))?;
             let others = self.live_grants(by).into_iter().filter(|it| it.0 != program);
             need(others.count() < GRANTS_MAX, Reject::TableFull)?;
+            self.grants.retain(|key, it| key.0 != by || self.exchange.now <= it.until);
         }
         self.exchange.tell(by, Event::Done);
         if grant.is_some() || self.live_grant(by, program).is_ok() {

@@ -104,11 +104,30 @@ impl Exchange {
 }
 
 impl Model {
-    pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) {
+    /// Says whether it has taken anything.
+    pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) -> bool {
+        let Withdrawals { requests, owed, .. } = &mut self.now.exchange.withdrawals;
+        if let Some(request) = requests.get_mut(&(account, reference.clone()))
+            && request.withdrawal.amount == amount
+            && !matches!(request.state, WithdrawalState::Confirmed(_))
+        {
+            let (before, under) =
+                (request.clone(), "already-paid".parse::<Reference>().expect("it is one"));
+            request.state = WithdrawalState::Confirmed(under.clone());
+            if before.state == WithdrawalState::Pending {
+                self.tell_custody(
+                    before.withdrawal,
+                    CustodyStepKind::Confirmed { destination: before.destination, under },
+                );
+                return false;
+            }
+            *owed.entry(account).or_default() += amount.0;
+            return true;
+        }
         let is_used = self.moved_under(account, &reference).is_some();
         let exchange = &mut self.now.exchange;
         if exchange.check_account(account).is_err() || is_used {
-            return;
+            return false;
         }
         let funds = if account == AccountId::VENUE {
             exchange.fees -= amount.0;
@@ -120,5 +139,6 @@ impl Model {
             Funds::Withdraw(amount)
         };
         self.note_movement(account, Movement { reference, funds }, account);
+        true
     }
 }

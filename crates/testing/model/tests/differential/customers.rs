@@ -9,16 +9,19 @@ impl World {
         format!("{}", self.range(0..60)).parse().unwrap()
     }
 
+    pub fn pending_withdrawals(&self) -> Vec<RequestedWithdrawal> {
+        match self.log.model.query(&Query::PendingWithdrawals { account: None, after: None }) {
+            Some(Reply::WithdrawalRequests(all)) => {
+                Vec::from_iter(all.into_iter().map(|it| it.withdrawal))
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
     /// A movement that needs its reference, or a deposit, with its sender.
     pub fn custody_step(&mut self) -> (AccountId, Movement) {
         let (who, amount) = (self.trader(), Atoms(self.amount().0 / self.pick(&[1, 10])));
-        let mut pending =
-            match self.log.model.query(&Query::PendingWithdrawals { account: None, after: None }) {
-                Some(Reply::WithdrawalRequests(all)) => {
-                    Vec::from_iter(all.into_iter().map(|it| it.withdrawal))
-                }
-                other => panic!("{other:?}"),
-            };
+        let mut pending = self.pending_withdrawals();
         pending.push(RequestedWithdrawal { account: who, reference: self.reference(), amount });
         let mut others = vec![self.account()];
         if let Some(Reply::Profile(profile)) = self.log.model.query(&Query::Profile(who)) {

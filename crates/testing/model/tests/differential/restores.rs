@@ -1,7 +1,7 @@
 //! Random restores, after which the history goes on with accounts that have fresh numbers.
 
 use crate::generate::World;
-use crate::script::{Step, key};
+use crate::script::{OPERATOR, Step, key};
 use kestrel_types::*;
 
 impl World {
@@ -113,6 +113,17 @@ impl World {
     }
 
     fn paid_out(&mut self) -> PaidOut {
+        if let Some(request) = self.pending_withdrawals().pop().filter(|_| self.chance(40)) {
+            if self.chance(50) {
+                let void = Movement {
+                    reference: self.reference(),
+                    funds: Funds::VoidWithdrawal(request.clone()),
+                };
+                self.log.send(AccountId::VENUE, OPERATOR, vec![Op::Move(void.into())]);
+            }
+            let RequestedWithdrawal { account, reference, amount } = request;
+            return PaidOut { account, reference, amount };
+        }
         let amount = Atoms(self.amount().0.clamp(1, 1 << 72) * self.pick(&[1, 1, 30]));
         PaidOut { account: self.anyone(), reference: self.reference(), amount }
     }
