@@ -347,7 +347,7 @@ impl Machine {
                 self.slow.admit(account, (**call).clone(), &mut self.exchange, out)?
             }
             Op::Manage { program, action } => {
-                if matches!(**action, Manage::HandOver(_) | Manage::Announce(_)) {
+                if matches!(**action, Manage::HandOver(Some(_)) | Manage::Announce(_)) {
                     self.exchange.controls().check_milder(account, AccountStatus::NoWithdrawals)?;
                 }
                 self.slow.manage([account, *program], action, &mut self.exchange, out)?
