@@ -98,7 +98,7 @@ impl Model {
                 if !matches!(**action, Cancel(_) | CancelAll { .. } | SetDeadMan { .. } | Pause) {
                     exchange.admit_ops(who, 1)?;
                 }
-                if matches!(**action, HandOver(_) | Announce(_)) {
+                if matches!(**action, HandOver(Some(_)) | Announce(_)) {
                     exchange.check_status(who, AccountStatus::NoWithdrawals)?;
                 }
                 self.manage(who, *program, action)?;

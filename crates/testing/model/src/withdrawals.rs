@@ -104,7 +104,7 @@ impl Exchange {
 }
 
 impl Model {
-    /// Says whether it has taken anything.
+    /// Says whether that was news.
     pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) -> bool {
         let Withdrawals { requests, owed, .. } = &mut self.now.exchange.withdrawals;
         if let Some(request) = requests.get_mut(&(account, reference.clone()))
@@ -119,9 +119,9 @@ impl Model {
                     before.withdrawal,
                     CustodyStepKind::Confirmed { destination: before.destination, under },
                 );
-                return false;
+            } else {
+                *owed.entry(account).or_default() += amount.0;
             }
-            *owed.entry(account).or_default() += amount.0;
             return true;
         }
         let is_used = self.moved_under(account, &reference).is_some();

@@ -72,12 +72,12 @@ impl Exchange {
     /// last update.
     pub fn take_turns(&mut self, last_told: &BTreeMap<AccountId, Option<Event>>) -> Vec<Hold> {
         for at in 0..self.holds.len() {
+            self.before_turns.get_or_insert(OrderId(self.last_order));
             let held = self.as_it_is(&self.holds[at].order);
             if let Some(held) = held.filter(|it| it.holding == Holding::Waits(at)) {
                 let is_last = last_told[&held.owner].as_ref() == Some(&self.holds[at].first_result)
                     && self.events.iter().all(|(who, _)| *who != held.owner);
                 self.answered_in_full = is_last.then_some(at);
-                self.before_turns.get_or_insert(OrderId(self.last_order));
                 self.take_turn(at, held);
                 self.clear_leftovers();
             }

@@ -23,7 +23,7 @@ impl World {
         }
     }
 
-    fn brackets_act(&mut self) {
+    pub fn brackets_act(&mut self) {
         let (who, is_wallets) = (self.trader(), self.chance(10));
         let [entry, exit, other] = [(); 3]
             .map(|()| ClientOrderId(if is_wallets { u64::MAX } else { self.range(10..300) }));

@@ -74,7 +74,7 @@ impl World {
         }
     }
 
-    fn customers_act(&mut self) {
+    pub fn customers_act(&mut self) {
         let (who, name) = (self.trader(), self.pick(&["", "a", "a", "b", "b", "c\n"]));
         match self.range(0..30) {
             0..5 => {

@@ -65,7 +65,7 @@ impl World {
         steps.collect()
     }
 
-    fn owners_act(&mut self) {
+    pub fn owners_act(&mut self) {
         let (program, mut sender) = (self.program(), self.trader());
         let op = match self.range(0..20) {
             0 => {

@@ -22,7 +22,7 @@ impl World {
         Admin::SetSafeguards(self.chance(85).then_some(Safeguards { daily_cap, approval_above }))
     }
 
-    fn operators_act(&mut self) {
+    pub fn operators_act(&mut self) {
         let OperatorsInfo { keys, proposals, .. } = self.operators();
         let ids: Vec<_> =
             proposals.iter().rev().take(4).map(|it| it.id).chain([ProposalId(1)]).collect();

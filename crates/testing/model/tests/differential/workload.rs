@@ -1,6 +1,6 @@
 //! Records histories as the workload behind a fingerprint. See `machine/src/fingerprint.rs`.
 
-use crate::generate::{self, Mix};
+use crate::generate::{self, Mix, World};
 use crate::script::{self, Step};
 use kestrel_types::*;
 
@@ -41,6 +41,11 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
 fn save_a_workload() {
     let histories =
         MIXES.iter().flat_map(|(mix, count)| (0..*count).map(|seed| generate::history(seed, *mix)));
+    let mix = Mix { size: 1, admin: 2, extreme: 1, calls: 3, restores: 1 };
+    let features =
+        [World::operators_act, World::customers_act, World::owners_act, World::brackets_act];
+    let histories =
+        histories.chain(features.map(|feature| generate::history_with(feature, 2, mix)));
     let logs = codec::encode(&histories.map(log_of).collect::<Vec<_>>());
     let path = format!(
         "{}/../../engine/machine/workloads/{}.lz4",
