@@ -194,7 +194,7 @@ impl World {
         let keys = keys.map(|(key, role)| Op::AddKey(KeyGrant { key, role }.into()));
         let count = self.range(0..=2);
         self.log.send(trader, first_key(trader), keys[..count].into());
-        self.traders.push(trader);
+        self.traders.extend((self.log.model.next_account() != trader).then_some(trader));
     }
 
     pub fn close(&mut self, after_ms: i64, calls: u32) {
