@@ -92,7 +92,7 @@ fn write(
                 feature(&mut world);
             }
         }
-        if seed % 3 == 0 {
+        if seed.is_multiple_of(3) {
             world.lease_by_wallet();
         }
         if world.chance(60) {
