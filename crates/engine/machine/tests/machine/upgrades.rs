@@ -217,3 +217,17 @@ fn one_owner_has_only_so_many_upgrades_under_way() {
         copies.filter_map(|it| venue.manage(ALICE, it, Manage::Announce(idle_code(MIGRATE))));
     assert_eq!(Vec::from_iter(refused), [Reject::TableFull]);
 }
+
+#[test]
+fn a_restore_takes_a_program_from_its_former_owner_even_while_its_upgrade_is_in_the_queue() {
+    let (mut venue, program) = sandbox();
+    venue.announce(program, upgrade(1, &[]));
+    venue.seconds(5);
+    let mut amends = Amends::default();
+    amends.note_right(Right::Own { program, owner: ALICE }, Moment::default(), false);
+    venue.apply(Entry::Branch(HistoryId(1 << 37)));
+    venue.apply(Entry::Restore(Restore { amends, ..Restore::default() }.into()));
+    venue.seconds(2);
+    let Ownership { owner, upgrades, upgrade, .. } = venue.ownership(program);
+    assert_eq!((owner, upgrades, upgrade), (None, 0, None));
+}

@@ -102,7 +102,6 @@ impl SlowLane {
                         && self.program(it).is_none()
                 };
                 check(heir.is_none_or(can_own), Reject::UnknownAccount)?;
-                self.check_not_upgrading(program)?;
                 if heir == row.owner {
                     return Ok(None);
                 } else if self.call_off(program, exchange, out) {
@@ -146,11 +145,9 @@ impl SlowLane {
     /// A restore brings back users who had left, and grants that were used or revoked.
     pub fn note_restore(&mut self, exchange: &mut Exchange, out: &mut Output) {
         let stages = self.snapshot.owners.read().stages.clone();
-        for (program, stage) in stages {
+        for program in stages.into_keys() {
             let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
-            if let Stage::Queued(call) = stage {
-                self.expire(owner, call, Millis::ZERO).expect("the call is its owner's");
-            } else if self.call_off(program, exchange, out) {
+            if self.call_off(program, exchange, out) {
                 tell(program, owner, ProgramChange::CalledOff, out);
             }
         }

@@ -71,13 +71,19 @@ impl SlowLane {
         }
     }
 
-    /// Ends an upgrade that is not in the queue, and says whether there was one.
+    /// Says whether an upgrade has ended. One that is in the queue is cancelled, and ends when its call settles.
     pub(super) fn call_off(
         &mut self,
         program: AccountId,
         exchange: &mut Exchange,
         out: &mut Output,
     ) -> bool {
+        let stage = self.snapshot.owners.read().stages.get(&program).copied();
+        if let Some(Stage::Queued(call)) = stage {
+            let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
+            self.expire(owner, call, Millis::ZERO).expect("the call is its owner's");
+            return false;
+        }
         let Some(UpgradeRow { call, .. }) = self.end_upgrade(program, false) else { return false };
         let credited = exchange.credit(call.sender, call.escrow(), TransferReason::Gas, out);
         credited.expect("an account can take back its own escrow");
