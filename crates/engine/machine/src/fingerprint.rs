@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x5f1904e99fd86b2bae506b80d2ca9dc2;
+    const OPEN: u128 = 0x59e11b2298114e5292645ffd2ca68a23;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
