@@ -82,6 +82,16 @@ impl Lanes {
     /// Tells a change of its owner's, which is told too if it `has_sent` an operation.
     fn tell_change(&mut self, program: AccountId, change: ProgramChange, has_sent: bool) {
         let by = self.title(program).owner.expect("only an owner changes it");
+        self.tell_change_by(by, program, change, has_sent);
+    }
+
+    fn tell_change_by(
+        &mut self,
+        by: AccountId,
+        program: AccountId,
+        change: ProgramChange,
+        has_sent: bool,
+    ) {
         let event = Event::ProgramChanged(ProgramChanged { program, by, change }.into());
         for who in has_sent.then_some(by).into_iter().chain([program, AccountId::VENUE]) {
             self.exchange.tell(who, event.clone());
@@ -93,7 +103,7 @@ impl Lanes {
         if let Some(upgrade) = self.title(program).upgrade.take() {
             self.exchange.credit(upgrade.queued.sender, refund, TransferReason::Gas);
             self.memory.add(self.programs[&program].deployer, -upgrade.memory());
-            self.tell_change(program, ProgramChange::CalledOff, has_sent);
+            self.tell_change_by(upgrade.queued.sender, program, ProgramChange::CalledOff, has_sent);
         }
     }
 
@@ -136,21 +146,25 @@ impl Lanes {
 
     fn hand_over(&mut self, program: AccountId, heir: Option<AccountId>) {
         if self.title(program).owner != heir {
-            self.call_off(program, true);
+            self.stop_upgrade(program, true);
             self.tell_change(program, ProgramChange::HandedOver(heir), true);
             self.title(program).owner = heir;
+        }
+    }
+
+    fn stop_upgrade(&mut self, id: AccountId, has_sent: bool) {
+        match self.programs[&id].title.upgrade {
+            Some(Announced { left: Millis(0), ref queued, .. }) => {
+                _ = self.expiries.insert(queued.id, Millis(0))
+            }
+            _ => self.call_off(id, has_sent),
         }
     }
 
     /// Begins a restore.
     pub fn end_upgrades_and_grants(&mut self) {
         for id in self.program_ids() {
-            match self.programs[&id].title.upgrade {
-                Some(Announced { left: Millis(0), ref queued, .. }) => {
-                    _ = self.expiries.insert(queued.id, Millis(0))
-                }
-                _ => self.call_off(id, false),
-            }
+            self.stop_upgrade(id, false);
         }
         self.grants.clear();
     }
@@ -199,8 +213,10 @@ impl Model {
             }
             Pause | Resume => now.set_paused(id, *action == Pause),
             HandOver(heir) => {
-                need(heir.is_none_or(|it| self.check_customer(it).is_ok()), Reject::UnknownAccount)
-                    .and(unqueued)?;
+                need(
+                    heir.is_none_or(|it| self.check_customer(it).is_ok()),
+                    Reject::UnknownAccount,
+                )?;
                 self.now.hand_over(id, heir);
             }
             SetDelay(delay) => {
@@ -235,7 +251,7 @@ impl Model {
         let own = now
             .programs
             .values()
-            .filter(|it| it.title.owner == Some(who) && it.title.upgrade.is_some());
+            .filter(|it| it.title.upgrade.as_ref().is_some_and(|it| it.queued.sender == who));
         need(own.count() < OWNERS_UPGRADES_MAX, Reject::TableFull)?;
         let queued = Queued::new(who, call, self.slow.price(who));
         let upgrade = Announced {

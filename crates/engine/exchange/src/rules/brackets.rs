@@ -86,8 +86,10 @@ impl Engine {
         for key in stakes {
             let mut brackets = self.shards[key].brackets_of(key).to_vec();
             brackets.retain(|it| self.review_bracket(key, it, out));
-            self.shards[key].change_brackets(key, |all| *all = brackets);
-            self.shards[key].unreviewed_brackets.remove(&key);
+            // That notes the stake again, since one bracket's exit may have been another's entry.
+            if brackets.len() < self.shards[key].brackets_of(key).len() {
+                self.shards[key].change_brackets(key, |all| *all = brackets);
+            }
             self.return_vacated();
         }
     }

@@ -37,12 +37,15 @@ pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
 /// Drops whatever a failing history can do without, and describes what is left.
 pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
     let deadline = Instant::now() + Duration::from_secs(20);
+    // Without some steps, a restore may name an unknown account, which is another failure.
+    let panics = |steps: &[Step]| run(steps, seed).err().map(|it| it == "a panic");
+    let at_first = panics(&steps);
     let mut cut = steps.len() / 2;
     while cut > 0 {
         let mut end = steps.len();
         while end >= cut && Instant::now() < deadline {
             let shorter = [&steps[..end - cut], &steps[end..]].concat();
-            if run(&shorter, seed).is_err() {
+            if panics(&shorter) == at_first {
                 steps = shorter;
             }
             end -= cut;
@@ -55,7 +58,7 @@ pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
             let mut shorter = steps.clone();
             let Step::Request(request) = &mut shorter[at] else { unreachable!() };
             request.ops.remove(op);
-            if run(&shorter, seed).is_err() {
+            if panics(&shorter) == at_first {
                 steps = shorter;
             }
         }
