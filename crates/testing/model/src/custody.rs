@@ -168,8 +168,8 @@ impl Model {
         reason: fn(AccountId) -> TransferReason,
     ) -> Result<(), Reject> {
         let exchange = &mut self.now.exchange;
+        need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
         if let Some(sender) = sender {
-            need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
             exchange.check_status(from, NoWithdrawals)?;
             exchange.admit_ops(sender, 1)?;
         }
