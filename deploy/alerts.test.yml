@@ -110,6 +110,17 @@ tests:
           - { labels: '{alertname="KestrelFeederLate"}', value: 1 }
           - { labels: '{alertname="KestrelFeederStuck"}', value: 1 }
 
+  # The backup's store hangs.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x5 }
+      - { series: 'kestrel_replica_backup_lag_seconds{replica="1"}', values: 1+60x5 }
+      - { series: 'kestrel_trouble{name="backup_behind",replica="1"}', values: _ 1x4 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="KestrelBackupBehind"}', value: 1 }]
+
   # Nothing is scraped at all.
   - promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

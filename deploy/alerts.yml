@@ -12,7 +12,7 @@ groups:
 
       # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
       - alert: KestrelAlarm
-        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down"}) == 1
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down|backup_behind"}) == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
@@ -99,6 +99,12 @@ groups:
         for: 30s
         labels: { severity: warn }
         annotations: { summary: "Replica {{ $labels.replica }} is cut off, or too far behind to take over" }
+
+      - alert: KestrelBackupBehind
+        expr: max by (replica) (kestrel_replica_backup_lag_seconds) > 10
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Replica {{ $labels.replica }} finds the continuous backup behind; see kestrel status" }
 
       - alert: KestrelRulesWaiting
         expr: max(kestrel_trouble{name="rules_waiting"}) == 1

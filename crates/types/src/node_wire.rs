@@ -319,6 +319,10 @@ pub struct ReplicaStatus {
     pub lead: Option<Lead>,
     /// There while it copies old records from its peers.
     pub copying: Option<CopyProgress>,
+    /// How far the continuous backup is behind its log, if it has one.
+    pub backup_lag_ms: Option<u64>,
+    /// The replica that it last saw shipping there.
+    pub backup_shipper: Option<NodeId>,
 }
 
 /// Why the lead is where it is.

@@ -23,6 +23,9 @@ pub struct UpArgs {
     /// Keep the permanent records in s3://BUCKET/PREFIX [default: a folder for each replica]
     #[arg(long, value_name = "BUCKET", value_parser = parse_bucket)]
     records: Option<Location>,
+    /// Back up all the time, to a folder or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    backup_to: Option<Location>,
     /// How much of the archive each replica keeps, in MiB [default: 1024]
     #[arg(long)]
     archive_mib: Option<u64>,
@@ -60,7 +63,9 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     remark!("Starting five replicas and two gateways in {} ...", args.dir.display());
     let records = args.records.iter().map(|bucket| format!("--records={bucket}"));
     let archive = args.archive_mib.map(|mib| format!("--archive-mib={mib}"));
-    let replica_args = records.chain(archive).collect();
+    let backup = args.backup_to.clone().map(Location::absolute).transpose()?;
+    let backup = backup.map(|place| format!("--backup-to={place}"));
+    let replica_args = records.chain(archive).chain(backup).collect();
     let mut sandbox =
         Sandbox::open(Some(args.dir.clone()), replica_args, args.local_accounts).await?;
     let token = if args.local_accounts { None } else { token(&sandbox).await? };

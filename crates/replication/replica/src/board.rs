@@ -61,6 +61,8 @@ pub(crate) struct Sections {
     pub archiving: Posted<Archiving>,
     pub space: Posted<Space>,
     pub saving: Posted<Saving>,
+    pub shipping: Posted<crate::backup::Shipping>,
+    pub basing: Posted<crate::backup::Basing>,
     pub judging: Posted<Judging>,
     pub notes: Posted<Notes>,
     timings: Mutex<BTreeMap<&'static str, Samples>>,

@@ -32,6 +32,8 @@ pub struct Config {
     pub archive_bytes: Option<u64>,
     /// Its permanent records. Without any, the archive drops whatever is beyond its retention.
     pub records: Option<RecordsConfig>,
+    /// Its continuous backup, which needs the records.
+    pub backup: Option<crate::BackupConfig>,
     /// The most of a file of those that it gives a peer in one message. The threads that send a
     /// piece also send the log.
     pub records_piece_bytes: u64,
@@ -88,6 +90,7 @@ impl Config {
             catch_up_boundaries: 2,
             archive_bytes: None,
             records: None,
+            backup: None,
             records_piece_bytes: 256 << 10,
             archive_segment_bytes: kestrel_archive::SEGMENT_BYTES_MAX,
             scrub_every: Duration::from_secs(2),

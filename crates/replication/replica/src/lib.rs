@@ -11,7 +11,7 @@
 //!                |       |
 //!          archivist <-> checkpointer <-> peers' sources
 //!                |
-//!             recorder, copier, and the records' readers
+//!             recorder, copier, and the records' readers          the backup's two shippers
 //! ```
 //!
 //! A node runs each [`Stage`] on its own thread. A simulator steps the same stages in seeded order.
@@ -23,6 +23,7 @@
 //! bounds every queue between stages.
 
 mod archivist;
+mod backup;
 mod board;
 mod checkpointer;
 mod clock;
@@ -47,6 +48,7 @@ mod small_file;
 mod stage;
 mod wrong;
 
+pub use backup::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
 pub use config::{Config, RecordsConfig};
 pub use kestrel_consensus::Now;
 pub use kestrel_machine::Workers;
@@ -124,6 +126,10 @@ pub fn open(
     let records = config.records.as_ref();
     let recording =
         records.map(|it| recorder::stages((&config, it), &board, disk.clone(), &archive.reader()));
+    let shipper = records.zip(config.backup.as_ref()).map(|(records, backup)| {
+        let who = (config.id(), records.lineage.history());
+        backup::LogShipper::new(who, backup, &board, (disk.clone(), log.reader()))
+    });
     let relief = room::Relief::new(archive.reader());
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, clock::Ahead::read(&*disk), &config, &board).into(),
@@ -146,5 +152,6 @@ pub fn open(
     ];
     stages.extend((0..config.planners).map(planner::Planner::stage));
     stages.extend(recording.into_iter().flatten());
+    stages.extend(shipper.map(Stage::from));
     Ok(stages)
 }

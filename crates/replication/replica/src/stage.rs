@@ -1,9 +1,9 @@
 //! What a driver sees: stages, their inputs, and the world that they act on.
 
 use crate::{
-    Now, PeerMessage, Result, archivist::*, checkpointer::*, clock::*, decoder::*, executor::*,
-    head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*, planner::*,
-    publisher::*, recorder::*,
+    Now, PeerMessage, Result, archivist::*, backup::*, checkpointer::*, clock::*, decoder::*,
+    executor::*, head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*,
+    planner::*, publisher::*, recorder::*,
 };
 use kestrel_types::{HistoryId, NodeId, PaidOut, node_wire::*};
 use std::time::Duration;
@@ -177,6 +177,10 @@ stages! {
     Copier(ToCopier),
     /// Reads those for a client or a peer.
     RecordsReader(ToRecordsReader),
+    /// Ships the log to the continuous backup.
+    LogShipper(ToLogShipper),
+    /// Ships checkpoints and records there.
+    BaseShipper(ToBaseShipper),
     /// Saves and loads state, and fetches it from peers.
     Checkpointer(ToCheckpointer),
     /// Serves state and archive to peers.

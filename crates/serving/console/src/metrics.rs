@@ -17,7 +17,7 @@ const BUCKETS_MS: [u64; 16] =
 type Labels = Vec<(&'static str, String)>;
 type Gauge<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_REPLICA: [Gauge<ReplicaStatus>; 12] = [
+const OF_REPLICA: [Gauge<ReplicaStatus>; 13] = [
     ("replica_leader", "1 if it leads, and hears a majority", |r| flag(r.pulse.leads)),
     ("replica_voting", "1 if it counts towards a majority", |r| {
         flag(
@@ -39,6 +39,11 @@ const OF_REPLICA: [Gauge<ReplicaStatus>; 12] = [
     ("replica_copy_left_seconds", "How long it will go on copying old records", |r| {
         r.copying.map_or(0.0, |it| it.time_left.map_or(f64::INFINITY, |left| left.0 as f64 / 1e3))
     }),
+    (
+        "replica_backup_lag_seconds",
+        "How far the continuous backup is behind, or 0 with none",
+        |r| r.backup_lag_ms.unwrap_or(0) as f64 / 1e3,
+    ),
     ("replica_queued_calls", "Calls waiting to settle", |r| r.queued_calls.into()),
     ("replica_newest_rules", "The newest rules that its build has", |r| r.newest_rules.0.into()),
 ];

@@ -3,11 +3,13 @@
 //! A backup is made and replayed in a folder, so one in a bucket passes through a temporary one. Its
 //! records do not: in place of their folder, that copy has a file which says where they are.
 
+use crate::continuous::{Continuous, Moment};
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
 use crate::inventory::PARTS;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_disk::RECORDS_FOLDER;
 use kestrel_records::{Location, Store};
+use kestrel_types::Millis;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use tempfile::TempDir;
@@ -17,6 +19,8 @@ pub(crate) enum Local {
     Folder(PathBuf),
     /// It is removed when this is dropped.
     Copy(TempDir, Store),
+    /// One moment of a continuous backup, which is removed likewise.
+    Moment(Moment),
 }
 
 impl Local {
@@ -33,11 +37,20 @@ impl Local {
         match self {
             Self::Folder(folder) => folder,
             Self::Copy(copy, _) => copy.path(),
+            Self::Moment(moment) => moment.folder.path(),
         }
     }
 
-    /// For reading what is in a place.
-    pub fn fetch(place: &Location) -> Result<Self> {
+    /// For reading what is in a place. Only if that is a `continuous` backup can it be asked for a time.
+    pub fn fetch(
+        place: &Location,
+        continuous: Option<&Continuous>,
+        at: Option<Millis>,
+    ) -> Result<Self> {
+        if let Some(backup) = continuous {
+            return backup.moment(at).map(Self::Moment);
+        }
+        ensure!(at.is_none(), "--at needs a continuous backup, and none can be read there");
         let this = Self::empty(place)?;
         let Self::Copy(copy, bucket) = &this else { return Ok(this) };
         ensure!(bucket.has(IDENTITY_FILE)?, "there is no backup there");
@@ -118,6 +131,7 @@ impl Local {
 pub(crate) fn identity_in(place: &Location) -> Option<(Owner, Option<Kind>)> {
     match Local::empty(place).ok()? {
         Local::Folder(folder) => folder::identity(&folder).ok(),
+        Local::Moment(..) => None,
         Local::Copy(copy, bucket) => {
             let bytes = bucket.download(IDENTITY_FILE).ok()?;
             std::fs::write(copy.path().join(IDENTITY_FILE), bytes).ok()?;

@@ -1,6 +1,7 @@
 //! Runs a replica's stages on threads, joins them to sockets, and has its offline commands.
 
 mod bucket_backup;
+mod continuous;
 mod currency;
 mod dump;
 mod folder;

@@ -1,6 +1,7 @@
 //! The commands that work on data folders: `verify` and `backup`, and the copy that `restore` shares.
 
 use crate::bucket_backup::Local;
+use crate::continuous::Continuous;
 use crate::currency;
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
 use crate::inventory::{self, PARTS, checksums};
@@ -11,7 +12,7 @@ use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_net::{announce, remark, say};
 use kestrel_records::Location;
 use kestrel_replica::{Copied, Copying, DUE_FILE, RULES_FILE, Verified};
-use kestrel_types::{Boundary, StateHash};
+use kestrel_types::{Boundary, Millis, StateHash};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,6 +26,9 @@ pub struct VerifyArgs {
     /// The folder, or a backup's s3://BUCKET/PREFIX. Nothing in it is changed
     #[arg(value_name = "PLACE")]
     data: Location,
+    /// The moment of a continuous backup to check, such as 2027-01-08T14:30:00Z [default: its newest]
+    #[arg(long, value_name = "TIME", value_parser = crate::continuous::parse_time)]
+    at: Option<Millis>,
     /// Print one JSON object for each boundary
     #[arg(long)]
     json: bool,
@@ -61,7 +65,7 @@ pub struct BackupArgs {
 /// Runs `kestrel verify`.
 pub fn run_verify(args: VerifyArgs) -> Result<()> {
     let verify = || {
-        let local = Local::fetch(&args.data)?;
+        let local = Local::fetch(&args.data, Continuous::at(&args.data)?.as_ref(), args.at)?;
         let data = local.path();
         let _lock = folder::lock(data)?;
         let (owner, kind) = folder::finished(data)?;
@@ -72,6 +76,9 @@ pub fn run_verify(args: VerifyArgs) -> Result<()> {
             && let Some(records) = SavedRecords::of(data)?
         {
             lacks.extend(records.verify(Backup(data, &owner.cluster))?);
+        }
+        if let Local::Moment(moment) = &local {
+            lacks.extend(moment.damage.clone());
         }
         if is_backup {
             lacks.extend(inventory::stray(data, &owner)?);

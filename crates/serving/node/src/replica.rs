@@ -67,6 +67,8 @@ pub struct ReplicaArgs {
     archive_mib: Option<u64>,
     #[command(flatten)]
     records: RecordsArgs,
+    #[command(flatten)]
+    backup: crate::continuous::ContinuousArgs,
     /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
@@ -234,6 +236,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let in_folder = || args.cannot_use_folder();
     let owner = folder::Owner::new(&cluster, args.id);
     let (_lock, standing, mut records) = args.take_folder(&cluster, &owner)?;
+    let backup = args.backup.config(&cluster, &args.data, &owner)?;
 
     let settler = Settler {
         data: &args.data,
@@ -257,6 +260,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
+    config.backup = backup;
     config.consensus.first_entry = running.begun.first_entry();
     let [workers, hashers] = args.pools().context("cannot start the engine's threads")?;
     (config.workers, config.hashers) = (workers.clone(), hashers.clone());

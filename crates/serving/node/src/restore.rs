@@ -1,6 +1,7 @@
 //! The `kestrel restore` command.
 
 use crate::bucket_backup::Local;
+use crate::continuous::{Continuous, Moment};
 use crate::folder::{self, Kind, Owner};
 use crate::later::{self, Restored};
 use crate::offline::{Job, WAIT_MIN, report};
@@ -15,7 +16,7 @@ use kestrel_replica::Verified;
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
-use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, NodeId};
+use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId};
 use std::{path::PathBuf, sync::Arc};
 
 /// Fill a replica's empty data folder from a backup, to begin a new history
@@ -45,6 +46,14 @@ pub struct RestoreArgs {
     /// Copy no records, since the replica will find them all in its --cold-records
     #[arg(long, conflicts_with_all = ["records", "records_from"])]
     no_records: bool,
+    /// Take a continuous backup as of this time, such as 2027-01-08T14:30:00Z [default: its newest]
+    #[arg(long, value_name = "TIME", value_parser = crate::continuous::parse_time)]
+    #[arg(conflicts_with_all = ["boundary", "before_entry"])]
+    at: Option<Millis>,
+    /// Practise on a continuous backup while its venue runs. --cluster must name another cluster, whose
+    /// nodes can reach neither the venue nor its stores
+    #[arg(long, conflicts_with_all = ["abandoned", "records_from", "no_records"])]
+    drill: bool,
     /// Leave out everything after this boundary [default: leave out nothing]
     #[arg(long)]
     boundary: Option<Boundary>,
@@ -68,7 +77,7 @@ pub struct RestoreArgs {
 /// Runs `kestrel restore`.
 pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
     let in_backup = format!("cannot restore {}", args.from);
-    let local = Local::fetch(&args.from).context(in_backup.clone())?;
+    let (local, continuous) = args.fetch().context(in_backup.clone())?;
     args.backup = local.path().into();
     let restore = || {
         let cluster = ClusterConfig::load(&args.cluster)?;
@@ -101,7 +110,7 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
                     copied.archive_from.number
                 );
             }
-            args.standing(verified, &cluster).map(Kind::Data)
+            args.standing(continuous.as_ref(), verified, &cluster).map(Kind::Data)
         })
     };
     let made = restore().context(in_backup)?;
@@ -116,8 +125,29 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
 }
 
 impl RestoreArgs {
+    fn fetch(&self) -> Result<(Local, Option<Continuous>)> {
+        let mut continuous = Continuous::at(&self.from)?;
+        match &mut continuous {
+            Some(backup) if self.drill => {
+                backup.drill =
+                    Some(Owner::new(&ClusterConfig::load(&self.cluster)?, self.id).cluster);
+            }
+            Some(backup) => backup.check_has_ended()?,
+            None => ensure!(
+                !self.drill,
+                "--drill needs a continuous backup, and none can be read there"
+            ),
+        }
+        Ok((Local::fetch(&self.from, continuous.as_ref(), self.at)?, continuous))
+    }
+
     /// How the folder, which has been filled, will begin its history.
-    fn standing(&self, state: &Verified, cluster: &ClusterConfig) -> Result<Standing> {
+    fn standing(
+        &self,
+        continuous: Option<&Continuous>,
+        state: &Verified,
+        cluster: &ClusterConfig,
+    ) -> Result<Standing> {
         let (venue, mut origin) = (Owner::new(cluster, self.id).cluster, Origin::of(state));
         let disk = Arc::new(RealDisk::read_only(&self.data));
         let log = Outline::read(disk.clone())?;
@@ -125,7 +155,8 @@ impl RestoreArgs {
         let restored = Restored { state, log: &log, after: origin.block(), cluster: &venue };
 
         let mut found = self.read_records(&restored, cluster)?;
-        self.read_folders(&restored, &mut found)?;
+        let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
+        self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
         let deposits = found.flows.deposits();
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
@@ -161,12 +192,16 @@ impl RestoreArgs {
     fn read_records(&self, restored: &Restored, cluster: &ClusterConfig) -> Result<Abandoned> {
         let mut places = vec![self.own_records()?];
         places.extend(self.records_from.clone());
-        places.extend(SavedRecords::of(&self.backup)?.into_iter().flat_map(|it| it.elsewhere()));
+        let saved = SavedRecords::of(&self.backup)?;
+        let source = saved.as_ref().and_then(|it| it.venue.clone());
+        let source = source.as_deref().unwrap_or(restored.cluster);
+        let theirs = saved.into_iter().flat_map(|it| it.elsewhere()).map(|it| (it, source));
         let mut failures = Vec::new();
-        let open = |it| {
-            Store::new(it, restored.cluster).map_err(|why| failures.push(format!("{it}: {why:#}")))
+        let open = |(it, venue)| {
+            Store::new(&it, venue).map_err(|why| failures.push(format!("{it}: {why:#}")))
         };
-        let stores = Vec::from_iter(places.iter().flat_map(open));
+        let places = places.into_iter().map(|it| (it, restored.cluster)).chain(theirs);
+        let stores = Vec::from_iter(places.flat_map(open));
         let place = (restored.state.lineage.clone(), restored.log.sure_block());
         let (found, unread) = later::from_records(&stores, place, cluster);
         for why in failures.into_iter().chain(unread).chain(found.damage()) {
@@ -179,21 +214,61 @@ impl RestoreArgs {
         Ok(found)
     }
 
-    fn read_folders(&self, restored: &Restored, found: &mut Abandoned) -> Result<()> {
+    /// The last moment of each history that the restore abandons. Those tell what the records do not have yet.
+    fn fetch_ends(
+        &self,
+        backup: &Continuous,
+        state: &Verified,
+        found: &mut Abandoned,
+    ) -> Result<Vec<Moment>> {
+        let (own, mut ends) = (state.lineage.history(), Vec::new());
+        for history in backup.histories()? {
+            if history > own {
+                found.findings.note_history(history);
+            } else if history < own || self.at.is_none() {
+                continue;
+            }
+            match backup.end_of(history) {
+                Ok(end) => ends.extend(end),
+                Err(why) => {
+                    let why = format!(
+                        "cannot read the end of {history}, which may tell of paid withdrawals: {why:#}"
+                    );
+                    ensure!(self.partial, "{why}. If that is gone for good, add --partial");
+                    remark!("{why}");
+                }
+            }
+        }
+        Ok(ends)
+    }
+
+    fn read_folders(
+        &self,
+        ends: &[Moment],
+        restored: &Restored,
+        found: &mut Abandoned,
+    ) -> Result<()> {
         let Restored { state, .. } = restored;
         let (recorded_to, mut told_to) =
             (found.findings.end, (state.lineage.history(), state.extent().end));
         let mut flows = Flows::default();
-        let cut = self.boundary.map(|_| (&self.backup, false));
-        for (folder, is_last) in cut.into_iter().chain(self.abandoned.iter().map(|it| (it, true))) {
+        let ends = ends.iter().map(|it| it.folder.path());
+        let cut =
+            self.boundary.map(|_| &*self.backup).into_iter().chain(ends).map(|it| (it, false));
+        for (folder, is_last) in cut.chain(self.abandoned.iter().map(|it| (&**it, true))) {
             let read = restored.read_folder(folder, found, &mut flows);
             match read.with_context(|| format!("cannot read {}", folder.display())) {
                 // Damage after the boundary may be the reason for it.
                 Err(why) if self.partial || !is_last => remark!("{why:#}"),
                 end => told_to = end?.map_or(told_to, |end| end.max(told_to)),
             }
-            // The venue may have gone on after any backup.
-            found.findings.whole_to.take_if(|_| !is_last);
+            // The venue may have gone on after any backup, and did after any folder that ends before it.
+            if !is_last {
+                found.findings.whole_to = None;
+                if self.boundary.is_none() {
+                    found.findings.end = found.findings.end.max(told_to);
+                }
+            }
         }
         ensure!(
             self.partial

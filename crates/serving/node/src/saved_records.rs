@@ -16,11 +16,14 @@ use std::{path::Path, sync::Arc};
 const LIST_FILE: &str = "archive/records.json";
 
 /// What a backup says of its records.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SavedRecords {
     version: u32,
     /// Where they are, unless that is within the backup.
     place: Option<Location>,
+    /// Whose folder there has them, if it may not be that of the backup's cluster, as in a drill.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub venue: Option<String>,
     lineage: Lineage,
     blocks: Blocks,
     /// Where the rest are. No disk's loss takes those.
@@ -50,6 +53,17 @@ impl SavedRecords {
         let this: Self = serde_json::from_slice(&json).context("its list of records is damaged")?;
         ensure!(this.version == 1, "its records have version {}; run a newer build", this.version);
         Ok(Some(this))
+    }
+
+    /// Notes in a backup that these blocks' records are in another place.
+    pub fn point_to(
+        (place, venue): (Location, &str),
+        (lineage, blocks): (Lineage, Blocks),
+        backup: &Path,
+    ) -> Result<()> {
+        let (place, venue) = (Some(place), Some(venue.into()));
+        let this = Self { version: 1, place, venue, lineage, blocks, ..Self::default() };
+        Ok(RealDisk::new(backup)?.replace(LIST_FILE, &serde_json::to_vec(&this)?)?)
     }
 
     /// Says if the backup's list of the blocks that are due is not as it was made.
@@ -119,6 +133,7 @@ impl SavedRecords {
         let mut this = Self {
             version: 1,
             place,
+            venue: None,
             lineage,
             blocks,
             buckets,
@@ -191,7 +206,7 @@ impl SavedRecords {
     ) -> Result<Option<String>> {
         let own = own.map_or_else(|| beside(data), Ok)?;
         let (to, mut buckets) = (Store::new(&own, venue)?, self.buckets.clone());
-        let mut lacks = Vec::new();
+        let (mut lacks, venue) = (Vec::new(), self.venue.as_deref().unwrap_or(venue));
         if place.is_none() && (self.place.is_none() || !self.blocks.is_empty()) {
             lacks.extend(self.change_in(&Store::new(&self.location(backup), venue)?, backup)?);
         }

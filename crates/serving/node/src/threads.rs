@@ -56,7 +56,8 @@ pub(crate) fn run(
 ) -> Result<()> {
     let kind = stage.id().kind;
     priority(kind).take();
-    let rests = matches!(kind, Kind::Planner | Kind::Archivist | Kind::Recorder | Kind::Charter);
+    let rests = matches!(kind, Kind::Planner | Kind::Archivist | Kind::Recorder | Kind::Charter)
+        || matches!(kind, Kind::LogShipper | Kind::BaseShipper);
     loop {
         let wake = stage.work(&mut world)?;
         while inputs.is_empty() {

@@ -60,4 +60,4 @@ pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};
 pub use register::{REGISTER_FILE, Register};
 pub use schema::Row;
-pub use store::Store;
+pub use store::{Store, unless_lost};

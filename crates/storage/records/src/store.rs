@@ -49,6 +49,9 @@ macro_rules! at_home {
 }
 
 impl Store {
+    /// See [`Self::at_once`].
+    pub const REQUESTS_MAX: usize = 16;
+
     /// Reaches nothing yet. Each venue has its own folder there, named after its cluster's id.
     pub fn new(location: &Location, venue: &str) -> Result<Self> {
         Self::with_variables(location, venue, &|name| std::env::var(name).ok())
@@ -224,7 +227,51 @@ impl Store {
 
     /// Gives the name of every file, in no order.
     pub fn list(&self, mut each: impl FnMut(&str)) -> Result<()> {
-        at_home!(self.list(&mut each))
+        at_home!(self.list(None, &mut each))
+    }
+
+    /// The names within one of its folders, in no order.
+    pub fn names_in(&self, folder: &str) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        at_home!(self.list(Some(folder), &mut |name| names.push(name.to_owned())))
+            .with_context(|| format!("cannot list {folder}"))?;
+        Ok(names)
+    }
+
+    /// Makes one request for each item, and gives the results in order. A bucket gets up to
+    /// [`Self::REQUESTS_MAX`] at a time, since each waits for a round trip on a connection of its own.
+    pub fn at_once<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        request: impl Fn(&T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let in_turn = |items: &[T]| items.iter().map(&request).collect::<Result<Vec<_>>>();
+        if self.is_folder() || items.len() < 2 {
+            return in_turn(items);
+        }
+        std::thread::scope(|scope| {
+            let start =
+                |share| std::thread::Builder::new().spawn_scoped(scope, move || in_turn(share));
+            let shares = items.chunks(items.len().div_ceil(Self::REQUESTS_MAX));
+            let mut results = Vec::new();
+            for thread in Vec::from_iter(shares.map(start)) {
+                results.extend(thread?.join().expect("no request panics")?);
+            }
+            Ok(results)
+        })
+    }
+
+    /// Removes one of its folders, with all that is in it.
+    pub fn remove_folder(&self, folder: &str) -> Result<()> {
+        let names = self.names_in(folder)?;
+        self.at_once(&names, |name| self.remove(&format!("{folder}/{name}")))?;
+        // Only a real disk keeps empty folders.
+        if let (Location::Folder(place), Some(home)) = (&self.location, self.folder())
+            && place.is_absolute()
+        {
+            _ = std::fs::remove_dir_all(place.join(&home.root).join(folder));
+        }
+        Ok(())
     }
 
     /// Whether it or the cheaper store shows the records of any block. Fails if either may hide some.
@@ -362,6 +409,7 @@ pub fn is_absence(error: &anyhow::Error) -> bool {
         || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotFound)
 }
 
+/// Gives `None` for a file that is gone or damaged, and fails only if its store is away.
 pub fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
     result.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
 }

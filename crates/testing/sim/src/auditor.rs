@@ -62,6 +62,11 @@ impl Auditor {
         leaders.max_by_key(|(_, watch)| watch.pulse.term).map(|(id, _)| *id)
     }
 
+    /// When a fast block closed, if it has seen that.
+    pub fn time_of(&self, number: BlockNumber) -> Option<Millis> {
+        Some(self.blocks.get(&BlockId { number, lane: Lane::Fast })?.head?.time)
+    }
+
     fn send(&self, node: NodeId, message: ToReplica, env: &mut Env) {
         if let Some(Watch { wire, .. }) = self.watches.get(&node) {
             env.send(Place::Auditor, *wire, Event::ToReplica(*wire, message));

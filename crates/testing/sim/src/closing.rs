@@ -8,10 +8,11 @@ use crate::{
     Trouble,
     auditor::Auditor,
     client::Client,
+    continuous,
     env::Env,
     histories::Histories,
     host::Host,
-    ledger,
+    ledger, stores,
     workload::{FIRST_DEPOSITS, MARKET, PROBE},
 };
 use kestrel_check::Record;
@@ -110,7 +111,10 @@ impl Closing {
                 if any_client((clients, env.probe), blocks, first, |seen, end| seen.0 < end.0) {
                     return Err("a client's streams are behind".to_owned());
                 }
-                members.iter().try_for_each(|id| hosts[id].read_store(env))?;
+                continuous::check_at_end(from, auditor, env)?;
+                for id in &members {
+                    stores::read(&hosts[id].disk, &format!("replica {id}"), env)?;
+                }
                 if !env.has_lost_a_client {
                     record(blocks, first, env);
                 }

@@ -70,6 +70,8 @@ pub(crate) struct Env {
     /// The run's restore, and the history that it began.
     pub restore: Option<Restore>,
     pub lineage: Option<Lineage>,
+    /// Holds the continuous backup.
+    pub bucket: kestrel_disk::SimDisk,
     /// How that began: until clients have been told, and afterwards.
     pub beginning: Option<Beginning>,
     pub begun: Option<Beginning>,
@@ -110,6 +112,7 @@ impl Env {
             roster: Roster::new(weather.founders),
             restore: None,
             lineage: None,
+            bucket: kestrel_disk::SimDisk::new(seed),
             beginning: None,
             begun: None,
             owed: BTreeSet::new(),

@@ -76,6 +76,8 @@ pub(crate) enum Fault {
     Restore,
     TrustDisks,
     MendRestore,
+    /// Fails the backup's store after this many more changes, or mends it.
+    FailBucket(Option<u64>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -126,7 +128,9 @@ impl Fault {
             Self::Err(_, node_wire::Fault::WrongOutput) => "fault: wrong output",
             Self::Err(..) => "fault: wrong state",
             Self::DrainGateway(_) => "fault: gateway stop",
+            Self::FailBucket(Some(_)) => "fault: failing bucket",
             Self::FreeDisk(_)
+            | Self::FailBucket(None)
             | Self::Upgrade
             | Self::Ask(_)
             | Self::LeaveCreateOn(_)
@@ -201,6 +205,7 @@ impl Simulation {
             Fault::Change => self.change_members(),
             Fault::Ask(control) => self.ask_for(control),
             Fault::Upgrade => self.upgrade(),
+            Fault::FailBucket(changes) => env.bucket.fail_after(changes),
             Fault::Restore => self.restore(),
             Fault::TrustDisks => self.trust_disks(),
             Fault::MendRestore => self.mend_restore(),

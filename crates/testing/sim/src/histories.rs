@@ -31,7 +31,9 @@ impl Histories {
         for (id, &(stream, end)) in (FIRST_ID..).zip(ends) {
             let reply = auditor.watches.get_mut(&node).and_then(|watch| watch.replies.remove(&id));
             // Its records must have what is too old.
-            if reply == Some(Err(QueryError::TooOld)) && env.weather.has(crate::Trouble::Ageing) {
+            let has_aged = env.weather.has(crate::Trouble::Ageing)
+                || env.restore.as_ref().is_some_and(|it| it.cuts_archive);
+            if reply == Some(Err(QueryError::TooOld)) && has_aged {
                 self.given.entry((node, stream)).or_default().1 = u64::MAX;
             }
             if let Some(Ok((_, Reply::History(page)))) = reply {

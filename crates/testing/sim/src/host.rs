@@ -204,6 +204,7 @@ impl Host {
         let archive_bytes = env.weather.has(Trouble::Ageing).then_some(env.weather.archive_bytes);
         let mut config =
             Config { allow_faults: true, records, archive_bytes, ..Config::new(consensus) };
+        config.backup = crate::continuous::config(env);
         weather::shrink(&mut config, &env.weather, &mut env.random);
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };

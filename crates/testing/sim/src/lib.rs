@@ -14,6 +14,7 @@ mod budget;
 mod client;
 mod clocks;
 mod closing;
+mod continuous;
 mod env;
 mod faults;
 mod gateway;

@@ -141,6 +141,13 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             return plot;
         }
         Trouble::Turnabout => return turnabout(aim, env),
+        Trouble::Bucket if env.chance(0.3) => {
+            Fault::Stall(some, env.pick(&[Kind::LogShipper, Kind::BaseShipper]), lasts)
+        }
+        Trouble::Bucket => {
+            let fails = Fault::FailBucket(Some(env.draw(0..40)));
+            return vec![(ms(0), fails), (env.millis(500..4_000), Fault::FailBucket(None))];
+        }
         Trouble::Restore => Fault::Restore,
         Trouble::Trust => Fault::TrustDisks,
     };

@@ -6,6 +6,7 @@
 use crate::{
     Trouble,
     budget::Cost,
+    continuous,
     env::{Env, Event, Place, ms},
     faults::{Fault, Loss},
     host::{Death, Harm},
@@ -19,7 +20,7 @@ use kestrel_disk::SimDisk;
 use kestrel_log::Options;
 use kestrel_replica::{Copied, Copying, Verified};
 use kestrel_restore::*;
-use kestrel_types::{Boundary, NodeId};
+use kestrel_types::{BlockId, Boundary, NodeId};
 use rand::Rng;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -34,6 +35,8 @@ pub(crate) struct Restore {
     pub without: Vec<NodeId>,
     /// Whether it may lose acknowledged requests.
     pub abandons: bool,
+    /// Whether it is from a continuous backup that has the oldest blocks only as records.
+    pub cuts_archive: bool,
     /// The founders that have begun the history, and the tickets that they began it with.
     pub joined: Ids,
     pub tickets: Vec<Ticket>,
@@ -44,7 +47,7 @@ pub(crate) struct Restore {
 impl Restore {
     pub fn new(backup: Option<SimDisk>, voters: Ids, without: Vec<NodeId>, abandons: bool) -> Self {
         let (joined, tickets, drawn) = Default::default();
-        Self { backup, voters, without, abandons, joined, tickets, drawn }
+        Self { backup, voters, without, abandons, cuts_archive: false, joined, tickets, drawn }
     }
 
     pub fn is_trust(&self) -> bool {
@@ -79,17 +82,27 @@ impl Simulation {
             let Some(shorter) = self::copy(&best.disk, best.id, until, env) else { return };
             copy = shorter;
         }
-        let (backup, _, verified) = copy;
+        let shipped = continuous::restore(env).filter(|it| {
+            let has_opened = opened.is_some_and(|at| at <= it.2.last.0.block());
+            may_abandon && has_opened && (env.weather.always_ships || env.chance(0.6))
+        });
+        let (abandons, is_shipped) = (until.is_some() || shipped.is_some(), shipped.is_some());
+        let (backup, copied, verified) = shipped.unwrap_or(copy);
+        let cuts_archive = is_shipped && copied.archive_from > BlockId::FIRST;
         // Amends end the sessions, and with them the clients' openings.
         let cursor = verified.end.cursor;
         if cursor.block.0 == 0 || (opened.is_none() && cursor.rules.amends_restores()) {
             return;
         }
-        stores::back_up(&best.disk, &backup, &verified);
+        if is_shipped {
+            env.count("restores from the continuous backup");
+        }
+        stores::back_up(if is_shipped { &env.bucket } else { &best.disk }, &backup, &verified);
         let voters = verified.end.membership.voters;
         let absent = env.pick(&Vec::from_iter(voters.iter().copied()));
         let without = Vec::from_iter((voters.len() > 2 && env.chance(0.4)).then_some(absent));
-        env.restore = Some(Restore::new(Some(backup), voters, without, until.is_some()));
+        env.restore =
+            Some(Restore { cuts_archive, ..Restore::new(Some(backup), voters, without, abandons) });
         env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
         self.restore_all();
         self.env.cue("done: restored");
@@ -192,7 +205,7 @@ impl Simulation {
 }
 
 /// Backs a folder up or restores one, unless the result would lack something.
-fn copy(
+pub(crate) fn copy(
     from: &SimDisk,
     owner: NodeId,
     until: Option<Boundary>,

@@ -34,6 +34,8 @@ pub enum Script {
     /// In the same sites, the operator puts the lead far from the gateways. Ten seconds later that
     /// leader's links become slow.
     SlowLeader,
+    /// The backup's store fails for a second, and a replica dies. The venue is then restored from that backup.
+    Shipped,
 }
 
 impl Script {
@@ -45,6 +47,7 @@ impl Script {
         ms(match self {
             Self::LongWayBehind => 80_000,
             Self::LostSite | Self::SlowLeader => 35_000,
+            Self::Shipped => 15_000,
             _ => 8_000,
         })
     }
@@ -102,6 +105,12 @@ impl Script {
             Self::SlowLeader => vec![
                 (2_000, Fault::HandOver(Some(NodeId(4)))),
                 (12_000, Fault::SlowLinks(NodeId(4), ms(125), ms(30_000))),
+            ],
+            Self::Shipped => vec![
+                (5_000, Fault::FailBucket(Some(4))),
+                (6_000, Fault::FailBucket(None)),
+                (7_000, Fault::Away(second, down(true, 4_000))),
+                (13_000, Fault::Restore),
             ],
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));

@@ -181,6 +181,7 @@ impl Simulation {
         tracing::info!("heals");
         self.env.weather.calm();
         self.env.lull_until = Duration::ZERO;
+        self.env.bucket.fail_after(None);
         self.env.network.cuts.clear();
         self.env.network.slow.clear();
         while let Some(&place) = self.paused.keys().next() {

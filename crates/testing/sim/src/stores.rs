@@ -74,24 +74,24 @@ impl Host {
         let aged_out = Some(BlockId::FIRST..archive.start()).filter(|it| !it.is_empty())?;
         kept.gaps(&aged_out).next().map(|gap| gap.start)
     }
+}
 
-    /// Gives every row of its files to the ledger, unless one cannot be read.
-    pub(crate) fn read_store(&self, env: &mut Env) -> Result<(), String> {
-        let records = listed(&self.disk, env);
-        for run in records.covered() {
-            let rows = marks::unheard(|| records.rows_in(run.clone()));
-            let rows = rows.map_err(|error| format!("replica {}: {error:#}", self.id))?;
-            for subject in ledger::subjects() {
-                let own = rows.iter().filter(|row| row.subject == subject);
-                let page = RecordsPage {
-                    records: own.map(|row| row.record.clone()).collect(),
-                    ..RecordsPage::default()
-                };
-                let asked = (RecordsQuery::new(subject, RecordKinds::ALL), run.clone());
-                env.ledger.read(format!("the store of replica {}", self.id), asked, page);
-            }
-            env.count("stores read at the end");
+/// Gives every row of a disk's files to the ledger, unless one cannot be read.
+pub(crate) fn read(disk: &SimDisk, whose: &str, env: &mut Env) -> Result<(), String> {
+    let records = listed(disk, env);
+    for run in records.covered() {
+        let rows = marks::unheard(|| records.rows_in(run.clone()));
+        let rows = rows.map_err(|error| format!("{whose}: {error:#}"))?;
+        for subject in ledger::subjects() {
+            let own = rows.iter().filter(|row| row.subject == subject);
+            let page = RecordsPage {
+                records: own.map(|row| row.record.clone()).collect(),
+                ..RecordsPage::default()
+            };
+            let asked = (RecordsQuery::new(subject, RecordKinds::ALL), run.clone());
+            env.ledger.read(format!("the store of {whose}"), asked, page);
         }
-        Ok(())
+        env.count("stores read at the end");
     }
+    Ok(())
 }

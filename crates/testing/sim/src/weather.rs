@@ -79,6 +79,8 @@ troubles! {
     Sites,
     /// All of one replica's links become slow.
     SlowLink,
+    /// The replicas ship a continuous backup, whose store fails or hangs.
+    Bucket,
 }
 
 impl Trouble {
@@ -134,6 +136,8 @@ pub(crate) struct Weather {
     /// Whether no replica has small pieces. Between sites those carry as little as 1,600 bytes in 70 ms, which
     /// clients can outrun, so requests would be refused and handovers fail without any fault.
     bars_narrow_log: bool,
+    /// Whether it has a continuous backup whatever its troubles, and any restore is from that.
+    pub always_ships: bool,
     /// How far a clock's rate may be off, in thousandths.
     pub drift: u64,
     /// The replica that may compute wrong results.
@@ -202,9 +206,20 @@ impl Weather {
             wild_clocks: one_of(random, &[1, 1, 1, 1, 1, 1, 1, 2]),
             deposit_batches: 0,
             starts_min: 0,
+            always_ships: random.random_bool(0.1),
         }
+        .with_a_moment_to_restore()
         .with_right_clocks_in_the_majority()
         .with_a_third_to_ask()
+    }
+
+    /// The operator goes back to an earlier moment only if members and rules have not changed.
+    fn with_a_moment_to_restore(mut self) -> Self {
+        if !self.always_ships {
+            return self;
+        }
+        self.troubles |= Trouble::Restore.bit() | Trouble::Bucket.bit();
+        self.without(&[Trouble::Members, Trouble::Upgrade, Trouble::Trust])
     }
 
     /// One voter is believed, and two that differ must wait for an operator.
@@ -229,7 +244,9 @@ impl Weather {
 
     /// Puts the youth before the storm, in a run that has one.
     pub fn begin(self) -> Self {
-        let youth = if self.has(Trouble::Ageing) { self.youth } else { Duration::ZERO };
+        let has_youth =
+            self.has(Trouble::Ageing) || self.always_ships && self.has(Trouble::Restore);
+        let youth = if has_youth { self.youth } else { Duration::ZERO };
         let ways =
             if self.has(Trouble::Sites) || self.is_far_apart { self.ways } else { <_>::default() };
         Self { youth, storm: youth + self.storm, ways, ..self }
@@ -277,6 +294,7 @@ impl Weather {
             self.drift = self.drift.min(10);
         }
         self.bars_narrow_log = self.is_far_apart;
+        self.always_ships = matches!(script, Script::Shipped);
         Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
     }
 

@@ -191,3 +191,8 @@ fn a_lost_site_refuses_nothing_and_the_lead_then_moves_to_the_gateways_once() {
 fn a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it() {
     assert_eq!(run_script(Script::SlowLeader, 16, MOVED_NEARER), 16);
 }
+
+#[test]
+fn a_venue_goes_on_from_any_moment_of_a_continuous_backup_whose_store_has_failed() {
+    assert!(run_script(Script::Shipped, 12, "restores from the continuous backup") > 8);
+}

@@ -1,6 +1,7 @@
 //! Backups hold all that was committed, and a restore begins a history that nothing old gets into.
 
 mod amends;
+mod continuous;
 mod cursors;
 mod feeder;
 mod money;

@@ -2,19 +2,19 @@
 
 use super::*;
 
-const PAID: Atoms = Atoms(1_000_000_000);
+pub(super) const PAID: Atoms = Atoms(1_000_000_000);
 
-fn movement(funds: Funds, reference: &str) -> Op {
+pub(super) fn movement(funds: Funds, reference: &str) -> Op {
     Op::Move(Movement { reference: reference.parse().unwrap(), funds }.into())
 }
 
 impl Site {
-    async fn admin(&self, words: &[&str]) -> Result<String, String> {
+    pub(super) async fn admin(&self, words: &[&str]) -> Result<String, String> {
         let file = self.venue.cluster.config().path();
         run(&[&["admin"], words, &["--cluster", text(&file)]].concat()).await
     }
 
-    async fn collateral(&self, key: &KeyFile) -> Atoms {
+    pub(super) async fn collateral(&self, key: &KeyFile) -> Atoms {
         let client = self.user(key).await.client;
         let reply = until("a reply", async || client.query(Query::Account(key.account)).await.ok());
         let (_, Reply::Account(account)) = reply.await else { panic!() };
@@ -31,7 +31,7 @@ impl Site {
         assert!(self.is_let_in(&self.keys[1], Op::Withdraw((RICH + PAID).into())).await);
     }
 
-    fn lose_records(&self) {
+    pub(super) fn lose_records(&self) {
         self.lose_records_of(&ALL);
     }
 

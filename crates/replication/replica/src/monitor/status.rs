@@ -1,7 +1,7 @@
 //! How a replica describes itself to operators.
 
 use super::Monitor;
-use crate::{board::Board, orderer::Lack, stage::World};
+use crate::{backup, board::Board, orderer::Lack, stage::World};
 use kestrel_types::{BLOCK_MS, node_wire::*};
 use std::time::Duration;
 
@@ -73,9 +73,11 @@ impl Monitor {
                 .collect(),
             lead: placing.lead.clone(),
             copying: *board.copying.get(),
+            backup_lag_ms: backup::lag(board, now).map(|lag| lag.as_millis() as u64),
+            backup_shipper: backup::shipper(board),
             loads: world.loads(),
             timings: board.timings(),
-            alarms: [board.alarms(), world.alarms()].concat(),
+            alarms: [board.alarms(), backup::alarms(board, now), world.alarms()].concat(),
         }
     }
 }

@@ -154,11 +154,11 @@ impl Copying {
     }
 }
 
-fn hard_state(term: u64, commit: u64) -> HardState {
+pub(crate) fn hard_state(term: u64, commit: u64) -> HardState {
     HardState { term, commit, ..HardState::default() }
 }
 
-fn starting_at(base: &Position) -> Write {
+pub(crate) fn starting_at(base: &Position) -> Write {
     let (reset, state) = (Some(base.clone().into()), hard_state(base.term, base.index));
     Write { reset, state, ..Write::default() }
 }

@@ -9,6 +9,7 @@ mod tail;
 mod verify;
 
 pub use copy::{Copied, Copying};
+pub(crate) use copy::{hard_state, starting_at};
 pub(crate) use replay::rehearse;
 pub use tail::{checkpoint_position, log_ends};
 pub use verify::{Verified, replay_to_end, verify, verify_reading};

@@ -21,7 +21,7 @@ use crate::{
     archivist::ToArchivist,
     board::{Board, last_block},
 };
-use crate::{peer::*, stage::*};
+use crate::{backup::BaseShipper, peer::*, stage::*};
 use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::Reply;
@@ -125,6 +125,10 @@ pub(crate) fn stages(
         .has_cold()
         .then(|| RecordsReader::mover(records.clone(), archive.clone(), board));
     let copier = Copier::new(board, seed, config.records_piece_bytes);
+    let shipper = config.backup.as_ref().map(|backup| {
+        let sources = (disk.clone(), archive.clone(), records.clone());
+        BaseShipper::new((config, settings.lineage.clone()), backup, board, sources).into()
+    });
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
     (0..=PEERS_READER)
@@ -132,6 +136,7 @@ pub(crate) fn stages(
         .chain([recorder.into(), copier.into()])
         .chain(mover)
         .chain(charter)
+        .chain(shipper)
         .collect()
 }
 

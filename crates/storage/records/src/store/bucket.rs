@@ -89,8 +89,9 @@ impl Bucket {
         })
     }
 
-    pub fn list(&self, each: &mut dyn FnMut(&str)) -> Result<()> {
-        let prefix = String::from_iter(self.root.parts().map(|part| format!("{}/", part.as_ref())));
+    pub fn list(&self, within: Option<&str>, each: &mut dyn FnMut(&str)) -> Result<()> {
+        let top = within.map_or_else(|| self.root.clone(), |folder| self.path(folder));
+        let prefix = String::from_iter(top.parts().map(|part| format!("{}/", part.as_ref())));
         let page = |from| self.runtime.block_on(self.objects.list_paginated(Some(&prefix), from));
         super::listing::list(&prefix, page, each)
     }

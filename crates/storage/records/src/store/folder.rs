@@ -69,10 +69,11 @@ impl Folder {
         Ok((bytes.into(), size))
     }
 
-    pub fn list(&self, each: &mut dyn FnMut(&str)) -> Result<()> {
-        self.walk(&self.root, &mut |folder, files| {
+    pub fn list(&self, within: Option<&str>, each: &mut dyn FnMut(&str)) -> Result<()> {
+        let top = within.map_or_else(|| self.root.clone(), |folder| self.path(folder));
+        self.walk(&top, &mut |folder, files| {
             let paths = files.iter().map(|file| format!("{folder}/{file}"));
-            paths.for_each(|path| each(&path[self.root.len() + 1..]));
+            paths.for_each(|path| each(&path[top.len() + 1..]));
             Ok(())
         })
     }

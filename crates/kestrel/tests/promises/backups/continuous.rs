@@ -1,0 +1,105 @@
+//! A continuous backup alone gives back any moment, and goes on in the history that this begins.
+
+use super::{money::*, *};
+use ::time::OffsetDateTime;
+use ::time::format_description::well_known::Rfc3339;
+
+impl Site {
+    /// A time after all that has been acknowledged and before all that follows, which the backup covers.
+    async fn shipped_moment(&mut self, place: &str) -> String {
+        let verify = async |flags: &[&str]| run(&[&["verify", place], flags].concat()).await.ok();
+        self.next_boundary(1).await;
+        let guest = self.guest().await;
+        let now = async || {
+            let time = guest.query(Query::Venue).await.ok()?.0.time;
+            let date = OffsetDateTime::from_unix_timestamp_nanos(i128::from(time.0) * 1_000_000);
+            date.unwrap().format(&Rfc3339).ok()
+        };
+        // A history is covered only from its first shipped checkpoint on.
+        let mut times = Vec::new();
+        let covered = async || {
+            times.push(now().await?);
+            let time = &times[times.len() * 3 / 4];
+            verify(&["--at", time]).await.map(|_| time.clone())
+        };
+        until("the backup", covered).await
+    }
+
+    async fn pay(&mut self, reference: &str, place: &str) {
+        assert!(self.is_let_in(&self.keys[0], movement(Funds::Withdraw(PAID), reference)).await);
+        self.shipped_moment(place).await;
+    }
+
+    async fn recorded_fills(&self) -> usize {
+        let file = self.venue.cluster.config().path();
+        let key = file.with_file_name("keys/operator.key");
+        let whose = ["--cluster", text(&file), "--key", text(&key)];
+        let line = [&["records", "show", "1", "--kind", "fill", "--json"], &whose[..]].concat();
+        let fills = until("the records", async || run(&line).await.ok()).await;
+        fills.lines().filter(|it| it.starts_with('{')).count()
+    }
+
+    async fn lose_all_and_restore(&mut self, shelf: &str, place: &str, time: &str) {
+        self.shelve(&ALL, shelf);
+        self.lose_records();
+        let restore = async |id| self.restore_to(id, &self.data(id), place, &["--at", time]).await;
+        tokio::try_join!(restore(1), restore(2), restore(3), restore(4), restore(5)).unwrap();
+        self.start(&ALL);
+        self.serving(&ALL).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_to_a_time_undoes_later_trades_but_no_paid_withdrawal() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    let flags = ["--backup-to", place, "--backup-checkpoint-every=3", "--checkpoint-every=1"];
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let replica_args = flags.map(Into::into).into();
+    let mut site = Site::with(kestrel_local::Options { replica_args, ..options }).await;
+    site.trade(&[1, 2]).await;
+    let first = site.shipped_moment(place).await;
+    let at_first = site.collateral(&site.keys[0]).await;
+    site.trade(&[3]).await;
+    site.pay("payout-1", place).await;
+    for (time, why) in [
+        ("2021-01-01 00:00:00+01:00", "the nearest that it has is"),
+        ("2099-01-01T00:00:00Z", "the nearest that it has is"),
+        ("2027-01-01T00:00:00", "and a zone"),
+    ] {
+        assert_says(run(&["verify", place, "--at", time]).await.unwrap_err(), why);
+    }
+
+    // The checkpoint before a damaged one leads to the same end.
+    let bases = || {
+        Vec::from_iter(
+            std::fs::read_dir(folder.path().join("history-0/bases"))
+                .unwrap()
+                .flatten()
+                .map(|it| it.path())
+                .filter(|it| it.extension().is_none()),
+        )
+    };
+    until("a second checkpoint", async || (bases().len() > 1).then_some(())).await;
+    site.kill(&ALL);
+    std::fs::write(bases().iter().max().unwrap(), "rot").unwrap();
+    assert_says(run(&["verify", place]).await.unwrap_err(), "is damaged or missing");
+
+    site.lose_all_and_restore("old", place, &first).await;
+    assert_eq!(site.recorded_fills().await, 2);
+    assert_eq!(site.collateral(&site.keys[0]).await, at_first - PAID);
+
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    site.trade(&[4]).await;
+    let second = site.shipped_moment(place).await;
+    let at_second = site.collateral(&site.keys[0]).await;
+    site.trade(&[5]).await;
+    site.pay("payout-2", place).await;
+
+    // The ends of both histories are in no file of the records.
+    site.lose_all_and_restore("first", place, &first).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, at_first - PAID - PAID);
+    site.lose_all_and_restore("second", place, &second).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, at_second - PAID);
+    assert_eq!(site.recorded_fills().await, 3);
+}

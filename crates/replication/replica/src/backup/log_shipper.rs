@@ -1,0 +1,271 @@
+//! Ships the committed log, or watches another replica do so and steps in when that one fails.
+//!
+//! Replicas agree on who ships through the store alone: its head names the last one that did.
+
+use super::{BackupConfig, LAG_AIM, Shipping, place::*, rank};
+use crate::{board::*, checkpoint_position, stage::*};
+use anyhow::{Result, ensure};
+use kestrel_disk::Disk;
+use kestrel_log::{LogEntry, LogReader, Position};
+use kestrel_records::Store;
+use kestrel_types::{HistoryId, NodeId, codec, node_wire::ReplicaRole};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// So small that peak load spreads over several connections, and none has to be fast.
+const PIECE_BYTES: u64 = 2 << 20;
+/// No further piece is begun once a round has so many blocks. So over any link that can keep up,
+/// the head moves before the watchers lose patience.
+const ROUND_BLOCKS: u64 = 30;
+/// For how long the first watcher lets the head stand still. Each later one waits one more look.
+const PATIENCE: Duration = Duration::from_millis(2_500);
+/// The same for a head that moves, but falls ever further behind.
+const SLOW_PATIENCE: Duration = Duration::from_secs(10);
+/// A replica that would leave a gap waits this much longer, for one that still has the entries.
+const GAP_PATIENCE: Duration = Duration::from_secs(5);
+/// About half an hour's. Past it the lag reads too high until the backup has caught up.
+const UNSHIPPED_MAX: usize = 4_096;
+
+/// It gets no mail, which would pile up while its store hangs.
+pub(crate) struct ToLogShipper;
+
+pub(crate) struct LogShipper {
+    id: NodeId,
+    board: Board,
+    facts: Pen<Shipping>,
+    disk: Arc<dyn Disk>,
+    log: LogReader,
+    place: BackupPlace,
+    claim: Claim,
+    has_claimed: bool,
+    head: Option<Head>,
+    /// Whether its last step wrote that head.
+    has_shipped: bool,
+    /// Whether that head was found to end with another entry than this log has there.
+    is_foreign: bool,
+    /// The commit index at each look, until the backup has reached it.
+    unshipped: VecDeque<(u64, Duration)>,
+    watch: Option<Watch>,
+    looked_at: Duration,
+}
+
+/// What a replica has seen of the one that ships now.
+struct Watch {
+    moved_at: Duration,
+    /// An earlier lag, and when it was seen.
+    mark: (Duration, Duration),
+}
+
+impl Watch {
+    /// Whether to step in, for a replica that waits `longer` than the first.
+    fn is_due(&mut self, lag: Duration, now: Duration, longer: Duration) -> bool {
+        if lag <= LAG_AIM.max(self.mark.0) {
+            self.mark = (lag, now);
+        }
+        now >= (self.moved_at + PATIENCE).min(self.mark.1 + SLOW_PATIENCE) + longer
+    }
+}
+
+fn checksum(entry: &LogEntry) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&codec::encode(entry))
+}
+
+impl LogShipper {
+    pub fn new(
+        (id, history): (NodeId, HistoryId),
+        config: &BackupConfig,
+        board: &Board,
+        (disk, log): (Arc<dyn Disk>, LogReader),
+    ) -> Self {
+        Self {
+            id,
+            board: board.clone(),
+            facts: board.shipping.take_pen(),
+            disk,
+            log,
+            place: config.place.clone(),
+            claim: Claim { cluster: config.cluster.clone(), history, hosts: config.hosts.clone() },
+            has_claimed: false,
+            head: None,
+            has_shipped: false,
+            is_foreign: false,
+            unshipped: VecDeque::new(),
+            watch: None,
+            looked_at: Duration::ZERO,
+        }
+    }
+
+    /// Says whether there is more to ship at once.
+    pub(super) fn look(&mut self, now: Duration) -> bool {
+        self.facts.post(|facts| _ = facts.fresh_at.get_or_insert(now));
+        // Whatever held this replica up may have held up the one that ships.
+        let pause = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        self.watch.take_if(|_| pause > GAP_PATIENCE);
+        let outcome = self.step(now);
+        let failure = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        if let Some(error) = &failure {
+            // When a store comes back, they must not all step in together.
+            self.watch = None;
+            if self.board.shipping.get().failure.is_none() {
+                tracing::error!(error, "cannot ship the log to the backup");
+            }
+        }
+        self.facts.post(|facts| facts.failure = failure);
+        outcome.unwrap_or(false)
+    }
+
+    fn step(&mut self, now: Duration) -> Result<bool> {
+        let ordering = self.board.ordering.get();
+        let commit = ordering.stored_commit;
+        self.unshipped.truncate(UNSHIPPED_MAX);
+        self.unshipped.push_back((commit, now));
+        if !self.has_claimed {
+            // Until then it may be an empty replica that has yet to learn its history.
+            if !self.board.serves() {
+                self.facts.post(|facts| facts.fresh_at = Some(now));
+                self.unshipped.clear();
+                return Ok(false);
+            }
+            self.place.claim(&self.claim)?;
+            self.has_claimed = true;
+        }
+        let before = self.head.clone();
+        let is_trimmed = |head: &Option<Head>| {
+            head.as_ref().is_some_and(|it| it.end.index < ordering.log_start.0)
+        };
+        let may_ship = ordering.role != ReplicaRole::Rejoining;
+        // It reads the head only just before it writes the next. Right after the last, each of two
+        // shippers would always find its own.
+        let goes_on = std::mem::take(&mut self.has_shipped) && may_ship && !is_trimmed(&before);
+        let sent = if goes_on { self.send_pieces(before.clone(), commit)? } else { None };
+        self.read_head(ordering.log_start.0, commit)?;
+        if sent.is_some() && self.head == before {
+            return self.write_head(sent, commit);
+        }
+
+        let shipper = self.head.as_ref().map(|head| head.shipper);
+        self.watch.take_if(|_| shipper != before.as_ref().map(|head| head.shipper));
+        let lag = super::lag(&self.board, now).unwrap_or_default();
+        let watch = self.watch.get_or_insert(Watch { moved_at: now, mark: (lag, now) });
+        let burdens_leader = shipper == ordering.leader && shipper != Some(self.id);
+        if (self.head != before || self.unshipped.is_empty()) && !burdens_leader {
+            watch.moved_at = now;
+        }
+        let leaves_gap = is_trimmed(&self.head);
+        let turn = LOOK_EVERY * rank(&self.board, self.id);
+        let ships = match leaves_gap {
+            true => watch.is_due(lag, now, turn + GAP_PATIENCE),
+            false => watch.is_due(lag, now, turn) || shipper == Some(self.id),
+        };
+        if !ships || !may_ship {
+            return Ok(false);
+        }
+        let sent = self.send_pieces(self.head.clone().filter(|_| !leaves_gap), commit)?;
+        self.write_head(sent, commit)
+    }
+
+    fn read_head(&mut self, log_start: u64, commit: u64) -> Result<()> {
+        let name = head_name(self.claim.history);
+        let head: Option<Head> = self.place.get_unless_lost(&name)?;
+        // A replica that was paused may have set it back, further than any log reaches.
+        let known = self.head.as_ref().map_or(0, |known| known.end.index);
+        if head.as_ref().is_some_and(|it| it.end.index < known.min(log_start)) && !self.is_foreign {
+            return Ok(());
+        }
+        let has_moved = self.head.is_some() && self.head != head;
+        self.is_foreign &= !has_moved;
+        self.head = head.clone();
+        let Some(head) = head else { return Ok(()) };
+        let own = self.log.read(head.end.index, head.end.index.min(commit), 0)?;
+        self.is_foreign |= own.first().is_some_and(|entry| checksum(entry) != head.last);
+        ensure!(
+            !self.is_foreign,
+            "{} has the log of another run of this venue. Give this one a place of its own",
+            self.place.0.location()
+        );
+        // One that stands still ahead of this log may yet prove to be another run's.
+        if has_moved || head.end.index <= commit {
+            self.note(head);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, head: Head) {
+        let shipped = self.unshipped.iter().take_while(|it| it.0 <= head.end.index).count();
+        let fresh_at = self.unshipped.drain(..shipped).next_back().map(|(_, at)| at);
+        self.facts.post(|facts| {
+            facts.fresh_at = fresh_at.or(facts.fresh_at);
+            facts.head = Some((head.shipper, head.since));
+        });
+        self.head = Some(head);
+    }
+
+    /// Sends one round after a head, or else after the replica's checkpoint. Gives the next head, if any.
+    fn send_pieces(&self, head: Option<Head>, commit: u64) -> Result<Option<Head>> {
+        let (since, after) = match head {
+            Some(head) => (head.since, head.end),
+            None => checkpoint_position(&*self.disk).map(|it| (it.index, it))?,
+        };
+        let (history, first) = (self.claim.history, after.index + 1);
+        let (pieces, end) = self.read_pieces(after, commit)?;
+        let Some(last) = pieces.last().and_then(|it| it.entries.last()).map(checksum) else {
+            return Ok(None);
+        };
+        match &self.head {
+            // The place may have been emptied.
+            None => self.place.claim(&self.claim)?,
+            Some(old) if old.since != since => {
+                tracing::error!(after = old.end.index, until = first, "the backup's log has a gap");
+            }
+            Some(_) => {}
+        }
+        if self.head.as_ref().is_none_or(|old| old.shipper != self.id) {
+            tracing::info!(first, "ships the log from here on");
+        }
+        self.place.0.at_once(&pieces, |piece| {
+            let after = piece.after.index;
+            let name = piece_name(history, [after + 1, after + piece.entries.len() as u64]);
+            self.place.put(&name, piece)
+        })?;
+        Ok(Some(Head { shipper: self.id, since, end, last }))
+    }
+
+    /// Says whether there is more to ship at once.
+    fn write_head(&mut self, head: Option<Head>, commit: u64) -> Result<bool> {
+        let Some(head) = head else { return Ok(false) };
+        let (history, has_more) = (self.claim.history, head.end.index < commit);
+        self.place.put(&head_name(history), &head)?;
+        self.note(head);
+        (self.watch, self.has_shipped) = (None, true);
+        Ok(has_more)
+    }
+
+    /// Gives where they end too.
+    fn read_pieces(&self, mut end: Position, commit: u64) -> Result<(Vec<Piece>, Position)> {
+        let (mut pieces, last_block) = (Vec::new(), end.cursor.block.0 + ROUND_BLOCKS);
+        while pieces.len() < Store::REQUESTS_MAX && end.cursor.block.0 < last_block {
+            let (after, first) = (end.clone(), end.index + 1);
+            let folders_last = (first / FOLDER_ENTRIES + 1) * FOLDER_ENTRIES - 1;
+            let entries = self.log.read(first, commit.min(folders_last), PIECE_BYTES)?;
+            if entries.is_empty() {
+                break;
+            }
+            entries.iter().for_each(|entry| end.advance(entry));
+            pieces.push(Piece { after, entries });
+        }
+        Ok((pieces, end))
+    }
+}
+
+impl Logic for LogShipper {
+    type Mail = ToLogShipper;
+
+    fn handle(&mut self, _: ToLogShipper, _: &mut dyn World) -> crate::Result<()> {
+        Ok(())
+    }
+
+    fn work(&mut self, world: &mut dyn World) -> crate::Result<Wake> {
+        let now = world.elapsed();
+        Ok(if self.look(now) { AGAIN } else { Some(now + LOOK_EVERY) })
+    }
+}

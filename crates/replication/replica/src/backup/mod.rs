@@ -1,0 +1,96 @@
+//! The continuous backup: the committed log, the records, and every few minutes a *base* to replay
+//! the log from. A base is a checkpoint with the archive's last blocks.
+//!
+//! Every replica that is given the place watches it, and one of them ships. Nothing rests on there
+//! being only one, since committed entries are the same everywhere and each base has its own files.
+//!
+//! A store may hang. So no other stage touches it or waits for these two, and they hold no file
+//! back. If the log is trimmed before it is shipped, the backup has a gap until its next base.
+
+mod base_shipper;
+mod fetch;
+mod log_shipper;
+mod place;
+mod retention;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use base_shipper::{BaseShipper, ToBaseShipper};
+pub use fetch::{Fetched, Uncovered, Wanted};
+pub(crate) use log_shipper::{LogShipper, ToLogShipper};
+pub use place::BackupPlace;
+
+use crate::board::Board;
+use kestrel_records::Store;
+use kestrel_types::{Millis, NodeId, node_wire::Alarm};
+use std::time::Duration;
+
+/// What the lag is meant to stay within. The alarm comes at twice that.
+const LAG_AIM: Duration = Duration::from_secs(5);
+const SILENT: &str = "its store is slow or does not answer";
+
+/// Where a replica ships its continuous backup, and for how long that is kept.
+#[derive(Clone)]
+pub struct BackupConfig {
+    /// Gets the log and the bases.
+    pub place: BackupPlace,
+    /// Gets the records.
+    pub records: Store,
+    /// The cluster's id.
+    pub cluster: String,
+    /// The replicas' addresses, which tell the venue from one that was restored elsewhere.
+    pub hosts: Vec<String>,
+    /// From one base to the next.
+    pub base_boundaries: u64,
+    /// How far back a restore must be able to go.
+    pub keep: Millis,
+}
+
+/// The log shipper's facts.
+#[derive(Clone, Default)]
+pub(crate) struct Shipping {
+    /// The backup has all that the replica had committed by then. Unset if there is no backup.
+    fresh_at: Option<Duration>,
+    failure: Option<String>,
+    /// Who ships, and the index after which the shipped log has no gap.
+    head: Option<(NodeId, u64)>,
+}
+
+/// The base shipper's.
+#[derive(Clone, Default)]
+pub(crate) struct Basing {
+    alarm_at: Option<Duration>,
+    hindrance: String,
+}
+
+/// The shippers may be stuck in a call, so whoever reports works this out.
+pub(crate) fn lag(board: &Board, now: Duration) -> Option<Duration> {
+    board.shipping.get().fresh_at.map(|at| now.saturating_sub(at))
+}
+
+pub(crate) fn shipper(board: &Board) -> Option<NodeId> {
+    board.shipping.get().head.map(|(shipper, _)| shipper)
+}
+
+pub(crate) fn alarms(board: &Board, now: Duration) -> Vec<Alarm> {
+    let (shipping, basing) = (board.shipping.get(), board.basing.get());
+    let behind = lag(board, now).filter(|lag| *lag > 2 * LAG_AIM).map(|lag| {
+        let why = shipping.failure.as_deref().unwrap_or(SILENT);
+        ("backup_behind", format!("the continuous backup is {} s behind: {why}", lag.as_secs()))
+    });
+    let incomplete = basing.alarm_at.filter(|at| now > *at).map(|_| {
+        let why = if basing.hindrance.is_empty() { SILENT } else { &basing.hindrance };
+        ("backup_incomplete", format!("the continuous backup lacks a checkpoint or records: {why}"))
+    });
+    let alarm = |(name, detail): (&str, _)| Alarm { name: name.into(), detail };
+    Vec::from_iter(behind.or(incomplete).map(alarm))
+}
+
+/// How many members step in before this one. The leader has the most to do, so it comes last, but
+/// for the one that ships now.
+fn rank(board: &Board, id: NodeId) -> u32 {
+    let ordering = board.ordering.get();
+    let shipper = shipper(board);
+    let order = |id| (shipper == Some(id), ordering.leader == Some(id), id);
+    ordering.membership.members().filter(|other| order(*other) < order(id)).count() as u32
+}

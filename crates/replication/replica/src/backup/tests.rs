@@ -1,0 +1,234 @@
+//! Shippers of one log, which the test drives by hand. The simulator covers bases and whole restores.
+
+use super::{log_shipper::LOOK_EVERY, place::*, *};
+use crate::board::{Ordering, Pen};
+use kestrel_checkpoint::{Stamp, Tuning};
+use kestrel_disk::{Disk, SimDisk};
+use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
+use kestrel_types::{node_wire::ReplicaRole, *};
+use std::sync::Arc;
+
+const HISTORY: HistoryId = HistoryId::ORIGINAL;
+
+fn empty_log() -> Log {
+    let disk = || Arc::new(SimDisk::new(0));
+    Log::open(disk(), Witness::on(disk()), Options::new(NodeId(1), 0)).unwrap().0
+}
+
+fn place_on(bucket: &SimDisk) -> BackupPlace {
+    BackupPlace(Store::on_disk(Arc::new(bucket.clone()), "backup"))
+}
+
+/// Three replicas, of which the first leads.
+struct Venue {
+    place: BackupPlace,
+    disk: Arc<SimDisk>,
+    log: Log,
+    end: Position,
+    now: Duration,
+    replicas: Vec<(LogShipper, Board, Pen<Ordering>)>,
+}
+
+impl Venue {
+    fn new(bucket: &SimDisk) -> Self {
+        let (place, log, disk) = (place_on(bucket), empty_log(), Arc::new(SimDisk::new(0)));
+        let config = BackupConfig {
+            place: place.clone(),
+            records: place.0.clone(),
+            cluster: "venue".into(),
+            hosts: vec!["east".into()],
+            base_boundaries: 1,
+            keep: Millis(0),
+        };
+        let replica = |id| {
+            let board = Board::default();
+            board.executing.take_pen().post(|it| it.has_machine = true);
+            board.judging.take_pen().post(|it| it.level_after = Some(0));
+            let pen = board.ordering.take_pen();
+            pen.post(|it| {
+                (it.role, it.leader) = (ReplicaRole::Follower, Some(NodeId(1)));
+                it.membership.voters = [1, 2, 3].map(NodeId).into();
+            });
+            let who = (NodeId(id), HISTORY);
+            (LogShipper::new(who, &config, &board, (disk.clone(), log.reader())), board, pen)
+        };
+        let replicas = [1, 2, 3].map(replica).into();
+        Self { place, disk, log, end: Position::default(), now: Duration::ZERO, replicas }
+    }
+
+    /// Before each look, one block of so many entries commits. Its time is the look's.
+    fn run(&mut self, looks: u32, entries: u64, alive: &[usize]) {
+        for _ in 0..looks {
+            self.now += LOOK_EVERY;
+            let time = Millis(self.now.as_millis() as u64);
+            let close = Body::Venue(Entry::Close { block: BlockNumber(1), time });
+            let bodies = (1..entries).map(|_| Body::Noop).chain([close]).zip(self.end.index + 1..);
+            let entries =
+                Vec::from_iter(bodies.map(|(body, index)| LogEntry { index, term: 1, body }));
+            entries.iter().for_each(|entry| self.end.advance(entry));
+            self.log.write(&[Write { entries, ..Write::default() }]).unwrap();
+            for id in alive {
+                let (shipper, _, pen) = &mut self.replicas[id - 1];
+                pen.post(|it| it.stored_commit = self.end.index);
+                while shipper.look(self.now) {}
+            }
+        }
+    }
+
+    fn head(&self) -> Head {
+        self.place.get(&head_name(HISTORY)).unwrap()
+    }
+
+    /// The time of the last block that a restore would get.
+    fn reach(&self, at: Option<u64>) -> u64 {
+        let start = (HISTORY, Position::default());
+        self.place.fetch_log(start, at.map(Millis), &mut empty_log()).unwrap().0.0
+    }
+
+    fn alarm(&self) -> Option<String> {
+        alarms(&self.replicas[2].1, self.now).pop().map(|it| it.detail)
+    }
+}
+
+#[test]
+fn one_follower_ships_each_entry_once_and_a_restore_ends_at_the_time_asked_for() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(40, 1_000, &[1, 2, 3]);
+    assert_eq!(venue.head().shipper, NodeId(2));
+    let folder = |it| venue.place.numbers_in(&log_folder(HISTORY, it * FOLDER_ENTRIES)).unwrap();
+    assert_eq!((0..3).flat_map(folder).map(|[first, last]| last + 1 - first).sum::<u64>(), 40_000);
+    let reached = [Some(8_999), Some(9_000), None].map(|at| venue.reach(at));
+    assert_eq!(reached, [8_500, 9_000, 20_000]);
+}
+
+#[test]
+fn the_backup_stays_within_five_seconds_as_its_shippers_die_and_then_leaves_the_leader() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    for (alive, shipper) in [(&[1, 3][..], 3), (&[1], 1), (&[2, 1], 2)] {
+        for _ in 0..20 {
+            venue.run(1, 1, alive);
+            assert!(venue.end.cursor.time.0 - venue.reach(None) < 5_000);
+        }
+        assert_eq!(venue.head().shipper, NodeId(shipper));
+    }
+}
+
+#[test]
+fn a_store_that_fails_or_hangs_raises_the_alarm_and_is_then_caught_up() {
+    let bucket = SimDisk::new(0);
+    let mut venue = Venue::new(&bucket);
+    venue.run(10, 1, &[1, 2, 3]);
+    venue.run(25, 1, &[]);
+    assert!(venue.alarm().unwrap().contains("does not answer"));
+    bucket.set_capacity(Some(1 << 29));
+    venue.run(5, 1, &[1, 2, 3]);
+    assert!(alarms(&venue.replicas[1].1, venue.now)[0].detail.contains("under 1 GiB"));
+    assert_eq!(venue.reach(None), 5_000, "it leaves the last of a volume alone");
+    bucket.set_capacity(None);
+    venue.run(2, 1, &[1, 2, 3]);
+    assert_eq!((venue.alarm(), venue.reach(None)), (None, 21_000));
+}
+
+#[test]
+fn a_gap_is_left_only_if_no_replica_has_the_entries() {
+    for (trimmed, since) in [(2, 0), (3, 30)] {
+        let mut venue = Venue::new(&SimDisk::new(0));
+        venue.run(10, 1, &[1, 2, 3]);
+        venue.run(20, 1, &[]);
+        let mut store =
+            kestrel_checkpoint::Store::open(venue.disk.clone(), Tuning::default()).unwrap();
+        let (boundary, position) = (Boundary(1), venue.end.encode().into());
+        store.add_run(Stamp { boundary, position, ..<_>::default() }, &<_>::default()).unwrap();
+        store.commit(boundary).unwrap();
+        venue.replicas[..trimmed].iter().for_each(|it| it.2.post(|it| it.log_start.0 = 30));
+        venue.run(20, 1, &[1, 2, 3]);
+        assert_eq!((venue.head().since, venue.head().end.index), (since, 50));
+    }
+}
+
+#[test]
+fn a_shipper_that_is_far_keeps_its_job_but_one_that_falls_ever_further_behind_does_not() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    // It ships every 2 s, in which the venue commits four entries.
+    for (entries, shipper) in [(4, 2), (2, 3)] {
+        for _ in 0..15 {
+            venue.run(4, 1, &[1, 3]);
+            let (slow, _, pen) = &mut venue.replicas[1];
+            pen.post(|it| it.stored_commit += entries);
+            slow.look(venue.now);
+        }
+        assert_eq!(venue.head().shipper, NodeId(shipper));
+    }
+}
+
+#[test]
+fn a_head_that_a_paused_replica_sets_back_leaves_no_gap() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[3]);
+    let old = venue.head();
+    venue.run(20, 1, &[1, 2]);
+    venue.replicas.iter().for_each(|it| it.2.post(|it| it.log_start.0 = 25));
+    venue.place.put(&head_name(HISTORY), &old).unwrap();
+    venue.run(1, 1, &[1, 2]);
+    assert_eq!((venue.head().since, venue.head().end.index), (0, 31));
+}
+
+#[test]
+fn a_damaged_piece_ends_the_log() {
+    let bucket = SimDisk::new(0);
+    let mut venue = Venue::new(&bucket);
+    venue.run(20, 1, &[2]);
+    bucket.flip_bit(&format!("backup/{}", piece_name(HISTORY, [15, 15]))).unwrap();
+    assert_eq!(venue.reach(None), 7_000);
+}
+
+#[test]
+fn another_run_of_the_same_history_ships_nothing_and_says_so() {
+    let bucket = SimDisk::new(0);
+    Venue::new(&bucket).run(30, 1, &[2]);
+    let (mut second, before) = (Venue::new(&bucket), bucket.used_bytes().unwrap());
+    second.now = Duration::from_secs(100);
+    second.run(25, 1, &[3]);
+    assert!(second.alarm().is_some());
+    second.run(25, 1, &[3]);
+    assert!(second.alarm().unwrap().contains("another run"));
+    assert_eq!(bucket.used_bytes().unwrap(), before);
+}
+
+fn claim(cluster: &str, history: u64, host: &str) -> Claim {
+    Claim { cluster: cluster.into(), history: HistoryId(history), hosts: vec![host.into()] }
+}
+
+#[test]
+fn neither_another_cluster_nor_a_restore_elsewhere_gets_into_a_place() {
+    let place = place_on(&SimDisk::new(0));
+    let claims = [("a", 1, "east"), ("b", 2, "east"), ("a", 3, "west"), ("a", 4, "east")];
+    let taken = claims.map(|(cluster, id, host)| place.claim(&claim(cluster, id, host)).is_ok());
+    assert_eq!(taken, [true, false, false, true]);
+    assert_eq!(place.histories().unwrap(), [1, 4].map(HistoryId));
+}
+
+#[test]
+fn retention_keeps_just_what_its_oldest_moment_needs() {
+    let place = place_on(&SimDisk::new(0));
+    let add = |(history, at): (u64, u64)| {
+        place.claim(&claim("a", history, "east")).unwrap();
+        let (history, boundary, index) = (HistoryId(history), Boundary(at), at * 1_000);
+        let upload = Upload { history, boundary, salt: 0 };
+        let base = BaseName { boundary, index, time: Millis(at), upload };
+        let piece = piece_name(history, [index + 1, index + 9]);
+        let names = [base.name(), upload.marker(), upload.file("shard"), piece];
+        names.iter().for_each(|name| place.put(name, &()).unwrap());
+        names
+    };
+    let names = [(1, 10), (2, 20), (2, 70), (2, 80), (2, 90), (3, 95)].map(add);
+    for (oldest, dropped) in [(9, 0), (19, 0), (20, 1), (89, 3), (1_000, 4)] {
+        place.expire(HistoryId(2), Millis(oldest)).unwrap();
+        for (at, names) in names.iter().enumerate() {
+            let kept = names.each_ref().map(|name| place.0.has(name).unwrap());
+            assert_eq!(kept, [at >= dropped; 4], "base {at}, from {oldest}");
+        }
+    }
+}
