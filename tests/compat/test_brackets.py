@@ -3,7 +3,8 @@
 from typing import Any
 
 from conftest import Venue, eventually
-from trading import ALO, GTC, IOC, cancel, connect, rest, statuses
+from hyperliquid.utils.signing import sign_l1_action
+from trading import ALO, GTC, IOC, cancel, connect, now, rest, statuses
 
 ETH, SOL = "ETH/USDC:USDC", "SOL/USDC:USDC"
 
@@ -88,3 +89,17 @@ def test_an_edit_keeps_its_order_unless_it_gives_a_new_cloid(venue: Venue) -> No
     assert (live["id"], live["clientOrderId"], live["amount"]) == (new, second["clientOrderId"], 2)
     by_cloid = [client.fetch_order(None, ETH, it) for it in (first, second)]
     assert [(it["id"], it["status"]) for it in by_cloid] == [(old, "canceled"), (new, "open")]
+
+
+def test_only_a_single_modify_that_repeats_its_cloid_gives_a_new_oid(venue: Venue) -> None:
+    client, wallet, cloid = connect(venue, 5), venue.exchange(5).wallet, f"0x{1:032x}"
+    old = client.create_order(ETH, "limit", "buy", 1, 2300, {"clientOrderId": cloid})["id"]
+    order = {"a": 1, "b": True, "p": "2301", "s": "1", "r": False, "t": GTC, "c": cloid}
+    modify, kept = {"oid": cloid, "order": order}, []
+    for action in {"type": "batchModify", "modifies": [modify]}, {"type": "modify", **modify}:
+        signature = sign_l1_action(wallet, action, None, nonce := now(), None, False)
+        venue.post("/exchange", {"action": action, "nonce": nonce, "signature": signature})
+        (live,) = client.fetch_open_orders(ETH)
+        assert (live["clientOrderId"], live["price"]) == (cloid, 2301)
+        kept.append(live["id"] == old)
+    assert kept == [True, False]

@@ -3,7 +3,7 @@
 use super::entry::Incoming;
 use super::orders::keeps_place;
 use crate::limits::check;
-use crate::state::StakeId;
+use crate::state::{AccountShard, StakeId};
 use crate::{Engine, Output};
 use kestrel_book::Slot;
 use kestrel_types::*;
@@ -45,11 +45,7 @@ impl Engine {
         modify: &Modify,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        let needs_new_order = |&slot: &Slot| {
-            let (live, extras) = (&self.books.get(slot).order(), &self.extras_of(slot));
-            modify.is_of_kind(live, extras) && !modify.fits(live, extras)
-        };
-        match self.find_order(account, &modify.name).filter(needs_new_order) {
+        match self.shards[account].superseded_by(account, modify) {
             Some(slot) => self.place_instead(slot, modify, out),
             None => self.modify(account, modify, out),
         }
@@ -83,5 +79,17 @@ impl Engine {
             ids.filter(|id| **id == old.client_id).for_each(|id| *id = order.client_id);
         });
         Ok(())
+    }
+}
+
+impl AccountShard {
+    /// The live order in whose place a supersede puts a new one, unless it only modifies.
+    #[inline(never)]
+    pub(super) fn superseded_by(&self, account: AccountId, modify: &Modify) -> Option<Slot> {
+        let slot = self.find_order(account, &modify.name)?;
+        let (live, extras) = (&self.orders.get(slot).order(), &self.extras_of(slot));
+        let hands_tag_on = matches!(modify.name, OrderRef::Tag(_)) && modify.extras.tag.is_some();
+        let is_new = hands_tag_on || !modify.fits(live, extras);
+        (is_new && modify.is_of_kind(live, extras)).then_some(slot)
     }
 }

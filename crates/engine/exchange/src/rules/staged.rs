@@ -166,7 +166,7 @@ impl<'a> Accepting<'a> {
             Op::Modify(modify) => {
                 this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
             }
-            Op::Supersede(modify) if this.only_modifies(account, modify) => {
+            Op::Supersede(modify) if this.shard.superseded_by(account, modify).is_none() => {
                 this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
             }
             Op::Quote(ladder) => this.run_quote(account, ladder, out),
@@ -262,13 +262,6 @@ impl Acceptor<'_, Staged<'_>> {
         let Some(slot) = self.find(account, name, out) else { return Ok(()) };
         let old = &self.shard.orders.get(slot);
         self.replace((slot, old), to, false, out)
-    }
-
-    #[inline(never)]
-    fn only_modifies(&self, account: AccountId, modify: &Modify) -> bool {
-        let (shard, name) = (&self.shard, &modify.name);
-        let fits = |slot| modify.fits(&shard.orders.get(slot).order(), &shard.extras_of(slot));
-        shard.find_order(account, name).is_none_or(fits)
     }
 
     #[inline(never)]

@@ -123,6 +123,7 @@ struct Traffic {
     kinds: &'static [&'static str],
     /// How far bids and asks reach into each other.
     overlap: u32,
+    has_brackets: bool,
 }
 
 /// Two of them share a group of books.
@@ -168,6 +169,34 @@ impl Traffic {
         let (bids, asks) = (side(-1), side(1));
         let first_id = ClientOrderId(self.dice.pick(&[8, 100 + 10 * u64::from(market.0)]));
         Op::Quote(Ladder { market, first_id, bids, asks }.into())
+    }
+
+    /// One operation, or a bracket and its orders.
+    fn request(&mut self, exchange: &Exchange) -> Vec<(AccountId, Op)> {
+        let (account, first) = self.next(exchange);
+        let ops = match first {
+            Op::Modify(mut new) if self.has_brackets => {
+                new.order.client_id.0 = self.dice.below(16).into();
+                let level = Ticks(self.dice.pick(&[995, 1_000]));
+                new.extras.trigger = new.extras.trigger.map(|_| Trigger::Stop(level));
+                new.extras.tag = self.dice.pick(&[None, Some(OrderTag(1)), Some(OrderTag(3))]);
+                vec![Op::Supersede(new)]
+            }
+            Op::Place { order, .. } if self.has_brackets && self.dice.below(3) == 0 => {
+                let Order { client_id: entry, market, side, lots, .. } = order;
+                let ids = [20, 40].map(|it| ClientOrderId(entry.0 + it));
+                let ids = [self.dice.pick(&[ids[0], ClientOrderId((entry.0 + 1) % 12)]), ids[1]];
+                let (word, price) = if side == Side::Buy { ("sell", 990) } else { ("buy", 1_010) };
+                let exit =
+                    |id, kind| op(&format!("{word} {lots}@{price} m{market} #{id} reduce {kind}"));
+                let bracket =
+                    Bracket { market, side, entry, exit: ids[0], other_exit: Some(ids[1]) };
+                let exits = [exit(ids[0], "ioc stop=995"), exit(ids[1], "profit=1003")];
+                [Op::Bracket(bracket.into()), first].into_iter().chain(exits).collect()
+            }
+            _ => vec![first],
+        };
+        ops.into_iter().map(|op| (account, op)).collect()
     }
 
     fn next(&mut self, exchange: &Exchange) -> (AccountId, Op) {
@@ -224,15 +253,20 @@ fn venue(seed: u64, accounts: u32) -> Exchange {
     desk.exchange
 }
 
-fn compare(seed: u64, workers: &Workers, seen: &mut Seen) {
+fn compare(seed: u64, has_brackets: bool, workers: &Workers, seen: &mut Seen) {
     let mut dice = Dice(SeedableRng::seed_from_u64(seed));
     let kinds = dice.pick::<&[_]>(&[
         &["", "", "", "ioc"],
         &["post", "post", "post", "ioc"],
         &["", "post", "post", "ioc", "fok"],
     ]);
-    let mut traffic =
-        Traffic { accounts: dice.pick(&[3, 18, 40]), overlap: dice.below(4), kinds, dice };
+    let mut traffic = Traffic {
+        accounts: dice.pick(&[3, 18, 40]),
+        overlap: dice.below(4),
+        kinds,
+        has_brackets,
+        dice,
+    };
     let [mut serial, mut staged] = [(); 2].map(|()| venue(seed, traffic.accounts));
     let (mut store, mut view) = (Store::default(), View::default());
     staged.set_workers(workers.clone());
@@ -240,7 +274,7 @@ fn compare(seed: u64, workers: &Workers, seen: &mut Seen) {
         let mut answers = Events::new();
         for _ in 0..4 {
             let size = traffic.dice.pick(&[1, 10, 40, 150]);
-            let piece = Vec::from_iter((0..size).map(|_| traffic.next(&serial)));
+            let piece = Vec::from_iter((0..size).flat_map(|_| traffic.request(&serial)));
             let (expected, found) =
                 (one_by_one(&mut serial, &piece), in_stages(&mut staged, workers, &piece, seen));
             expected.iter().zip(&found).for_each(|(expected, found)| assert_eq!(found, expected));
@@ -260,7 +294,15 @@ fn compare(seed: u64, workers: &Workers, seen: &mut Seen) {
                 }
             }
         }
-        assert_eq!(close(&mut staged, &answers), close(&mut serial, &answers));
+        let closed = close(&mut staged, &answers);
+        assert_eq!(closed, close(&mut serial, &answers));
+        for _ in closed
+            .events
+            .iter()
+            .filter(|it| matches!(it.1, Event::Removed { reason: RemoveReason::Bracket, .. }))
+        {
+            *seen.entry("ended by its bracket").or_default() += 1;
+        }
         let changes = staged.take_changes();
         // In parts, as the hash takes them.
         ShardId::all().map(Some).chain([None]).for_each(|part| changes.net_part(part, &mut store));
@@ -279,13 +321,23 @@ fn pieces_in_stages_give_what_the_full_rules_give_one_by_one() {
     for seed in 0..std::env::var("STAGE_SEEDS").map_or(300, |it| it.parse().unwrap()) {
         println!("seed {seed}");
         let workers = pools.get(seed as usize % 23).cloned().unwrap_or(Workers::shuffled(seed));
-        compare(seed, &workers, &mut seen);
+        compare(seed, false, &workers, &mut seen);
     }
     println!("{seen:?}");
     assert!(
         seen.len() == 13 && seen.values().all(|&count| count >= 10),
         "every way was taken: {seen:?}"
     );
+}
+
+#[test]
+fn brackets_end_the_same_way_in_stages_and_one_by_one() {
+    let mut seen = Seen::new();
+    for seed in 0..100 {
+        println!("seed {seed}");
+        compare(seed, true, &Workers::shuffled(seed), &mut seen);
+    }
+    assert!(seen["ended by its bracket"] > 1_000, "{seen:?}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! `Op::Modify`: `docs/requests.md`.
+//! `Op::Modify` and `Op::Bracket` in a request.
 
 use crate::venue::*;
 use kestrel_types::*;
@@ -52,4 +52,17 @@ fn a_modify_beyond_the_band_leaves_the_order() {
     let wild = venue.send(ALICE, [modify(bid(MARK * 2), OrderExtras::default())]);
     assert_eq!(wild, [Event::Rejected { client_id: Some(ID), reason: Reject::PriceOutOfRange }]);
     assert_eq!(venue.account(ALICE).open_orders, 1);
+}
+
+#[test]
+fn a_rejected_bracket_places_none_of_its_orders() {
+    let mut venue = Venue::new(1);
+    let (market, side) = (MarketId(0), Side::Buy);
+    let twice = Op::Bracket(Bracket { market, side, entry: ID, exit: ID, other_exit: None }.into());
+    let events = venue.send(ALICE, [twice, bid(MARK - 10)]);
+    assert_eq!(
+        events[1],
+        Event::Rejected { client_id: Some(ID), reason: Reject::DuplicateClientId }
+    );
+    assert_eq!(venue.account(ALICE).open_orders, 0);
 }

@@ -63,11 +63,11 @@ impl Batch {
             }
             Action::Modify { modify, .. } => {
                 markets = venue.listings([modify.order.market]).await?;
-                ("default", modifies_of(venue, account, &markets, &[modify]).await?)
+                ("default", modifies_of(venue, account, &markets, &[modify], true).await?)
             }
             Action::BatchModify(ModifiesWire { modifies, .. }) => {
                 markets = venue.listings(modifies.iter().map(|it| it.order.market)).await?;
-                ("order", modifies_of(venue, account, &markets, counted(&modifies)?).await?)
+                ("order", modifies_of(venue, account, &markets, counted(&modifies)?, false).await?)
             }
             Action::KestrelQuote(it) => {
                 markets = venue.listings(counted(&it.quotes)?.iter().map(|it| it.asset)).await?;
@@ -192,6 +192,7 @@ async fn modifies_of(
     account: AccountId,
     markets: &Markets,
     wires: &[ModifyWire],
+    is_single: bool,
 ) -> Result<Vec<Result<Op>>> {
     let modifies = wires.iter().map(|ModifyWire { oid, order }| {
         let spec = &markets.get(order.market)?.spec;
@@ -200,18 +201,21 @@ async fn modifies_of(
     });
     let rules = venue.rules().await?;
     if rules.has_modify() {
-        return Ok(modifies.map(|modify| Ok(modify_op(modify?, rules))).collect());
+        return Ok(modifies.map(|modify| Ok(modify_op(modify?, is_single, rules))).collect());
     }
     let replace = async |modify: Result<_>| replace_2(venue, account, modify?).await;
     Ok(futures_util::future::join_all(modifies.map(replace)).await)
 }
 
 /// Only the engine knows whether a stated trigger or tag is a new one.
-fn modify_op(mut modify: Modify, rules: Rules) -> Op {
-    let OrderExtras { tag, trigger } = modify.extras;
-    let keeps_tag =
-        tag.is_none_or(|tag| matches!(&modify.name, OrderRef::Tag(name) if **name == tag));
-    if (keeps_tag && trigger.is_none()) || !rules.has_brackets() {
+///
+/// NautilusTrader sends single modifies that name an order by its `cloid` and repeat that. It takes
+/// none for done until it sees a new `oid`.
+fn modify_op(mut modify: Modify, is_single: bool, rules: Rules) -> Op {
+    if let (OrderRef::Tag(name), false) = (&modify.name, is_single) {
+        modify.extras.tag.take_if(|tag| *tag == **name);
+    }
+    if modify.extras == OrderExtras::default() || !rules.has_brackets() {
         return Op::Modify(modify.into());
     }
     modify.order.client_id = ClientOrderId::TO_BE_NUMBERED;

@@ -212,3 +212,17 @@ pub async fn protections(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     };
     Ok(Answer::of(Vec::from_iter(all.into_iter().map(row))))
 }
+
+/// The venue counts operations within a block, and a read is as of a close. Volume earns none.
+pub async fn rate_limit(caller: &Caller, user: Hex<20>) -> Result<Answer> {
+    let limits = match caller.account(user).await? {
+        Some(id) => ask!(caller.api.venue, Query::Maker(id), Reply::Maker(it) => it.limits)?.1,
+        None => AccountLimits::default(),
+    };
+    Ok(Answer::of(object! {
+        "cumVlm": money(Atoms::ZERO),
+        "nRequestsUsed": 0,
+        "nRequestsCap": limits.ops_per_block_max,
+        "nRequestsSurplus": 0,
+    }))
+}

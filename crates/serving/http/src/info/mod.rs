@@ -7,6 +7,7 @@ mod fees;
 mod grouping;
 mod history;
 mod market;
+mod portfolio;
 mod profile;
 mod programs;
 mod slow_reader;
@@ -57,6 +58,7 @@ pub enum Info {
     SpotMetaAndAssetCtxs,
     SpotClearinghouseState,
     PerpDexs,
+    OutcomeMeta,
     UserAbstraction,
     UserDexAbstraction,
     MaxBuilderFee,
@@ -75,6 +77,12 @@ pub enum Info {
         coin: String,
     },
     UserFees {
+        user: Hex<20>,
+    },
+    UserRateLimit {
+        user: Hex<20>,
+    },
+    Portfolio {
         user: Hex<20>,
     },
     KestrelProtections {
@@ -185,6 +193,7 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::SpotMetaAndAssetCtxs => Answer::of(json!([market::spot_meta(), []])),
         Info::SpotClearinghouseState => Answer::of(json!({"balances": []})),
         Info::PerpDexs => Answer::of(json!([null])),
+        Info::OutcomeMeta => Answer::of(json!({"outcomes": [], "questions": []})),
         Info::UserAbstraction => Answer::of("disabled"),
         Info::UserDexAbstraction => Answer::of(false),
         Info::MaxBuilderFee => Answer::of(0),
@@ -194,6 +203,8 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::BatchClearinghouseStates { users } => states(caller, &users).await?,
         Info::ActiveAssetData { user, coin } => account::asset_data(caller, user, &coin).await?,
         Info::UserFees { user } => fees::user_fees(caller, user).await?,
+        Info::UserRateLimit { user } => account::rate_limit(caller, user).await?,
+        Info::Portfolio { user } => return portfolio::portfolio(caller, user).await,
         Info::KestrelProtections { user } => account::protections(caller, user).await?,
         Info::ExtraAgents { user } => profile::agents(caller, user).await?,
         Info::SubAccounts { user } => profile::sub_accounts(caller, user).await?,

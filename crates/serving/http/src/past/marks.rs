@@ -40,7 +40,7 @@ fn place(fill: &Traded) -> Place {
 }
 
 /// A block's marks in order, or else the last one before it.
-async fn marks_of(venue: &Venue, (market, block): Place) -> Result<Vec<Marked>> {
+pub async fn marks_of(venue: &Venue, (market, block): Place) -> Result<Vec<Marked>> {
     let kinds = RecordKinds::of(&[RecordKind::Mark, RecordKind::FundingRate]);
     let mut query = RecordsQuery {
         newest_first: true,

@@ -6,7 +6,7 @@ mod orders;
 mod records;
 
 pub use aged::FirstSizes;
-pub use marks::Marks;
+pub use marks::{Marks, marks_of};
 pub use orders::OrderList;
 
 use crate::error::{ApiError, Result};

@@ -161,7 +161,7 @@ pub async fn transfers(
         let words =
             [account.0.into(), it.head.id.number.0, it.update.0, place].map(u64::to_be_bytes);
         let hash = Hex::<32>(std::array::from_fn(|at| words[at / 8][at % 8]));
-        let delta = delta(venue, user, **amount, *reason).await?;
+        let delta = delta(venue, user, it.head.time, **amount, *reason).await?;
         all.push(json!({"time": it.head.time, "hash": hash, "delta": delta}));
     }
     Ok(all)
@@ -170,6 +170,7 @@ pub async fn transfers(
 async fn delta(
     venue: &Venue,
     user: Hex<20>,
+    time: Millis,
     amount: Atoms,
     reason: TransferReason,
 ) -> Result<Value> {
@@ -202,7 +203,7 @@ async fn delta(
         }
         TransferReason::DepositReversed => json!({"type": "kestrelDepositReversed", "usdc": usdc}),
         TransferReason::Withdrawal | TransferReason::WithdrawalRequested => {
-            json!({"type": "withdraw", "usdc": money(-amount), "fee": "0.0"})
+            json!({"type": "withdraw", "usdc": money(-amount), "nonce": time, "fee": "0.0"})
         }
         TransferReason::Funding(market) => return funding(market, None).await,
         TransferReason::FundingPaid { market, rate, position } => {

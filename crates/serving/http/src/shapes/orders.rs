@@ -48,7 +48,11 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         }
     });
     let size = |lots: Lots| size(spec, if lots == Lots::WHOLE_POSITION { 0 } else { lots.0 });
-    text(&object! {
+    let tpsl = it
+        .terms
+        .and_then(|it| it.extras.trigger)
+        .map(|it| if let Trigger::Stop(_) = it { "sl" } else { "tp" });
+    let fields = object! {
         "coin": &spec.name,
         "side": it.terms.map(|terms| side(terms.side)),
         "limitPx": it.terms.map(|terms| price(spec, terms.price)),
@@ -65,7 +69,8 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         "triggerCondition": words.as_ref().map(|it| &it.2),
         "isPositionTpsl": it.lots == Lots::WHOLE_POSITION,
         "children": [(); 0],
-    })
+    };
+    text(&fields.and("tpsl", tpsl).and("isMarket", tpsl.map(|_| tif == Some("Ioc"))))
 }
 
 /// In Hyperliquid's words.
