@@ -29,6 +29,7 @@ While a shard has no bracket, each of its fills and removals pays one test of an
 Keeping the order's id would need a new event, and the archive's stories and its index of tags would have to follow it. A new order in the old one's place needs only `Placed` and `Removed`, and is what
 bots see on Hyperliquid. It is a new operation, so that a native `Modify` still refuses what it did. The gateway cannot know whether a stated `cloid` is new without a read, which costs a block, so the engine decides.
 One that turns out to be a plain modify stays on the staged path. One that makes a new order parks its account, as a bracket does.
+Random traffic found that a supersede could give an order the id of a departed one of its own bracket. That order was then removed twice, and the engine panicked, so it is refused.
 
 NautilusTrader then showed that keeping the `oid` is itself a fault for it. Its modified order stayed pending for about 8 s, and then stood in its cache at the old price. It waits for a new `oid`.
 It names the order by its `cloid` and repeats that in a single `modify`, so that form now makes a new order. `batchModify`, which the Python SDK and ccxt send, keeps the `oid` and the queue place.

@@ -3,7 +3,7 @@
 use super::entry::Incoming;
 use super::orders::keeps_place;
 use crate::limits::check;
-use crate::state::{AccountShard, StakeId};
+use crate::state::{AccountShard, LiveBracket, StakeId};
 use crate::{Engine, Output};
 use kestrel_book::Slot;
 use kestrel_types::*;
@@ -67,8 +67,13 @@ impl Engine {
             self.market_row(order.market).check_price(level)?;
         }
         let tagged = tag.and_then(|tag| self.shards[account].find_tagged(account, tag));
+        // One order would else be two of a bracket's.
+        let has_both = |it: &LiveBracket| {
+            [old.client_id, order.client_id].iter().all(|id| it.orders.ids().any(|it| it == *id))
+        };
         let is_free = self.find_named(account, order.client_id).is_none()
-            && tagged.is_none_or(|it| it == slot);
+            && tagged.is_none_or(|it| it == slot)
+            && !self.shards[account].brackets_of((account, order.market)).iter().any(has_both);
         check(is_free, Reject::DuplicateClientId)?;
         let new = Incoming::new(account, StakeId(old.group), &order, &extras);
         let placed = |order_id| Event::Placed { order, order_id, extras: Some(extras.into()) };

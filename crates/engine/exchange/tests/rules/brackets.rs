@@ -127,6 +127,8 @@ fn a_stop_for_the_whole_position_is_cut_to_it() {
 #[test]
 fn a_moved_stop_stays_in_its_bracket_and_one_that_has_gone_is_not_placed_again() {
     let mut desk = bracketed();
+    desk.script("1 cancel #2");
+    assert_eq!(supersede(&mut desk, 3, "sell 10@80 reduce ioc stop=93 #2"), "1 DuplicateClientId");
     let moved = supersede(&mut desk, 3, "sell 10@80 reduce ioc stop=93 #4");
     assert_eq!(moved, "1 placed 7, 1 removed 10 Superseded");
     assert_eq!(supersede(&mut desk, 3, "sell 10@80 reduce ioc stop=94 #5"), "1 gone");
