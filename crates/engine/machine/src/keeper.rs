@@ -12,6 +12,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Past this many boundaries that wait for their jobs, the matching thread does the oldest.
 const BACKLOG_MAX: usize = 8;
+/// So many take about 0.1 ms.
+const CHANGES_PER_PAUSE: usize = 512;
+
+type Pause<'a> = &'a (dyn Fn() + Sync);
 
 /// One record's share of the state hash, which is the wrapping sum of them all.
 pub fn record_hash(key: &[u8], value: &[u8]) -> u128 {
@@ -30,21 +34,32 @@ pub struct Sealed {
 }
 
 /// Collects changes, and keeps the hash up with them.
-#[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct Tally<'a> {
     pub hash: u128,
     pub changes: Records,
+    count: usize,
+    pause: Pause<'a>,
 }
 
-impl ChangeSink for Tally {
+impl Default for Tally<'_> {
+    fn default() -> Self {
+        Self { hash: 0, changes: Records::default(), count: 0, pause: &|| () }
+    }
+}
+
+impl ChangeSink for Tally<'_> {
     fn change(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        if self.count.is_multiple_of(CHANGES_PER_PAUSE) {
+            (self.pause)();
+        }
+        self.count += 1;
         let share = |value: Option<&[u8]>| value.map_or(0, |value| record_hash(key, value));
         self.hash = self.hash.wrapping_sub(share(old)).wrapping_add(share(new));
         self.changes.push(key, new);
     }
 }
 
-impl Tally {
+impl Tally<'_> {
     fn net_by_shard(
         &mut self,
         own: OwnChanges,
@@ -52,7 +67,7 @@ impl Tally {
         workers: &Workers,
     ) {
         let parts = workers.map(own.split(), |(shard, own)| {
-            let mut part = Self::default();
+            let mut part = Self { pause: self.pause, ..Self::default() };
             own.net(&mut part);
             exchange.net_part(shard, &mut part);
             part
@@ -78,13 +93,14 @@ impl BoundaryJob {
 
     /// Does the work, on any thread, after that of any earlier boundary.
     pub fn run(self) -> Sealed {
-        self.run_on(&Workers::INLINE)
+        self.run_on(&Workers::INLINE, &|| ())
     }
 
     /// The same, shard by shard. That is more work in all, since their lists must then be merged. Each task
-    /// takes milliseconds, so these should not be the workers that orders wait for.
-    pub fn run_on(self, workers: &Workers) -> Sealed {
-        self.keeper.catch_up(self.boundary, workers);
+    /// takes milliseconds, so these should not be the workers that orders wait for. It often calls `pause`, which may
+    /// sleep for a moment.
+    pub fn run_on(self, workers: &Workers, pause: Pause) -> Sealed {
+        self.keeper.catch_up(self.boundary, workers, pause);
         self.result.lock().take().expect("the keeper has reached this boundary")
     }
 }
@@ -147,24 +163,24 @@ impl Keeper {
     fn queue(&self, boundary: Boundary, work: Unhashed) {
         self.unhashed.push(boundary, work);
         if self.unhashed.len() > BACKLOG_MAX {
-            self.catch_up(Boundary(boundary.0 - BACKLOG_MAX as u64), &Workers::INLINE);
+            self.catch_up(Boundary(boundary.0 - BACKLOG_MAX as u64), &Workers::INLINE, &|| ());
         }
     }
 
-    fn catch_up(&self, last: Boundary, workers: &Workers) {
+    fn catch_up(&self, last: Boundary, workers: &Workers, pause: Pause) {
         workers.scope(|scope| {
             scope.spawn(|| self.views.advance(last));
-            self.hash_up_to(last, workers);
+            self.hash_up_to(last, workers, pause);
         });
     }
 
-    fn hash_up_to(&self, last: Boundary, workers: &Workers) {
+    fn hash_up_to(&self, last: Boundary, workers: &Workers, pause: Pause) {
         let mut hash = self.hash.lock();
         while let Some((boundary, work)) = self.unhashed.pop_up_to(last) {
             match work {
                 Unhashed::Loaded(loaded) => *hash = loaded.0,
                 Unhashed::Sealed { own, exchange, slow, result } => {
-                    let mut tally = Tally { hash: *hash, changes: Records::default() };
+                    let mut tally = Tally { hash: *hash, pause, ..Tally::default() };
                     if workers.is_inline() {
                         own.net(&mut tally);
                         exchange.net(&mut tally);
@@ -174,7 +190,7 @@ impl Keeper {
                     slow.net(&mut tally);
                     *hash = tally.hash;
                     if let Some(result) = result.upgrade() {
-                        let Tally { hash, changes } = tally;
+                        let Tally { hash, changes, .. } = tally;
                         *result.lock() = Some(Sealed { boundary, hash: StateHash(hash), changes });
                     }
                 }

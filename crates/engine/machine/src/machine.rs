@@ -292,7 +292,7 @@ impl Machine {
         job
     }
 
-    /// Leader only: settles one more call of the open boundary as a trial, if it fits.
+    /// Settles one more call of the open boundary as a trial, if it fits.
     ///
     /// Nothing of a trial is put out. The seal confirms it, or undoes what goes beyond its count.
     pub fn try_settle(&mut self, allowance: Allowance) -> Trial {
@@ -307,6 +307,11 @@ impl Machine {
     /// The gas limit of the call that a trial would settle next, if there is one.
     pub fn next_gas_limit(&self) -> Option<Gas> {
         self.open_boundary().and_then(|_| self.slow.next_gas_limit())
+    }
+
+    /// Whether settling has begun, and that call is planned.
+    pub fn has_next_plan(&self) -> bool {
+        self.slow.has_next_plan()
     }
 
     /// How long after the block's time that call expires. None if it never does, or already has.

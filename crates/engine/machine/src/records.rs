@@ -134,7 +134,7 @@ impl Machine {
         }
     }
 
-    fn tally_all(&self) -> Tally {
+    fn tally_all(&self) -> Tally<'static> {
         let mut tally = Tally::default();
         let all_of = |shard| {
             let own = self.exchange.account_ids().iter().filter(|id| ShardId::of(*id) == shard);

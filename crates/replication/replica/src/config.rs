@@ -3,7 +3,7 @@
 use kestrel_checkpoint::Tuning;
 use kestrel_machine::{Stopwatch, Workers};
 use kestrel_types::{BlockId, Lineage, NodeId};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// A replica's settings.
 #[derive(Clone)]
@@ -16,6 +16,8 @@ pub struct Config {
     pub workers: Workers,
     /// Those that share the hashing of boundaries, when one cannot keep up. The keeper is their lead.
     pub hashers: Workers,
+    /// Sleeps while orders need the cores. The keeper calls it within its long steps.
+    pub rest: Arc<dyn Fn() + Send + Sync>,
     /// Threads that decode a checkpoint while it loads. With 1, none is started.
     pub load_threads: usize,
     /// A checkpoint is due after this many boundaries.
@@ -82,6 +84,7 @@ impl Config {
             planners: 1,
             workers: Workers::INLINE,
             hashers: Workers::INLINE,
+            rest: Arc::new(|| ()),
             load_threads: 1,
             checkpoint_boundaries: 10,
             checkpoint_bytes: 128 << 20,

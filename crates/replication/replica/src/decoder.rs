@@ -17,16 +17,26 @@ pub(crate) struct ToDecoder(pub u64, pub Committed);
 
 impl ToDecoder {
     /// Every order of a block waits for its close, and waking one more thread can take longer than decoding
-    /// the small piece before that. So such a batch goes straight to the executor.
-    pub fn send(self, world: &mut dyn World) {
+    /// the small piece before that. So such a batch goes straight to the executor. So do a slow block's entries,
+    /// and the orders behind its seal are decoded while that runs.
+    pub fn send(mut self, world: &mut dyn World) {
+        let is_seal = |entry: &LogEntry| matches!(entry.body, Body::Venue(Entry::Seal { .. }));
+        if let Committed::Entries(entries) = &mut self.1
+            && let Some(seal) = entries.iter().position(is_seal)
+        {
+            entries.truncate(seal + 1);
+        }
         let bytes = |entry: &LogEntry| match &entry.body {
             Body::Venue(Entry::Requests(packed)) => packed.bytes().len(),
             _ => 0,
         };
-        let is_close = |entry: &LogEntry| matches!(entry.body, Body::Venue(Entry::Close { .. }));
+        let is_urgent = |entry: &LogEntry| {
+            is_seal(entry)
+                || matches!(entry.body, Body::Venue(Entry::Close { .. } | Entry::Settle { .. }))
+        };
         match self {
             Self(from, Committed::Entries(entries))
-                if entries.iter().any(is_close)
+                if entries.iter().any(is_urgent)
                     && entries.iter().map(bytes).sum::<usize>() <= CLOSING_BYTES_MAX =>
             {
                 world.send(ToExecutor::Closing(from, entries))

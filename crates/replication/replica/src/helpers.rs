@@ -12,7 +12,7 @@ use crate::{
 use kestrel_log::{Body, Log, LogReader, Position, Write};
 use kestrel_machine::{BoundaryJob, DryRun, Workers};
 use kestrel_types::{BlockId, Entry, NodeId};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// By this long after a close, every replica has synced it, and pieces are far apart.
 const LULL_AFTER: Duration = Duration::from_millis(10);
@@ -88,14 +88,14 @@ pub(crate) enum ToKeeper {
 
 pub(crate) struct Keeper {
     board: Board,
-    hashers: Workers,
+    config: Arc<Config>,
     /// When it last began and ended a boundary.
     last: [Duration; 2],
 }
 
 impl Keeper {
-    pub fn new(config: &Config, board: &Board) -> Self {
-        Self { board: board.clone(), hashers: config.hashers.clone(), last: Default::default() }
+    pub fn new(config: &Arc<Config>, board: &Board) -> Self {
+        Self { board: board.clone(), config: config.clone(), last: Default::default() }
     }
 }
 
@@ -108,7 +108,8 @@ impl Logic for Keeper {
                 let started = world.elapsed();
                 let [began, ended] = self.last;
                 let is_mostly_busy = ended - began > started - ended;
-                let sealed = if is_mostly_busy { job.run_on(&self.hashers) } else { job.run() };
+                let hashers = if is_mostly_busy { &self.config.hashers } else { &Workers::INLINE };
+                let sealed = job.run_on(hashers, &*self.config.rest);
                 self.last = [started, world.elapsed()];
                 world.send(ToMonitor::Hashed(sealed.boundary, sealed.hash));
                 self.board.time("hash_boundary", world.elapsed() - started);

@@ -8,17 +8,18 @@ use crate::{Result, stage::*};
 use kestrel_machine::Plan;
 use std::{ops::Range, time::Duration};
 
-/// After a seal, when the other planners may start and when the plan should be done.
-const PACE: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(740);
+/// After a boundary's close, when the other planners may start and when the plan should be done. By the first,
+/// the orders that waited for its seal have their answers.
+const PACE: Range<Duration> = Duration::from_millis(120)..Duration::from_millis(860);
 /// How much further behind the plan must be for each further planner to join.
-const STAGGER: Duration = Duration::from_millis(15);
+const STAGGER: Duration = Duration::from_millis(10);
 const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub(crate) struct Assignment {
     pub plan: Plan,
-    /// When its boundary was sealed, or none if the replica is behind and needs it at once.
-    pub sealed_at: Option<Duration>,
+    /// When its boundary's block was closed, or none if the replica is behind and needs it at once.
+    pub closed_at: Option<Duration>,
     /// Set after an empty slow block. Its first call may have lacked a core, so no other starts
     /// beside it.
     pub head_alone: bool,
@@ -26,12 +27,12 @@ pub(crate) struct Assignment {
 
 impl Assignment {
     pub fn urgent(plan: Plan) -> Self {
-        Self { plan, sealed_at: None, head_alone: false }
+        Self { plan, closed_at: None, head_alone: false }
     }
 
     fn can_spare(&self, planner: u32, now: Duration) -> bool {
-        self.sealed_at.is_some_and(|sealed_at| {
-            let spent = now.saturating_sub(sealed_at + PACE.start + STAGGER * planner);
+        self.closed_at.is_some_and(|closed_at| {
+            let spent = now.saturating_sub(closed_at + PACE.start + STAGGER * planner);
             self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
         })
     }

@@ -25,10 +25,12 @@
 //! long it computes, unless that leader's executor is stuck.
 
 mod catching_up;
+mod following;
 mod trial;
 mod window;
 
 pub use catching_up::CatchingUp;
+pub use following::Following;
 pub use trial::{Lane, Trial};
 pub use window::Window;
 

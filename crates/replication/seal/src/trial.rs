@@ -12,7 +12,7 @@ const STEP_CALLS_MAX: u32 = 512;
 const QUICK: Duration = Duration::from_micros(200);
 const UNTIMED_CALLS_MAX: u32 = 16;
 /// What any call may compute past the window's end: the most late gas, which no plan can spare it.
-const OVERRUN: Gas = Gas(10_000_000);
+pub(crate) const OVERRUN: Gas = Gas(10_000_000);
 /// No program is slower than this.
 const NANOS_PER_GAS: u128 = 2;
 /// What a whole window leaves of its block, for the seal and the orders that waited.

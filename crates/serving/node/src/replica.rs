@@ -9,6 +9,7 @@ use crate::{
     patient_disk::PatientDisk,
     peers::Peers,
     records::RecordsArgs,
+    rest::{Rest, Rester},
     threads,
     wiring::*,
 };
@@ -264,6 +265,11 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     config.consensus.first_entry = running.begun.first_entry();
     let [workers, hashers] = args.pools().context("cannot start the engine's threads")?;
     (config.workers, config.hashers) = (workers.clone(), hashers.clone());
+    let rest = Arc::<Rest>::default();
+    config.rest = Arc::new({
+        let rest = rest.clone();
+        move || rest.take(Rester::Background)
+    });
     let stages = args.open(config).with_context(in_folder)?;
     let door = args.door(&linker, &runtime)?;
 
@@ -279,7 +285,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         stages: stages.iter().map(Stage::id).zip(senders).collect(),
         peers: Peers::new(linker.clone(), history, runtime.handle().clone()),
         links: Links::new(args.compress_feeds),
-        rest: <_>::default(),
+        rest,
         keys_without_controls: <_>::default(),
         holds_forwards: false.into(),
         loads: kestrel_net::priority::Loads::watch(threads::JOBS)?,

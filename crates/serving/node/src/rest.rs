@@ -1,4 +1,4 @@
-//! Keeps background work off the cores while a fast block closes.
+//! Keeps background work off the cores while a fast block closes, and while orders wait for a slow block.
 //!
 //! All of a block's orders wait for the same few milliseconds of work. A lower priority does not
 //! protect that work: it still shares its core's other hardware thread, and Linux stops looking for
@@ -16,13 +16,27 @@ const REST_AFTER_BOUNDARY_MAX: Duration = Duration::from_millis(60);
 const LINGER: Duration = Duration::from_millis(4);
 /// A replica that catches up commits closes in quick succession, and must not rest for each.
 const GAP_MIN: Duration = Duration::from_millis(BLOCK_MS * 4 / 5);
+/// From a boundary's close, the time in which calls settle and the orders that waited for them run.
+const BOUNDARY: Duration = Duration::from_millis(BLOCK_MS);
+const BOUNDARY_GAP_MIN: Duration = GAP_MIN.saturating_mul(BLOCKS_PER_BOUNDARY as u32);
 
-/// Times are in microseconds. A race between its two writers can only change one rest's length.
+/// Who rests.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rester {
+    /// Settling may be waiting for it, so it rests only for closes.
+    Planner,
+    Background,
+}
+
+/// Times are in microseconds. A race between its writers can only change one rest's length.
 #[derive(Default)]
 pub(crate) struct Rest {
     block: AtomicU64,
     ends_at: AtomicU64,
     next_from: AtomicU64,
+    boundary_ends_at: AtomicU64,
+    next_boundary_from: AtomicU64,
+    executes_until: AtomicU64,
 }
 
 impl Rest {
@@ -34,6 +48,18 @@ impl Rest {
             self.ends_at.store(micros(now + longest), Relaxed);
             self.next_from.store(micros(now + GAP_MIN), Relaxed);
         }
+        if block.boundary().is_some() && micros(now) >= self.next_boundary_from.load(Relaxed) {
+            self.boundary_ends_at.store(micros(now + BOUNDARY), Relaxed);
+            self.next_boundary_from.store(micros(now + BOUNDARY_GAP_MIN), Relaxed);
+        }
+    }
+
+    /// Runs a step of the matching thread.
+    pub fn while_executing<T>(&self, now: impl Fn() -> Duration, step: impl FnOnce() -> T) -> T {
+        self.executes_until.store(u64::MAX, Relaxed);
+        let result = step();
+        self.executes_until.store(micros(now() + LINGER), Relaxed);
+        result
     }
 
     pub fn block_published(&self, block: BlockNumber, now: Duration) {
@@ -46,9 +72,21 @@ impl Rest {
         self.ends_at.fetch_min(micros(now + left), Relaxed);
     }
 
+    /// Sleeps for as long as a rest lasts.
+    pub fn take(&self, rester: Rester) {
+        while let Some(nap) = self.nap(rester, crate::wiring::elapsed()) {
+            std::thread::sleep(nap);
+        }
+    }
+
     /// How long a resting stage sleeps before it asks again.
-    pub fn nap(&self, now: Duration) -> Option<Duration> {
-        let left = Duration::from_micros(self.ends_at.load(Relaxed)).saturating_sub(now);
+    fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
+        let mut ends_at = self.ends_at.load(Relaxed);
+        if rester == Rester::Background {
+            let busy_until = self.executes_until.load(Relaxed);
+            ends_at = ends_at.max(self.boundary_ends_at.load(Relaxed).min(busy_until));
+        }
+        let left = Duration::from_micros(ends_at).saturating_sub(now);
         (!left.is_zero()).then(|| left.min(LINGER))
     }
 }
@@ -72,7 +110,7 @@ mod tests {
             if (ms - takes_ms).is_multiple_of(every_ms) {
                 rest.block_published(BlockNumber((ms - takes_ms) / every_ms), now);
             }
-            rest.nap(now).is_some()
+            rest.nap(Rester::Background, now).is_some()
         };
         (10_000..11_000).filter(rests).count()
     }
@@ -86,6 +124,18 @@ mod tests {
     fn slow_or_frequent_closes_leave_most_of_the_time() {
         assert_eq!(rested_ms(100, 90), 9 * 25 + 60);
         assert!(rested_ms(20, 30) < 400);
+    }
+
+    #[test]
+    fn all_but_planners_rest_while_a_boundary_keeps_the_matching_thread_busy() {
+        let (rest, ms) = (Rest::default(), Duration::from_millis);
+        let resting =
+            |at| [Rester::Planner, Rester::Background].map(|it| rest.nap(it, ms(at)).is_some());
+        rest.close_committed(BlockNumber(10), ms(1_000));
+        rest.block_published(BlockNumber(10), ms(1_006));
+        let while_busy = rest.while_executing(|| ms(1_060), || [resting(1_050), resting(1_101)]);
+        assert_eq!(while_busy, [[false, true], [false, false]]);
+        assert_eq!([resting(1_062), resting(1_065)], [[false, true], [false, false]]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! One thread for each stage.
 
+use crate::rest::Rester;
 use crate::wiring::{Wiring, elapsed};
 use crossbeam_channel::{Receiver, Sender};
 use crossbeam_utils::sync::{Parker, Unparker};
@@ -56,10 +57,12 @@ pub(crate) fn run(
 ) -> Result<()> {
     let kind = stage.id().kind;
     priority(kind).take();
-    let rests = matches!(kind, Kind::Planner | Kind::Archivist | Kind::Recorder | Kind::Charter)
-        || matches!(kind, Kind::LogShipper | Kind::BaseShipper);
+    let rest = &world.rest;
     loop {
-        let wake = stage.work(&mut world)?;
+        let wake = match kind {
+            Kind::Executor => rest.while_executing(elapsed, || stage.work(&mut world))?,
+            _ => stage.work(&mut world)?,
+        };
         while inputs.is_empty() {
             match wake.map(|at| at.saturating_sub(elapsed())) {
                 Some(wait) if wait.is_zero() => break,
@@ -67,12 +70,19 @@ pub(crate) fn run(
                 None => parker.park(),
             }
         }
-        while rests && let Some(nap) = world.rest.nap(elapsed()) {
-            std::thread::sleep(nap);
-        }
+        rester(kind).into_iter().for_each(|it| rest.take(it));
         for input in inputs.try_iter().take(BATCH_INPUTS_MAX) {
             stage.handle(input, &mut world)?;
         }
+    }
+}
+
+fn rester(kind: Kind) -> Option<Rester> {
+    match kind {
+        Kind::Planner => Some(Rester::Planner),
+        Kind::Keeper | Kind::Archivist | Kind::Recorder | Kind::Charter => Some(Rester::Background),
+        Kind::LogShipper | Kind::BaseShipper => Some(Rester::Background),
+        _ => None,
     }
 }
 

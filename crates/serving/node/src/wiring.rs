@@ -6,8 +6,8 @@ use kestrel_replica::{Input, LinkId, Now, PeerMessage, StageId, World};
 use kestrel_types::{BlockNumber, Millis, NodeId, node_wire::FromReplica};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Sockets are not read for a stage that has this many inputs waiting.
@@ -47,7 +47,7 @@ pub(crate) struct Wiring {
     pub ended: Sender<anyhow::Result<()>>,
     pub peers: Peers,
     pub links: Links,
-    pub rest: Rest,
+    pub rest: Arc<Rest>,
     pub holds_forwards: AtomicBool,
     pub keys_without_controls: crate::rights::RefusedKeys,
     pub loads: kestrel_net::priority::Loads,

@@ -52,6 +52,12 @@ impl SlowLane {
         listed.or_else(unlisted).filter(|_| block.has_room())
     }
 
+    /// Whether settling has begun, and has the plan of the next call.
+    pub fn has_next_plan(&self) -> bool {
+        let next = self.block.as_ref().and_then(|it| it.agenda.calls.get(it.calls.len()));
+        next.is_some_and(|it| !matches!(it.rest, Rest::Unplanned))
+    }
+
     /// Settles the next call, or changes nothing if the allowance is too small. The error says
     /// whether the call's gas is to blame.
     ///

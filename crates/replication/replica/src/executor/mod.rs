@@ -22,7 +22,7 @@ use intake::Intake;
 use kestrel_consensus::Committed;
 use kestrel_log::{Body, LogEntry, Position};
 use kestrel_machine::{BoundaryJob, DryRun, Machine};
-use kestrel_seal::{CatchingUp, State};
+use kestrel_seal::{CatchingUp, Following, State};
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
@@ -40,7 +40,7 @@ pub(crate) enum ToExecutor {
     Machine(Box<Machine>, Box<Position>),
     /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
     Committed(u64, Batch),
-    /// The same, for a few entries with a close, which have not been decoded.
+    /// The same, for a few entries with a close or a part of a slow block, which have not been decoded.
     Closing(u64, Vec<LogEntry>),
     Trial(TrialOrder),
     /// The first block to answer it at, and in the box the first to settle a dry run at.
@@ -67,6 +67,8 @@ struct Running {
     matching: Duration,
     /// When it reached the last close.
     closed_at: Duration,
+    /// None once it has tried the open boundary as the leader.
+    following: Option<Following>,
 }
 
 #[derive(Default)]
@@ -132,6 +134,7 @@ impl Executor {
             at_seal: true,
             matching,
             closed_at: Duration::ZERO,
+            following: None,
         });
         self.note_calls(world);
     }
@@ -187,7 +190,9 @@ impl Executor {
         }
         let job = match requests {
             Some(requests) => {
-                match running.intake.is_empty() && started < running.closed_at + CALM {
+                let follows_seal = running.machine.head().id.lane == Lane::Slow;
+                let is_calm = !follows_seal && started < running.closed_at + CALM;
+                match is_calm && running.intake.is_empty() {
                     true => running.machine.run_alone(requests)?,
                     false => running.machine.run(requests)?,
                 }
@@ -215,7 +220,7 @@ impl Executor {
             Entry::Requests(_) => running.matching += world.elapsed() - started,
             Entry::Close { block, .. } => {
                 let closing = world.elapsed() - started;
-                running.closed_at = started;
+                (running.closed_at, running.following) = (started, Some(Following::default()));
                 if block.0 % BLOCKS_PER_BOUNDARY == 1 {
                     // The close takes as long whatever the window does.
                     self.catching_up.note(self.sealing + running.matching);
@@ -231,6 +236,7 @@ impl Executor {
                 self.board.time("settle", Duration::from_micros(settle_us));
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
+            Entry::Settle { .. } => running.following.iter_mut().for_each(|it| it.heard(started)),
             Entry::Activate(rules) => {
                 tracing::info!(%rules, "activated rules");
                 let plan = running.machine.plan();
@@ -244,14 +250,13 @@ impl Executor {
             | Entry::Addendum(_)
             | Entry::Retake(_)
             | Entry::Lineup(_)
-            | Entry::Settle { .. }
             | Entry::Overran { .. } => {}
         }
         Ok(())
     }
 
     fn sealed(&mut self, boundary: Boundary, job: BoundaryJob, world: &mut dyn World) {
-        let Some(Running { machine, position, .. }) = &self.running else { return };
+        let Some(Running { machine, position, closed_at, .. }) = &self.running else { return };
         world.send(ToKeeper::Boundary(Box::new(job), Box::new(position.clone())));
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
@@ -272,12 +277,12 @@ impl Executor {
         let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
         let catch_up = self.board.notes.get().sound(now).any(|(_, note)| note.saved >= far_ahead);
         let committed = self.board.ordering.get().committed;
-        let sealed_at = (committed.0 <= boundary.block().0 + 1).then_some(now);
+        let closed_at = (committed.0 <= boundary.block().0 + 1).then_some(*closed_at);
         if catch_up {
             return self.hand_back(world);
         }
         let head_alone = machine.last_slow_block().calls == 0;
-        self.plan(Some(Assignment { plan: machine.plan(), sealed_at, head_alone }), world);
+        self.plan(Some(Assignment { plan: machine.plan(), closed_at, head_alone }), world);
     }
 
     /// Whether the stages behind this one have all the work that they may hold.
@@ -375,7 +380,9 @@ impl Logic for Executor {
             return Ok(or_expiry(self.faults.stalled_until));
         }
         let paused = self.must_pause(head.number);
-        let Some(Running { machine, intake, .. }) = &mut self.running else { return Ok(expiry) };
+        let Some(Running { machine, intake, following, .. }) = &mut self.running else {
+            return Ok(expiry);
+        };
 
         if machine.open_boundary().is_none() {
             if self.queries.answer(machine, intake.is_empty() || paused, world) {
@@ -395,13 +402,14 @@ impl Logic for Executor {
         } else if let Some(trial) = &mut self.trial
             && machine.open_boundary() == Some(trial.boundary)
         {
+            *following = None;
             let after_seal = self.catching_up.expected() + self.board.judging.get().followers_delay;
             match trial.step(machine, after_seal, world) {
                 State::Waiting => return Ok(or_expiry(now + PAUSE)),
                 State::Blocked(_) | State::Done => self.trial = None,
                 State::Settling | State::Computing => {}
             }
-        } else {
+        } else if !following.as_ref().is_some_and(|it| trial::follow(it, machine, now)) {
             return Ok(expiry);
         }
         Ok(AGAIN)

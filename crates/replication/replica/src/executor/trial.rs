@@ -1,8 +1,8 @@
-//! Runs the leader's trial of a slow block on the machine. `kestrel_seal` has its policy.
+//! Runs the trials of a slow block on the machine. `kestrel_seal` has its policy.
 
 use crate::{orderer::ToOrderer, stage::World};
 use kestrel_machine::{Allowance, Machine};
-use kestrel_seal::{Lane, Report, State, Trial};
+use kestrel_seal::{Following, Lane, Report, State, Trial};
 use kestrel_types::{Boundary, Gas, Overrun};
 use std::time::Duration;
 
@@ -25,6 +25,19 @@ impl TrialOrder {
         machine
             .timed(|machine| trial.step(&mut Trying { term, boundary, after_seal, machine, world }))
     }
+}
+
+/// A follower's step. Says whether it settled any call.
+pub(super) fn follow(following: &Following, machine: &mut Machine, now: Duration) -> bool {
+    machine.has_next_plan()
+        && machine.timed(|machine| {
+            following.step(now, |most| {
+                let limit =
+                    machine.next_gas_limit().filter(|it| *it <= most && machine.has_next_plan())?;
+                let tried = machine.try_settle(Allowance::Trial(limit));
+                (tried == kestrel_machine::Trial::Settled).then_some(limit)
+            })
+        })
 }
 
 struct Trying<'a> {

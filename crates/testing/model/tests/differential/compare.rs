@@ -239,7 +239,7 @@ impl Comparison {
         let [plain, busy, staged] = [&mut self.plain, &mut self.busy, &mut self.staged]
             .map(|machine| machine.apply(&seal).expect("a seal gives a job"));
         let (plain, busy) = (plain.run(), busy.run());
-        let staged = staged.run_on(&Workers::shuffled(boundary.0));
+        let staged = staged.run_on(&Workers::shuffled(boundary.0), &|| ());
         let block = self.model.seal(calls, overrun);
         self.compare(&block)?;
         same("the busy engine's hash", busy.hash, plain.hash)?;
