@@ -10,6 +10,10 @@ use kestrel_slow_lane::BlockOutput;
 use kestrel_types::*;
 use std::{collections::VecDeque, iter::once, sync::Arc};
 
+/// A slow block's events are numbered so many at a time, in one step if all are one account's, as a ladder's are.
+const GROUP: usize = 16;
+const GROUPS_AHEAD: usize = 3;
+
 /// An event, and whose it is.
 pub(crate) type Told = (AccountId, Event);
 
@@ -236,11 +240,24 @@ impl Outbox {
 
 /// A piece with only the next number in the stream of each of these accounts.
 fn numbered(accounts: &[AccountId], streams: &mut Streams) -> Arc<Lent> {
-    const AHEAD: usize = 48;
-    let number = |(at, account): (usize, &AccountId)| {
-        accounts.get(at + AHEAD).inspect(|ahead| streams[**ahead].prefetch(**ahead));
-        streams[*account].advance(*account)
-    };
-    let numbers = accounts.iter().enumerate().map(number).collect();
+    let mut numbers = Vec::with_capacity(accounts.len());
+    for (at, group) in accounts.chunks(GROUP).enumerate() {
+        if let Some(later) = accounts.chunks(GROUP).nth(at + GROUPS_AHEAD) {
+            let distinct = if is_one_accounts(later) { &later[..1] } else { later };
+            distinct.iter().for_each(|it| streams[*it].prefetch(*it));
+        }
+        if is_one_accounts(group) {
+            let count = group.len() as u64;
+            let first = streams[group[0]].advance_by(group[0], count).0;
+            numbers.extend((first..first + count).map(UpdateSeq));
+        } else {
+            numbers.extend(group.iter().map(|it| streams[*it].advance(*it)));
+        }
+    }
     Spares::default().lend(Piece { numbers, ..Piece::default() })
+}
+
+#[inline(always)]
+fn is_one_accounts(events: &[AccountId]) -> bool {
+    events.iter().fold(true, |same, it| same & (*it == events[0]))
 }

@@ -68,10 +68,17 @@ impl ShardStreams {
     /// Takes the next number of an account that exists.
     #[inline(always)]
     pub fn advance(&mut self, account: AccountId) -> UpdateSeq {
+        self.advance_by(account, 1)
+    }
+
+    /// Takes one or more, and gives the first.
+    #[inline(always)]
+    pub fn advance_by(&mut self, account: AccountId, count: u64) -> UpdateSeq {
         let floor = self.floor;
         let end = self.end(account);
         let seq = UpdateSeq(end.now.max(floor).0 + 1);
-        let first = std::mem::replace(&mut end.now, seq) == end.at_boundary;
+        let first =
+            std::mem::replace(&mut end.now, UpdateSeq(seq.0 + (count - 1))) == end.at_boundary;
         if first {
             self.touched.push(account);
         }

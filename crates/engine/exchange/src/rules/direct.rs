@@ -5,7 +5,7 @@ use super::accepting::{Acceptor, BookSide, Route, Stop, Stored, decided};
 use super::entry::Incoming;
 use crate::state::{Opening, Reserve, Shard, ShardMut, StakeId};
 use crate::{Engine, Output};
-use kestrel_book::{Behind, Books, InShard, ORDERS_MAX, Resting, ShardId, Slot};
+use kestrel_book::{Behind, Books, InShard, LevelKey, ORDERS_MAX, Resting, ShardId, Slot};
 use kestrel_types::*;
 
 pub(super) struct Direct<'a> {
@@ -118,30 +118,75 @@ impl Engine {
 }
 
 impl Acceptor<'_, Direct<'_>> {
-    /// Checks, numbers and counts a plain order as a place does, and leaves it to the caller to keep.
+    /// Checks, numbers and counts the first of a stake's plain orders as places do, and leaves them to the caller to
+    /// keep.
+    ///
+    /// No order frees margin. So if the last has enough, all have. And if each side's best does not cross, none does.
     #[inline(always)]
-    pub(super) fn place_unstored(
+    pub(super) fn place_unstored<'o>(
         &mut self,
-        account: AccountId,
-        stake: StakeId,
-        order: &Order,
+        (account, stake): (AccountId, StakeId),
+        orders: impl Iterator<Item = &'o Order>,
+        placed: &mut Vec<(OrderId, Order)>,
         out: &mut Output,
     ) -> Result<(), Stop> {
-        self.shard.check_place(account, order, &Incoming::NO_EXTRAS)?;
-        let incoming = &Incoming::new(account, stake, order, &Incoming::NO_EXTRAS);
-        decided(self.books.takes(&self.shard, incoming))?;
-        let route = self.route(incoming, false)?;
-        let (market, reach) =
-            (self.shard.common.market_row(order.market), self.shard.stakes.reach(stake));
-        let opening = Opening::new(market, reach, order.side, order.lots.0 as i64);
-        self.check_entry(incoming, route, &opening)?;
-        self.last_id.0 += 1;
-        out.emit(account, || Event::Placed { order: *order, order_id: self.last_id, extras: None });
-        self.shard.open(account, stake, order.side, opening);
+        let (first, had_open) = (placed.len(), self.shard.accounts[account].open_orders);
+        let (mut id, mut lots, mut best) = (self.last_id, [0; 2], [None; 2]);
+        for order in orders.take(ORDERS_MAX.saturating_sub(*self.books.order_count)) {
+            let incoming = Incoming::new(account, stake, order, &Incoming::NO_EXTRAS);
+            let is_sound = self.shard.check_place(account, order, incoming.extras).is_ok();
+            if !is_sound || self.route(&incoming, false).is_err() {
+                break;
+            }
+            id.0 += 1;
+            let best = best[order.side as usize].get_or_insert(order);
+            *best = std::cmp::min_by_key(*best, order, |it| {
+                LevelKey::new(it.market, it.side, it.price)
+            });
+            lots[order.side as usize] += order.lots.0 as i64;
+            self.shard.accounts[account].open_orders += 1;
+            placed.push((id, *order));
+            kestrel_book::prefetch_line(placed.as_ptr_range().end.wrapping_add(16).cast());
+        }
+        if let Err(stop) = self.check_ladder((account, stake), best, lots) {
+            placed.truncate(first);
+            self.shard.accounts[account].open_orders = had_open;
+            return Err(stop);
+        }
         self.shard.hold_for_rungs(stake);
-        self.shard.accounts[account].open_orders += 1;
-        *self.books.order_count += 1;
+        for side in [Side::Buy, Side::Sell] {
+            self.shard.add_open(stake, side, lots[side as usize]);
+        }
+        out.events.extend(
+            placed[first..].iter().map(|&(order_id, order)| {
+                (account, Event::Placed { order, order_id, extras: None })
+            }),
+        );
+        *self.books.order_count += placed.len() - first;
+        self.last_id = id;
         Ok(())
+    }
+
+    /// The checks of entry for some orders, given the best and the lots on each side.
+    #[inline(always)]
+    fn check_ladder(
+        &mut self,
+        (account, stake): (AccountId, StakeId),
+        best: [Option<&Order>; 2],
+        lots: [i64; 2],
+    ) -> Result<(), Stop> {
+        let best = best
+            .into_iter()
+            .flatten()
+            .map(|it| Incoming::new(account, stake, it, &Incoming::NO_EXTRAS));
+        decided(best.clone().all(|it| self.books.takes(&self.shard, &it)))?;
+        let any = &{ best }.next().ok_or(Stop::Undecided)?;
+        let (market, reach) =
+            (self.shard.common.market_row(any.order.market), self.shard.stakes.reach(stake));
+        let [bids, asks] =
+            [Side::Buy, Side::Sell].map(|it| Opening::new(market, reach, it, lots[it as usize]));
+        let larger = std::cmp::max_by_key(bids, asks, |it| it.exposure);
+        self.check_entry(any, self.route(any, false)?, &larger)
     }
 
     #[inline(always)]

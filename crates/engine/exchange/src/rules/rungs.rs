@@ -66,18 +66,13 @@ impl Engine {
         let (before, mut names) = (self.lazy.rungs.len(), first.client_id.0..limit.0);
         let mut rungs = std::mem::take(&mut self.lazy.rungs);
         self.action = Some(Action::within(1));
-        self.directly(account, 1, |acceptor| {
-            for order in ops.iter().map_while(|op| likely.among(op)) {
-                if !names.contains(&order.client_id.0)
-                    || acceptor.place_unstored(account, stake, order, out).is_err()
-                {
-                    break;
-                }
-                names.start = order.client_id.0 + 1;
-                rungs.push((acceptor.last_id, *order));
-                kestrel_book::prefetch_line(rungs.as_ptr_range().end.wrapping_add(16).cast());
-            }
-            Ok(())
+        let orders = ops.iter().map_while(|op| {
+            let order = likely.among(op).filter(|it| names.contains(&it.client_id.0))?;
+            names.start = order.client_id.0 + 1;
+            Some(order)
+        });
+        self.directly(account, 1, |it| {
+            it.place_unstored((account, stake), orders, &mut rungs, out)
         });
         (self.action, self.lazy.rungs) = (None, rungs);
         let placed = self.lazy.rungs.len() - before;
