@@ -138,8 +138,11 @@ impl Foresight {
 
 impl<'a> FromIterator<(AccountId, &'a Op)> for Foresight {
     fn from_iter<I: IntoIterator<Item = (AccountId, &'a Op)>>(ops: I) -> Self {
-        let mut foresight = Self::default();
-        ops.into_iter().for_each(|(account, op)| foresight.push(account, op));
+        let (mut foresight, ops) = (Self::default(), ops.into_iter());
+        let most = ops.size_hint().1.unwrap_or(0);
+        foresight.inserts.items.reserve(most);
+        foresight.inserts.starts.reserve(most.div_ceil(BATCH));
+        ops.for_each(|(account, op)| foresight.push(account, op));
         foresight
     }
 }

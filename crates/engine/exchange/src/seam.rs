@@ -82,6 +82,21 @@ impl Exchange {
         fn anchor_loss_limits();
     }
 
+    /// [`Self::act`] without a savepoint for each order. After an error, the caller must roll back.
+    #[inline]
+    pub fn act_in_call(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        work_max: u64,
+        out: &mut Output,
+    ) -> Result<u64, OutOfWork> {
+        match self.rules.are_frozen() {
+            true => self.act(account, op, work_max, out),
+            false => self.0.act_in_call(account, op, work_max, out),
+        }
+    }
+
     /// Removes the doomed orders that [`Self::apply`] would remove before this operation's result.
     /// Says whether there were any.
     #[inline]

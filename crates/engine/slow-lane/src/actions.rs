@@ -105,7 +105,8 @@ impl Host<'_> {
         let left = work_left.checked_sub(traded.work).ok_or(OutOfWork)?;
         let out = &mut self.block.output.raw;
         let first = out.events.len();
-        traded.work += self.exchange.act(account, op, OWN_WORK + left, out)? - OWN_WORK;
+        // An error runs the call out of gas, which undoes all of it.
+        traded.work += self.exchange.act_in_call(account, op, OWN_WORK + left, out)? - OWN_WORK;
         let mut events = out.events[first..].iter().map(|it| &it.1);
         let result = match events.find(|it| matches!(it, Event::Gone(_) | Event::Rejected { .. })) {
             Some(Event::Gone(_)) => OpResult::Gone,

@@ -2,10 +2,10 @@
 
 use crate::{agenda::*, block::*, draft::Place, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
-use kestrel_abi::Figures;
+use kestrel_abi::{Figures, Totals};
 use kestrel_exchange::Exchange;
 use kestrel_types::*;
-use kestrel_vm::{Appraisal, Direct, HostCall, Reply};
+use kestrel_vm::{Appraisal, Direct, HostCall, Reply, Traded};
 use smallvec::SmallVec;
 
 const UNPRICED: Reply = Reply::Acted(Err(Reject::StalePrice));
@@ -261,5 +261,16 @@ impl Direct for Host<'_> {
 
     fn limit_loss(&mut self, program: AccountId, limit: Atoms) {
         self.exchange.limit_loss(program, limit);
+    }
+
+    fn trade(
+        &mut self,
+        program: AccountId,
+        ops: &[Op],
+        strict: bool,
+        work_left: u64,
+    ) -> (&Traded, Totals) {
+        self.block.last_traded = self.orders(program, ops, strict, work_left);
+        (&self.block.last_traded, self.exchange.total(&self.block.last_traded.fills))
     }
 }

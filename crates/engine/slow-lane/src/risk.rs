@@ -11,10 +11,9 @@ impl Host<'_> {
         match action {
             RiskAction::Trade(ref ops, prints) | RiskAction::TryTrade(ref ops, prints) => {
                 let strict = matches!(action, RiskAction::Trade(..));
-                self.block.last_traded = self.orders(program, ops, strict, work_left);
-                let traded = &self.block.last_traded;
+                let (traded, totals) = self.trade(program, ops, strict, work_left);
                 let reply = if strict { RiskReply::traded } else { RiskReply::tried };
-                reply(traded, &self.exchange.total(&traded.fills), prints)
+                reply(traded, &totals, prints)
             }
             RiskAction::Measure { sure } => RiskReply::measured(&self.measure(program).0, sure),
             RiskAction::LimitLoss(limit) => {

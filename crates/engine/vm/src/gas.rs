@@ -75,13 +75,21 @@ pub(crate) fn request(call: &HostCall) -> Gas {
         HostCall::Wake(wake_up) => ACTION + write(&wake_up.input, None).0,
         HostCall::Orders { ops, .. }
         | HostCall::OrdersGranted { ops, .. }
-        | HostCall::Risk(RiskAction::Trade(ops, _) | RiskAction::TryTrade(ops, _)) => {
-            ACTION + ORDER * ops.len() as u64
-        }
+        | HostCall::Risk(RiskAction::Trade(ops, _) | RiskAction::TryTrade(ops, _)) => orders(ops).0,
         HostCall::Mark(_) => SCRIPT_HOST_CALL,
         call if call.is_action() => ACTION,
         _ => READ,
     })
+}
+
+/// That part for a batch.
+pub(crate) fn orders(ops: &[Op]) -> Gas {
+    Gas(ACTION + ORDER * ops.len() as u64)
+}
+
+/// The work on the books that so much gas pays for.
+pub(crate) fn work_within(gas: Gas) -> u64 {
+    gas.0 / WORK
 }
 
 /// That part for writing or deleting a value.

@@ -39,8 +39,7 @@ pub fn intent<'a>(raw: &RawRequest, memory: &'a [u8]) -> Option<Intent<'a>> {
         Set | Delete => key.map(Intent::Write),
         Trade | Orders => {
             let (first, _) = abi::Order::read_from_prefix(memory.get(raw.tail.range())?).ok()?;
-            let Ok(Op::Place { order, .. }) = op(first) else { return None };
-            Some(Intent::Place(order))
+            placed(first).map(Intent::Place)
         }
         _ => None,
     }
@@ -233,17 +232,29 @@ fn amounts(bytes: &[u8]) -> Result<Vec<i128>, Revert> {
 }
 
 fn ops(bytes: &[u8], rules: Rules) -> Result<Vec<Op>, Revert> {
+    let mut ops = Vec::new();
+    read_ops(bytes, rules, &mut ops).map(|()| ops)
+}
+
+/// Replaces `ops` with a batch.
+pub fn read_ops(bytes: &[u8], rules: Rules, ops: &mut Vec<Op>) -> Result<(), Revert> {
     let mut orders = bytes.chunks(size_of::<abi::Order>());
     if orders.len() > BATCH_MAX {
         return Err(Revert::Trapped(format!("a batch has more than {BATCH_MAX} operations")));
     }
-    let mut ops = Vec::with_capacity(orders.len());
+    ops.clear();
+    ops.reserve(orders.len());
     while let Some(order) = orders.next() {
         let order: abi::Order = read(order)?;
-        let is_ladder = order.kind == kind::LADDER && rules.serves_makers();
-        ops.push(if is_ladder { ladder(order, &mut orders)? } else { op(order)? });
+        match placed(order) {
+            Some(order) => ops.push(Op::place(order)),
+            None if order.kind == kind::LADDER && rules.serves_makers() => {
+                ops.push(ladder(order, &mut orders)?)
+            }
+            None => ops.push(other_op(order)?),
+        }
     }
-    Ok(ops)
+    Ok(())
 }
 
 fn ladder<'a>(head: abi::Order, rest: &mut impl Iterator<Item = &'a [u8]>) -> Result<Op, Revert> {
@@ -260,21 +271,34 @@ fn ladder<'a>(head: abi::Order, rest: &mut impl Iterator<Item = &'a [u8]>) -> Re
     Ok(Op::Quote(Ladder { market: MarketId(head.market), first_id, bids, asks }.into()))
 }
 
-fn op(order: abi::Order) -> Result<Op, Revert> {
-    let (client_id, market) = (ClientOrderId(order.client_id), MarketId(order.market));
-    let (price, lots) = (Ticks(order.price), Lots(order.lots));
+#[inline(always)]
+fn placed(order: abi::Order) -> Option<Order> {
     let tif = match order.kind {
         kind::GOOD_TILL_CANCEL => TimeInForce::GoodTillCancel,
         kind::IMMEDIATE_OR_CANCEL => TimeInForce::ImmediateOrCancel,
         kind::POST_ONLY => TimeInForce::PostOnly,
         kind::FILL_OR_KILL => TimeInForce::FillOrKill,
-        kind::REPLACE => return Ok(Op::Replace { order: OrderRef::Id(client_id), price, lots }),
-        kind::CANCEL => return Ok(Op::cancel(client_id)),
-        kind::CANCEL_MARKET => return Ok(Op::CancelAll { market: Some(market) }),
-        kind::CANCEL_ALL => return Ok(Op::CancelAll { market: None }),
-        other => return Err(Revert::Trapped(format!("unknown kind of order {other}"))),
+        _ => return None,
     };
-    let side = if order.flags & flag::SELL == 0 { Side::Buy } else { Side::Sell };
-    let reduce_only = order.flags & flag::REDUCE_ONLY != 0;
-    Ok(Op::place(Order { client_id, market, side, price, lots, tif, reduce_only }))
+    Some(Order {
+        client_id: ClientOrderId(order.client_id),
+        market: MarketId(order.market),
+        side: if order.flags & flag::SELL == 0 { Side::Buy } else { Side::Sell },
+        price: Ticks(order.price),
+        lots: Lots(order.lots),
+        tif,
+        reduce_only: order.flags & flag::REDUCE_ONLY != 0,
+    })
+}
+
+fn other_op(order: abi::Order) -> Result<Op, Revert> {
+    let (client_id, price, lots) =
+        (ClientOrderId(order.client_id), Ticks(order.price), Lots(order.lots));
+    match order.kind {
+        kind::REPLACE => Ok(Op::Replace { order: OrderRef::Id(client_id), price, lots }),
+        kind::CANCEL => Ok(Op::cancel(client_id)),
+        kind::CANCEL_MARKET => Ok(Op::CancelAll { market: Some(MarketId(order.market)) }),
+        kind::CANCEL_ALL => Ok(Op::CancelAll { market: None }),
+        other => Err(Revert::Trapped(format!("unknown kind of order {other}"))),
+    }
 }

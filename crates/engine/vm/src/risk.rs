@@ -70,19 +70,25 @@ impl RiskReply {
 
     /// The same to a program that handles refusals.
     pub fn tried(traded: &Traded, totals: &Totals, prints: u32) -> Reply {
+        let mut bytes = Vec::new();
+        Self::write_trades(traded, totals, prints, &mut bytes);
+        Reply::Risk(Self { bytes, positions: 0, work: traded.work })
+    }
+
+    /// Replaces `bytes` with those of that reply.
+    pub(crate) fn write_trades(traded: &Traded, totals: &Totals, prints: u32, bytes: &mut Vec<u8>) {
         let refusals = traded.results.iter().filter_map(|result| result.refusal());
         let refusal = refusals.clone().next().map_or(0, |why| crate::reply::refusal(why) as u32);
         let totals = &Totals { refused: refusals.count() as u32, refusal, ..*totals };
         let fills = &traded.fills[..traded.fills.len().min(abi::PRINTS_MAX).min(prints as usize)];
-        let mut bytes =
-            Vec::with_capacity(size_of::<Totals>() + fills.len() * size_of::<abi::Print>());
+        bytes.clear();
+        bytes.reserve(size_of::<Totals>() + fills.len() * size_of::<abi::Print>());
         bytes.extend(Totals { prints: fills.len() as u32, ..*totals }.as_bytes());
         for fill in fills {
             let lots = fill.lots.0 as i64;
             let lots = if fill.side == Side::Buy { lots } else { -lots };
             bytes.extend(abi::Print { price: fill.price.0, lots }.as_bytes());
         }
-        Reply::Risk(Self { bytes, positions: 0, work: traded.work })
     }
 
     /// The reply to a program that has these figures, and may have asked that they be `sure`.

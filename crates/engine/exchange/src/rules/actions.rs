@@ -15,17 +15,28 @@ impl Engine {
         work_max: u64,
         out: &mut Output,
     ) -> Result<u64, OutOfWork> {
+        self.all_or_nothing(out, |this, out| this.act_in_call(account, op, work_max, out))
+    }
+
+    /// The same, for a caller that goes back to a savepoint of its own after an error.
+    pub(crate) fn act_in_call(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        work_max: u64,
+        out: &mut Output,
+    ) -> Result<u64, OutOfWork> {
         if self.lazy.is_in_use() {
             self.file_for(account, op);
         }
-        // What is plain takes one unit of work, and never needs undoing.
+        // What is plain takes one unit of work.
         self.action = Some(Action::within(work_max));
         let is_done = work_max > 0 && self.apply_plainly(account, op, out);
         self.action = None;
         if is_done {
             return Ok(1);
         }
-        let metered = self.metered(work_max, out, |this, out| match op {
+        let metered = self.within_work(work_max, out, |this, out| match op {
             Op::Place { .. }
             | Op::Replace { .. }
             | Op::Cancel(_)
@@ -180,12 +191,21 @@ impl Engine {
         out: &mut Output,
         run: impl FnOnce(&mut Self, &mut Output) -> T,
     ) -> Result<(T, u64), OutOfWork> {
-        self.all_or_nothing(out, |this, out| {
-            this.action = Some(Action::within(work_max));
-            let result = this.spend_work().then(|| run(this, out));
-            let work = this.action.take().map_or(0, |action| action.work);
-            result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)
-        })
+        self.all_or_nothing(out, |this, out| this.within_work(work_max, out, run))
+    }
+
+    /// An error leaves it half done.
+    #[inline(always)]
+    fn within_work<T>(
+        &mut self,
+        work_max: u64,
+        out: &mut Output,
+        run: impl FnOnce(&mut Self, &mut Output) -> T,
+    ) -> Result<(T, u64), OutOfWork> {
+        self.action = Some(Action::within(work_max));
+        let result = self.spend_work().then(|| run(self, out));
+        let work = self.action.take().map_or(0, |action| action.work);
+        result.filter(|_| work <= work_max).map(|result| (result, work)).ok_or(OutOfWork)
     }
 
     /// Runs part of an action, whose orders may meet this many resting ones. Gives what is left of that.

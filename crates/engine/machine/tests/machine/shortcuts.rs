@@ -27,7 +27,7 @@ fn random_step(random: &mut ChaCha8Rng, sender: AccountId) -> Step {
     let key = &[b'k', random.random_range(0..6)];
     let counter = &[b'c', random.random_range(0..3)];
     let amount = *[Atoms(1), Atoms(7), Atoms(7), Atoms(FUNDS.0 / 9)].choose(random).unwrap();
-    match random.random_range(0..32) {
+    match random.random_range(0..33) {
         0..5 => get(key),
         5..8 => store_digest(key),
         8..11 => set(key, &vec![1; *[0, 16, 300, 1_100, 9_000].choose(random).unwrap()]),
@@ -43,6 +43,8 @@ fn random_step(random: &mut ChaCha8Rng, sender: AccountId) -> Step {
         27 => abort("no"),
         28 => measure(random.random()).handled(),
         29 => trade(&ladder(150)),
+        32 => trade(&[immediate(Side::Sell, MARK - 5, 40), limit(3, Side::Buy, MARK - 9, 1)])
+            .handled(),
         30 => orders(sender, &[immediate(Side::Sell, MARK - 5, 3)]).handled(),
         _ => skip_if_odd(1),
     }
@@ -162,7 +164,7 @@ fn loans_settle_from_the_planners_agenda_alone_whatever_their_keys() {
 }
 
 #[test]
-fn a_script_sends_no_message_for_storage_transfers_or_its_own_figures() {
+fn a_script_sends_no_message_for_storage_transfers_trades_or_its_own_figures() {
     let (_, work) = work_of(|sender| {
         let deposit = [
             measure(true),
@@ -170,6 +172,7 @@ fn a_script_sends_no_message_for_storage_transfers_or_its_own_figures() {
             take(sender, Atoms(5)),
             pay(sender, Atoms(1)),
             limit_loss(FUNDS),
+            trade(&[Op::CancelAll { market: None }, immediate(Side::Sell, MARK, 1)]),
             measure(false),
             set(b"shares", b"more"),
             delete(b"queue"),

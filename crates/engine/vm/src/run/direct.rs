@@ -5,9 +5,10 @@
 use super::Run;
 use crate::guest::{RawRequest, Stop};
 use crate::reply::refusal;
-use crate::{HostCall, Meter, frame::Frame, gas, limits, request};
-use kestrel_abi::{Figures, HANDLE_REFUSAL, Money, NONE, Op};
+use crate::{HostCall, Meter, RiskReply, Traded, frame::Frame, gas, limits, request};
+use kestrel_abi::{Figures, HANDLE_REFUSAL, Money, NONE, Op, Totals};
 use kestrel_types::{AccountId, Atoms, Gas, Reject, Revert, Rules};
+use std::cell::RefCell;
 use zerocopy::{FromBytes, IntoBytes};
 
 /// A driver that has the real state at hand. Each method is the [`HostCall`] of that name.
@@ -24,6 +25,19 @@ pub trait Direct {
     fn measure(&mut self, program: AccountId) -> (Figures, usize);
     /// Limits the program's running total of losses.
     fn limit_loss(&mut self, program: AccountId, limit: Atoms);
+    /// Runs orders on the program's own account, up to the first refusal if they are `strict`.
+    fn trade(
+        &mut self,
+        program: AccountId,
+        ops: &[kestrel_types::Op],
+        strict: bool,
+        work_left: u64,
+    ) -> (&Traded, Totals);
+}
+
+thread_local! {
+    /// Room for a batch, and for its reply.
+    static ROOM: RefCell<(Vec<kestrel_types::Op>, Vec<u8>)> = const { RefCell::new((Vec::new(), Vec::new())) };
 }
 
 enum Plain<'a> {
@@ -98,6 +112,9 @@ fn ask(
     (rules, meter): (Rules, &mut Meter),
     driver: &mut dyn Direct,
 ) -> Result<Option<i32>, Revert> {
+    if request::op_of(raw) == Some(Op::Trade) && rules.scripts_compose() {
+        return ROOM.with_borrow_mut(|room| trade(raw, frame, (rules, meter), driver, room));
+    }
     let Some(plain) = decode(raw, frame, rules) else { return Ok(None) };
     meter.charge(frame.host_call_gas())?;
     if !matches!(plain, Plain::Get(_) | Plain::Set(..)) {
@@ -144,4 +161,31 @@ fn ask(
         Err(reason) if raw.op & HANDLE_REFUSAL != 0 => Ok(Some(refusal(reason).status())),
         Err(reason) => Err(Revert::Refused(reason)),
     }
+}
+
+#[inline(never)]
+fn trade(
+    raw: &RawRequest,
+    frame: &mut Frame,
+    (rules, meter): (Rules, &mut Meter),
+    driver: &mut dyn Direct,
+    (ops, reply): &mut (Vec<kestrel_types::Op>, Vec<u8>),
+) -> Result<Option<i32>, Revert> {
+    let mut read = || {
+        request::read_ops(frame.memory().get(raw.tail.range())?, rules, ops).ok()?;
+        u32::read_from_bytes(frame.memory().get(raw.head.range())?).ok()
+    };
+    let Some(prints) = read() else { return Ok(None) };
+    meter.charge(frame.host_call_gas())?;
+    meter.mark_late();
+    meter.charge(gas::orders(ops))?;
+    let strict = raw.op & HANDLE_REFUSAL == 0;
+    let (traded, totals) =
+        driver.trade(frame.context.program, ops, strict, gas::work_within(meter.left()));
+    meter.charge(Gas(traded.work.saturating_mul(gas::WORK)))?;
+    if strict && let Some(reason) = traded.results.iter().find_map(|it| it.refusal()) {
+        return Err(Revert::Refused(reason));
+    }
+    RiskReply::write_trades(traded, &totals, prints, reply);
+    frame.write_reply(reply, rules, meter).map(Some)
 }

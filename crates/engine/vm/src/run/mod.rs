@@ -214,7 +214,7 @@ impl Run {
     /// The most [`Traded::work`] that the remaining gas pays for. With more, the call runs out of
     /// gas whatever else the reply says, so a driver may stop as soon as it has passed this.
     pub fn work_left(&self) -> u64 {
-        self.meter.left().0 / gas::WORK
+        gas::work_within(self.meter.left())
     }
 
     /// Lowers the gas limit, but not below what is used, so that a driver can bound its wait.
