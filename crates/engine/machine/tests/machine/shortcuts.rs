@@ -242,3 +242,42 @@ fn each_call_that_needs_the_interpreter_is_told_why() {
     let (program, why) = cause(&[get(b"total"), add(b"total", &[1])]);
     assert_eq!(why, Cause::Waited(Question::Key(program, b"total".into())));
 }
+
+#[test]
+fn deposits_without_a_script_wait_at_the_total_and_do_not_run_again() {
+    let (_, work) = work_of(|sender| {
+        vec![get(b"total"), cash(), take(sender, Atoms(5)), store_digest(b"total")]
+    });
+    assert_eq!(work.reruns, 0);
+}
+
+#[test]
+fn light_calls_between_scripts_wait_for_the_ledger_and_do_not_run_again() {
+    let (_, work) = work_of(|sender| match sender.0 % 2 {
+        0 => vec![get(b"ledger"), store_digest(&sender.0.to_le_bytes())],
+        _ => vec![scripted(&[measure(true), set(b"ledger", b"more")], Ending::Return)],
+    });
+    assert_eq!(work.reruns, 0);
+}
+
+#[test]
+fn a_call_into_another_program_waits_for_its_totals_and_not_its_settings_whatever_their_keys() {
+    for [setting, total] in [[&b"s"[..], b"t"], [b"settings", b"totals/all"]] {
+        let mut venue = Venue::new(SENDERS);
+        let [outer, inner] = [(); 2].map(|()| venue.deploy(deploy(&[])));
+        let mut work_after = |key| {
+            for _ in 0..8 {
+                let read = call_probe(inner, &[get(key)], ALL);
+                queue(&mut venue, BOB, outer, &[spin(10_000), read]);
+                queue(&mut venue, BOB, inner, &[get(total), store_digest(total)]);
+            }
+            venue.seal_all();
+            // In rows, all of the first program's calls are planned before the second's.
+            while venue.machine.plan().long_step() {}
+            venue.seal_all();
+            let work = venue.machine.last_work();
+            (work.reruns, work.detours.len())
+        };
+        assert_eq!([work_after(setting), work_after(total)], [(0, 0), (0, 7)], "{total:?}");
+    }
+}

@@ -44,7 +44,7 @@ pub(super) struct Planned {
     pub writes: BTreeMap<StorageKey, Option<Bytes>>,
     /// The keys that it adds to.
     pub counters: BTreeSet<StorageKey>,
-    /// The keys that the rest of its script may write.
+    /// The keys that the rest of it may write.
     pub may_write: Vec<StorageKey>,
     /// The memory that it holds until it settles.
     pub bytes: usize,
@@ -72,6 +72,8 @@ struct Ahead<'a> {
 enum Manner {
     /// It parks wherever it would have to guess.
     Sure,
+    /// It parks at any doubtful read, however light it is.
+    Shy,
     Careful,
     /// It takes every read to be as forecast. One that is not makes gas late, as a rule.
     Bold,
@@ -79,7 +81,7 @@ enum Manner {
 
 /// Runs the block's call number `index` as far as is worth it.
 pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
-    let careful = run_once(basis, queued, index, Manner::Careful);
+    let careful = run_carefully(basis, queued, index);
     let Some(Standing::Parked(parked, _)) = &careful.trace.standing else { return careful };
     let parked = *parked.meter();
     if parked.is_late() || parked.left() <= LATE_MAX || !basis.lessons.read().is_wary() {
@@ -95,7 +97,22 @@ pub(super) fn run_restrained(basis: Basis, queued: &Queued, index: usize) -> Pla
     let gas_limit = queued.call.gas_limit.min(STAKE_MAX);
     let brief = Queued { call: Call { gas_limit, ..queued.call.clone() }, ..queued.clone() };
     let is_light = run_once(basis, &brief, index, Manner::Careful).trace.gas() < STAKE_MAX;
-    run_once(basis, queued, index, if is_light { Manner::Careful } else { Manner::Sure })
+    match is_light {
+        true => run_carefully(basis, queued, index),
+        false => run_once(basis, queued, index, Manner::Sure),
+    }
+}
+
+/// Only running on shows whether much computing follows a read, and so whether a poor guess is worth making.
+fn run_carefully(basis: Basis, queued: &Queued, index: usize) -> Planned {
+    let careful = run_once(basis, queued, index, Manner::Careful);
+    if !basis.forecast.is_poor_bet(basis.lessons, index, &careful) {
+        return careful;
+    }
+    let mut shy = run_once(basis, queued, index, Manner::Shy);
+    let later = careful.writes.into_keys().chain(careful.may_write);
+    shy.may_write.extend(later.take(KEYS_AHEAD_MAX));
+    shy
 }
 
 fn run_once(basis: Basis, queued: &Queued, index: usize, manner: Manner) -> Planned {
@@ -299,25 +316,20 @@ impl Ahead<'_> {
     fn first_read(&mut self, key: &StorageKey, run: &Run) -> Option<Expected> {
         let used = run.meter().used();
         // A script parks for next to nothing, so a wrong guess costs more however light the call is.
-        let (reader, staked) = match run.is_in_script() {
+        let (reader, staked) = match run.is_in_script() || self.manner == Manner::Shy {
             true => (Reader::Script, self.manner != Manner::Bold),
             false => (Reader::Program, self.stakes(used)),
         };
         let expected = self.basis.forecast.read(self.basis.lessons, (self.index, reader), key).0;
         let sure_enough = !staked
             || !(expected.doubtful
-                || (self.is_foreign(key.program) && self.may_be_shared(key))
+                || (self.is_foreign(key.program) && self.basis.lessons.read().may_be_shared(key))
                 || (self.is_unsure(key.program) && used > self.stake()));
         (sure_enough && !expected.unknown).then(|| {
             let read = Read { expected: expected.clone(), staked, reader };
             self.planned.reads.insert(key.clone(), read);
             expected
         })
-    }
-
-    /// A cell's key is its one byte of tag. An entry of a map is seldom used by two calls of a block.
-    fn may_be_shared(&self, key: &StorageKey) -> bool {
-        key.bytes().len() <= 1 || self.basis.lessons.read().is_contested(key)
     }
 
     /// Whether calls that are planned in no fixed order with this one may use the program.

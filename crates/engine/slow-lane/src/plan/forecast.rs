@@ -1,6 +1,9 @@
 //! What the calls planned so far are expected to do to storage, and how sure that is.
 
-use super::{ahead::Planned, lessons::*};
+use super::{
+    ahead::{Planned, Read, STAKE_MAX},
+    lessons::*,
+};
 use crate::{storage::*, trace::*};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -9,6 +12,8 @@ use parking_lot::RwLock;
 
 /// A guess may build on this many others under one key. So one that fails takes few calls with it.
 const GUESSES_MAX: u8 = 3;
+/// A key that so many calls of a block may write is *busy*, as a total is and one account's entry is not.
+const BUSY_WRITERS: u32 = 4;
 /// Programs are spread over so many locks, so that planners of different ones share no memory.
 const PARTS: usize = 61;
 
@@ -23,6 +28,7 @@ pub(super) struct Expected {
     pub unknown: bool,
     /// How many earlier calls write it only if their guesses hold.
     guesses: u8,
+    writers: u32,
 }
 
 /// What makes a read.
@@ -49,8 +55,8 @@ pub(super) enum Verdict {
 struct Part {
     /// With the last call that had a part in each.
     values: HashMap<StorageKey, (usize, Expected)>,
-    /// The first call whose parked script may write each key. Only other scripts wait for that.
-    first_script: HashMap<StorageKey, usize>,
+    /// The first parked call that seems set to write each key, and how many do.
+    announced: HashMap<StorageKey, (usize, u32)>,
     /// The first call of each program whose gas is late, or that is parked.
     first_unsure: HashMap<AccountId, usize>,
     /// The first call of each program that is parked.
@@ -89,8 +95,7 @@ impl Forecast {
             && part.first_parked.get(&key.program).is_none_or(|first| *first >= index);
         let is_wary = !builds_on_guesses && part.is_unsure(index, key.program);
         let mut expected = expected.unwrap_or_default();
-        expected.doubtful |= reader == Reader::Script
-            && part.first_script.get(key).is_some_and(|first| *first < index);
+        expected.doubtful |= reader == Reader::Script && part.is_announced(index, key);
         drop(part);
         if is_wary && !expected.doubtful {
             let guesses_max = if trust == Trust::None { 0 } else { GUESSES_MAX };
@@ -104,9 +109,30 @@ impl Forecast {
         self.part(program).read().is_unsure(index, program)
     }
 
+    /// Whether a light call has guessed at a value of its program that an earlier call is likely to change.
+    pub fn is_poor_bet(&self, lessons: &RwLock<Lessons>, index: usize, planned: &Planned) -> bool {
+        // Then a right guess would save next to nothing.
+        let parks_anyway = matches!(&planned.trace.standing, Some(Standing::Parked(run, _)) if !run.is_in_script());
+        let is_poor = |(key, read): (&StorageKey, &Read)| {
+            !read.staked
+                && Some(key.program) == planned.program
+                && self.read(lessons, (index, Reader::Script), key).0.doubtful
+                && {
+                    let is_announced = self.part(key.program).read().is_announced(index, key);
+                    let lessons = lessons.read();
+                    (parks_anyway || is_announced || lessons.is_contested(key))
+                        && !lessons.was_awaited_in_vain(key)
+                }
+        };
+        planned.trace.gas() <= STAKE_MAX && planned.reads.iter().any(is_poor)
+    }
+
     /// Checks a call's reads, and if they hold, expects its writes. The calls before it in its chain
     /// must have been adopted.
     pub fn adopt(&self, lessons: &RwLock<Lessons>, index: usize, planned: &Planned) -> Verdict {
+        if self.is_poor_bet(lessons, index, planned) {
+            return Verdict::Rash;
+        }
         let mut read_from = None;
         // Other programs' calls are planned in no fixed order, so their storage is left to settling.
         for (key, read) in
@@ -142,19 +168,31 @@ impl Forecast {
         let late = standing.used().is_late;
         let parked = matches!(standing, Standing::Parked(..));
         let reverts = matches!(standing, Standing::Ended(ended, _) if !ended.committed);
+        let note_writers = |key: &StorageKey, writers| {
+            if writers == BUSY_WRITERS {
+                lessons.write().note_busy(key);
+            }
+        };
         if late || parked {
             self.part(program).write().first_unsure.entry(program).or_insert(index);
         }
         for (key, value) in planned.writes.iter().filter(|_| late || !reverts) {
             let value = (!reverts).then_some(value);
-            self.part(key.program).write().update(index, key.clone(), value, late, parked);
+            let writers =
+                self.part(key.program).write().update(index, key.clone(), value, late, parked);
+            note_writers(key, writers);
         }
         for key in &planned.counters {
             let values = &mut self.part(key.program).write().values;
             values.entry(key.clone()).or_insert((index, Expected::default())).1.unknown = true;
         }
         for key in &planned.may_write {
-            self.part(key.program).write().first_script.entry(key.clone()).or_insert(index);
+            let mut part = self.part(key.program).write();
+            let (_, writers) = part.announced.entry(key.clone()).or_insert((index, 0));
+            *writers += 1;
+            let writers = *writers;
+            drop(part);
+            note_writers(key, writers);
         }
         // A parked call is likely to write what it has read, or is about to, unless that is a setting.
         if parked {
@@ -162,7 +200,10 @@ impl Forecast {
             for key in planned.reads.keys().cloned().chain(standing.awaited_key()) {
                 let mut part = self.part(key.program).write();
                 if part.values.contains_key(&key) || !lessons.read().is_steady(&key) {
-                    part.update(index, key, None, false, true);
+                    let writers = part.update(index, key.clone(), None, false, true);
+                    drop(part);
+                    // A call that parks for a busy key of another program must not keep it busy.
+                    note_writers(&key, if key.program == program { writers } else { 0 });
                 }
             }
         }
@@ -170,10 +211,15 @@ impl Forecast {
 }
 
 impl Part {
+    fn is_announced(&self, index: usize, key: &StorageKey) -> bool {
+        self.announced.get(key).is_some_and(|(first, _)| *first < index)
+    }
+
     fn is_unsure(&self, index: usize, program: AccountId) -> bool {
         self.first_unsure.get(&program).is_some_and(|first| *first < index)
     }
 
+    /// Gives how many calls may write the key.
     fn update(
         &mut self,
         index: usize,
@@ -181,8 +227,9 @@ impl Part {
         value: Option<&Option<Bytes>>,
         late: bool,
         doubtful: bool,
-    ) {
+    ) -> u32 {
         let (writer, expected) = self.values.entry(key).or_default();
+        expected.writers += 1;
         if *writer <= index {
             *writer = index;
             expected.late |= late;
@@ -192,5 +239,6 @@ impl Part {
                 expected.value = Assumed::Written(value.clone());
             }
         }
+        expected.writers
     }
 }

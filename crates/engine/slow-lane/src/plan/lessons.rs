@@ -6,8 +6,8 @@ use foldhash::{HashMap, HashSet};
 use kestrel_types::{AccountId, Atoms, Gas};
 use parking_lot::RwLock;
 
-/// Past this many, the contested keys are forgotten and learnt again.
-const CONTESTED_MAX: usize = 4_096;
+/// Past this many, the keys of one kind are forgotten and learnt again.
+const KEYS_MAX: usize = 4_096;
 /// A contested key is relied on again once calls have waited for it in vain in this many blocks.
 const CONTESTED_BLOCKS: u8 = 12;
 /// Of the steady keys, at least the latest so many are remembered.
@@ -55,6 +55,10 @@ pub(crate) struct Lessons {
     programs: HashMap<AccountId, History>,
     /// Keys that calls were found to write after they had parked, with the blocks for which that counts.
     contested: HashMap<StorageKey, u8>,
+    /// Keys that many calls of one block have written, with the last such block.
+    busy: HashMap<StorageKey, u32>,
+    /// Keys that calls have waited for in vain, and that no guess has missed since.
+    in_vain: HashMap<StorageKey, ()>,
     /// Keys that calls read without writing them, as they do settings. The newer half comes first.
     steady: [HashSet<StorageKey>; 2],
     /// Accounts that have withdrawn money, or lacked the margin that a plan assumed.
@@ -73,10 +77,9 @@ impl Lessons {
         (history.clean, history.misses) = (Some(0), history.misses + 1);
         match agenda.items[item] {
             Item::Get { place, .. } => {
-                if self.contested.len() == CONTESTED_MAX {
-                    self.contested.clear();
-                }
-                self.contested.insert(agenda.writes.draft.key(place).clone(), CONTESTED_BLOCKS);
+                let key = agenda.writes.draft.key(place);
+                remember(&mut self.contested, key, CONTESTED_BLOCKS);
+                self.in_vain.remove(key);
             }
             Item::Take { account, .. } | Item::RequireMargin { account, .. } => self.doubt(account),
             _ => {}
@@ -98,6 +101,22 @@ impl Lessons {
             None => {}
         }
         self.note_steady(key);
+        self.busy.remove(key);
+        remember(&mut self.in_vain, key, ());
+    }
+
+    pub(super) fn was_awaited_in_vain(&self, key: &StorageKey) -> bool {
+        self.in_vain.contains_key(key)
+    }
+
+    pub(super) fn note_busy(&mut self, key: &StorageKey) {
+        remember(&mut self.busy, key, self.blocks);
+    }
+
+    /// Whether some other call of a block is likely to write a key.
+    pub(super) fn may_be_shared(&self, key: &StorageKey) -> bool {
+        let is_recent = |block: &u32| self.blocks.wrapping_sub(*block) < CONTESTED_BLOCKS.into();
+        self.is_contested(key) || self.busy.get(key).is_some_and(is_recent)
     }
 
     /// Notes that a call has read a key, and got to its end without writing it.
@@ -188,4 +207,11 @@ impl Lessons {
             Trust::OwnGuesses
         }
     }
+}
+
+fn remember<T>(keys: &mut HashMap<StorageKey, T>, key: &StorageKey, lesson: T) {
+    if keys.len() == KEYS_MAX {
+        keys.clear();
+    }
+    keys.insert(key.clone(), lesson);
 }
