@@ -7,10 +7,14 @@ use super::queries::account_totals;
 use crate::state::{Doubt, Effect, Engine, Savepoint, Stake, StakeId, Standing};
 use kestrel_abi::Figures;
 use kestrel_types::*;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 /// Past this many, the accounts are forgotten and appraised again.
 const ACCOUNTS_MAX: usize = 1_024;
+const FILTER_SIZE: usize = 4 * ACCOUNTS_MAX;
+/// Room for the markets that an account enters during a block.
+const SPARE_PARTS: usize = 4;
 
 /// One stake's part in the totals, or their sum.
 #[derive(Clone, Copy, Default)]
@@ -38,12 +42,14 @@ impl Part {
 
 #[derive(Default)]
 struct Appraisal {
-    /// What each stake that holds anything adds to the cross pool.
-    parts: BTreeMap<MarketId, Part>,
+    /// What each stake adds to the cross pool, if it holds anything.
+    parts: Vec<Option<Part>>,
+    /// Their places, in market order.
+    places: Vec<(MarketId, usize)>,
     sum: Part,
     count: usize,
     /// The markets whose parts may be wrong.
-    stale: Vec<MarketId>,
+    stale: SmallVec<[MarketId; 8]>,
     /// Whether the largest position has shrunk since it was looked for.
     lost_largest: bool,
     /// Keeping the parts takes longer than adding them up, so it waits for a second question.
@@ -53,22 +59,55 @@ struct Appraisal {
 impl Appraisal {
     fn of(exchange: &Engine, account: AccountId, has_parts: bool) -> Self {
         exchange.prefetch_stakes(exchange.stake_ids(account));
-        let (mut sum, mut count) = (Part::default(), 0);
-        let parts = exchange.stake_ids(account).filter_map(|id| {
-            let part = part(exchange, id)?;
-            sum.swap(Part::default(), part);
-            sum.size = sum.size.max(part.size);
-            count += 1;
-            has_parts.then(|| (exchange.key_of(id).1, part))
+        let mut new = Self { has_parts, ..Self::default() };
+        if has_parts {
+            let room = exchange.stake_count(account) + SPARE_PARTS;
+            (new.parts, new.places) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        }
+        for id in exchange.stake_ids(account) {
+            let Some(part) = part(exchange, id) else { continue };
+            new.sum.swap(Part::default(), part);
+            new.sum.size = new.sum.size.max(part.size);
+            new.count += 1;
+            if has_parts {
+                new.places.push((exchange.key_of(id).1, new.parts.len()));
+                new.parts.push(Some(part));
+            }
+        }
+        new
+    }
+
+    fn replace(&mut self, market: MarketId, new: Option<Part>) {
+        let Self { parts, places, sum, count, lost_largest, .. } = self;
+        let at = places.binary_search_by_key(&market, |it| it.0).unwrap_or_else(|at| {
+            places.insert(at, (market, parts.len()));
+            parts.push(None);
+            at
         });
-        Self { parts: parts.collect(), sum, count, has_parts, ..Self::default() }
+        let old = std::mem::replace(&mut parts[places[at].1], new);
+        *count = *count + usize::from(new.is_some()) - usize::from(old.is_some());
+        let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
+        sum.swap(old, new);
+        *lost_largest |= old.size == sum.size && new.size < old.size;
+        sum.size = sum.size.max(new.size);
+    }
+
+    #[inline(always)]
+    fn totals(&self, exchange: &Engine, id: AccountId) -> (AccountInfo, usize, Worth) {
+        let (account, Part { standing, doubt, .. }) = (&exchange.shards[id].accounts[id], self.sum);
+        let mut info = account_totals(id, &account.row, account.open_orders, standing);
+        doubt.withhold(&mut info);
+        let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
+        (info, self.count, Worth { worst, best, notional: standing.notional })
     }
 }
 
 /// Remembers accounts' totals through one slow block.
 #[derive(Default)]
 pub struct Appraiser {
-    accounts: BTreeMap<AccountId, Appraisal>,
+    accounts: BTreeMap<AccountId, Box<Appraisal>>,
+    /// Spares most makers' fills a search among those.
+    is_known: Vec<bool>,
     /// The effects up to here have been noted.
     noted: Option<Savepoint>,
 }
@@ -81,46 +120,42 @@ impl Appraiser {
         id: AccountId,
     ) -> Option<(AccountInfo, usize, Worth)> {
         exchange.check_account(id).ok()?;
+        Some(self.appraise(exchange, id, false).totals(exchange, id))
+    }
+
+    fn appraise(&mut self, exchange: &Engine, id: AccountId, will_change: bool) -> &mut Appraisal {
         if let Some(since) = self.noted.replace(exchange.savepoint()) {
             self.note(exchange.effects_since(since));
         }
         if self.accounts.len() == ACCOUNTS_MAX {
             self.accounts.clear();
+            self.is_known.clear();
         }
-        let Appraisal { parts, sum, stale, lost_largest, count, .. } = (self.accounts.entry(id))
+        self.is_known.resize(FILTER_SIZE, false);
+        self.is_known[id.slot() % FILTER_SIZE] = true;
+        let appraisal = (self.accounts.entry(id))
             .and_modify(|known| {
                 if !known.has_parts {
-                    *known = Appraisal::of(exchange, id, true);
+                    **known = Appraisal::of(exchange, id, true);
                 }
             })
-            .or_insert_with(|| Appraisal::of(exchange, id, false));
-        for market in stale.drain(..) {
-            let new = exchange.find_stake(id, market).and_then(|stake| part(exchange, stake));
-            let old = match new {
-                Some(new) => parts.insert(market, new),
-                None => parts.remove(&market),
-            };
-            *count = parts.len();
-            let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
-            sum.swap(old, new);
-            *lost_largest |= old.size == sum.size && new.size < old.size;
-            sum.size = sum.size.max(new.size);
+            .or_insert_with(|| Appraisal::of(exchange, id, will_change).into());
+        while let Some(market) = appraisal.stale.pop() {
+            appraisal.replace(
+                market,
+                exchange.find_stake(id, market).and_then(|stake| part(exchange, stake)),
+            );
         }
-        let account = &exchange.shards[id].accounts[id];
-        let mut info = account_totals(id, &account.row, account.open_orders, sum.standing);
-        let doubt = sum.doubt;
-        doubt.withhold(&mut info);
-        let (worst, best) = (info.equity - doubt.loss, info.equity + doubt.gain);
-        Some((info, *count, Worth { worst, best, notional: sum.standing.notional }))
+        appraisal
     }
 
     /// A program's own figures, but for its cash.
     pub fn figures(&mut self, exchange: &Engine, id: AccountId) -> Figures {
-        let (info, markets, worth) = self.totals(exchange, id).expect("a program has an account");
-        let Appraisal { parts, sum, lost_largest, .. } =
-            self.accounts.get_mut(&id).expect("it has just been appraised");
+        let appraisal = self.appraise(exchange, id, true);
+        let (info, markets, worth) = appraisal.totals(exchange, id);
+        let Appraisal { parts, sum, lost_largest, .. } = appraisal;
         if std::mem::take(lost_largest) {
-            sum.size = parts.values().map(|part| part.size).max().unwrap_or_default();
+            sum.size = parts.iter().flatten().map(|part| part.size).max().unwrap_or_default();
         }
         Figures {
             cash: 0,
@@ -151,7 +186,9 @@ impl Appraiser {
 
     fn note(&mut self, effects: &[(AccountId, Effect)]) {
         let mut last = None;
-        for (account, effect) in effects {
+        let may_be_known =
+            |id: AccountId| self.is_known.get(id.slot() % FILTER_SIZE) == Some(&true);
+        for (account, effect) in effects.iter().filter(|it| may_be_known(it.0)) {
             let (Effect::Open { market, .. }
             | Effect::Fill { market, .. }
             | Effect::Charge { market, .. }) = *effect
@@ -159,7 +196,8 @@ impl Appraiser {
                 continue;
             };
             if last.replace((*account, market)) != Some((*account, market))
-                && let Some(Appraisal { stale, .. }) = self.accounts.get_mut(account)
+                && let Some(Appraisal { stale, .. }) =
+                    self.accounts.get_mut(account).map(Box::as_mut)
                 && stale.last() != Some(&market)
             {
                 stale.push(market);
