@@ -2,7 +2,7 @@
 
 use crate::{CLOSE_AGE_MAX, Offer, PLANNER_PATIENCE, Report, State};
 use kestrel_types::{BLOCK_MS, Gas, Overrun};
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 /// A step ends after this long, or this many calls, to report progress and look at the log.
 const STEP: Duration = Duration::from_millis(1);
@@ -20,7 +20,7 @@ const ORDERS_ROOM: Duration = Duration::from_millis(15);
 /// A trial gives orders more room once it has settled this fraction more than has arrived.
 const GAIN_DIVISOR: u32 = 4;
 /// Or once the whole window would leave more than this fraction of the new calls unsettled.
-const FLOOD_DIVISOR: u32 = 8;
+const FLOOD_DIVISOR: u32 = 4;
 /// While no follower is within this of taking over, a block takes only a share of the queue.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
 const SHRUNKEN_DIVISOR: u32 = 4;
@@ -56,13 +56,22 @@ pub struct Trial {
     awaits_planner_until: Option<Duration>,
     /// When its second call began.
     began_at: Option<Duration>,
+    /// The time and count from which its pace is measured. A block's first calls take twice as long as later
+    /// ones, since each program and market is new to the caches, so the first half of its time is left out.
+    paced_from: (Duration, u32),
 }
 
 impl Trial {
     /// `failover_lag` is how far the most level follower is behind.
     pub fn new(offer: Offer, failover_lag: Option<Duration>) -> Self {
         let shrinks = failover_lag.is_some_and(|lag| lag > FAILOVER_LAG_MAX);
-        Self { offer, shrinks, awaits_planner_until: None, began_at: None }
+        Self {
+            offer,
+            shrinks,
+            awaits_planner_until: None,
+            began_at: None,
+            paced_from: <_>::default(),
+        }
     }
 
     /// Settles some more calls, and reports.
@@ -97,10 +106,13 @@ impl Trial {
         let (started, mut holds_seal) = (lane.now(), false);
         let began_at = *self.began_at.get_or_insert(started);
         let eases_at = self.offer.deadline - self.ceded(lane, began_at);
+        if started <= began_at + eases_at.saturating_sub(began_at) / 2 {
+            self.paced_from = (started, lane.settled());
+        }
         let (mut now, mut untimed_calls, mut untimed_gas) = (started, 0, Gas::ZERO);
         for _ in 0..STEP_CALLS_MAX {
             let has_time = now < eases_at
-                || now < self.offer.last_moment && self.keeps_up_by_going_on(lane, began_at..now);
+                || now < self.offer.last_moment && self.keeps_up_by_going_on(lane, now);
             let goes_on = has_time && lane.settled() < calls_max && !self.has_lapsed(lane, now);
             let Some(limit) = lane.next_limit().filter(|_| goes_on) else { return State::Done };
             if now >= started + STEP {
@@ -137,13 +149,14 @@ impl Trial {
     }
 
     /// Whether that end is what keeps the queue from growing. It is not if calls are ahead already,
-    /// nor in a flood, where their pace `so_far` would leave them behind even so.
-    fn keeps_up_by_going_on(&self, lane: &impl Lane, so_far: Range<Duration>) -> bool {
+    /// nor in a flood, where their pace would leave them far behind even so.
+    fn keeps_up_by_going_on(&self, lane: &impl Lane, now: Duration) -> bool {
         let (settled, arrived) = (lane.settled(), lane.arrived());
         let needed = arrived.min(lane.queued() - arrived);
-        let [spent, whole] = [so_far.end, self.offer.last_moment].map(|it| it - so_far.start);
+        let (since, before) = self.paced_from;
+        let lacking = (needed - needed / FLOOD_DIVISOR).saturating_sub(settled);
         settled <= arrived + arrived / GAIN_DIVISOR
-            && whole * settled >= spent * (needed - needed / FLOOD_DIVISOR)
+            && (self.offer.last_moment - now) * (settled - before) >= (now - since) * lacking
     }
 
     /// Whether the next call has expired, though not by the time of an old close.

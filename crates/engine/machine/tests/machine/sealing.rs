@@ -22,6 +22,8 @@ struct Leader {
     commit: Duration,
     /// What settling a planned call takes.
     confirming: Duration,
+    /// So many of a block's first calls take ten times as long.
+    cold_calls: u32,
     after_seal: Duration,
     /// What planning a call takes.
     planning: Duration,
@@ -58,6 +60,7 @@ impl Leader {
             nanos_per_gas,
             commit: COMMIT,
             confirming: Duration::from_micros(10),
+            cold_calls: 0,
             after_seal: Duration::from_millis(13),
             planning,
             time: zero,
@@ -194,7 +197,8 @@ impl Lane for Leader {
                 (limit, Ok(()))
             }
         };
-        self.busy_until += self.confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
+        let confirming = self.confirming * if index < self.cold_calls { 10 } else { 1 };
+        self.busy_until += confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
         result
     }
 
@@ -288,6 +292,10 @@ fn after_an_outage_with(commit: Duration, confirming: u64, after_seal: u64) -> L
     let mut leader = Leader::new(with_calls(8 * A_SECOND, Gas(50_000)), 1, Duration::ZERO);
     (leader.commit, leader.confirming) = (commit, Duration::from_micros(confirming));
     leader.after_seal = Duration::from_millis(after_seal);
+    ten_seconds_of(leader)
+}
+
+fn ten_seconds_of(mut leader: Leader) -> Leader {
     let call = probe::call(AccountId(3), &[spin(u32::MAX)], Grant::default());
     let call = Call { gas_limit: Gas(50_000), late_gas_limit: Gas::ZERO, ..call };
     for second in 1..=10 {
@@ -318,6 +326,15 @@ fn a_flood_that_no_window_could_keep_up_with_leaves_orders_their_time() {
     let leader = after_an_outage(2_000, 40);
     assert!(leader.longest_wait() <= Duration::from_millis(62), "{:?}", leader.seals);
     assert!(leader.counts().iter().all(|calls| *calls >= 27), "{:?}", leader.seals);
+}
+
+#[test]
+fn a_block_whose_first_calls_are_slow_is_not_taken_for_a_flood() {
+    let mut leader = Leader::new(with_calls(8 * A_SECOND, Gas(50_000)), 1, Duration::ZERO);
+    (leader.confirming, leader.cold_calls) = (Duration::from_micros(520), 5);
+    leader.after_seal = Duration::from_millis(45);
+    let leader = ten_seconds_of(leader);
+    assert!(leader.counts().iter().all(|calls| *calls > A_SECOND), "{:?}", leader.seals);
 }
 
 #[test]
