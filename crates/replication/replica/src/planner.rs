@@ -2,7 +2,7 @@
 //!
 //! Planning everything at once would take every core just when the orders that waited for the seal
 //! need one. So the first planner works without a break, and the others only while the plan is
-//! behind an even pace.
+//! behind an even pace. Once settling has begun, they leave it the cores until it nearly runs out of plans.
 
 use crate::{Result, stage::*};
 use kestrel_machine::Plan;
@@ -33,7 +33,8 @@ impl Assignment {
     fn can_spare(&self, planner: u32, now: Duration) -> bool {
         self.closed_at.is_some_and(|closed_at| {
             let spent = now.saturating_sub(closed_at + PACE.start + STAGGER * planner);
-            self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
+            self.plan.is_well_ahead_of_settling()
+                || self.plan.progress() >= spent.div_duration_f64(PACE.end - PACE.start)
         })
     }
 }

@@ -7,7 +7,7 @@ const CALLS_MIN: usize = 4_096;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Horizon {
-    /// The largest recent block. It fades by a quarter with each.
+    /// The largest recent block. It fades by a tenth with each.
     most: usize,
     /// None while no call slips.
     calls: Option<usize>,
@@ -30,8 +30,8 @@ impl Horizon {
     pub fn sealed(&mut self, settled: usize, due: usize) {
         self.missed = if settled == 0 && due > 0 { self.missed.saturating_add(1) } else { 0 };
         // A lost window says nothing about what fits in one.
-        let faded = if settled == 0 { self.most } else { self.most - self.most / 4 };
-        let was_full = (faded..self.of(due)).contains(&settled) && self.calls.is_some();
+        let faded = if settled == 0 { self.most } else { self.most - self.most / 10 };
+        let was_full = settled < self.of(due) && self.calls.is_some();
         self.most = faded.max(settled);
         let spare = if was_full && settled > 0 { self.most / 4 } else { self.most };
         self.calls = (settled < due).then_some(CALLS_MIN.max(self.most + spare));
@@ -56,6 +56,12 @@ mod tests {
     #[test]
     fn full_windows_waste_little_planning() {
         assert_eq!(blocks(&[16_000; 5])[2..], [(16_000, 20_000); 3]);
+    }
+
+    #[test]
+    fn uneven_windows_waste_little_planning() {
+        let planned = blocks(&[16_000, 9_000, 16_000, 9_000, 9_000]).into_iter().map(|it| it.1);
+        assert_eq!(planned.skip(2).max(), Some(20_000));
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(crate) use horizon::Horizon;
 
 /// The most calls of one long step.
 const ROW_CALLS_MAX: usize = 16;
+/// Settling needs about 10 ms for so many.
+const LEAD_CALLS: usize = 2_048;
 
 /// A call's trace, and the time that it took to make.
 type Cell = (Trace, Duration);
@@ -200,6 +202,14 @@ impl Plan {
             return 1.0;
         }
         self.work().schedule.lock().progress()
+    }
+
+    /// Whether settling has begun, and has many planned calls before it.
+    pub fn is_well_ahead_of_settling(&self) -> bool {
+        let claimed = self.0.claimed.load(Relaxed);
+        let is_far = |next: usize| next.saturating_sub(claimed) > LEAD_CALLS;
+        (1..self.calls().len()).contains(&claimed)
+            && self.work().schedule.lock().next().is_some_and(is_far)
     }
 
     /// Plans one call. False if none can start now; any that this leaves are picked up by the

@@ -134,7 +134,8 @@ impl Schedule {
         self.chains.iter().filter_map(|chain| Some((chain.program?, chain.calls.len() as u64)))
     }
 
-    fn next(&self) -> Option<usize> {
+    /// The call that a free thread would take.
+    pub fn next(&self) -> Option<usize> {
         let index = *self.ready.first()?;
         // A full plan still fills its gaps, which settling would otherwise have to run.
         let gas_max = gas_max(self.reached);
