@@ -41,6 +41,11 @@ impl Output {
         self.close
     }
 
+    /// Whether it is a slow block's.
+    pub fn is_slow(&self) -> bool {
+        self.block.lane == Lane::Slow
+    }
+
     /// Encodes it, on any thread.
     pub fn encode(self) -> Chunk {
         self.encode_in_parts(usize::MAX, &Workers::INLINE, |_| {

@@ -116,7 +116,8 @@ impl Logic for Publisher {
     fn handle(&mut self, mail: ToPublisher, world: &mut dyn World) -> Result<()> {
         match mail {
             ToPublisher::Output(output) => {
-                let workers = self.workers.clone();
+                // The orders that have waited for a slow block need the workers more.
+                let workers = if output.is_slow() { Workers::INLINE } else { self.workers.clone() };
                 let last = output.encode_in_parts(Output::PART_BYTES, &workers, |part| {
                     self.publish(part, world)
                 });

@@ -30,7 +30,7 @@ impl Engine {
             let was = before.markets.get(usize::from(id.0));
             was.is_none_or(|was| was.book_seq != self.market_row(*id).book_seq)
         };
-        let quotes = self.market_ids().filter(moved).map(|id| self.quote(id)).collect();
+        let quotes = self.quotes(self.market_ids().filter(moved));
         Changes { journal, accounts: self.account_ids.clone(), before, after, quotes }
     }
 

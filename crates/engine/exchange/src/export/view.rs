@@ -37,8 +37,16 @@ struct ViewShard {
 }
 
 impl Engine {
-    pub(super) fn quote(&self, market: MarketId) -> BookLevels {
-        self.book(market, VIEW_DEPTH as u32).expect("only listed markets are quoted")
+    pub(super) fn quotes(&self, markets: impl Iterator<Item = MarketId>) -> Vec<BookLevels> {
+        const OPERATIONS_PER_MARKET: usize = 16;
+        let markets = Vec::from_iter(markets.map(|id| (id, self.market_row(id).book_seq)));
+        let (books, workers) =
+            (&self.books, self.workers.for_operations(OPERATIONS_PER_MARKET * markets.len()));
+        workers.map(markets, |(market, seq)| {
+            let [bids, asks] =
+                [Side::Buy, Side::Sell].map(|it| books.levels(market, it, VIEW_DEPTH));
+            BookLevels { market, seq, bids, asks }
+        })
     }
 
     /// A view of the present boundary, in time that grows with accounts and their stakes.
@@ -46,7 +54,7 @@ impl Engine {
         View {
             tables: self.small_tables(),
             markets: self.markets(),
-            quotes: self.market_ids().map(|id| self.quote(id)).collect(),
+            quotes: self.quotes(self.market_ids()),
             accounts: self.account_ids.clone(),
             shards: Box::new(Sharded::from_fn(|id| ViewShard::of(&self.shards[id]))),
         }
