@@ -39,6 +39,16 @@ impl Exchange {
         Ok(())
     }
 
+    pub(super) fn share_a_bracket(
+        &self,
+        Live { owner, order, .. }: Live,
+        other: ClientOrderId,
+    ) -> bool {
+        let has_both =
+            |it: &Tied| [order.client_id, other].iter().all(|id| it.0.ids().any(|own| own == *id));
+        self.brackets_in(owner, order.market).iter().any(has_both)
+    }
+
     pub(super) fn rename_in_brackets(&mut self, old: Live, new: ClientOrderId) {
         let all = self.brackets.get_mut(&(old.owner, old.order.market)).into_iter().flatten();
         all.flat_map(|it| it.0.ids_mut())

@@ -145,8 +145,10 @@ impl Exchange {
     }
 
     pub(super) fn supersede(&mut self, who: AccountId, modify: &Modify) -> Result<(), Reject> {
+        let is_by_tag = matches!(modify.name, OrderRef::Tag(_)) && modify.extras.tag.is_some();
         let differs = |it: &Live| {
-            modify.is_of_kind(&it.order, &it.extras) && !modify.fits(&it.order, &it.extras)
+            modify.is_of_kind(&it.order, &it.extras)
+                && (is_by_tag || !modify.fits(&it.order, &it.extras))
         };
         let Some(old) = self.find(who, &modify.name).filter(differs) else {
             return self.modify(who, modify);
@@ -164,6 +166,7 @@ impl Exchange {
             extras.tag.filter(|it| old.extras.tag != Some(*it)).map(|it| OrderRef::Tag(it.into()));
         let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
         need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
+        need(!self.share_a_bracket(old, order.client_id), Reject::DuplicateClientId)?;
         let new = Live { order, extras, filled: Lots::ZERO, holding: Holding::No, ..old };
         let result_at = self.events.len();
         self.enter(Source::Operation, Some(old), new, |order_id| Event::Placed {

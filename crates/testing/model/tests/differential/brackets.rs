@@ -50,6 +50,7 @@ impl World {
                 OrderRef::Id(old.client_id),
                 Order { client_id: ClientOrderId(self.range(10..300)), ..old },
             );
+            let name = tag.filter(|_| self.chance(20)).map_or(name, |it| OrderRef::Tag(it.into()));
             ops = vec![Op::Supersede(
                 Modify { name, order, extras: OrderExtras { tag, trigger } }.into(),
             )];
