@@ -244,6 +244,7 @@ impl Model {
             Op::SetViewer { viewer, sees } => _ = self.now.set_viewer(who, viewer, sees),
             Op::Permit { permission, allowed } => _ = self.permit(who, permission, allowed),
             Op::Admin(ref admin) => self.act((**admin).clone()),
+            Op::Manage { program, ref action } => _ = self.manage(who, program, action),
             Op::CancelAll { .. } => self.now.exchange.execute(who, op),
             _ => unreachable!("a restore has no {op:?}"),
         }
