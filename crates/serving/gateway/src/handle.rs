@@ -11,7 +11,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 /// How long a request or a subscription's start is waited for.
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(10);
 /// Writes that a connection's reader may fall behind by before they count as its backlog.
 const WRITES_QUEUED: usize = 2;
 /// What a native frame has before a request's expiry, so that both have the same limit.
@@ -97,8 +97,8 @@ impl Handle {
         });
         async move {
             let answered = answered.ok_or(ClientError::Refused(Refusal::TooLarge))?;
-            let bytes = timeout(TIMEOUT, answered).await.ok().and_then(|it| it.ok());
-            let mut frames = Frames { bytes: bytes.unwrap_or_default(), ..Frames::default() };
+            let mut frames =
+                Frames { bytes: answered.await.unwrap_or_default(), ..Frames::default() };
             match frames.next() {
                 Some(Ok(FromGateway::Answered(update))) => Ok(Ack { head: frames.marker, update }),
                 Some(Ok(FromGateway::Refused { why, .. })) => Err(ClientError::Refused(why)),

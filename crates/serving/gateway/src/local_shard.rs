@@ -4,14 +4,15 @@
 //! Waking it, and then the uplink, costs more than all its work on a request. So while it is busy it
 //! lets inputs gather, and only the uplink wakes it.
 
-use crate::shared::Shared;
+use crate::{handle::TIMEOUT, shared::Shared};
 use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
 use kestrel_net::priority::Priority;
-use kestrel_types::{AccountId, KeyInfo, Op, SessionId};
+use kestrel_types::{AccountId, Chunk, KeyInfo, Op, SessionId};
 use parking_lot::{Condvar, Mutex};
 use slotmap::SecondaryMap;
+use std::collections::{BTreeSet, VecDeque};
 use std::task::{Context, Poll, Wake, Waker};
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// How often full channels are tried again, and how often it looks for those that nobody reads.
@@ -95,6 +96,8 @@ struct LocalShard {
     lives: SecondaryMap<ConnId, watch::Sender<()>>,
     /// Those whose channels were full.
     blocked: BTreeSet<ConnId>,
+    /// The connections of requests, with the times at which they are given up.
+    deadlines: VecDeque<(Duration, ConnId)>,
 }
 
 /// Starts the shard with this index. It runs until the uplink has ended.
@@ -104,8 +107,9 @@ pub(crate) fn spawn(
     gather: Duration,
     mut uplink: mpsc::UnboundedReceiver<ToShard>,
 ) -> io::Result<Arc<Inbox>> {
-    let (inbox, outputs, lives, blocked): (Arc<Inbox>, _, _, _) = Default::default();
-    let mut this = LocalShard { shard: Shard::new(shared.settings), outputs, lives, blocked };
+    let (inbox, outputs, lives, blocked, deadlines): (Arc<Inbox>, _, _, _, _) = Default::default();
+    let mut this =
+        LocalShard { shard: Shard::new(shared.settings), outputs, lives, blocked, deadlines };
     let (address, waker) = (inbox.clone(), Waker::from(inbox.clone()));
     let run = move || {
         Priority::Work.take();
@@ -118,7 +122,7 @@ pub(crate) fn spawn(
             if polled == Poll::Ready(0) {
                 return;
             }
-            messages.drain(..).for_each(|message| this.shard.handle(now, message));
+            messages.drain(..).for_each(|message| this.obey(now, message));
             if now >= inputs_due && !inputs.is_empty() {
                 inputs_due = now + gather;
                 inputs.drain(..).for_each(|input| this.take(now, input));
@@ -127,6 +131,7 @@ pub(crate) fn spawn(
             this.write_dirty();
             if now >= tick_due {
                 tick_due = now + TICK;
+                this.give_up_late_requests(now);
                 std::mem::take(&mut this.blocked).into_iter().for_each(|conn| this.write(conn));
             }
             if now >= sweep_due {
@@ -151,6 +156,7 @@ impl LocalShard {
             LocalInput::Request { id, ops, body, answer } => {
                 let conn = self.shard.submit(now, id, &ops, &body);
                 self.outputs.insert(conn, Output::Once(answer));
+                self.deadlines.push_back((now + TIMEOUT, conn));
             }
             LocalInput::Open { frames, output } => {
                 let conn = self.shard.connect_trusted(None);
@@ -165,6 +171,26 @@ impl LocalShard {
         }
     }
 
+    fn give_up_late_requests(&mut self, now: Duration) {
+        while let Some((_, conn)) =
+            self.deadlines.pop_front_if(|it| now >= it.0 || !self.outputs.contains_key(it.1))
+        {
+            if self.outputs.contains_key(conn) {
+                self.end(conn);
+            }
+        }
+    }
+
+    fn obey(&mut self, now: Duration, message: ToShard) {
+        if matches!(message, ToShard::Chunk(Chunk { close: Some(_), .. })) {
+            // So that the watches that earlier blocks ended are known to have.
+            self.write_dirty();
+        }
+        let outputs = &mut self.outputs;
+        self.shard
+            .handle_and_write(now, message, &mut |conn, bytes| Some(send(outputs, conn, bytes)));
+    }
+
     fn write_dirty(&mut self) {
         let dirty = Vec::from_iter(std::iter::from_fn(|| self.shard.next_dirty(Urgency::Low)));
         // Watches end first, so that whoever gets anything of a block knows of its revocations.
@@ -175,17 +201,12 @@ impl LocalShard {
     }
 
     fn write(&mut self, conn: ConnId) {
-        let (bytes, mut is_ending) = (self.shard.output(conn), self.shard.is_closing(conn));
-        if bytes.is_empty() {
-        } else if let Some(Output::Stream(output)) = self.outputs.get(conn) {
-            let is_sent = output.try_reserve().map(|slot| slot.send(bytes.to_vec())).is_ok();
-            is_ending |= output.is_closed();
-            self.shard.wrote(conn, if is_sent { bytes.len() } else { 0 });
-            self.blocked.extend((!is_sent).then_some(conn));
-        } else if let Some(Output::Once(output)) = self.outputs.remove(conn) {
-            _ = output.send(bytes.to_vec());
-            is_ending = true;
-        }
+        let bytes = self.shard.output(conn);
+        let count = send(&mut self.outputs, conn, bytes);
+        self.blocked.extend((count < bytes.len()).then_some(conn));
+        let is_ending =
+            self.shard.is_closing(conn) || self.outputs.get(conn).is_none_or(Output::is_closed);
+        self.shard.wrote(conn, count);
         if is_ending {
             self.end(conn);
         }
@@ -196,4 +217,16 @@ impl LocalShard {
         self.lives.remove(conn);
         self.shard.disconnect(conn);
     }
+}
+
+/// Passes on all of a connection's bytes or none, and gives their count.
+fn send(outputs: &mut SecondaryMap<ConnId, Output>, conn: ConnId, bytes: &[u8]) -> usize {
+    if bytes.is_empty() {
+    } else if let Some(Output::Stream(output)) = outputs.get(conn) {
+        let Ok(slot) = output.try_reserve() else { return 0 };
+        slot.send(bytes.to_vec());
+    } else if let Some(Output::Once(output)) = outputs.remove(conn) {
+        _ = output.send(bytes.to_vec());
+    }
+    bytes.len()
 }

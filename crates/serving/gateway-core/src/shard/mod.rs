@@ -146,7 +146,7 @@ impl Shard {
     }
 
     /// The same. If it closes a block, `write` gets the oldest answers before the others are made
-    /// ready. [`Shard::next_dirty`] still names their connections afterwards.
+    /// ready, unless the block ends a right to read. [`Shard::next_dirty`] still names their connections afterwards.
     pub fn handle_and_write(&mut self, now: Duration, message: ToShard, write: &mut Write) {
         self.now = now;
         match message {

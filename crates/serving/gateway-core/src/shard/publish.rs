@@ -71,7 +71,7 @@ impl Batch {
 /// A stream's place in the fan-out.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn {
-    /// The oldest request that a follower awaited when the batch got its first answer.
+    /// The oldest request that its connections awaited when the batch got its first answer.
     oldest: Ticket,
     batch: usize,
     stream: Stream,
@@ -86,6 +86,8 @@ pub(super) struct Staged {
     not_run: Vec<NotRun>,
     /// The former owners of the programs that were handed over, and those programs.
     handed_over: Vec<(AccountId, AccountId)>,
+    /// Whether it may end some connection's right to read. Nothing is then written before that is done.
+    ends_rights: bool,
     /// Set if an item is malformed or a stream's numbers jump. Such a block is retracted, unless
     /// two replicas share the fault.
     is_torn: bool,
@@ -184,10 +186,12 @@ impl Shard {
                     _ => {}
                 }
             }
-            if let (Some(_), 1, Some(at)) = (head.answer, batch.answers.len(), channel.batch) {
-                let awaited =
-                    |it: &Follower| Some(self.connections.all[it.conn].pending.front()?.1);
-                let oldest = channel.followers.iter().filter_map(awaited).min();
+            let answers = batch.answers.len();
+            self.staged.ends_rights |= !(batch.revocations.is_empty() && handed_over.is_empty());
+            if let (Some(_), 1, Some(at)) = (head.answer, answers, channel.batch) {
+                let awaited = |conn| Some(self.connections.all[conn].pending.front()?.1);
+                let followers = channel.followers.iter().map(|it| it.conn);
+                let oldest = followers.chain(channel.singles.first()).filter_map(awaited).min();
                 self.staged.turns[at].oldest = oldest.unwrap_or(Ticket::MAX);
             }
         }
@@ -228,7 +232,7 @@ impl Shard {
                 self.shut(conn, Goodbye::HandedOver);
             }
         }
-        let mut is_writing = head.id.lane == Lane::Fast;
+        let mut is_writing = !std::mem::take(&mut staged.ends_rights) && head.id.lane == Lane::Fast;
         staged.turns.sort_unstable();
         for Turn { oldest, batch, stream } in staged.turns.drain(..) {
             let batch = &mut staged.batches[batch];
@@ -242,6 +246,7 @@ impl Shard {
                     for conn in singles.awaiting(id) {
                         self.send_answer(conn, head, batch.update(seq));
                         self.acknowledged(conn, account, id);
+                        is_writing = is_writing && self.offer(conn, write);
                     }
                 }
             }
@@ -249,11 +254,7 @@ impl Shard {
                 let revoked_at = self.revocation(follower.conn, stream, batch);
                 self.deliver(head, stream, batch, revoked_at.unwrap_or(batch.last()), follower);
                 revoked.extend(revoked_at.map(|_| follower.conn));
-                if is_writing {
-                    let connection = &mut self.connections.all[follower.conn];
-                    let count = write(follower.conn, connection.unwritten());
-                    is_writing = count.inspect(|count| connection.wrote(*count)).is_some();
-                }
+                is_writing = is_writing && self.offer(follower.conn, write);
             }
             if followers.is_empty() && singles.count() == 0 {
                 self.streams.channels.remove(&stream);
@@ -273,6 +274,12 @@ impl Shard {
         if steps_back {
             self.tell_step_back(head);
         }
+    }
+
+    /// Says whether `write` takes more.
+    fn offer(&mut self, conn: ConnId, write: &mut Write) -> bool {
+        let connection = &mut self.connections.all[conn];
+        write(conn, connection.unwritten()).inspect(|count| connection.wrote(*count)).is_some()
     }
 
     /// A client that hears of no block would go on with the old time.

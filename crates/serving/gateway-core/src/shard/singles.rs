@@ -17,6 +17,11 @@ impl Singles {
         self.0.len()
     }
 
+    /// That with the lowest nonce, which is the oldest as a rule.
+    pub fn first(&self) -> Option<ConnId> {
+        self.0.first()?.1
+    }
+
     pub fn awaiting(&self, id: RequestId) -> impl Iterator<Item = ConnId> {
         self.0.range((id, None)..).map_while(move |it| it.1.filter(|_| it.0 == id))
     }
