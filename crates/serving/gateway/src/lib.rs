@@ -4,7 +4,7 @@
 //! - One puts the queries that may have large replies, over links of its own.
 //! - One accepts native clients, and deals them to the shards.
 //! - Each shard has a thread with its own poll loop.
-//! - HTTP has a runtime with a thread for each core, and its own shard, reached through a [`Handle`].
+//! - HTTP has a runtime with threads of its own, and its own shard, reached through a [`Handle`].
 
 mod handle;
 mod history;
@@ -50,6 +50,9 @@ pub struct GatewayArgs {
     /// Threads for native clients [default: half the cores, from 1 to 4]
     #[arg(long, env = "KESTREL_GATEWAY_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: Option<u8>,
+    /// Threads for HTTP and WebSockets. As many again check a backlog of signatures [default: the cores, up to 8]
+    #[arg(long, env = "KESTREL_GATEWAY_HTTP_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
+    pub http_threads: Option<u8>,
     /// Replicas to take the feed from at once. One halves the traffic; two hide a slow replica
     #[arg(long, env = "KESTREL_GATEWAY_FEEDS", default_value_t = 2,
         value_parser = clap::value_parser!(u8).range(1..=5))]
@@ -98,7 +101,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let stop_accepting = listener::spawn(native, shards.clone())?;
 
     let http_runtime = runtime::Builder::new_multi_thread()
-        .worker_threads(cores)
+        .worker_threads(args.http_threads.map_or(cores.min(8), usize::from))
         .on_thread_start(|| kestrel_net::priority::Priority::Work.take())
         // Answers are woken from other threads, and would otherwise wait while any socket has input.
         .global_queue_interval(2)
