@@ -54,9 +54,20 @@ struct Envelope<'a> {
     data: Option<&'a RawValue>,
 }
 
+/// A message's channel and data. As a gateway spells it, that needs no pass over the data.
+fn open(text: &str) -> Result<(&str, &str)> {
+    let inside = text.strip_prefix(r#"{"channel":""#).and_then(|it| it.strip_suffix('}'));
+    if let Some((channel, rest)) = inside.and_then(|it| it.split_once('"'))
+        && let Some(data) = rest.strip_prefix(r#","data":"#)
+    {
+        return Ok((channel, data));
+    }
+    let Envelope { channel, data } = from_str(text)?;
+    Ok((channel, data.map_or("null", RawValue::get)))
+}
+
 pub fn read(text: &[u8]) -> Result<Message> {
-    let Envelope { channel, data } = serde_json::from_slice(text)?;
-    let data = data.map_or("null", RawValue::get);
+    let (channel, data) = open(str::from_utf8(text)?)?;
     match channel {
         "post" => from_str::<Post>(data)?.read(),
         "orderUpdates" => {
@@ -71,7 +82,7 @@ pub fn read(text: &[u8]) -> Result<Message> {
             Ok(Message::Subscribed { feed, is_whole: data["kestrelSince"].is_null() })
         }
         "error" => Ok(Message::Error(from_str(data)?)),
-        "pong" => Ok(Message::Pong),
+        "pong" => Ok(from_str(data).map(|IgnoredAny| Message::Pong)?),
         _ => bail!("it does not follow that channel"),
     }
 }
