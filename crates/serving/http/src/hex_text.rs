@@ -47,8 +47,11 @@ impl<'de, const N: usize> Deserialize<'de> for Hex<N> {
             padded[2 * N - digits.len()..2 * N].copy_from_slice(digits);
             digits = &padded[..2 * N];
         }
-        hex::decode_to_slice(digits, &mut bytes)
-            .map_err(|error| D::Error::custom(format!("expected {N} bytes in hex: {error}")))?;
+        // The first has no branch for each digit, and the second says what is wrong.
+        if !base16ct::mixed::decode(digits, &mut bytes).is_ok_and(|it| it.len() == N) {
+            hex::decode_to_slice(digits, &mut bytes)
+                .map_err(|error| D::Error::custom(format!("expected {N} bytes in hex: {error}")))?;
+        }
         Ok(Self(bytes))
     }
 }

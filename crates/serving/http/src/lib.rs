@@ -69,6 +69,8 @@ const FOLLOWED_ORDERS_MAX: usize = 1_000_000;
 const UNREAD_BYTES_MAX: usize = 256 << 20;
 /// Subscriptions of all callers that have a coin or a cursor checked at once.
 const CHECKS_MAX: usize = 64;
+/// Sockets whose wallets have tables, of 52 KiB each. The others' signatures are recovered.
+const TABLES_MAX: usize = 4_096;
 
 struct Api {
     venue: Venue,
@@ -82,6 +84,8 @@ struct Api {
     actions: Shares,
     cancels: Shares,
     checks: exchange::Checks,
+    tables: Shares,
+    table_pace: signing::Pace,
     sockets: Shares,
     feeds: Shares,
     snapshots: Shares,
@@ -105,6 +109,8 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         actions: Shares::new(ACTIONS_MAX),
         cancels: Shares::new(ACTIONS_MAX),
         checks: exchange::Checks::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        tables: Shares::new(TABLES_MAX),
+        table_pace: <_>::default(),
         sockets: Shares::new(kestrel_gateway::sockets_max() / 2),
         feeds: Shares::new(FEEDS_MAX),
         snapshots: Shares::new(SNAPSHOTS_MAX),

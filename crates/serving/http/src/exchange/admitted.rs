@@ -70,10 +70,11 @@ impl Admitted {
                 .await
                 .into());
         }
-        let checked = ticket.run(|| Checked::brought_by(api, sender, &signed)).await;
+        // The steps before and after the answer are boxed, so that what waits for a block is small.
+        let checked = ticket.run(|| Box::pin(Checked::brought_by(api, sender, &signed))).await;
         drop(signed);
         let outcome = match turn.take(|| checked.map(|it| (it.submit(venue), it))).await {
-            Ok((ack, checked)) => checked.response(venue, ack.await).await,
+            Ok((ack, checked)) => Box::pin(checked.response(venue, ack.await)).await,
             Err(error) => Err(error),
         };
         match outcome {

@@ -66,7 +66,7 @@ fn guess(
     for dialect in first.and_others() {
         let reading = signed.reading(dialect)?;
         if guesses.iter().all(|it| it.reading != reading) {
-            let Some(address) = signed.signature.signer(&reading) else {
+            let Some(address) = signed.signer(&reading) else {
                 return invalid("Unable to recover signer.");
             };
             guesses.push(Guess { dialect, reading, address });

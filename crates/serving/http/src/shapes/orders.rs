@@ -5,6 +5,8 @@ use crate::error::Result;
 use crate::json::{Json, object, text};
 use crate::venue::{Markets, Venue};
 use kestrel_types::*;
+use serde::Serialize;
+use std::borrow::Cow;
 
 /// [`order`] or [`order_state`].
 pub type OrderShape = fn(&MarketSpec, &OrderStory) -> Json;
@@ -22,11 +24,15 @@ pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<J
 /// An order with its status.
 pub fn order_state(spec: &MarketSpec, it: &OrderStory) -> Json {
     let time = it.changed.map(|it| it.1).or(it.stated.map(|it| it.0));
-    text(&object! {"status": status(it), "statusTimestamp": time, "order": order(spec, it)})
+    text(&object! {"status": status(it), "statusTimestamp": time, "order": terms(spec, it)})
+}
+
+pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
+    text(&terms(spec, it))
 }
 
 /// What only dropped events could tell is null.
-pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
+fn terms(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
     let trigger = it.terms.map(|terms| {
         let way = |rises_for: Side| if terms.side == rises_for { "above" } else { "below" };
         terms.extras.trigger.map(|trigger| match trigger {
@@ -41,10 +47,11 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill => "Ioc",
     });
     let words = trigger.as_ref().map(|trigger| match trigger {
-        None => ("Limit".to_owned(), "0.0", "N/A".to_owned()),
+        None => ["Limit", "0.0", "N/A"].map(Cow::from),
         Some((kind, way, level)) => {
             let style = if matches!(tif, Some("Gtc" | "Alo")) { "Limit" } else { "Market" };
-            (format!("{kind} {style}"), level.as_str(), format!("Price {way} {}", level.as_str()))
+            let level = level.as_str();
+            [format!("{kind} {style}"), level.into(), format!("Price {way} {level}")].map(Cow::from)
         }
     });
     let size = |lots: Lots| size(spec, if lots == Lots::WHOLE_POSITION { 0 } else { lots.0 });
@@ -52,6 +59,7 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         .terms
         .and_then(|it| it.extras.trigger)
         .map(|it| if let Trigger::Stop(_) = it { "sl" } else { "tp" });
+    let [kind, level, condition] = words.map(|it| it.map(Some)).unwrap_or_default();
     let fields = object! {
         "coin": &spec.name,
         "side": it.terms.map(|terms| side(terms.side)),
@@ -62,15 +70,15 @@ pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
         "origSz": it.stated.map(|(_, lots)| size(lots)),
         "cloid": it.tag().map(cloid),
         "reduceOnly": it.terms.map(|terms| terms.reduce_only),
-        "orderType": words.as_ref().map(|it| &it.0),
+        "orderType": kind,
         "tif": tif,
         "isTrigger": trigger.as_ref().map(Option::is_some),
-        "triggerPx": words.as_ref().map(|it| it.1),
-        "triggerCondition": words.as_ref().map(|it| &it.2),
+        "triggerPx": level,
+        "triggerCondition": condition,
         "isPositionTpsl": it.lots == Lots::WHOLE_POSITION,
         "children": [(); 0],
     };
-    text(&fields.and("tpsl", tpsl).and("isMarket", tpsl.map(|_| tif == Some("Ioc"))))
+    fields.and("tpsl", tpsl).and("isMarket", tpsl.map(|_| tif == Some("Ioc")))
 }
 
 /// In Hyperliquid's words.

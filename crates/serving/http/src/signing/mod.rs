@@ -1,8 +1,12 @@
 //! Hyperliquid's action signatures: secp256k1 over EIP-712, around a hash of the action. Its clients
 //! sign a few actions field by field instead.
 
+mod multiples;
 mod packing;
+mod regular;
 mod typed;
+
+pub use regular::{Pace, Regular};
 
 use crate::error::Result;
 use crate::{Hex, json::Json};
@@ -11,7 +15,7 @@ use secp256k1::{Message, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha3::{Digest, Keccak256};
-use std::{borrow::Cow, sync::LazyLock};
+use std::{borrow::Cow, sync::Arc, sync::LazyLock};
 
 /// Which network a client believes it is on. With a custom URL, the official SDK signs for the
 /// test network and ccxt for the main one, so both are accepted.
@@ -19,7 +23,7 @@ const SOURCES: [&str; 2] = ["b", "a"];
 const RECOVERY_OFFSET: u8 = 27;
 
 /// A signed request, as `/exchange` takes it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Signed {
     /// Kept as sent, because the order of its fields is part of what was signed.
@@ -28,6 +32,9 @@ pub struct Signed {
     pub signature: Signature,
     pub vault_address: Option<Hex<20>>,
     pub expires_after: Option<u64>,
+    /// That of the socket that brought it.
+    #[serde(skip)]
+    pub regular: Option<Arc<Regular>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,6 +101,16 @@ impl Signed {
         Ok(Reading { hash, message: agent_message(&hash, dialect.source()) })
     }
 
+    /// Who signed that. A wrong guess, like a forged action, gives an address that nobody has.
+    pub fn signer(&self, Reading { message, .. }: &Reading) -> Option<Hex<20>> {
+        let recover = || self.signature.recover(message);
+        let key = match &self.regular {
+            Some(regular) => regular.signer((message, &self.signature), recover),
+            None => recover(),
+        };
+        key.as_ref().map(address_of)
+    }
+
     /// The hash of everything that the signature covers.
     fn hash(&self, reorders: bool) -> Result<[u8; 32]> {
         let mut bytes = Vec::with_capacity(self.action.get().len());
@@ -110,12 +127,11 @@ impl Signed {
 }
 
 impl Signature {
-    /// Who signed that. A wrong guess, like a forged action, gives an address that nobody has.
-    pub fn signer(&self, reading: &Reading) -> Option<Hex<20>> {
+    fn recover(&self, message: &Message) -> Option<PublicKey> {
         let id = RecoveryId::try_from(i32::from(self.v.checked_sub(RECOVERY_OFFSET)?)).ok()?;
         let signature =
             RecoverableSignature::from_compact([self.r.0, self.s.0].as_flattened(), id).ok()?;
-        Some(address_of(&signature.recover(reading.message).ok()?))
+        signature.recover(*message).ok()
     }
 }
 
@@ -174,13 +190,23 @@ impl Wallet {
     pub fn sign(&self, action: Value, nonce: u64) -> Value {
         let action = crate::json::text(&action);
         let blank = Signature { r: Hex([0; 32]), s: Hex([0; 32]), v: 0 };
-        let mut signed =
-            Signed { action, nonce, signature: blank, vault_address: None, expires_after: None };
+        let mut signed = Signed {
+            action,
+            nonce,
+            signature: blank,
+            vault_address: None,
+            expires_after: None,
+            regular: None,
+        };
         let message = signed.reading(Dialect::default()).expect("an action has a type").message;
+        signed.signature = self.sign_message(message);
+        serde_json::json!(signed)
+    }
+
+    fn sign_message(&self, message: Message) -> Signature {
         let (id, bytes) =
             RecoverableSignature::sign_ecdsa_recoverable(message, &self.0).serialize_compact();
         let [r, s] = [0, 32].map(|start| Hex(std::array::from_fn(|at| bytes[start + at])));
-        signed.signature = Signature { r, s, v: RECOVERY_OFFSET + id.to_u8() };
-        serde_json::json!(signed)
+        Signature { r, s, v: RECOVERY_OFFSET + id.to_u8() }
     }
 }

@@ -4,24 +4,33 @@
 use crate::json::object;
 use axum::body::Bytes;
 use serde::Serialize;
+use std::cell::Cell;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 /// Some clients limit the size of a frame.
 const FRAGMENT_BYTES: usize = 64 << 10;
-const HEADER_BYTES_MAX: usize = 10;
-const USUAL_BYTES: usize = 512;
+
+thread_local! {
+    /// Where a message is worded before its size is known.
+    static DRAFT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub fn message(channel: &str, data: &impl Serialize) -> Bytes {
-    let mut text = Vec::with_capacity(USUAL_BYTES);
+    let mut text = DRAFT.take();
     serde_json::to_writer(&mut text, &object! {"channel": channel, "data": data})
         .expect("all keys are text");
     let count = text.len().div_ceil(FRAGMENT_BYTES);
-    let mut frames = Vec::with_capacity(text.len() + count * HEADER_BYTES_MAX);
+    let framed = |piece: &[u8]| FrameHeader::default().len(piece.len() as u64) + piece.len();
+    // With room to spare, `Bytes` would allocate once more.
+    let mut frames = Vec::with_capacity(text.chunks(FRAGMENT_BYTES).map(framed).sum());
     for (at, piece) in text.chunks(FRAGMENT_BYTES).enumerate() {
         let kind = if at == 0 { Data::Text } else { Data::Continue };
         put(OpCode::Data(kind), at + 1 == count, piece, &mut frames);
     }
+    text.clear();
+    text.shrink_to(FRAGMENT_BYTES);
+    DRAFT.set(text);
     frames.into()
 }
 

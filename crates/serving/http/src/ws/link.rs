@@ -10,7 +10,7 @@ use axum::{extract::Request, response::Response};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use std::io::{self, IoSlice};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Join};
 use tokio::time::{Instant, timeout};
@@ -81,37 +81,83 @@ pub enum End {
     Behind,
 }
 
-pub struct Writer<W> {
-    output: W,
+/// What writes a socket's mail, unless [`write_now`] has.
+#[derive(Clone)]
+pub struct Writer(Outbox);
+
+impl Writer {
+    /// It writes for as long as the client `may_read`.
+    pub async fn new(
+        outbox: Outbox,
+        output: impl AsyncWrite + Send + 'static,
+        may_read: impl Fn() -> bool + Send + 'static,
+    ) -> Self {
+        let (output, may_read) = (Box::pin(output), Box::new(may_read));
+        *outbox.wire().lock().await =
+            Some(Wire { output, may_read, unwritten: VecDeque::new(), is_cut: false });
+        Self(outbox)
+    }
+
+    pub async fn run(self) -> End {
+        let (outbox, mut stalls) = (&self.0, Stalls::new(Instant::now()));
+        loop {
+            outbox.wait_for_mail().await;
+            // The rest of a block's answers and events are being worded just now.
+            tokio::task::yield_now().await;
+            let Some(wire) = &mut *outbox.wire().lock().await else { return End::Closed };
+            let is_last = outbox.take(&mut wire.unwritten);
+            if !(wire.may_read)() {
+                return End::Closed;
+            }
+            let stalled = match wire.write_all(|| outbox.oldest_trades()).await {
+                Ok(_) if is_last => return End::Closed,
+                Ok(stalled) => stalled,
+                Err(end) => return end,
+            };
+            if !stalled.is_zero() && outbox.has_states() && stalls.add(stalled, Instant::now()) {
+                wire.unwritten.push_back(frames::error(&ApiError::Behind).into());
+            }
+        }
+    }
+
+    pub async fn close(self, end: End) {
+        let wire = self.0.wire().lock().await.take();
+        if let Some(wire) = wire {
+            wire.close(end).await;
+        }
+    }
+}
+
+/// Writes a socket's mail from the calling task. Its [`Writer`] is woken only if that is not the end of it.
+pub fn write_now(outbox: &Outbox) {
+    let is_written = (outbox.wire().try_lock())
+        .is_ok_and(|mut wire| wire.as_mut().is_some_and(|it| it.try_write_all(outbox)));
+    if !is_written {
+        outbox.wake();
+    }
+}
+
+/// A socket's writing end.
+pub struct Wire {
+    output: Pin<Box<dyn AsyncWrite + Send>>,
+    may_read: Box<dyn Fn() -> bool + Send>,
     /// What it has taken from the outbox, and not yet written.
     unwritten: VecDeque<Queued>,
     /// Whether a part of the first has been.
     is_cut: bool,
 }
 
-impl<W: AsyncWrite + Unpin> Writer<W> {
-    pub fn new(output: W) -> Self {
-        Self { output, unwritten: VecDeque::new(), is_cut: false }
-    }
-
-    /// Writes what comes to the outbox, for as long as the client `may_read` it.
-    pub async fn run(&mut self, outbox: &Outbox, may_read: impl Fn() -> bool) -> End {
-        let mut stalls = Stalls::new(Instant::now());
+impl Wire {
+    fn try_write_all(&mut self, outbox: &Outbox) -> bool {
+        if !self.unwritten.is_empty() || outbox.take(&mut self.unwritten) || !(self.may_read)() {
+            return false;
+        }
         loop {
-            outbox.wait_for_mail().await;
-            // The rest of a block's answers and events are being worded just now.
-            tokio::task::yield_now().await;
-            let is_last = outbox.take(&mut self.unwritten);
-            if !may_read() {
-                return End::Closed;
-            }
-            let stalled = match self.write_all(|| outbox.oldest_trades()).await {
-                Ok(_) if is_last => return End::Closed,
-                Ok(stalled) => stalled,
-                Err(end) => return end,
-            };
-            if !stalled.is_zero() && outbox.has_states() && stalls.add(stalled, Instant::now()) {
-                self.unwritten.push_back(frames::error(&ApiError::Behind).into());
+            let is_flush = self.unwritten.is_empty();
+            match self.poll_step(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(Ok(())) if is_flush => return true,
+                Poll::Ready(Ok(())) => {}
+                _ => return false,
             }
         }
     }
@@ -138,7 +184,6 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
                 }
             }
             if is_flush {
-                self.unwritten.shrink_to(MESSAGES_KEPT);
                 return Ok(stalled);
             }
         }
@@ -146,8 +191,9 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
 
     /// One write, or the flush that follows the last.
     fn poll_step(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let output = Pin::new(&mut self.output);
+        let output = self.output.as_mut();
         if self.unwritten.is_empty() {
+            self.unwritten.shrink_to(MESSAGES_KEPT);
             return output.poll_flush(context);
         }
         let next = self.unwritten.iter().take(MESSAGES_PER_WRITE);
@@ -167,7 +213,7 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
     }
 
     /// Closes the socket. A client that has fallen behind learns why, if it soon reads on.
-    pub async fn close(mut self, end: End) {
+    async fn close(mut self, end: End) {
         self.unwritten.truncate(self.is_cut.into());
         let why = ApiError::Behind.to_string();
         let last_words = match end {

@@ -1,7 +1,7 @@
 //! `/ws`: subscriptions, and requests posted over the socket.
 //!
-//! A socket has one task that reads and one that writes. Each subscription and each post is a task
-//! too, and all of them write to the socket's [`Outbox`].
+//! A socket has one task that reads and runs its actions, and one that writes. Each subscription and each
+//! posted read is a task too, and all of them write to the socket's [`Outbox`].
 
 mod broadcast;
 mod feeds;
@@ -12,6 +12,7 @@ mod link;
 mod orders;
 mod outbox;
 mod posts;
+mod running;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -130,11 +131,13 @@ pub async fn serve(
         posts,
         watch,
     };
-    let reading = AbortOnDropHandle::new(tokio::spawn(socket.read(input, bytes_max)));
-    let mut writer = Writer::new(output);
+    let reading = socket.posts.running.clone().beside(socket.read(input, bytes_max));
+    let reading = AbortOnDropHandle::new(tokio::spawn(reading));
+    let writer = Writer::new(outbox.clone(), output, move || caller.is_live()).await;
+    let writing = AbortOnDropHandle::new(tokio::spawn(writer.clone().run()));
     let end = tokio::select! {
         biased;
-        end = writer.run(&outbox, || caller.is_live()) => end,
+        end = writing => end.unwrap_or(End::Closed),
         _ = reading => End::Closed,
         _ = watching => End::Closed,
     };

@@ -5,7 +5,7 @@
 //! that room until it is written, even if its task has ended. Market data is shared by all
 //! sockets. Of a book or a price only the newest waits, and trades wait only for so long.
 
-use super::{broadcast::Topic, frames};
+use super::{broadcast::Topic, frames, link::Wire};
 use crate::error::ApiError;
 use crate::shares::{Party, Shares};
 use axum::body::Bytes;
@@ -54,6 +54,7 @@ pub struct Outbox {
 struct Shared {
     mail: Mutex<Mail>,
     bell: Notify,
+    wire: tokio::sync::Mutex<Option<Wire>>,
     places: Arc<Semaphore>,
     own_turns: Arc<Semaphore>,
     own_snapshots: Arc<Semaphore>,
@@ -76,9 +77,18 @@ impl Outbox {
     pub fn new(turns: Shares, party: Party) -> Self {
         let [places, own_turns, own_snapshots] =
             [QUEUED_MESSAGES_MAX, TURNS_MAX, SNAPSHOTS_MAX].map(|it| Semaphore::new(it).into());
-        let (mail, bell) = Default::default();
+        let (mail, bell, wire) = Default::default();
         Self {
-            shared: Arc::new(Shared { mail, bell, places, own_turns, own_snapshots, turns, party }),
+            shared: Arc::new(Shared {
+                mail,
+                bell,
+                wire,
+                places,
+                own_turns,
+                own_snapshots,
+                turns,
+                party,
+            }),
             room: None,
         }
     }
@@ -174,6 +184,11 @@ impl Outbox {
             }
         }
         !std::mem::replace(&mut mail.has_market_data, true)
+    }
+
+    /// Held by whoever writes. None before the socket has a writer, and once that closes it.
+    pub fn wire(&self) -> &tokio::sync::Mutex<Option<Wire>> {
+        &self.shared.wire
     }
 
     pub fn wake(&self) {

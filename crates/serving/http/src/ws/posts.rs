@@ -1,11 +1,13 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
-use super::{frames, leases::Held};
+use super::{frames, leases::Held, running::Running};
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::{Admitted, Line, Outcome};
-use crate::{Caller, info, json::object, signing::Signed};
+use crate::signing::{Regular, Signed};
+use crate::{Caller, info, json::object};
 use axum::{body::Bytes, http::StatusCode};
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
@@ -54,6 +56,8 @@ pub struct Posts {
     reads: Arc<Semaphore>,
     reading: JoinSet<()>,
     actions: Arc<Semaphore>,
+    pub running: Running,
+    regular: Arc<Regular>,
     line: Line,
     leases: Vec<Held>,
     refusals: u64,
@@ -68,8 +72,21 @@ impl Drop for Posts {
 impl Posts {
     pub fn new(caller: Caller, outbox: Outbox) -> Self {
         let [reads, actions] = [READS_MAX, ACTIONS_MAX].map(|it| Arc::new(Semaphore::new(it)));
-        let (reading, line, leases) = Default::default();
-        Self { caller, outbox, reads, reading, actions, line, leases, refusals: 0 }
+        let (reading, running, line, leases) = Default::default();
+        let room = caller.api.tables.nothing(caller.sender.party);
+        let regular = Arc::new(Regular::new(room, caller.api.table_pace.clone()));
+        Self {
+            caller,
+            outbox,
+            reads,
+            reading,
+            actions,
+            running,
+            regular,
+            line,
+            leases,
+            refusals: 0,
+        }
     }
 
     /// Call it for each sign of life, before acting on it.
@@ -122,7 +139,8 @@ impl Posts {
     }
 
     /// An action that has been read runs, even if the socket closes.
-    pub async fn act(&mut self, id: u64, signed: Signed) {
+    pub async fn act(&mut self, id: u64, mut signed: Signed) {
+        signed.regular = Some(self.regular.clone());
         let place = self.actions.clone().acquire_owned().await;
         let (api, outbox) = (self.caller.api.clone(), self.outbox.clone());
         let (action, room) = match Admitted::new(&api, self.caller.sender, signed) {
@@ -136,14 +154,19 @@ impl Posts {
             }
         };
         let (takes_lease, turn) = (action.takes_lease(), self.line.join());
-        let task = action.runtime().cloned().unwrap_or_else(Handle::current).spawn(async move {
+        let elsewhere = action.runtime();
+        let run = async move {
             let (frames, leased) = match action.run(&api, turn).await {
                 Ok(Outcome { body, leased }) => (answer(id, "action", &body), leased),
                 Err(error) => (refusal(id, &error), None),
             };
             outbox.push(Queued::keeping(frames, (place, room)));
             leased
-        });
+        };
+        if elsewhere.is_none() && !takes_lease {
+            return self.running.add(run.map(drop));
+        }
+        let task = elsewhere.cloned().unwrap_or_else(Handle::current).spawn(run);
         // Later posts wait, since they count on the lease.
         if takes_lease && let Ok(Some(leased)) = task.await {
             for old in self.leases.extract_if(.., |it| it.key.account == leased.key.account) {

@@ -1,22 +1,22 @@
 //! Market data's way from its sources to sockets, on a clock that stands still while anything runs.
 
 use super::broadcast::{Audience, Broadcasts, Seat, Topic};
-use super::link::{End, Writer};
+use super::link::{End, Writer, write_now};
 use super::{frames::message, outbox::Outbox};
 use crate::{exchange::Scope, shares::Party, shares::Shares};
 use kestrel_types::MarketId;
 use parking_lot::Mutex;
 use std::io::{IoSlice, Result};
 use std::task::{Context, Poll};
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{collections::HashSet, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{task, task::JoinHandle, time::sleep};
 
 const BLOCK: Duration = Duration::from_millis(100);
 
-/// Notes where the messages of each write lie in memory.
+/// Notes where the messages of each write lie in memory, and which tasks wrote.
 #[derive(Clone, Default)]
-struct Writes(Arc<Mutex<Vec<Vec<usize>>>>);
+struct Writes(Arc<Mutex<Vec<Vec<usize>>>>, Arc<Mutex<HashSet<task::Id>>>);
 
 impl AsyncWrite for Writes {
     fn poll_write(
@@ -35,6 +35,7 @@ impl AsyncWrite for Writes {
         let mut places = Vec::from_iter(all.iter().map(|it| it.as_ptr().addr()));
         places.sort_unstable();
         self.0.lock().push(places);
+        self.1.lock().insert(task::id());
         Poll::Ready(Ok(all.iter().map(|it| it.len()).sum()))
     }
 
@@ -67,8 +68,8 @@ async fn socket(
         seats.push(broadcasts.join(*topic, source, &outbox, || ()).await.unwrap());
     }
     let writing = tokio::spawn(async move {
-        let mut writer = Writer::new(output);
-        let end = writer.run(&outbox, || true).await;
+        let writer = Writer::new(outbox, output, || true).await;
+        let end = writer.clone().run().await;
         let is_behind = end == End::Behind;
         writer.close(end).await;
         is_behind
@@ -105,6 +106,19 @@ async fn five_books_reach_each_socket_in_one_write_a_block_and_are_never_copied(
     let first = all[0].0.lock().clone();
     assert_eq!(Vec::from_iter(first.iter().map(Vec::len)), [5; 10]);
     assert!(all.iter().all(|it| *it.0.lock() == first));
+    let tasks = HashSet::<_>::from_iter(all.iter().flat_map(|it| it.1.lock().clone()));
+    assert_eq!(tasks.len(), 10, "one task writes a block to all");
+}
+
+#[tokio::test(start_paused = true)]
+async fn market_data_takes_nothing_along_to_a_client_that_may_read_no_more() {
+    let (outbox, writes) =
+        (Outbox::new(Shares::new(1), Party::Known(Scope::Any)), Writes::default());
+    let writer = Writer::new(outbox.clone(), writes.clone(), || false).await;
+    outbox.push(message("userFills", &()).into());
+    task::spawn(async move { write_now(&outbox) }).await.unwrap();
+    assert_eq!(writer.run().await, End::Closed);
+    assert!(writes.0.lock().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
