@@ -8,7 +8,7 @@ use crossbeam_channel::{Receiver, Sender};
 use kestrel_check::{Checker, HistoryWriter, Record, Summary};
 use kestrel_types::Millis;
 use std::path::Path;
-use std::{thread, time::SystemTime};
+use std::{sync::mpsc, thread, time::SystemTime};
 
 /// A batch ends once its records hold this many operations and events.
 const BATCH_WEIGHT: usize = 512;
@@ -33,7 +33,8 @@ pub struct Witness {
     records: Vec<(Millis, Record)>,
     weight: usize,
     kept: Vec<Batch>,
-    batches: Sender<Batch>,
+    /// Unlike a `crossbeam` one, its receiver sleeps without first yielding its core again and again.
+    batches: mpsc::SyncSender<Batch>,
     summaries: Receiver<Result<Summary>>,
     checker: thread::JoinHandle<()>,
     now: Millis,
@@ -46,7 +47,7 @@ impl Witness {
     pub fn new(history: Option<&Path>, exact_orders: usize) -> Result<Self> {
         let history = history.map(HistoryWriter::append_to).transpose();
         let history = history.context("cannot open the history")?;
-        let (batches, inbox) = crossbeam_channel::bounded(BATCHES_MAX);
+        let (batches, inbox) = mpsc::sync_channel(BATCHES_MAX);
         let (outbox, summaries) = crossbeam_channel::unbounded();
         let checker = thread::Builder::new().name("checker".into()).spawn(move || {
             kestrel_net::priority::Priority::Spare.take();
@@ -120,7 +121,7 @@ impl Witness {
 fn check(
     mut checker: Checker,
     mut history: Option<HistoryWriter>,
-    batches: &Receiver<Batch>,
+    batches: &mpsc::Receiver<Batch>,
     summaries: &Sender<Result<Summary>>,
 ) -> std::io::Result<Summary> {
     for Batch { records, wants_summary } in batches {
