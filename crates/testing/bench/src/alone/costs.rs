@@ -1,6 +1,7 @@
 //! What each second cost, and what it did.
 
 use super::clocks::Clocks;
+use super::waits::Timeline;
 use cpu_time::ThreadTime;
 use kestrel_machine::Detour;
 use kestrel_types::*;
@@ -26,7 +27,7 @@ pub enum Stage {
 const STAGES: [&str; 9] =
     ["orders", "prices", "closes", "tails", "settle", "decode", "encode", "hash", "plan"];
 
-const ENGINE_STAGES: usize = Stage::Settle as usize + 1;
+pub const ENGINE_STAGES: usize = Stage::Settle as usize + 1;
 
 #[derive(Clone, Default)]
 struct Second {
@@ -62,6 +63,7 @@ pub struct Costs {
     /// The operations that ran inside shards.
     pub staged_ops: u64,
     feed: Mutex<(Digester, BlockDigest)>,
+    timeline: Mutex<Timeline>,
 }
 
 impl Costs {
@@ -72,6 +74,7 @@ impl Costs {
             engine,
             staged_ops: 0,
             feed: Mutex::default(),
+            timeline: Mutex::default(),
         }
     }
 
@@ -88,6 +91,7 @@ impl Costs {
         let result = work();
         let [wall, cpu] =
             [started.elapsed(), self.engine.read() - cpu].map(|it| it.as_secs_f64() * 1e3);
+        self.timeline.lock().steps.push((stage, wall));
         let second = &mut self.seconds.lock()[second];
         second.ms[stage as usize] += cpu;
         let (all, longest) = &mut second.wall_ms[stage as usize];
@@ -95,7 +99,9 @@ impl Costs {
         result
     }
 
-    pub fn count_ops(&self, second: usize, ops: usize) {
+    /// Counts a piece of orders, which ends so many seconds into the run.
+    pub fn count_ops(&self, second: usize, end: f64, ops: usize) {
+        self.timeline.lock().pieces.push((end * 1e3, ops as u64));
         self.seconds.lock()[second].ops += ops as u64;
     }
 
@@ -155,6 +161,7 @@ impl Costs {
             println!("{at:6}{ops:8}{trades:8}{calls:8}{woken:8}{ms}");
             events.iter().for_each(|(kind, count)| println!("{count:22} {kind}"));
         }
+        self.timeline.lock().print(&STAGES[..ENGINE_STAGES]);
         let total = |stage: Stage| seconds.iter().map(|it| it.ms[stage as usize]).sum::<f64>();
         let ops: u64 = seconds.iter().map(|it| it.ops).sum();
         let mut settling: Vec<_> = seconds.iter().map(|it| it.ms[Stage::Settle as usize]).collect();

@@ -9,6 +9,7 @@ mod setup;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod waits;
 
 use crate::scenario::Scenario;
 use crate::workload::Workload;

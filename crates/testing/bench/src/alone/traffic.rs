@@ -116,10 +116,11 @@ impl Traffic<'_> {
                         outgoing.push(roster.sender(due.client as u32), due.ops);
                     }
                     if outgoing.packer.size() >= PIECE_BYTES {
+                        costs.count_ops(second, due.at.as_secs_f64(), std::mem::take(&mut ops));
                         send(Piece::Orders(decode(&mut outgoing)));
                     }
                 }
-                costs.count_ops(second, ops);
+                costs.count_ops(second, end, ops);
                 send(Piece::Orders(decode(&mut outgoing)));
             }
             send(Piece::Close);
