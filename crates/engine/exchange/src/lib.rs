@@ -28,6 +28,6 @@ pub use kestrel_book::{Arrival, HINT_DISTANCE, prefetch, prefetch_all_of, prefet
 pub use kestrel_book::{InShard, SHARDS, ShardId, Sharded, place_in_shard};
 pub use limits::{ACCOUNTS_MAX, AMOUNT_MAX, LOT_VALUE_MAX, MARKETS_MAX, ORDER_LOTS_MAX};
 pub use output::{Boxes, Liquidated, OutOfWork, Output};
-pub use rules::{Accepting, At, Rebooking, Rungs, Turns};
+pub use rules::{Accepting, At, Finishing, Rebooking, Rungs, Turns};
 pub use seam::Exchange;
 pub use state::{Effect, Engine, MatchCounts, RungCounts, Savepoint};

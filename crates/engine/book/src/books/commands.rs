@@ -58,12 +58,14 @@ pub struct Command {
 pub struct Crossing {
     /// What would have added it.
     pub command: Command,
+    /// As its slot has it. It has no lots if a later operation has removed it.
+    pub order: Resting,
     /// Whether its shard must take it back.
     pub is_refused: bool,
 }
 
-/// Merges the shards' commands for one group into an empty list, by place.
-pub fn merge(lists: [&[Command]; crate::SHARDS], merged: &mut Vec<Command>) {
+/// Merges sorted lists of one group's commands into an empty list, by place.
+pub fn merge(lists: &[&[Command]], merged: &mut Vec<Command>) {
     const RADIX_SORTED_MIN: usize = 128;
     let count: usize = lists.iter().map(|list| list.len()).sum();
     let Some(&last) = lists.iter().filter_map(|list| list.last()).max_by_key(|it| it.place) else {
@@ -110,7 +112,8 @@ impl BookGroup {
                     self.nodes.node(slot).hold();
                     // No order in a queue stands behind itself.
                     self.nodes.links(QUEUE, slot).set(Links { prev: slot, next: Slot::NONE });
-                    crossings.push(Crossing { command: *command, is_refused });
+                    let order = self.nodes.get(slot);
+                    crossings.push(Crossing { command: *command, order, is_refused });
                 }
                 Filing::Add(_) => {
                     is_refused = false;

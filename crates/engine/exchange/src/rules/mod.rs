@@ -48,6 +48,7 @@ mod turns;
 mod unwind;
 mod waterfall;
 
+pub use piece::Finishing;
 pub use rebooking::Rebooking;
 pub use rungs::Rungs;
 pub use staged::{Accepting, At};

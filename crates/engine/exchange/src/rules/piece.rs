@@ -2,18 +2,53 @@
 //!
 //! After the [first stage](super::staged), each group of books files the shards' commands in log order. That finds the
 //! few orders that cross, and those are then held or taken back. A parked operation runs once the books have been
-//! filed up to its place.
+//! filed up to its place, if it needs them. Its account then goes on in its shard, since filing a little at a time
+//! cannot be shared among threads.
 
 use super::staged::{Accepting, At};
 use crate::output::filled_so_far;
 use crate::state::*;
 use crate::{Foresight, Output};
-use kestrel_book::{Crossing, ORDERS_MAX, Resting, ShardId, Sharded, merge};
+use kestrel_book::{Command, Crossing, ORDERS_MAX, Resting, SHARDS, ShardId, Sharded, merge};
 use kestrel_types::*;
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 /// Filing this many commands takes about as long as an operation does.
 const COMMANDS_PER_OPERATION: usize = 8;
+const ALL_SHARDS: u32 = (1 << SHARDS) - 1;
+const RADIX_SORTED_MIN: usize = 128;
+
+/// One shard's last work for a piece.
+#[must_use]
+pub struct Finishing<'a> {
+    shard: ShardMut<'a>,
+    accepted: &'a mut Accepted,
+}
+
+impl<'a> Finishing<'a> {
+    /// Gives the events that belong right after those at these places of the shard's output: a refused place's
+    /// `Declined`, or a confirmed replace's `FilledSoFar`.
+    pub fn run(self) -> &'a [(usize, Event)] {
+        let Self { mut shard, accepted } = self;
+        for group in accepted.crossed.chunks(crate::HINT_DISTANCE) {
+            group.iter().for_each(|&slot| shard.orders.expect_slot(slot));
+            group.iter().for_each(|&slot| shard.forget_resting(slot, &shard.orders.get(slot)));
+        }
+        accepted.crossed.clear();
+        accepted.removed.drain(..).for_each(|slot| shard.orders.free(slot));
+        for (at, original) in accepted.originals.drain(..) {
+            let Some(Original { slot, order }) = original else { continue };
+            shard.orders.free(slot);
+            let filled = filled_so_far(&order.order(), order.filled, None);
+            accepted.declined.extend(filled.map(|it| (at as usize, it)));
+        }
+        accepted.unconfirmed.clear();
+        accepted.cancels.clear();
+        accepted.declined.sort_unstable_by_key(|it| it.0);
+        &accepted.declined
+    }
+}
 
 impl Engine {
     /// Begins a piece of requests that use up so many order ids, unless it must run on the whole engine. None of its
@@ -44,20 +79,44 @@ impl Engine {
         let may_sweep = open.sum::<u64>() + ids <= self.block.work.left(Phase::Removals).into();
         let start = self.venue.last_order;
         (self.piece.terms, self.piece.end) =
-            (PieceTerms { start, may_sweep }, OrderId(start.0 + ids));
+            (PieceTerms { filed: start, may_sweep }, OrderId(start.0 + ids));
         self.piece.shards.iter_mut().for_each(|it| it.declined.clear());
+        (self.piece.ungathered, self.piece.has_filed) = (ALL_SHARDS, false);
         true
     }
 
     /// The tasks of the first stage, by shard.
     pub fn acceptors(&mut self) -> impl Iterator<Item = Accepting<'_>> {
         let (common, terms) = (&self.common, self.piece.terms);
-        let shards = self.shards.all_mut().iter_mut().zip(self.piece.shards.iter_mut());
-        shards.map(move |(own, accepted)| Accepting::new(Shard::new(own, common), accepted, terms))
+        let Piece { shards: accepted, commands, .. } = &mut *self.piece;
+        let shards =
+            self.shards.all_mut().iter_mut().zip(accepted.iter_mut().zip(commands.iter_mut()));
+        shards.map(move |(own, left)| Accepting::new(Shard::new(own, common), left, terms))
     }
 
-    /// Call it before each parked operation, in log order. `outs` have the first stage's events.
-    pub fn prepare_for(&mut self, account: AccountId, op: &Op, at: At, outs: &mut Sharded<Output>) {
+    /// An account's shard again, for what follows a parked operation. All that must run in log order.
+    #[inline(always)]
+    pub fn resume(&mut self, account: AccountId) -> Accepting<'_> {
+        let Piece { shards, resumed, terms, ungathered, .. } = &mut *self.piece;
+        *ungathered |= 1 << ShardId::of(account).index();
+        let shard = Shard::new(&mut self.shards[account], &self.common);
+        Accepting::new(shard, (&mut shards[account], resumed), *terms)
+    }
+
+    /// How often a parked operation has had the books filed before its piece's end. It differs between replicas.
+    pub fn early_filings(&self) -> u64 {
+        self.piece.early_filings
+    }
+
+    /// Call it before each parked operation, in log order. `outs` have the first stage's events. `debit` is
+    /// the most margin that it takes, if that is known.
+    pub fn prepare_for(
+        &mut self,
+        account: AccountId,
+        (op, debit): (&Op, Option<Atoms>),
+        at: At,
+        outs: &mut Sharded<Output>,
+    ) {
         let needs_no_book = matches!(
             op,
             Op::Call(_)
@@ -70,54 +129,53 @@ impl Engine {
                 | Op::SetDeadMan { .. }
                 | Op::Withdraw(_)
         ) || matches!(op, Op::Manage { action, .. } if matches!(**action, Manage::SetDeadMan { .. }));
-        if !needs_no_book || self.piece.shards[account].unconfirmed.contains_key(&account) {
+        let reserve = self.piece.shards[account].unconfirmed.get(&account).copied();
+        let mut is_ample =
+            |amount| self.shard_mut(account).surely_has_free(Pool::Cross(account), amount);
+        if !needs_no_book
+            || reserve.is_some_and(|it| !debit.is_some_and(|debit| is_ample(debit + it.margin)))
+        {
             self.file_before(at, outs);
+            self.piece.early_filings += 1;
+            self.piece.terms.filed = OrderId(at.last_id.0 + op.order_ids());
+            self.piece.shards[account].unconfirmed.remove(&account);
         }
         self.venue.last_order = at.last_id;
     }
 
     /// Files all that is left, and makes the first stage's events final.
-    pub fn finish_piece(&mut self, outs: &mut Sharded<Output>) {
-        self.file_before(At { place: u32::MAX, last_id: self.piece.end }, outs);
-        let piece = &mut *self.piece;
-        for (shard, accepted) in self.shards.all_mut().iter_mut().zip(piece.shards.iter_mut()) {
-            accepted.removed.drain(..).for_each(|slot| shard.orders.free(slot));
-            for (at, original) in accepted.originals.drain(..) {
-                let Some(Original { slot, order }) = original else { continue };
-                shard.orders.free(slot);
-                accepted.declined.extend(
-                    filled_so_far(&order.order(), order.filled, None).map(|it| (at as usize, it)),
-                );
-            }
-            for id in accepted.swept_nameless.drain(..) {
-                self.held.note_removed(id, RemoveReason::CancelAll);
-            }
-            accepted.commands.iter_mut().for_each(Vec::clear);
-            accepted.unconfirmed.clear();
-            accepted.cancels.clear();
-            accepted.declined.sort_unstable_by_key(|it| it.0);
+    pub fn file_piece(&mut self, outs: &mut Sharded<Output>) {
+        self.file_before(At { place: At::END, last_id: self.piece.end }, outs);
+        let Piece { shards: accepted, commands, groups, end, .. } = &mut *self.piece;
+        for id in accepted.iter_mut().flat_map(|it| it.swept_nameless.drain(..)) {
+            self.held.note_removed(id, RemoveReason::CancelAll);
         }
-        piece.groups.iter_mut().for_each(|it| it.commands.clear());
-        (piece.is_gathered, self.common.venue.last_order) = (false, piece.end);
+        commands.iter_mut().flat_map(|it| &mut it.0).for_each(Vec::clear);
+        groups.iter_mut().for_each(|it| it.done = None);
+        self.common.venue.last_order = *end;
     }
 
-    /// The events that belong right after those at these places of a shard's output, in the piece that has just ended:
-    /// a refused place's `Declined`, or a confirmed replace's `FilledSoFar`.
-    pub fn declined(&self, shard: ShardId) -> &[(usize, Event)] {
-        &self.piece.shards[shard].declined
+    /// The tasks that end a piece once it is filed, by shard.
+    pub fn finishers(&mut self) -> impl Iterator<Item = Finishing<'_>> {
+        let shards = self.shards.all_mut().iter_mut().zip(self.piece.shards.iter_mut());
+        shards.map(|(own, accepted)| Finishing { shard: Shard::new(own, &self.common), accepted })
     }
 
-    /// The orders that have yet to have their turn, in log order.
-    pub fn held_orders(&self) -> impl ExactSizeIterator<Item = (AccountId, OrderId)> {
-        self.held.left().iter().map(|it| (it.account, it.id))
+    /// The orders that have yet to have their turn, in log order, but for the first so many.
+    pub fn held_orders(
+        &self,
+        skipped: usize,
+    ) -> impl ExactSizeIterator<Item = (AccountId, OrderId)> {
+        self.held.left()[skipped..].iter().map(|it| (it.account, it.id))
     }
 
     /// Takes in what the shards have left that no operation of the piece reads.
     fn gather(&mut self) {
-        for id in ShardId::all() {
-            let Piece { shards, held, .. } = &mut *self.piece;
+        let ungathered = std::mem::take(&mut self.piece.ungathered);
+        for id in ShardId::all().filter(|it| ungathered >> it.index() & 1 == 1) {
+            let Piece { shards, due, .. } = &mut *self.piece;
             let accepted = &mut shards[id];
-            held.append(&mut accepted.held);
+            due.append(&mut accepted.held);
             self.order_count =
                 self.order_count.strict_add_signed(std::mem::take(&mut accepted.more_orders));
             self.common.block.work.spend(Phase::Removals, std::mem::take(&mut accepted.swept));
@@ -130,43 +188,48 @@ impl Engine {
                 }
             }
         }
-        let Piece { shards, groups, held, .. } = &mut *self.piece;
-        held.sort_unstable_by_key(|it| Reverse(it.id));
-        for (at, queue) in groups.iter_mut().enumerate() {
-            (queue.done, queue.count) = (0, shards.iter().map(|it| it.commands[at].len()).sum());
-        }
     }
 
     /// The second stage, for the operations before a place.
     fn file_before(&mut self, at: At, outs: &mut Sharded<Output>) {
-        if !std::mem::replace(&mut self.piece.is_gathered, true) {
-            self.gather();
-        }
+        self.gather();
         self.run_commands(at.place);
-        let mut held =
-            Vec::from_iter(std::iter::from_fn(|| self.piece.held.pop_if(|it| it.id <= at.last_id)));
-        let crossings = self.piece.groups.iter_mut().flat_map(|it| it.crossings.drain(..));
-        // Originals find their places soonest if the last that went is the first to come back.
-        for crossing in Vec::from_iter(crossings).into_iter().rev() {
-            held.extend(self.settle_crossing(crossing, outs));
+        let Piece { held, has_filed, due, .. } = &mut *self.piece;
+        if at.place != At::END && !std::mem::replace(has_filed, true) {
+            std::mem::swap(held, due);
+            held.sort_unstable_by_key(|it| Reverse(it.id));
         }
-        held.sort_by_key(|it| it.id);
-        held.into_iter().for_each(|order| self.held.push(order));
+        due.extend(std::iter::from_fn(|| held.pop_if(|it| it.id <= at.last_id)));
+        for group in (0..self.piece.groups.len()).rev() {
+            // Originals find their places soonest if the last that went is the first to come back.
+            while let Some(crossing) = self.piece.groups[group].crossings.pop() {
+                let earlier = self.piece.groups[group].crossings.iter().nth_back(8);
+                earlier.inspect(|it| crate::prefetch_all_of(*it));
+                self.settle_crossing(&crossing, at.place == At::END, outs);
+            }
+        }
+        let Piece { due, end, .. } = &mut *self.piece;
+        match due.len() < RADIX_SORTED_MIN {
+            true => due.sort_unstable_by_key(|it| it.id),
+            false => radsort::sort_by_cached_key(due, |it| !((end.0 - it.id.0) as u32)),
+        }
+        self.held.append(due);
     }
 
     fn run_commands(&mut self, before: u32) {
-        let (Piece { shards: accepted, groups, .. }, shards) = (&mut *self.piece, &self.shards);
-        let work = |queue: &GroupQueue| match queue.commands.is_empty() {
-            true => queue.count,
-            false => queue.commands[queue.done..].partition_point(|it| it.place < before),
+        let (Piece { commands: sent, resumed, groups, .. }, shards) =
+            (&mut *self.piece, &self.shards);
+        let lists = |at: usize| sent.iter().map(move |it| &it.0[at][..]);
+        let work = |at, queue: &GroupQueue| match queue.done.map(|done| &queue.commands[done..]) {
+            None => lists(at).map(<[_]>::len).sum(),
+            Some([next, ..]) if next.place >= before => 0,
+            Some(left) => left.partition_point(|it| it.place < before),
         };
-        let is_due = |queue: &GroupQueue| {
-            queue.done < queue.count
-                && queue.commands.get(queue.done).is_none_or(|it| it.place < before)
-        };
-        let tasks =
-            groups.iter_mut().zip(self.books.groups_mut()).enumerate().filter(|it| is_due(it.1.0));
-        let mut tasks: smallvec::SmallVec<[_; 16]> = tasks.map(|it| (work(it.1.0), it)).collect();
+        let tasks = groups.iter_mut().zip(&mut resumed.0).zip(self.books.groups_mut()).enumerate();
+        let tasks = tasks.map(|(at, ((queue, resumed), books))| {
+            (work(at, queue) + resumed.len(), at, queue, resumed, books)
+        });
+        let mut tasks: SmallVec<[_; 16]> = tasks.filter(|it| it.0 > 0).collect();
         tasks.sort_unstable_by_key(|it| Reverse(it.0));
         // The lead has the largest, and other threads are worth only what is left.
         let others: usize = tasks.iter().skip(1).map(|it| it.0).sum();
@@ -176,31 +239,52 @@ impl Engine {
         };
         self.workers.for_operations(2 * others / COMMANDS_PER_OPERATION).each(
             tasks,
-            |(_, (at, (queue, books)))| {
-                let GroupQueue { commands, done, crossings, .. } = queue;
-                if commands.is_empty() {
-                    merge(accepted.each_ref().map(|it| &it.commands[at][..]), commands);
+            |(_, at, GroupQueue { commands, done, crossings }, resumed, books)| {
+                let done = done.get_or_insert_with(|| {
+                    let all = sent.iter().map(|it| &it.0[at]).chain([&*resumed]);
+                    commands.clear();
+                    merge(
+                        &SmallVec::<[_; SHARDS + 1]>::from_iter(all.map(Vec::as_slice)),
+                        commands,
+                    );
+
+                    resumed.clear();
+                    0
+                });
+                let left = &commands[*done..];
+                if resumed.is_empty() {
+                    *done += books.run(left, before, is_doomed, crossings);
+                } else {
+                    let due = left.partition_point(|it| it.place < before);
+                    resumed.extend_from_slice(&left[..due]);
+                    resumed.sort_by_key(|it| it.place);
+                    books.run(resumed, before, is_doomed, crossings);
+                    resumed.clear();
+                    *done += due;
                 }
-                *done += books.run(&commands[*done..], before, is_doomed, crossings);
             },
         );
     }
 
-    /// Corrects a shard that took an order to rest. Gives the order if it is held.
-    fn settle_crossing(
-        &mut self,
-        Crossing { command, is_refused }: Crossing,
-        outs: &mut Sharded<Output>,
-    ) -> Option<HeldOrder> {
-        let (slot, now) = (command.slot, self.books.get(command.slot));
-        // A later operation of the piece may have removed it.
-        let (order, is_live) = (&Resting { lots: command.lots, ..now }, now.lots > Lots::ZERO);
-        if is_live {
-            self.shard_mut(order).forget_resting(slot, order);
+    /// Corrects a shard that took an order to rest. After the last filing, it journals a held one itself.
+    #[inline(always)]
+    fn settle_crossing(&mut self, crossing: &Crossing, is_last: bool, outs: &mut Sharded<Output>) {
+        let Crossing { command, order: now, is_refused } = crossing;
+        let (slot, order) = (command.slot, &Resting { lots: command.lots, ..*now });
+        match now.lots {
+            Lots::ZERO => {}
+            _ if is_last && !is_refused => self.piece.shards[order].crossed.push(slot),
+            _ => self.shard_mut(order).forget_resting(slot, order),
         }
-        if !is_refused {
-            return Some(HeldOrder::new(slot, order, None));
+        match is_refused {
+            true => self.undo_refused(command, order, outs),
+            false => self.piece.due.push(HeldOrder::new(slot, order, None)),
         }
+    }
+
+    #[inline(never)]
+    fn undo_refused(&mut self, command: &Command, order: &Resting, outs: &mut Sharded<Output>) {
+        let slot = command.slot;
         let (result_at, reason) = (command.note as usize, Reject::WouldCross);
         let rejected = Event::Rejected { client_id: Some(order.client_id), reason };
         let (events, accepted) = (&mut outs[order].events, &mut self.piece.shards[order]);
@@ -220,6 +304,5 @@ impl Engine {
             self.shard_mut(order).put_back(original.slot, &original.order, &extras);
             self.order_count += 1;
         }
-        None
     }
 }

@@ -1,8 +1,8 @@
 //! The first stage: each shard [accepts](super::accepting) its accounts' operations, and leaves commands for the books.
 //!
 //! A post-only order or a modify is *unconfirmed* until its book has seen it. Its account goes on meanwhile, as long
-//! as each result would be the same either way. At the first that might not be, the account is *parked*: the rest of
-//! its operations in the piece run on the whole engine.
+//! as each result would be the same either way. At the first that might not be, the account is *parked*: that
+//! operation must run on the whole engine before the account can go on.
 
 use super::accepting::{Acceptor, BookSide, Route, Stop, Stored, decided};
 use super::entry::Incoming;
@@ -23,8 +23,14 @@ pub struct At {
     pub last_id: OrderId,
 }
 
+impl At {
+    /// The place after all operations.
+    pub(super) const END: u32 = u32::MAX;
+}
+
 struct Staged<'a> {
     accepted: &'a mut Accepted,
+    commands: &'a mut Commands,
     terms: PieceTerms,
     place: u32,
 }
@@ -33,7 +39,7 @@ impl Staged<'_> {
     #[inline(always)]
     fn send(&mut self, (slot, order): Stored, lots: Lots, filing: Filing, result_at: usize) {
         let (key, place, note) = (LevelKey::of(order), self.place, result_at as u32);
-        let commands = &mut self.accepted.commands[group_of(order.market)];
+        let commands = &mut self.commands.0[group_of(order.market)];
         commands.push(Command { key, lots, slot, place, note, filing });
         // Another core has read these lines last.
         prefetch_to_write(commands.as_ptr_range().end.wrapping_add(4).cast());
@@ -61,7 +67,7 @@ impl BookSide for Staged<'_> {
 
     #[inline(always)]
     fn is_unfiled(&self, order: &Resting) -> bool {
-        order.id > self.terms.start && !order.flags.is_hidden()
+        order.id > self.terms.filed && !order.flags.is_hidden()
     }
 
     #[inline(always)]
@@ -116,8 +122,16 @@ impl BookSide for Staged<'_> {
 pub struct Accepting<'a>(Acceptor<'a, Staged<'a>>);
 
 impl<'a> Accepting<'a> {
-    pub(super) fn new(shard: ShardMut<'a>, accepted: &'a mut Accepted, terms: PieceTerms) -> Self {
-        Self(Acceptor { shard, books: Staged { accepted, terms, place: 0 }, last_id: terms.start })
+    pub(super) fn new(
+        shard: ShardMut<'a>,
+        (accepted, commands): (&'a mut Accepted, &'a mut Commands),
+        terms: PieceTerms,
+    ) -> Self {
+        Self(Acceptor {
+            shard,
+            books: Staged { accepted, commands, terms, place: 0 },
+            last_id: terms.filed,
+        })
     }
 
     /// Call it before each of the shard's operations.
@@ -288,7 +302,7 @@ impl Acceptor<'_, Staged<'_>> {
     ) -> Result<(), Stop> {
         let stake = self.shard.find_stake(account, ladder.market);
         let newest = stake.and_then(|stake| self.shard.stakes.orders(stake).last());
-        let is_new = |slot| self.shard.orders.get(slot).id > self.books.terms.start;
+        let is_new = |slot| self.shard.orders.get(slot).id > self.books.terms.filed;
         decided(!newest.is_some_and(is_new) || self.books.reserve(account).is_none())?;
         let ops = self.shard.ops_of(account);
         let plan = self.shard.plan_ladder(account, ladder, &mut 0)?;

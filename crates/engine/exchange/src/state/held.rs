@@ -66,6 +66,10 @@ impl HeldOrders {
         self.orders.push(order);
     }
 
+    pub fn append(&mut self, orders: &mut Vec<HeldOrder>) {
+        self.orders.append(orders);
+    }
+
     pub fn pop(&mut self) -> Option<HeldOrder> {
         let next = *self.orders.get(self.done)?;
         self.done += 1;

@@ -13,28 +13,42 @@ pub struct Piece {
     pub end: OrderId,
     pub shards: Sharded<Accepted>,
     pub groups: [GroupQueue; BOOK_GROUPS],
-    /// The orders that shards have held, newest first, until they join the block's.
+    pub commands: Sharded<Commands>,
+    /// Those of accounts that have gone on after a parked operation.
+    pub resumed: Commands,
+    /// From the first early filing on, the held orders whose places are yet to come, newest first.
     pub held: Vec<HeldOrder>,
-    /// Whether what the shards left has been gathered.
-    pub is_gathered: bool,
+    pub has_filed: bool,
+    /// The held orders that join the block's at the next filing.
+    pub due: Vec<HeldOrder>,
+    /// One bit for each shard that has left something to gather.
+    pub ungathered: u32,
+    /// How often the books have been filed for a parked operation, in all pieces.
+    pub early_filings: u64,
 }
 
 /// What every shard knows of the piece.
 #[derive(Clone, Copy, Default)]
 pub struct PieceTerms {
-    /// The last order id before it. Later orders have yet to meet their books.
-    pub start: OrderId,
+    /// Later orders have yet to meet their books.
+    pub filed: OrderId,
     /// Whether the block's removals surely suffice for all its cancel-alls.
     pub may_sweep: bool,
 }
 
-/// What one shard's operations have left for the books and the whole engine to do.
+/// For each group of books, in log order.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Commands(pub [Vec<Command>; BOOK_GROUPS]);
+
+/// What else one shard's operations have left to do.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Accepted {
-    pub commands: [Vec<Command>; BOOK_GROUPS],
     /// The slots of removed orders, which their books still need.
     pub removed: Vec<Slot>,
+    /// The orders that it took to rest, and that their books have held.
+    pub crossed: Vec<Slot>,
     pub more_orders: isize,
     pub held: Vec<HeldOrder>,
     /// How many orders cancel-alls have removed, and the nameless ones among those.
@@ -70,8 +84,7 @@ pub struct Original {
 #[repr(align(128))]
 pub struct GroupQueue {
     pub commands: Vec<Command>,
-    /// How many of them have run, and how many the shards have left in all.
-    pub done: usize,
-    pub count: usize,
+    /// How many of them have run, once the shards' have been merged.
+    pub done: Option<usize>,
     pub crossings: Vec<Crossing>,
 }

@@ -54,22 +54,34 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
         }
         ranges
     });
-    let accepted = BTreeMap::from_iter(accepted.into_iter().flatten());
+    let mut accepted = BTreeMap::from_iter(accepted.into_iter().flatten());
     let mut answers = vec![Output::default(); piece.len()];
     for (((account, op), &at), out) in piece.iter().zip(&places).zip(&mut answers) {
-        if !accepted.contains_key(&at.place) {
+        if accepted.contains_key(&at.place) {
+            continue;
+        }
+        let start = outs[*account].events.len();
+        // The rest of a request stays on the whole engine.
+        if at.place % 5 != 4
+            && exchange.resume(*account).accept(*account, op, at, &mut outs[*account])
+        {
+            *seen.entry("resumed").or_default() += 1;
+            accepted.insert(at.place, start..outs[*account].events.len());
+        } else {
             *seen.entry("parked").or_default() += 1;
-            exchange.prepare_for(*account, op, at, &mut outs);
+            let debit = if let Op::Withdraw(amount) = op { Some(**amount) } else { None };
+            exchange.prepare_for(*account, (op, debit), at, &mut outs);
             if !exchange.apply_plainly(*account, op, out) {
                 exchange.apply_in_full(*account, op, out);
             }
         }
     }
-    exchange.finish_piece(&mut outs);
+    exchange.file_piece(&mut outs);
+    let declined = workers.map(exchange.finishers(), |it| it.run().to_vec());
     for (place, range) in accepted {
         let ((account, op), events) = (&piece[place as usize], &mut answers[place as usize].events);
         for at in range {
-            let followers = exchange.declined(ShardId::of(*account)).iter().filter(|it| it.0 == at);
+            let followers = declined[ShardId::of(*account).index()].iter().filter(|it| it.0 == at);
             events.push(outs[*account].events[at].clone());
             events.extend(followers.map(|it| (*account, it.1.clone())));
         }
@@ -81,7 +93,7 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
 }
 
 fn way(exchange: &Exchange, op: &Op, event: &Event) -> &'static str {
-    let is_held = |id: &OrderId| exchange.held_orders().any(|it| it.1 == *id);
+    let is_held = |id: &OrderId| exchange.held_orders(0).any(|it| it.1 == *id);
     match (op, event) {
         (Op::Place { .. }, Event::Rejected { reason: Reject::WouldCross, .. }) => "refused place",
         (Op::Quote(_), Event::Rejected { reason: Reject::WouldCross, .. }) => "refused quote",
@@ -226,6 +238,10 @@ impl Traffic {
             (80..110, Some(OrderInfo { order, extras, .. })) => {
                 Op::Modify(Modify { name, order: Order { price, lots, ..order }, extras }.into())
             }
+            (110..114, _) => {
+                let free = exchange.account(account).unwrap().withdrawable;
+                Op::Withdraw(Atoms(self.dice.pick(&[1, 1, free.0 / 20, free.0 / 2])).into())
+            }
             _ => op(&self.place(id)),
         };
         (account, op)
@@ -278,7 +294,9 @@ fn compare(seed: u64, has_brackets: bool, workers: &Workers, seen: &mut Seen) {
             let (expected, found) =
                 (one_by_one(&mut serial, &piece), in_stages(&mut staged, workers, &piece, seen));
             expected.iter().zip(&found).for_each(|(expected, found)| assert_eq!(found, expected));
-            assert!(found.len() == expected.len() && staged.held_orders().eq(serial.held_orders()));
+            assert!(
+                found.len() == expected.len() && staged.held_orders(0).eq(serial.held_orders(0))
+            );
             answers.extend(found);
             let market = MarketId(traffic.dice.pick(&MARKETS));
             let (between, mark) = (traffic.dice.below(4), Ticks(990 + traffic.dice.below(20)));
@@ -325,7 +343,7 @@ fn pieces_in_stages_give_what_the_full_rules_give_one_by_one() {
     }
     println!("{seen:?}");
     assert!(
-        seen.len() == 13 && seen.values().all(|&count| count >= 10),
+        seen.len() == 14 && seen.values().all(|&count| count >= 10),
         "every way was taken: {seen:?}"
     );
 }
@@ -353,6 +371,19 @@ fn what_makers_usually_send_parks_nobody() {
         in_stages(&mut exchange, &Workers::INLINE, &Vec::from_iter(ops), &mut seen);
     }
     assert_eq!((seen.get("parked"), seen.get("refused place")), (None, Some(&3)), "{seen:?}");
+}
+
+#[test]
+fn quotes_around_a_small_debit_are_filed_with_all_the_others() {
+    let (mut exchange, mut seen) = (venue(0, 1), Seen::new());
+    let ops = [
+        op("buy 5@990 #1 post"),
+        Op::Withdraw(Atoms(1).into()),
+        op("sell 5@1010 #2 post"),
+        op("cancel #1"),
+    ];
+    in_stages(&mut exchange, &Workers::INLINE, &ops.map(|it| (AccountId(1), it)), &mut seen);
+    assert_eq!((seen["parked"], seen["resumed"], exchange.early_filings()), (1, 2, 0));
 }
 
 fn results(exchange: &mut Exchange, account: u32, ops: impl IntoIterator<Item = Op>) -> Events {

@@ -2,7 +2,8 @@
 //!
 //! 1. Each shard of accounts admits its requests and accepts their orders. Whatever it cannot decide
 //!    alone *parks* that account.
-//! 2. The parked requests run one after another, by the same code as without stages.
+//! 2. The parked requests run one after another, by the same code as without stages. An account's later
+//!    requests go back to its shard.
 //! 3. The exchange files the accepted orders in their books.
 //! 4. Each shard encodes its answers.
 //! 5. The answers are merged in the order of the log.
@@ -26,6 +27,8 @@ use shard::{Answers, Outcome, ShardRun, Shared};
 pub(crate) struct Staging {
     events: Sharded<Output>,
     answers: Sharded<Answers>,
+    /// Those to the requests that waited behind a parked one.
+    resumed: Sharded<Answers>,
     /// The section's held orders, in rising order.
     held: Sharded<Vec<OrderId>>,
     parked: ParkedOutput,
@@ -90,24 +93,26 @@ impl Machine {
         staging.ordinals.refused.clear();
         self.accept(requests, sorted, last_id, &mut staging);
         self.run_parked(requests, last_id, &mut staging);
-        self.exchange.finish_piece(&mut staging.events);
-        for (account, id) in self.exchange.held_orders().skip(held_before) {
-            staging.held[account].push(id);
+        let Staging { events, answers, resumed, held, ordinals, .. } = &mut *staging;
+        for answers in answers.iter_mut().chain(resumed.iter_mut()) {
+            ordinals.refused.append(&mut answers.refused);
+            self.staged_ops += answers.take_count();
         }
-        let Staging { events, answers, held, ordinals, .. } = &mut *staging;
-        ordinals.refused.extend(answers.iter_mut().flat_map(|it| it.refused.drain(..)));
         ordinals.refused.sort_unstable();
         self.ordinal = ordinals.of(sorted.end.requests);
-        let declined = ShardId::all().map(|shard| self.exchange.declined(shard));
-        let shards = answers
-            .iter_mut()
-            .zip(events.iter_mut())
-            .zip(held.iter().map(Vec::as_slice).zip(declined));
-        self.workers
-            .for_operations(sorted.end.ops as usize / 4)
-            .each(shards, |((answers, events), verdicts)| {
-                answers.encode(events, verdicts, ordinals)
-            });
+        self.exchange.file_piece(events);
+        for (account, id) in self.exchange.held_orders(held_before) {
+            held[account].push(id);
+        }
+        let answers = answers.iter_mut().zip(resumed.iter_mut());
+        let shards = self.exchange.finishers().zip(answers).zip(events.iter_mut().zip(held.iter()));
+        let workers = self.workers.for_operations(sorted.end.ops as usize / 4);
+        workers.each(shards, |((exchange, (answers, resumed)), (raw, held))| {
+            let mut left = (0, exchange.run());
+            answers.encode(raw, &mut left, held, ordinals);
+            resumed.encode(raw, &mut left, held, ordinals);
+            raw.events.clear();
+        });
         self.merge(sorted, &mut staging);
         staging.held.iter_mut().for_each(Vec::clear);
         self.staging = Some(staging);
@@ -140,17 +145,19 @@ impl Machine {
         );
         let workers = self.workers.for_operations(sorted.end.ops as usize);
         workers.each(runs.zip(sorted.lists.iter()), |(run, list)| run.run(list));
-        self.staged_ops += to.answers.iter_mut().map(Answers::take_count).sum::<u64>();
     }
 
     #[inline(never)]
     fn merge(
         &mut self,
         sorted: &Sorted,
-        Staging { answers, held, parked, ordinals, .. }: &mut Staging,
+        Staging { answers, resumed, held, parked, ordinals, .. }: &mut Staging,
     ) {
         for (&account, place) in sorted.accounts.iter().zip(0..) {
-            let answers = &mut answers[account];
+            let answers = match answers[account].passes_parked() {
+                true => &mut resumed[account],
+                false => &mut answers[account],
+            };
             match answers.next_outcome() {
                 (Outcome::Packed(_), update) => self.outbox.append_packed(account, update),
                 (Outcome::Answered, _) => {
@@ -166,13 +173,18 @@ impl Machine {
                     self.tell_not_run(answers.not_run.pop_front().expect("each is listed"))
                 }
                 (Outcome::Skipped, _) => {}
-                (outcome @ (Outcome::Begun | Outcome::Parked), _) => {
-                    let begun =
-                        matches!(outcome, Outcome::Begun).then_some(&mut answers.unfinished);
+                (Outcome::Parked, _) => unreachable!("it has been resumed"),
+                (Outcome::Begun, _) => {
+                    let begun = &mut answers.unfinished;
                     self.merge_parked(begun, parked, &held[account], ordinals.of(place));
                 }
             }
         }
+    }
+
+    /// How often the books have been filed before the end of a piece, which threads can seldom share. For tests.
+    pub fn early_filings(&self) -> u64 {
+        self.exchange.early_filings()
     }
 
     /// How many operations have run inside shards, where threads can share them. For tests.

@@ -73,9 +73,7 @@ pub(super) struct ShardRun<'a> {
 
 impl ShardRun<'_> {
     pub fn run(mut self, list: &ShardList) {
-        self.answers.outcomes.clear();
-        self.answers.packed.clear();
-        self.answers.taken = (0, 0);
+        self.answers.clear();
         if list.requests.is_empty() {
             return;
         }
@@ -85,11 +83,33 @@ impl ShardRun<'_> {
             let later = |distance: usize| list.requests.get((far + distance).wrapping_sub(lead));
             self.prefetch(later);
             if let Some(&(account, start)) = later(0) {
-                let outcome = self.run_request(account, start, &mut ahead);
+                let outcome = if self.answers.parked_accounts.contains(&account) {
+                    ahead.skip(self.shared.requests[start.requests as usize].ops.len());
+                    self.answers.parked.push((start, None));
+                    Outcome::Parked
+                } else {
+                    self.run_request(account, start, &mut ahead)
+                };
+                if matches!(outcome, Outcome::Begun) {
+                    self.answers.parked_accounts.insert(account);
+                }
                 self.answers.outcomes.push(outcome);
             }
         }
         self.answers.parked_accounts.clear();
+    }
+
+    /// Runs a request that has waited behind a parked one. Says how far it got, if it parks too.
+    #[inline(always)]
+    pub fn resume(
+        mut self,
+        account: AccountId,
+        start: Start,
+        ahead: &mut LookAhead,
+    ) -> Option<Admitted> {
+        let outcome = self.run_request(account, start, ahead);
+        self.answers.outcomes.push(outcome);
+        self.answers.parked.pop()?.1
     }
 
     #[inline(always)]
@@ -116,11 +136,6 @@ impl ShardRun<'_> {
     fn run_request(&mut self, account: AccountId, start: Start, ahead: &mut LookAhead) -> Outcome {
         let Shared { requests, admitting, last_id, .. } = self.shared;
         let request = &requests[start.requests as usize];
-        if self.answers.parked_accounts.contains(&account) {
-            ahead.skip(request.ops.len());
-            self.answers.parked.push((start, None));
-            return Outcome::Parked;
-        }
         let due = self.streams.next(account);
         let mut admitted = match self.sessions.admit(request, due, self.leases, admitting) {
             Admission::Run(slot, ahead_until) => Admitted { slot, ahead_until, due, ops_done: 0 },
@@ -153,7 +168,6 @@ impl ShardRun<'_> {
             self.streams.advance(account);
             return Outcome::Answered;
         }
-        self.answers.parked_accounts.insert(account);
         self.answers.parked.push((start, Some(admitted)));
         Outcome::Begun
     }
@@ -189,23 +203,30 @@ impl ShardRun<'_> {
 }
 
 impl Answers {
+    pub fn clear(&mut self) {
+        self.outcomes.clear();
+        self.packed.clear();
+        self.taken = (0, 0);
+    }
+
     /// The operations that it has run since it was last asked.
     pub fn take_count(&mut self) -> u64 {
         std::mem::take(&mut self.ops)
     }
 
     /// Takes the events, once the books have had their say. It encodes all but the results of `held`
-    /// orders, and puts each of `added` after the event at its place.
+    /// orders. It goes on from `start`, and puts each of `later_added` after the event at its place.
     pub fn encode(
         &mut self,
-        raw: &mut Output,
-        (mut held, added): (&[OrderId], &[(usize, Event)]),
+        raw: &Output,
+        (start, later_added): &mut (usize, &[(usize, Event)]),
+        mut held: &[OrderId],
         ordinals: &Ordinals,
     ) {
-        let (mut later_added, mut start) = (added, 0);
         let begun =
             self.outcomes.iter_mut().filter(|it| matches!(it, Outcome::Answered | Outcome::Begun));
         for (outcome, (head, end)) in begun.zip(self.heads.drain(..)) {
+            let start = std::mem::replace(start, end);
             let (head, events) = (ordinals.apply(head), &raw.events[start..end]);
             let count = later_added.iter().take_while(|it| it.0 < end).count();
             let added = later_added.split_off(..count).expect("they were counted");
@@ -237,9 +258,15 @@ impl Answers {
                 self.unfinished.end_update(head, turns);
                 held = before;
             }
-            start = end;
         }
-        raw.events.clear();
+    }
+
+    /// Passes the next request if it has waited behind a parked one.
+    #[inline(always)]
+    pub fn passes_parked(&mut self) -> bool {
+        let is_parked = matches!(self.outcomes[self.taken.0], Outcome::Parked);
+        self.taken.0 += usize::from(is_parked);
+        is_parked
     }
 
     /// The next request's outcome, with its update if that is packed. Another core may have written them.

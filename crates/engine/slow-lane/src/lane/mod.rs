@@ -134,6 +134,13 @@ impl SlowLane {
         self.snapshot.memory.write().set_used(deployer, used);
     }
 
+    /// The most that admitting a call would take from its sender now.
+    pub fn escrow_for(&self, sender: AccountId, call: &Call) -> Atoms {
+        let price = self.queue.price(sender, self.row.rules);
+        let escrow = |()| crate::queue::fee(price, call.gas_limit, call.late_gas_limit);
+        check_limits(call).map_or(Atoms::ZERO, escrow)
+    }
+
     /// Starts to load what admitting a call needs.
     pub fn expect(&self, sender: AccountId, call: &Call, exchange: &Exchange) {
         prefetch(call);

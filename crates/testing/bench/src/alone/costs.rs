@@ -62,6 +62,8 @@ pub struct Costs {
     engine: Clocks,
     /// The operations that ran inside shards.
     pub staged_ops: u64,
+    /// How often an operation that ran elsewhere had the books filed for it.
+    pub early_filings: u64,
     feed: Mutex<(Digester, BlockDigest)>,
     timeline: Mutex<Timeline>,
 }
@@ -73,6 +75,7 @@ impl Costs {
             lenders,
             engine,
             staged_ops: 0,
+            early_filings: 0,
             feed: Mutex::default(),
             timeline: Mutex::default(),
         }
@@ -166,7 +169,10 @@ impl Costs {
         let ops: u64 = seconds.iter().map(|it| it.ops).sum();
         let mut settling: Vec<_> = seconds.iter().map(|it| it.ms[Stage::Settle as usize]).collect();
         settling.sort_by(f64::total_cmp);
-        println!("{staged:.1}% of the operations ran in shards; feed {feed:08x}");
+        println!(
+            "{staged:.1}% of the operations ran in shards, and {} had the books filed early; feed {feed:08x}",
+            self.early_filings
+        );
         println!("stage     CPU ms   wall ms   longest step");
         let mut order_wall_ms = 0.0;
         for stage in [Stage::Orders, Stage::Prices, Stage::Close, Stage::Tail, Stage::Settle] {

@@ -74,7 +74,7 @@ fn measure(scenario: Scenario, args: &Args) -> Result<(Costs, StateHash)> {
     machine.set_workers(workers.clone());
     let traffic = Traffic::set_up(&mut machine, &workload, args)?;
     println!("set up, with {} MB of state", machine.state_bytes() / 1_000_000);
-    let staged_before = machine.staged_ops();
+    let (staged_before, filings_before) = (machine.staged_ops(), machine.early_filings());
     let mut all_costs = Costs::new(seconds, traffic.programs.lenders().collect(), clocks.clone());
     let costs = &all_costs;
     let (pieces, incoming) = sync_channel(16);
@@ -96,6 +96,7 @@ fn measure(scenario: Scenario, args: &Args) -> Result<(Costs, StateHash)> {
         hasher.join().expect("hashing does not fail")
     });
     all_costs.staged_ops = machine.staged_ops() - staged_before;
+    all_costs.early_filings = machine.early_filings() - filings_before;
     machine.check_conservation().map_err(|why| anyhow!(why))?;
     Ok((all_costs, hash.unwrap_or_default()))
 }
