@@ -82,12 +82,7 @@ impl<T: Copy> Arena<T> {
         // SAFETY: the mapping is page-aligned, and `will_write` has made room.
         unsafe { self.start.add(self.len).write(item) };
         self.len += 1;
-        // The processor does not foresee slow runs of stores, and each miss holds up all later ones.
-        self.prefetch_at(self.len, APPEND_AHEAD_BYTES);
-        if size_of::<T>() > 64 {
-            self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 64);
-            self.prefetch_at(self.len, APPEND_AHEAD_BYTES + 128);
-        }
+        claim_appends(self, 1);
     }
 
     /// Says that writing has come this far, so that the pages after it are made ready.
@@ -156,6 +151,12 @@ impl<T: Copy> Arena<T> {
         prefetch_line(item.cast::<u8>().wrapping_add(offset));
     }
 
+    /// The same, to write it.
+    #[inline(always)]
+    pub fn claim_at(&self, index: usize, offset: usize) {
+        prefetch_to_write(self.start.wrapping_add(index).cast::<u8>().wrapping_add(offset));
+    }
+
     /// Starts to load the first and the last cache line of an item.
     #[inline]
     pub fn prefetch_whole(&self, index: usize) {
@@ -209,6 +210,46 @@ pub fn prefetch_to_write(address: *const u8) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+#[inline(always)]
+fn claim_bytes(start: *const u8, bytes: usize) {
+    (0..bytes.div_ceil(64)).for_each(|line| prefetch_to_write(start.wrapping_add(64 * line)));
+}
+
+/// *Claims* a value: starts to load it, and takes it from the other cores. A store to a line that they have read
+/// would wait for that, and hold up all later stores.
+#[inline(always)]
+pub fn claim<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    claim_bytes(start, size_of::<T>());
+    prefetch_to_write(start.wrapping_add(size_of::<T>()).wrapping_sub(1));
+}
+
+/// Claims room some way past a list's end, as much as so many items take. Call it whenever so many are appended,
+/// since the processor does not foresee slow runs of stores.
+#[inline(always)]
+pub fn claim_appends<T>(list: &[T], count: usize) {
+    let end = list.as_ptr_range().end.cast::<u8>();
+    claim_bytes(
+        end.wrapping_add(APPEND_AHEAD_BYTES),
+        (count * size_of::<T>()).min(APPEND_AHEAD_BYTES),
+    );
+}
+
+/// Now and then, the items of a stack that will be popped after the next few. Loading them together is quicker than one by
+/// one, since a lone prefetch waits for its page to be looked up.
+#[inline(always)]
+pub fn coming_batch<T>(stack: &[T]) -> &[T] {
+    const BATCH: usize = 8;
+    let start = stack.len().checked_sub(BATCH + BATCH / 2).filter(|it| it.is_multiple_of(BATCH));
+    start.map_or(&[], |start| &stack[start..][..BATCH])
+}
+
+/// Appends to a queue, and claims room for later items.
+#[inline(always)]
+pub fn enqueue<T>(queue: &mut std::collections::VecDeque<T>, item: T) {
+    claim_appends(std::slice::from_ref(queue.push_back_mut(item)), 1);
 }
 
 impl<T: Copy> Clone for Arena<T> {

@@ -102,7 +102,7 @@ impl BookGroup {
     /// numbers the deltas.
     pub fn take_deltas(&mut self) -> Vec<BookLevels> {
         let mut deltas: Vec<BookLevels> = Vec::new();
-        self.levels.drain_changes(|market, side, level| {
+        self.levels.drain_changes(|market, side, levels| {
             if deltas.last().is_none_or(|last| last.market != market) {
                 deltas.push(BookLevels {
                     market,
@@ -112,7 +112,7 @@ impl BookGroup {
                 });
             }
             let delta = deltas.last_mut().expect("a market's first level starts its delta");
-            if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }.push(level);
+            *(if side == Side::Buy { &mut delta.bids } else { &mut delta.asks }) = levels;
         });
         deltas
     }

@@ -191,6 +191,9 @@ impl Levels {
             self.queues.push(Queue::default());
             LevelId(self.queues.len() as u32 - 1)
         });
+        crate::coming_batch(&self.free)
+            .iter()
+            .for_each(|it| self.queues.claim_at(it.0 as usize, 0));
         self.queues[id.0 as usize] = Queue { key, ..Queue::default() };
         self.index.insert(self.hash(key), id.0);
         id
@@ -202,6 +205,7 @@ impl Levels {
         if queue.tally & NOTED == 0 && self.noting {
             queue.tally |= NOTED;
             self.noted.push((id, queue.lots));
+            crate::claim_appends(&self.noted, 1);
         }
         queue
     }
@@ -256,8 +260,8 @@ impl Levels {
         self.free.push(id);
     }
 
-    /// Gives each level whose size differs from that at the last call, in key order.
-    pub fn drain_changes(&mut self, mut each: impl FnMut(MarketId, Side, Level)) {
+    /// Gives each side's levels whose size differs from that at the last call, in key order.
+    pub fn drain_changes(&mut self, mut each: impl FnMut(MarketId, Side, Vec<Level>)) {
         const LOOK_AHEAD: usize = 16;
         let mut emptied = 0;
         for at in 0..self.noted.len() {
@@ -281,10 +285,13 @@ impl Levels {
         }
         self.noted.clear();
         radsort::sort_by_key(&mut self.changes, |&(key, _)| key);
-        for (key, lots) in self.changes.drain(..) {
-            let (market, side, price) = Key(key).parts();
-            each(market, side, Level { price, lots: Lots(lots) });
+        for changes in self.changes.chunk_by(|one, next| Key(one.0).side() == Key(next.0).side()) {
+            let (market, side, _) = Key(changes[0].0).parts();
+            let level =
+                |&(key, lots): &(u64, u64)| Level { price: Key(key).price(), lots: Lots(lots) };
+            each(market, side, changes.iter().map(level).collect());
         }
+        self.changes.clear();
     }
 
     pub fn bytes(&self) -> usize {

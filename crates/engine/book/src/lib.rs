@@ -24,7 +24,10 @@ mod pages;
 mod segments;
 mod sharded;
 
-pub use arena::{Arena, prefetch, prefetch_all_of, prefetch_line, prefetch_to_write};
+pub use arena::{
+    Arena, claim, claim_appends, coming_batch, enqueue, prefetch, prefetch_all_of, prefetch_line,
+    prefetch_to_write,
+};
 pub use books::passed::Search;
 pub use books::{
     Arrival, BOOK_GROUPS, BookGroup, Books, Front, Likely, ORDERS_MAX, Scouts, bulk, group_of,

@@ -113,7 +113,13 @@ impl Nodes {
     /// Starts to load a slot.
     #[inline(always)]
     pub fn expect_slot(&self, slot: Slot) {
-        self.0.nodes.prefetch(slot.0 as usize);
+        crate::prefetch_line(self.0.nodes.address(slot.0 as usize));
+    }
+
+    /// The same, to write it.
+    #[inline(always)]
+    pub fn claim_slot(&self, slot: Slot) {
+        crate::prefetch_to_write(self.0.nodes.address(slot.0 as usize));
     }
 
     /// Says that an order will soon join this list.
@@ -137,7 +143,7 @@ impl Nodes {
     /// Starts to load a slot's place in its queue.
     #[inline(always)]
     pub fn expect_in_queue(&self, slot: Slot) {
-        self.0.in_queues.prefetch(slot.0 as usize);
+        crate::prefetch_line(self.0.in_queues.address(slot.0 as usize));
     }
 
     /// The same, and the order itself.

@@ -49,11 +49,11 @@ impl Orders {
     /// must be unused unless it is nameless, and its size above zero.
     #[inline(always)]
     pub fn insert(&mut self, order: &Resting, group: &mut Chain, place: Option<Behind>) -> Slot {
-        if self.free.len() <= AHEAD {
+        if self.free.len() <= 4 * AHEAD {
             self.restock();
         }
         let slot = self.free.pop().expect("it has just been stocked");
-        self.expect_slot(self.coming_slot());
+        crate::coming_batch(&self.free).iter().for_each(|&it| self.claim_slot(it));
         crate::prefetch_line(self.free.as_ptr_range().end.wrapping_sub(8 * AHEAD).cast());
         self.node(slot).set(order);
         if !order.flags.is_nameless() {

@@ -2,7 +2,6 @@
 #![allow(unsafe_code, reason = "typed references into mappings")]
 
 use crate::pages::{self, PAGE_BYTES};
-use crate::prefetch_line;
 use bytemuck::Zeroable;
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
@@ -79,10 +78,10 @@ impl<T: Zeroable + Sync> Segments<T> {
         unsafe { &*start.add(index % SEGMENT_ITEMS) }
     }
 
-    /// Starts to load an item's first cache line. Any index is allowed.
+    /// Where an item is, to prefetch it. Any index is allowed.
     #[inline(always)]
-    pub fn prefetch(&self, index: usize) {
+    pub fn address(&self, index: usize) -> *const u8 {
         let index = index.wrapping_add(Self::SKIPPED);
-        prefetch_line(self.start_of(index).wrapping_add(index % SEGMENT_ITEMS).cast());
+        self.start_of(index).wrapping_add(index % SEGMENT_ITEMS).cast()
     }
 }

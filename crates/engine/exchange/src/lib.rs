@@ -26,6 +26,7 @@ pub use export::{Appraiser, BadRecord, Changes, Mirror, Money, TABLES, VIEW_DEPT
 pub use foresight::{Foresight, LookAhead};
 pub use kestrel_book::{Arrival, HINT_DISTANCE, prefetch, prefetch_all_of, prefetch_line};
 pub use kestrel_book::{InShard, SHARDS, ShardId, Sharded, place_in_shard};
+pub use kestrel_book::{claim_appends, enqueue};
 pub use limits::{ACCOUNTS_MAX, AMOUNT_MAX, LOT_VALUE_MAX, MARKETS_MAX, ORDER_LOTS_MAX};
 pub use output::{Boxes, Liquidated, OutOfWork, Output};
 pub use rules::{Accepting, At, Finishing, Rebooking, Rungs, Turns};

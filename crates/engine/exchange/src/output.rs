@@ -1,10 +1,7 @@
 //! What execution puts out, under any rules.
 
-use kestrel_book::{Resting, prefetch_all_of, prefetch_line};
+use kestrel_book::{Resting, claim, claim_appends, coming_batch};
 use kestrel_types::*;
-
-/// How many events or boxes ahead of the next their memory is loaded.
-const AHEAD: usize = 8;
 
 /// What execution puts out. The exchange only appends; the caller drains.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -85,7 +82,7 @@ impl Output {
             self.events.reserve(1);
         }
         self.events.push((account, event()));
-        prefetch_line(self.events.as_ptr_range().end.wrapping_add(AHEAD).cast());
+        claim_appends(&self.events, 1);
     }
 
     #[inline(always)]
@@ -159,14 +156,7 @@ pub(crate) fn removal(order: &Order, reason: RemoveReason) -> Event {
 
 #[inline(always)]
 fn reuse<T: Copy>(boxes: &mut Vec<Box<T>>, value: impl FnOnce() -> T) -> Box<T> {
-    if boxes.len().is_multiple_of(AHEAD) {
-        boxes
-            .iter()
-            .rev()
-            .skip(AHEAD / 2)
-            .take(AHEAD)
-            .for_each(|later| prefetch_all_of::<T>(later));
-    }
+    coming_batch(boxes).iter().for_each(|later| claim::<T>(later));
     let Some(mut room) = boxes.pop() else { return Box::new(value()) };
     *room = value();
     room

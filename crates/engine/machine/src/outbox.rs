@@ -5,7 +5,7 @@
 use crate::piece::{Lent, Piece, Spares};
 use crate::queue::{Part, UpdateQueue};
 use crate::{digest::RunningDigest, output::Output, streams::Streams, waiting::Waiting};
-use kestrel_exchange::{HINT_DISTANCE, prefetch_line};
+use kestrel_exchange::{HINT_DISTANCE, claim_appends};
 use kestrel_slow_lane::BlockOutput;
 use kestrel_types::*;
 use std::{collections::VecDeque, iter::once, sync::Arc};
@@ -70,8 +70,7 @@ impl Outbox {
             answers.reserve(1);
         }
         answers.push((Some(head()), start..self.numbered));
-        let ahead = answers.as_ptr_range().end.wrapping_add(HINT_DISTANCE).cast::<u8>();
-        [0, 64].into_iter().for_each(|at| prefetch_line(ahead.wrapping_add(at)));
+        claim_appends(answers, 1);
         seq
     }
 
@@ -174,6 +173,8 @@ impl Outbox {
     #[inline(always)]
     fn put_out(&mut self, head: UpdateHead, start: usize) {
         self.numbered = self.open.raw.events.len();
+        claim_appends(&self.open.answers, 1);
+        claim_appends(&self.open.numbers, 1);
         match head.answer {
             Some(_) => self.open.answers.push((Some(head), start..self.numbered)),
             None => self.open.numbers.push(head.seq),

@@ -1,7 +1,7 @@
 //! The events of a piece of output, and the memory that goes round between matching and encoding.
 
 use crate::digest::Sum;
-use kestrel_exchange::Boxes;
+use kestrel_exchange::{Boxes, claim_appends};
 use kestrel_slow_lane::Digest;
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -70,6 +70,8 @@ impl Piece {
         let encoded = Encoded { events, bytes: bytes.len() as u32 };
         self.inserts.push(Insert { answer, before, encoded });
         self.bytes.extend_from_slice(bytes);
+        claim_appends(&self.inserts, 1);
+        claim_appends(&self.bytes, bytes.len());
     }
 
     /// Adds a run of whole updates, as they are packed.

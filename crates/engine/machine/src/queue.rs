@@ -1,9 +1,12 @@
 //! A queue of numbered updates, whose events may be encoded already.
 
 use crate::piece::Encoded;
-use kestrel_exchange::{HINT_DISTANCE, prefetch};
+use kestrel_exchange::{HINT_DISTANCE, claim_appends, enqueue, prefetch};
 use kestrel_types::*;
 use std::collections::VecDeque;
+
+/// Another core has written the queue, or it has waited too long for the cache. So many items load ahead.
+const AHEAD: usize = 12;
 
 /// An update that is made of the next so many parts.
 #[derive(Clone, Copy)]
@@ -35,6 +38,8 @@ pub(crate) struct UpdateQueue {
     taken: usize,
     /// How many parts belong to no update yet.
     open: u32,
+    /// How many are fills.
+    fills: usize,
 }
 
 impl UpdateQueue {
@@ -43,8 +48,9 @@ impl UpdateQueue {
     pub fn push(&mut self, part: Part) {
         match part {
             Part::Event(event) => {
+                self.fills += usize::from(matches!(event, Event::Filled(_)));
                 self.open += 1;
-                self.parts.push_back(Stored::Event(event));
+                enqueue(&mut self.parts, Stored::Event(event));
             }
             Part::Encoded(events, bytes) => self.encode(events, |out| out.extend_from_slice(bytes)),
         }
@@ -60,13 +66,14 @@ impl UpdateQueue {
         let start = self.bytes.len();
         write(&mut self.bytes);
         let bytes = (self.bytes.len() - start) as u32;
+        claim_appends(&self.bytes, bytes as usize);
         match self.parts.back_mut() {
             Some(Stored::Encoded(last)) if self.open > 0 => {
                 *last = Encoded { events: last.events + events, bytes: last.bytes + bytes };
             }
             _ => {
                 self.open += 1;
-                self.parts.push_back(Stored::Encoded(Encoded { events, bytes }));
+                enqueue(&mut self.parts, Stored::Encoded(Encoded { events, bytes }));
             }
         }
     }
@@ -74,11 +81,10 @@ impl UpdateQueue {
     /// Makes an update of what has been added since the last.
     #[inline(always)]
     pub fn end_update(&mut self, head: UpdateHead, turns: u32) {
-        self.updates.push_back(Queued {
-            head: Some(head),
-            parts: std::mem::take(&mut self.open),
-            turns,
-        });
+        enqueue(
+            &mut self.updates,
+            Queued { head: Some(head), parts: std::mem::take(&mut self.open), turns },
+        );
     }
 
     /// Adds a run of whole updates, as they are packed.
@@ -91,11 +97,10 @@ impl UpdateQueue {
             }
             _ => {
                 self.push(Part::Encoded(0, run));
-                self.updates.push_back(Queued {
-                    head: None,
-                    parts: std::mem::take(&mut self.open),
-                    turns: 0,
-                });
+                enqueue(
+                    &mut self.updates,
+                    Queued { head: None, parts: std::mem::take(&mut self.open), turns: 0 },
+                );
             }
         }
     }
@@ -124,16 +129,21 @@ impl UpdateQueue {
     /// The caller must take its parts next.
     #[inline(always)]
     pub fn pop(&mut self) -> Queued {
+        self.updates.get(AHEAD).inspect(|it| prefetch(*it));
         self.updates.pop_front().expect("the updates were counted")
     }
 
     #[inline(always)]
     pub fn pop_part(&mut self) -> Part<'_> {
-        if self.parts.len().is_multiple_of(HINT_DISTANCE) {
+        if self.fills > 0 && self.parts.len().is_multiple_of(HINT_DISTANCE) {
             self.expect_fills();
         }
+        self.parts.get(AHEAD).inspect(|it| prefetch(*it));
         match self.parts.pop_front().expect("each update has its parts") {
-            Stored::Event(event) => Part::Event(event),
+            Stored::Event(event) => {
+                self.fills -= usize::from(matches!(event, Event::Filled(_)));
+                Part::Event(event)
+            }
             Stored::Encoded(Encoded { events, bytes }) => {
                 let start = self.taken;
                 self.taken += bytes as usize;

@@ -132,6 +132,9 @@ impl BookGroup {
     fn expect_command(&self, command: &Command) {
         self.expect_key(command.key);
         self.nodes.expect_in_queue(command.slot);
+        if self.levels.ladders.best_within(command.key.opposite()).is_some() {
+            self.nodes.claim_slot(command.slot);
+        }
     }
 
     #[inline(always)]

@@ -187,16 +187,17 @@ impl Books {
     ) {
         let trail = self.trail_mut(Key::of(order)).expect("it has a front");
         let stop = &mut trail.stops[0];
-        stop.lots -= lots;
-        let Stop { key, level, slot, lots: left, .. } = *stop;
+        let (Stop { key, level, slot, .. }, left) = (*stop, stop.lots - lots);
         trail.taken.push(Taken { key, level, slot, lots, left });
-        crate::prefetch_line(trail.taken.as_ptr_range().end.wrapping_add(4).cast());
+        crate::prefetch_to_write(trail.taken.as_ptr_range().end.wrapping_add(4).cast());
         if left == Lots::ZERO {
             trail.pop();
             // A lone prefetch waits for its page to be looked up, and several wait together.
             if trail.loaded <= LEAD / 3 {
                 trail.load(more, met);
             }
+        } else {
+            stop.lots = left;
         }
     }
 
@@ -276,8 +277,7 @@ impl Books {
     /// The first step of loading what a taker will meet.
     #[inline(always)]
     pub fn expect_side(&self, (market, incoming): (MarketId, Side)) {
-        self.trail(Key::worst(market, incoming.opposite()))
-            .inspect(|it| crate::prefetch_all_of(*it));
+        self.trail(Key::worst(market, incoming.opposite())).inspect(|it| crate::claim(*it));
     }
 
     /// The second.
@@ -289,7 +289,8 @@ impl Books {
                 .iter()
                 .take(LEAD)
                 .for_each(|stop| crate::prefetch_line(std::ptr::from_ref(stop).cast()));
-            crate::prefetch_line(trail.taken.as_ptr_range().end.cast());
+            let end = trail.taken.as_ptr_range().end;
+            [0, 2].into_iter().for_each(|at| crate::prefetch_to_write(end.wrapping_add(at).cast()));
         }
     }
 

@@ -5,7 +5,9 @@
 
 use crate::state::*;
 use crate::{Engine, Output};
-use kestrel_book::{BOOK_GROUPS, InShard, Resting, SHARDS, ShardId, Slot};
+use kestrel_book::{
+    BOOK_GROUPS, InShard, Resting, SHARDS, ShardId, Sharded, Slot, claim, claim_appends,
+};
 use kestrel_types::*;
 use smallvec::SmallVec;
 
@@ -119,6 +121,15 @@ impl Engine {
     /// Does all bookings, and puts their events in the places that were kept. Gives, in order, the places before
     /// which it had to add a payment of funding.
     pub(super) fn book_all(&mut self, out: &mut Output) -> Vec<u32> {
+        self.book_leaving(out, None)
+    }
+
+    /// The same, but it may leave the shards' fills `unplaced`.
+    pub(super) fn book_leaving(
+        &mut self,
+        out: &mut Output,
+        unplaced: Option<&mut Sharded<Fills>>,
+    ) -> Vec<u32> {
         let Unbooked { shards, busy, listed, lots, done, done_by, has_taken_trails, .. } =
             &mut *self.unbooked;
         let mut payments = Vec::new();
@@ -138,6 +149,12 @@ impl Engine {
                 bookings.list.clear();
                 done.freed.drain(..).for_each(|(_, slot)| own.orders.free(slot));
             });
+            if let Some(unplaced) = unplaced
+                && done_by.iter().chain([&*done]).all(|it| it.payments.is_empty())
+            {
+                let lists = done_by.iter_mut().zip(unplaced.iter_mut());
+                lists.for_each(|(own, empty)| std::mem::swap(&mut own.fills, empty));
+            }
             for own in done_by.iter_mut() {
                 own.put_out(&mut self.common, &mut out.events, &mut payments);
                 done.found.append(&mut own.found);
@@ -191,10 +208,15 @@ impl Booked {
         self.count_in(common);
         common.venue.funding -= std::mem::take(&mut self.funding);
         payments.append(&mut self.payments);
-        for (place, fill) in self.fills.drain(..) {
-            // Dropping what kept the place would mean waiting for its cache line.
-            std::mem::forget(std::mem::replace(&mut events[place as usize].1, Event::Filled(fill)));
-        }
+        place_fills(&mut self.fills, events);
+    }
+}
+
+#[inline(always)]
+pub(super) fn place_fills(fills: &mut Fills, events: &mut [(AccountId, Event)]) {
+    for (place, fill) in fills.drain(..) {
+        // Dropping what kept the place would mean waiting for its cache line.
+        std::mem::forget(std::mem::replace(&mut events[place as usize].1, Event::Filled(fill)));
     }
 }
 
@@ -226,7 +248,7 @@ impl ShardMut<'_> {
     /// The first step of loading what a booking touches.
     #[inline(always)]
     fn expect_booking(&self, booking: &Booking, all: &Bookings) {
-        self.prefetch_account(booking.account);
+        claim(&self.accounts[booking.account]);
         self.expect_stake_list(booking.account);
         self.stakes.prefetch(booking.stake);
         match booking.step {
@@ -337,9 +359,11 @@ impl ShardMut<'_> {
                 fill.tag = Some(tag);
             }
             done.fills.push((*event, fill));
+            claim_appends(&done.fills, 1);
         }
         losses.inspect(|&losses| self.add_losses(account, losses));
         self.set_traded(stake, position, (side, open), cash);
         done.sizes.push((id, [held, position.lots]));
+        claim_appends(&done.sizes, 1);
     }
 }

@@ -6,7 +6,7 @@
 use crate::math;
 use crate::state::{Deal, Effect, Party, Pool, Reach, ShardMut, StakeId};
 use crate::{Engine, Output};
-use kestrel_book::prefetch_line;
+use kestrel_book::claim_appends;
 use kestrel_types::*;
 
 /// Whether a check takes off the loss in doubt.
@@ -188,7 +188,7 @@ impl Engine {
         if !self.unbooked.is_lazy {
             self.journal.trades.push(market);
         }
-        prefetch_line(out.trades.as_ptr_range().end.wrapping_add(8).cast());
+        claim_appends(&out.trades, 1);
         let row = self.market_mut(market);
         row.last_trade.0 += 1;
         out.trades.push(Trade { market, seq: row.last_trade, price, lots, taker_side });

@@ -1,11 +1,14 @@
 //! The turns of held orders at the close. See `docs/makers.md`.
 
+use super::booking::place_fills;
 use super::entry::Incoming;
 use super::rebooking::{Rebooking, TakingStakes};
 use crate::output::removal;
-use crate::state::{HeldOrder, Phase, Position, StakeId, StakeKey, Step};
+use crate::state::{Fills, HeldOrder, Phase, Position, StakeId, StakeKey, Step};
 use crate::{Boxes, Engine, Output};
-use kestrel_book::{Arrival, Resting, prefetch, prefetch_all_of};
+use kestrel_book::{
+    Arrival, Resting, Sharded, claim, claim_appends, enqueue, prefetch, prefetch_all_of,
+};
 use kestrel_types::*;
 use std::collections::VecDeque;
 
@@ -22,6 +25,8 @@ pub struct Turns {
     /// The events and trades of all of them, and how many of each have been taken.
     out: Output,
     taken: [usize; 2],
+    /// The fills that have yet to take the places kept for them. Whoever takes the turns has more time for that.
+    unplaced: Sharded<Fills>,
     /// Only the first slice of a close has them.
     takers: Option<TakingStakes>,
 }
@@ -66,7 +71,8 @@ impl Turns {
         let end = |batches| {
             self.turns.get(batches * BATCH).map_or(self.out.events.len(), |it: &Turn| it.ends[0])
         };
-        self.out.events[end(2)..end(3)].iter().for_each(prefetch);
+        self.turns.iter().skip(4 * BATCH).take(BATCH).for_each(prefetch);
+        self.out.events[end(2)..end(3)].iter().for_each(claim);
         for (account, event) in &self.out.events[end(1)..end(2)] {
             if let Event::Filled(fill) = event {
                 prefetch(&fill.market);
@@ -81,6 +87,9 @@ impl Turns {
         if let Some(takers) = self.takers.take() {
             rebooking.begin_close(takers);
         }
+        if self.taken[0] == 0 {
+            self.unplaced.iter_mut().for_each(|it| place_fills(it, &mut self.out.events));
+        }
         let turn = self.turns.pop_front().expect("a turn is left");
         if turn.ends[1] > self.taken[1] {
             rebooking.begin_turn(turn.stake, turn.found, turn.tick_value);
@@ -88,8 +97,14 @@ impl Turns {
         let (result_at, from) =
             (out.events.len() - 1, std::mem::replace(&mut self.taken, turn.ends));
         let events = self.out.events[from[0]..turn.ends[0]].iter_mut();
+        claim_appends(&out.events, 1 + events.len());
+        claim_appends(&out.trades, turn.ends[1] - from[1]);
         out.events.extend(events.map(|it| (it.0, std::mem::replace(&mut it.1, Event::Done))));
         out.trades.extend_from_slice(&self.out.trades[from[1]..turn.ends[1]]);
+        if self.turns.is_empty() {
+            self.out.clear();
+            self.taken = [0; 2];
+        }
         let own_end = turn.after_own_end.map(|after| out.events.len() - 1 - after);
         match (&mut out.events[result_at].1, turn.result) {
             (Event::Placed { order_id, .. } | Event::Replaced { order_id, .. }, Ok(id)) => {
@@ -127,8 +142,6 @@ impl Engine {
             );
         }
         assert!(slice.turns.is_empty(), "every turn is taken");
-        slice.out.clear();
-        slice.taken = [0; 2];
         while let Some(held) = self.held.pop() {
             if self.turns_left().is_multiple_of(BATCH) {
                 self.expect_turns();
@@ -138,10 +151,10 @@ impl Engine {
             self.unbooked.is_lazy =
                 tif != TimeInForce::FillOrKill && self.surely_has_room(market, lots);
             if !self.unbooked.is_lazy {
-                self.book_turns(slice);
+                self.book_turns(slice, false);
             }
             let turn = self.give_turn(&held, slice.turns.len() as u32, &mut slice.out);
-            slice.turns.push_back(turn);
+            enqueue(&mut slice.turns, turn);
             let is_full = slice.turns.len() + slice.out.events.len() >= SLICE;
             if is_full && self.held.left().first().is_some_and(|next| next.account != held.account)
             {
@@ -149,15 +162,15 @@ impl Engine {
             }
         }
         self.unbooked.is_lazy = false;
-        self.book_turns(slice);
+        self.book_turns(slice, true);
         if self.held.is_empty() {
             self.books.leave_trails();
         }
         true
     }
 
-    fn book_turns(&mut self, slice: &mut Turns) {
-        let added = self.book_all(&mut slice.out);
+    fn book_turns(&mut self, slice: &mut Turns, is_last: bool) {
+        let added = self.book_leaving(&mut slice.out, is_last.then_some(&mut slice.unplaced));
         for turn in slice.turns.iter_mut().rev() {
             match added.partition_point(|&place| (place as usize) < turn.ends[0]) {
                 0 => break,
@@ -178,11 +191,13 @@ impl Engine {
             prefetch_all_of(self.market_row(order.market));
         }
         for &HeldOrder { slot, account, ref order, .. } in batch(2) {
-            self.books.expect_slot(slot);
-            if !order.tif.is_immediate() {
+            if order.tif.is_immediate() {
+                self.books.expect_slot(slot);
+            } else {
+                self.books.claim_slot(slot);
                 self.books.expect_in_queue(slot);
             }
-            self.shard(account).expect_bounds(account);
+            self.shard(account).claim_bounds(account);
             self.books.expect_trail((order.market, order.side));
         }
         let levels = |steps| {
@@ -237,7 +252,9 @@ impl Engine {
                 out.filled_so_far(account, order, filled, Some(reason));
             }
         }
-        let told = end.map(|end| out.emit(account, || end)).map(|()| out.events.len());
+        // Moving an event waits for every earlier store, even if there is none.
+        let told =
+            end.as_ref().map(|end| out.emit(account, || end.clone())).map(|()| out.events.len());
         self.clear_leftovers(out);
         Turn {
             held_as: id,

@@ -48,7 +48,8 @@ impl Engine {
             let stakes = shard.doubted_from(0).next().map_or(0, |it| shard.stakes_of[it].held());
             shard.watch.doubted.count() * (1 + stakes / STAKES_PER_OP as usize)
         };
-        if let work @ 1.. = ShardId::all().map(work_in).sum() {
+        let doubting = ShardId::all().filter(|&id| self.shards[id].watch.has_doubts);
+        if let Some(work) = doubting.map(work_in).reduce(|sum, more| sum + more) {
             self.each_shard(work, |mut shard| shard.examine_doubted());
         }
     }
@@ -121,6 +122,9 @@ impl<S: Reads> Shard<'_, S> {
 impl ShardMut<'_> {
     fn examine_doubted(&mut self) {
         let mut from = 0;
+        if !std::mem::take(&mut self.watch.has_doubts) {
+            return;
+        }
         loop {
             let group: SmallVec<[_; HINT_DISTANCE]> =
                 self.doubted_from(from).take(HINT_DISTANCE).collect();

@@ -131,9 +131,8 @@ impl Engine {
         self.unbooked.has_taken_trails = true;
         self.order_count -= usize::from(lots == order.lots);
         let Self { books, shards, common, .. } = self;
-        books.take_front(order, [lots, more], |it| {
-            Shard::new(&shards[it], common).expect_bounds(it)
-        });
+        books
+            .take_front(order, [lots, more], |it| Shard::new(&shards[it], common).claim_bounds(it));
     }
 
     #[inline(always)]

@@ -72,7 +72,7 @@ impl Engine {
     pub(crate) fn begin_trail(&mut self, side: (MarketId, Side), lots: Lots) {
         let Self { books, shards, common, scouts, .. } = self;
         scouts.takers = scouts.takers.wrapping_add(1);
-        let met = |it| Shard::new(&shards[it], common).expect_bounds(it);
+        let met = |it| Shard::new(&shards[it], common).claim_bounds(it);
         books.begin_trail(side, (scouts.takers, lots), met);
     }
 
@@ -114,6 +114,15 @@ impl<S: Reads> Shard<'_, S> {
         match self.common.markets.doubted.is_empty() {
             true => self.accounts.prefetch_at(place_in_shard(account), 0),
             false => self.prefetch_account(account),
+        }
+    }
+
+    /// The same, to change them.
+    #[inline(always)]
+    pub(crate) fn claim_bounds(&self, account: AccountId) {
+        self.accounts.claim_at(place_in_shard(account), 0);
+        if !self.common.markets.doubted.is_empty() {
+            self.accounts.prefetch_at(place_in_shard(account), 64);
         }
     }
 }

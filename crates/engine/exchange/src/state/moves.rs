@@ -91,6 +91,7 @@ impl Engine {
             for &(id, ..) in &moves {
                 alarms.ring_levels(id, shard.common.market_row(id), |it| doubted.set(it, true));
             }
+            shard.watch.has_doubts = true;
             shard.watch.end_excuses(false);
             olds.iter().for_each(|(id, was)| shard.tell_users(*id, was));
         });

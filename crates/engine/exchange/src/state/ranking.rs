@@ -143,7 +143,9 @@ impl AccountShard {
     #[inline(always)]
     pub(crate) fn expect_in_ranking(&self, id: StakeId) {
         let ranking = &self.rankings[usize::from(self.stakes.key(id).1.0)];
-        prefetch_line(ranking.holders.as_ptr_range().end.cast());
+        if !self.stakes.has_position(id) {
+            prefetch_line(ranking.holders.as_ptr_range().end.cast());
+        }
         if ranking.changes_left > 0 {
             prefetch_line(ranking.changed.as_ptr_range().end.cast());
         }

@@ -97,12 +97,14 @@ pub struct Leg {
 /// A payment of funding, with the place of the fill that it goes before.
 pub type Payment = (u32, (AccountId, Event));
 
+/// Each with the place that was kept for it.
+pub type Fills = Vec<(u32, Box<Fill>)>;
+
 /// What bookings leave for the whole engine.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Booked {
-    /// Each with the place that was kept for it.
-    pub fills: Vec<(u32, Box<Fill>)>,
+    pub fills: Fills,
     pub boxes: Boxes,
     pub payments: Vec<Payment>,
     /// The lots of positions, before and after.

@@ -41,6 +41,8 @@ impl Bits {
 #[derive(Default)]
 pub struct Watch {
     pub(super) doubted: Bits,
+    /// Unless it is set, none is in doubt.
+    pub(super) has_doubts: bool,
     /// Those that were failing at their last examination, and those of them that had a deficit.
     pub(super) failing: Bits,
     pub(super) owing: Bits,
@@ -82,11 +84,13 @@ impl Watch {
     /// Call it when the rules change.
     pub fn forget_findings(&mut self) {
         self.findings.clear();
+        self.has_doubts = true;
         self.doubted.0.iter_mut().zip(&self.failing.0).for_each(|(doubted, it)| *doubted |= it);
     }
 
     #[inline]
     pub fn suspect(&mut self, account: AccountId) {
+        self.has_doubts = true;
         self.doubted.0[place_in_shard(account) / 64] |= 1 << (place_in_shard(account) % 64);
     }
 
@@ -94,6 +98,7 @@ impl Watch {
     #[inline]
     pub fn doubt_if_failing(&mut self, account: AccountId) {
         let word = place_in_shard(account) / 64;
+        self.has_doubts |= self.failing_count > 0;
         self.doubted.0[word] |= self.failing.0[word] & 1 << (place_in_shard(account) % 64);
     }
 
@@ -189,8 +194,11 @@ impl Engine {
     /// Puts in doubt the accounts whose alarms the drift has passed.
     pub(crate) fn ring_alarms(&mut self) {
         for shard in self.shards.all_mut().iter_mut() {
-            let Watch { alarms, doubted, .. } = &mut shard.watch;
-            alarms.ring_drift(self.common.markets.drift, |account| doubted.set(account, true));
+            let Watch { alarms, doubted, has_doubts, .. } = &mut shard.watch;
+            alarms.ring_drift(self.common.markets.drift, |account| {
+                doubted.set(account, true);
+                *has_doubts = true;
+            });
         }
     }
 

@@ -17,7 +17,7 @@ mod shard;
 use crate::decoding::{Sorted, Start};
 use crate::sessions::Admitting;
 use crate::{Machine, keys::Keys};
-use kestrel_exchange::{At, Output, ShardId, Sharded};
+use kestrel_exchange::{At, Output, Sharded};
 use kestrel_types::*;
 use parked::ParkedOutput;
 use shard::{Answers, Outcome, ShardRun, Shared};

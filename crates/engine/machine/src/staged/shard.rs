@@ -12,7 +12,7 @@ use crate::{
     streams::ShardStreams,
 };
 use foldhash::HashSet;
-use kestrel_exchange::{Accepting, At, LookAhead, Output, prefetch, prefetch_line};
+use kestrel_exchange::{Accepting, At, LookAhead, Output, claim_appends, prefetch, prefetch_line};
 use kestrel_types::*;
 use std::collections::VecDeque;
 
@@ -94,6 +94,8 @@ impl ShardRun<'_> {
                     self.answers.parked_accounts.insert(account);
                 }
                 self.answers.outcomes.push(outcome);
+                claim_appends(&self.answers.outcomes, 1);
+                claim_appends(&self.answers.heads, 1);
             }
         }
         self.answers.parked_accounts.clear();
@@ -244,6 +246,7 @@ impl Answers {
                     codec::encode_into(&(head, events.len() + count), out);
                     each(&mut |event| codec::encode_into(event, out));
                 });
+                claim_appends(self.packed.bytes(), self.packed.size() - size);
                 *outcome = Outcome::Packed((self.packed.size() - size) as u32);
             } else {
                 let mut turns = 0;
