@@ -7,11 +7,12 @@
 use rayon_core::{ThreadPool, ThreadPoolBuilder, Yield};
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, Thread};
 
-/// The lead looks so often for the last tasks to end before it sleeps, which takes about 0.1 ms.
+/// Before it sleeps, the lead looks so often for the last tasks to end, and any other thread for the next. That takes
+/// about 0.1 ms, as waking it would.
 const LOOKS: usize = 4_096;
 
 thread_local! {
@@ -25,6 +26,8 @@ thread_local! {
 pub(crate) struct Pool {
     threads: ThreadPool,
     calls: Mutex<Calls>,
+    /// Whether any are due, for a look without the lock.
+    has_calls: AtomicBool,
     called: Condvar,
 }
 
@@ -56,7 +59,12 @@ impl Pool {
             .start_handler(move |_| on_start())
             .build()
             .map_err(io::Error::other)?;
-        Ok(Self { threads, calls: Mutex::default(), called: Condvar::new() })
+        Ok(Self {
+            threads,
+            calls: Mutex::default(),
+            has_calls: false.into(),
+            called: Condvar::new(),
+        })
     }
 
     pub fn size(&self) -> usize {
@@ -110,12 +118,16 @@ impl Pool {
 
     /// False once the lead has ended.
     fn await_call(&self) -> bool {
+        (0..LOOKS)
+            .take_while(|_| !self.has_calls.load(Ordering::Relaxed))
+            .for_each(|_| std::hint::spin_loop());
         let mut calls = self.calls();
         calls.asleep += 1;
         let woken = self.called.wait_while(calls, |calls| calls.due == 0 && !calls.is_over);
         let mut calls = woken.unwrap_or_else(PoisonError::into_inner);
         calls.asleep -= 1;
         calls.due = calls.due.saturating_sub(1);
+        self.has_calls.store(calls.due > 0, Ordering::Relaxed);
         !calls.is_over
     }
 
@@ -123,6 +135,7 @@ impl Pool {
         let mut calls = self.calls();
         let has_sleeper = calls.asleep > calls.due;
         calls.due = (calls.due + 1).min(self.size());
+        self.has_calls.store(true, Ordering::Relaxed);
         drop(calls);
         if has_sleeper {
             self.called.notify_one();

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 /// Filing this many commands takes about as long as an operation does.
-const COMMANDS_PER_OPERATION: usize = 8;
+const COMMANDS_PER_OPERATION: usize = 2;
 const ALL_SHARDS: u32 = (1 << SHARDS) - 1;
 const RADIX_SORTED_MIN: usize = 128;
 

@@ -49,7 +49,7 @@ impl Machine {
         let Staging { events, answers, resumed, parked, .. } = to;
         resumed.iter_mut().for_each(|it| it.clear());
         let mut all = Vec::from_iter(answers.iter_mut().flat_map(|it| it.parked.drain(..)));
-        all.sort_unstable_by_key(|(start, _)| start.requests);
+        all.sort_by_key(|(start, _)| start.requests);
         parked.aside.has_all = true;
         std::mem::swap(&mut self.outbox.waiting, &mut parked.aside);
         let in_turn = all.iter().map(|it| &requests[it.0.requests as usize]);

@@ -33,6 +33,8 @@ const UNSAVED_BOUNDARIES_MAX: u64 = 8;
 const UNARCHIVED_BLOCKS_MAX: u64 = 80;
 /// For so long after a close, a piece that nothing waits behind is in no hurry.
 const CALM: Duration = Duration::from_millis(70);
+/// A close that it reaches any longer after the last one is taken to have waited.
+const CLOSES_APART_MAX: Duration = Duration::from_millis(BLOCK_MS + 5);
 const PAUSE: Duration = Duration::from_millis(2);
 
 pub(crate) enum ToExecutor {
@@ -65,7 +67,7 @@ struct Running {
     at_seal: bool,
     /// The time spent on the open fast block.
     matching: Duration,
-    /// When it reached the last close.
+    /// When it reached the last close, or about when it should have if it was late.
     closed_at: Duration,
     /// None once it has tried the open boundary as the leader.
     following: Option<Following>,
@@ -220,7 +222,10 @@ impl Executor {
             Entry::Requests(_) => running.matching += world.elapsed() - started,
             Entry::Close { block, .. } => {
                 let closing = world.elapsed() - started;
-                (running.closed_at, running.following) = (started, Some(Following::default()));
+                running.following = Some(Following::default());
+                running.closed_at = started
+                    .min(running.closed_at + CLOSES_APART_MAX)
+                    .max(started.saturating_sub(CALM));
                 if block.0 % BLOCKS_PER_BOUNDARY == 1 {
                     // The close takes as long whatever the window does.
                     self.catching_up.note(self.sealing + running.matching);
