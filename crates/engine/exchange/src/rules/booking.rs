@@ -54,6 +54,7 @@ impl Engine {
             self.unbooked.listed += 1;
         } else {
             debug_assert!(last.is_none());
+            self.unbooked.counts.caught_up += u64::from(self.unbooked.is_lazy);
             let (mut shard, Unbooked { shards, done, .. }) = self.shard_with_unbooked(account);
             shard.book(&Booking { account, stake, previous: None, step }, &shards[account], done);
             if !self.unbooked.is_lazy {

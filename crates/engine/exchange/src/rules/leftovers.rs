@@ -21,8 +21,10 @@ impl Engine {
     pub(super) fn clear_exits(&mut self, out: &mut Output) {
         for at in 0..self.ended.len() {
             let (stake, side) = self.ended[at];
-            self.catch_up(self.key_of(stake).0);
-            self.remove_exits(stake, side, out);
+            if self.first_reducing(stake, side).is_some() {
+                self.catch_up(self.key_of(stake).0);
+                self.remove_exits(stake, side, out);
+            }
             self.vacate(stake);
         }
         self.ended.clear();

@@ -21,6 +21,8 @@ struct Run {
     closable: Lots,
     /// Whether its own fills can wait to be booked too.
     may_wait: bool,
+    /// Whether they can if it fills wholly, so that nothing looks at its position again.
+    may_wait_if_filled: bool,
 }
 
 /// A resting order that a taker meets.
@@ -116,7 +118,8 @@ impl Engine {
         }
         if let legs @ 1.. = self.unbooked.shards[account].legs.len() - first_leg {
             self.unbooked.counts.by_bounds += legs as u64;
-            self.add_legs((account, &run.party), first_leg, run.spent, run.may_wait);
+            let may_wait = run.may_wait || run.may_wait_if_filled && matched.left == Lots::ZERO;
+            self.add_legs((account, &run.party), first_leg, run.spent, may_wait);
             if !self.unbooked.is_lazy {
                 self.book_all(out);
             }
@@ -168,7 +171,14 @@ impl Engine {
             return None;
         }
         let (budget, party) = (self.free_at_worst(account), self.party_of(taker, left));
-        let run = Run { party, budget, spent: Atoms::ZERO, closable: Lots::ZERO, may_wait: true };
+        let run = Run {
+            party,
+            budget,
+            spent: Atoms::ZERO,
+            closable: Lots::ZERO,
+            may_wait: true,
+            may_wait_if_filled: false,
+        };
         if taker.may_wait {
             return Some(Run { budget: Atoms(i128::MAX), ..run });
         }
@@ -181,13 +191,17 @@ impl Engine {
         let all = Deal { market, price: taker.limit, lots: left, taker_side: side };
         let has_room =
             left <= closable || (!taker.reduce_only && self.has_room_to_open(&party, &all));
+        let reach = self.reach_of(stake);
         let most =
-            || Opening::new(self.market_row(market), self.reach_of(stake), side, left.0 as i64);
-        let budget = if taker.order.is_some() { budget - most().margin } else { Atoms(i128::MAX) };
+            taker.order.map(|_| Opening::new(self.market_row(market), reach, side, left.0 as i64));
+        let budget = most.map_or(Atoms(i128::MAX), |it| budget - it.margin);
+        // Such an order could count for margin at no cost, as an exit usually could.
+        let adds_nothing = most.is_some_and(|it| it.exposure <= reach.exposure());
         (has_room && !self.is_isolated(stake)).then_some(Run {
             budget,
             closable,
             may_wait: false,
+            may_wait_if_filled: adds_nothing && self.unbooked.is_lazy,
             ..run
         })
     }

@@ -163,10 +163,8 @@ impl<'a> Accepting<'a> {
     #[inline(always)]
     pub fn accept(&mut self, account: AccountId, op: &Op, at: At, out: &mut Output) -> bool {
         let shard = &self.0.shard;
-        if !self.has_account(account)
-            || shard.dooms.has_any_of(account)
-            || shard.exit_dooms.has_any_of(account)
-        {
+        let has_dooms = shard.dooms.has_any_of(account) || shard.exit_dooms.has_any_of(account);
+        if !self.has_account(account) || has_dooms && !self.0.avoids_dooms(account, op) {
             return false;
         }
         let this = &mut self.0;
@@ -196,6 +194,22 @@ impl<'a> Accepting<'a> {
 }
 
 impl Acceptor<'_, Staged<'_>> {
+    /// Whether no doomed order is in an operation's way.
+    #[inline(never)]
+    fn avoids_dooms(&self, account: AccountId, op: &Op) -> bool {
+        let shard = &self.shard;
+        let is_alive = |slot| shard.doom_of(&shard.orders.get(slot)).is_none();
+        let Op::Place { order, extras } = op else {
+            return op
+                .target()
+                .is_some_and(|it| shard.find_order(account, it).is_none_or(is_alive));
+        };
+        let tagged = extras.as_ref().and_then(|it| shard.find_tagged(account, it.tag?));
+        !order.reduce_only
+            && shard.accounts[account].open_orders < shard.common.limits_of(account).open_orders_max
+            && shard.find_named(account, order.client_id).into_iter().chain(tagged).all(is_alive)
+    }
+
     /// Runs something that counts as an operation, unless it is left undecided.
     #[inline(always)]
     fn counted(

@@ -40,7 +40,7 @@ pub struct MatchCounts {
     pub exact: u64,
     /// The trades that passed by their accounts' bounds.
     pub by_bounds: u64,
-    /// The work that was left to a shard or a group of books, and that the matching thread then had to do itself.
+    /// The work of a shard or a group of books that the matching thread had to do itself, while matching was lazy.
     pub caught_up: u64,
 }
 

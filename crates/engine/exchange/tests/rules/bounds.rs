@@ -319,6 +319,23 @@ fn funding_that_the_ledger_has_yet_to_pay_goes_before_its_fill_without_an_exact_
 }
 
 #[test]
+fn a_crowd_that_closes_its_positions_is_booked_by_its_shards() {
+    let mut desk = holding(&[1_000], &[RICH; CROWD as usize + 1]);
+    desk.bulk(
+        (2..=CROWD + 1)
+            .flat_map(|it| [(1, format!("sell 10@1000 #{it}")), (it, "buy 10@1000".into())]),
+    );
+    desk.bulk((0..3 * CROWD).map(|id| (1, format!("buy 4@995 #{id}"))));
+    let (before, mut answers) = (desk.exchange.match_counts(), Output::default());
+    for account in (2..=CROWD + 1).map(AccountId) {
+        desk.exchange.apply_in_full(account, &op("sell 10@990 ioc reduce"), &mut answers);
+    }
+    let by_bounds = before.by_bounds + close(&mut desk, &answers).trades.len() as u64;
+    assert!(by_bounds > before.by_bounds && desk.held(1) == 0);
+    assert_eq!(desk.exchange.match_counts(), MatchCounts { by_bounds, ..before });
+}
+
+#[test]
 fn a_crowd_is_liquidated_into_the_book_by_its_makers_bounds() {
     let deposits = Vec::from_iter((0..CROWD + 40).map(|at| if at < 40 { RICH } else { 520 }));
     let mut desk = Desk::new(MarketTerms::default(), &[1_000], &deposits);

@@ -386,6 +386,17 @@ fn quotes_around_a_small_debit_are_filed_with_all_the_others() {
     assert_eq!((seen["parked"], seen["resumed"], exchange.early_filings()), (1, 2, 0));
 }
 
+#[test]
+fn a_maker_whose_quotes_were_pulled_parks_only_where_it_names_one() {
+    let (mut exchange, mut seen) = (venue(0, 1), Seen::new());
+    results(&mut exchange, 1, [op("buy 5@990 #1 post")]);
+    exchange.pull_quotes(AccountId(1), &[]);
+    let ops =
+        ["buy 5@980 #2 post", "sell 5@1020 #3", "cancel #2", "buy 1@1030 #4 ioc", "buy 5@985 #1"];
+    in_stages(&mut exchange, &Workers::INLINE, &ops.map(|it| (AccountId(1), op(it))), &mut seen);
+    assert_eq!(seen["parked"], 1);
+}
+
 fn results(exchange: &mut Exchange, account: u32, ops: impl IntoIterator<Item = Op>) -> Events {
     let piece = Vec::from_iter(ops.into_iter().map(|op| (AccountId(account), op)));
     in_stages(exchange, &Workers::INLINE, &piece, &mut Seen::new())
