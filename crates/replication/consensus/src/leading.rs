@@ -8,7 +8,8 @@ use crate::{
 };
 use kestrel_log::Body;
 use kestrel_types::{BlockNumber, EQUALLY_NEAR, Entry, Lineup, NodeId, Rules};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
 const LAG_TOLERANCE: u32 = 3;
@@ -20,6 +21,8 @@ const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
 const STUCK_MAX: Duration = Duration::from_secs(3);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
+/// The heartbeats for which the commit index is remembered. They outlast any round trip.
+const COMMITS_KEPT: usize = 100;
 
 #[derive(Default)]
 struct Follower {
@@ -36,9 +39,12 @@ struct Follower {
 #[derive(Clone, Copy)]
 pub(crate) struct Handover {
     pub to: NodeId,
-    /// From its start, or from the last commit since: a slow link may have much to send yet.
+    /// From its start, or from the last commit or the successor's last gain: a slow link may have
+    /// much to send yet.
     lasts: Duration,
     until: Duration,
+    /// How far the successor's log goes.
+    matched: u64,
 }
 
 /// Its times are on the [`AwakeClock`].
@@ -52,6 +58,8 @@ pub(crate) struct Leading {
     heartbeat_at: Duration,
     /// The commit index, and when it last rose or had nothing to wait for.
     committed: (u64, Duration),
+    /// The commit index at each of the last heartbeats.
+    commits: VecDeque<(u64, Duration)>,
     /// While this is set nothing is logged, so that the successor can get level.
     pub handover: Option<Handover>,
     tenure_until: Duration,
@@ -77,6 +85,7 @@ impl Leading {
             answers_due: clock.now + engine.distances.furthest_voter(engine.members()),
             heartbeat_at: clock.now,
             committed: (0, clock.now),
+            commits: VecDeque::new(),
             handover: None,
             tenure_until: clock.now + TENURE,
             settled_index: last,
@@ -169,8 +178,16 @@ impl Leading {
         self.followers.get(&id)?.health.lag.filter(|_| near && self.is_reachable(id, now))
     }
 
+    /// Whether a member stores entries soon after they commit. Nothing is logged while a successor
+    /// gets level, so one that trails must catch up before it is offered the lead.
+    fn keeps_up(&self, engine: &Engine, id: NodeId, now: Duration) -> bool {
+        let allowed = self.timing.election / 2 + engine.distances.to(id).usual;
+        let first_lacked = self.commits.iter().find(|(index, _)| *index > engine.matched(id));
+        first_lacked.is_none_or(|(_, at)| now <= *at + allowed)
+    }
+
     fn successor(&self, engine: &Engine, now: Duration) -> Option<NodeId> {
-        let voters = engine.members().voters.iter();
+        let voters = engine.members().voters.iter().filter(|id| self.keeps_up(engine, **id, now));
         let lags = voters.filter_map(|id| Some((self.lag(engine, *id, now)?, *id)));
         // A follower's lag says nothing of its disk, so the level ones take turns.
         let turn = |id| self.followers[&id].offered_at;
@@ -190,6 +207,7 @@ impl Leading {
             _ if self.handover.is_some() => return Err(ChangeError::Busy),
             Some(id) if id == engine.id() => return Ok(()),
             Some(id) if !engine.members().voters.contains(&id) => Err(ChangeError::NotVoter(id)),
+            Some(id) if !self.keeps_up(engine, id, now) => Err(ChangeError::NotLevel(id)),
             Some(id) => self.lag(engine, id, now).map(|_| id).ok_or(ChangeError::NotLevel(id)),
             None => self.successor(engine, now).ok_or(ChangeError::NoSuccessor),
         }?;
@@ -197,7 +215,8 @@ impl Leading {
         self.followers.entry(to).or_default().offered_at = Some(now);
         // Up to two round trips bring the successor level, and in a third its request for votes comes back.
         let lasts = self.timing.election / 2 + 3 * engine.distances.to(to).usual;
-        self.handover = Some(Handover { to, lasts, until: now + lasts });
+        self.handover =
+            Some(Handover { to, lasts, until: now + lasts, matched: engine.matched(to) });
         self.tenure_until = now + TENURE;
         engine.hand_over(Some(to));
         Ok(())
@@ -248,8 +267,11 @@ impl Leading {
 
     pub fn tick(&mut self, engine: &mut Engine, clock: &AwakeClock, now: Now) {
         let commit = engine.committed().index;
-        if let Some(handover) = self.handover.as_mut().filter(|_| commit > self.committed.0) {
-            handover.until = clock.now + handover.lasts;
+        if let Some(handover) = &mut self.handover {
+            let before = std::mem::replace(&mut handover.matched, engine.matched(handover.to));
+            if commit > self.committed.0 || handover.matched > before {
+                handover.until = clock.now + handover.lasts;
+            }
         }
         if commit > self.committed.0 || commit == engine.store().last().index {
             self.committed = (commit, clock.now);
@@ -276,6 +298,10 @@ impl Leading {
         self.read_for_laggards(engine);
         if clock.now >= self.heartbeat_at {
             self.heartbeat_at = clock.now + self.timing.heartbeat;
+            if self.commits.len() == COMMITS_KEPT {
+                self.commits.pop_front();
+            }
+            self.commits.push_back((commit, clock.now));
             let own = engine.health.checkpoint;
             let covered = self.majority_reach(engine, own, |follower| follower.health.checkpoint);
             // A voter that is going must not be one of the copies that trimming counts on.

@@ -65,3 +65,22 @@ fn a_candidate_that_hears_nobody_keeps_no_other_from_winning() {
         assert!(cluster.leader().is_some(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_successor_that_trails_is_waited_for_while_blocks_go_on() {
+    let (mut cluster, [leader, _, to, ..]) = three_sites(0, [300; 3]);
+    cluster.node(to).sync_ms = 4_000;
+    cluster.run(1_500);
+    cluster.node(to).sync_ms = 2;
+    let since = cluster.ms;
+    cluster.run_until(|it| {
+        let now = it.now();
+        _ = it.process(leader).consensus.hand_over(now, Some(NodeId(to)));
+        it.leader() == Some(to)
+    });
+    cluster.run(1_000);
+    let gap = cluster.longest_gap(since);
+    println!("no block for {gap} ms");
+    // The offer, the votes, the first entry and the first close.
+    assert!(gap <= 100 + 150 + 3 * 300);
+}
