@@ -17,6 +17,7 @@ use confirmations::Confirmations;
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks, Slice};
 use kestrel_disk::Disk;
+use kestrel_machine::Workers;
 use kestrel_types::{BlockId, BlockNumber, Boundary, Chunk, NodeId};
 use records::Recorded;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -51,6 +52,7 @@ pub(crate) enum ToArchivist {
 pub(crate) struct Archivist {
     id: NodeId,
     archive: Archive,
+    hashers: Workers,
     room: Room,
     board: Board,
     facts: Pen<Archiving>,
@@ -97,6 +99,7 @@ impl Archivist {
             records: config.records.as_ref().map(Recorded::new),
             id: config.id(),
             archive,
+            hashers: config.hashers.clone(),
             room,
             board: board.clone(),
             facts: board.archiving.take_pen(),
@@ -134,7 +137,9 @@ impl Archivist {
         if !was_there {
             self.confirmations.withdraw(id, &self.archive)?;
         }
-        self.archive.append(block)?;
+        // While a peer's changes are taken, the archive sets the pace, and nothing is hashed.
+        let is_live = self.board.executing.get().has_machine;
+        self.archive.append_with(block, if is_live { &Workers::INLINE } else { &self.hashers })?;
         Ok(was_there)
     }
 

@@ -32,6 +32,7 @@ pub(crate) enum Rester {
 #[derive(Default)]
 pub(crate) struct Rest {
     block: AtomicU64,
+    published: AtomicU64,
     ends_at: AtomicU64,
     next_from: AtomicU64,
     boundary_ends_at: AtomicU64,
@@ -41,7 +42,9 @@ pub(crate) struct Rest {
 
 impl Rest {
     pub fn close_committed(&self, block: BlockNumber, now: Duration) {
-        if micros(now) >= self.next_from.load(Relaxed) {
+        // One that takes its peers' changes publishes nothing, and its archivist sets its pace.
+        let is_awaited = block.0 <= self.published.load(Relaxed) + 2;
+        if is_awaited && micros(now) >= self.next_from.load(Relaxed) {
             self.block.store(block.0, Relaxed);
             let follows_boundary = block.0 % BLOCKS_PER_BOUNDARY == 1;
             let longest = if follows_boundary { REST_AFTER_BOUNDARY_MAX } else { REST_MAX };
@@ -63,6 +66,7 @@ impl Rest {
     }
 
     pub fn block_published(&self, block: BlockNumber, now: Duration) {
+        self.published.store(block.0, Relaxed);
         let left = match self.block.load(Relaxed).saturating_sub(block.0) {
             0 => LINGER,
             1 => REST_MAX,
@@ -112,7 +116,7 @@ mod tests {
             }
             rest.nap(Rester::Background, now).is_some()
         };
-        (10_000..11_000).filter(rests).count()
+        (9_000..11_000).filter(rests).filter(|ms| *ms >= 10_000).count()
     }
 
     #[test]
@@ -139,7 +143,10 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_replays_hardly_rests() {
-        assert_eq!(rested_ms(100, 5_001), 10);
+    fn a_replica_that_replays_or_publishes_nothing_does_not_rest() {
+        assert_eq!(rested_ms(100, 5_001), 0);
+        let (rest, now) = (Rest::default(), Duration::from_secs(1));
+        rest.close_committed(BlockNumber(500), now);
+        assert_eq!(rest.nap(Rester::Background, now), None);
     }
 }

@@ -28,6 +28,7 @@ pub use slice::{Bookmark, Slice};
 
 use kestrel_disk::{Disk, File};
 use kestrel_types::{BlockId, Chunk};
+use kestrel_workers::Workers;
 use parking_lot::RwLock;
 use segment::Segment;
 use std::{io, sync::Arc};
@@ -42,6 +43,8 @@ pub const SEGMENT_BYTES_MAX: u64 = 32 << 20;
 
 /// Syncing this often keeps the log's syncs from queueing behind a burst of writes.
 const SYNC_BYTES: u64 = 1 << 20;
+/// A page is at least as much work as this many of the engine's operations.
+const PAGE_OPERATIONS: usize = 128;
 /// One for the newest blocks, and the others for holes that are being filled.
 const OPEN_SEGMENTS_MAX: usize = 3;
 
@@ -119,6 +122,11 @@ impl Archive {
     ///
     /// A block that is already here is ignored, so that replaying the log is harmless.
     pub fn append(&mut self, block: &[Chunk]) -> io::Result<()> {
+        self.append_with(block, &Workers::INLINE)
+    }
+
+    /// The same, for blocks that come faster than one thread can index them.
+    pub fn append_with(&mut self, block: &[Chunk], workers: &Workers) -> io::Result<()> {
         let head = block.last().and_then(|chunk| chunk.close);
         let head = head.ok_or_else(|| io::Error::other("only a closed block can be archived"))?;
         if self.reader().holder(head.id).is_some() {
@@ -129,7 +137,8 @@ impl Archive {
             None => Segment::create(&*self.disk, head.id)?,
         };
         let before = segment.bytes();
-        segment.append(&file, &page::cut(head, block))?;
+        let pages = page::cut(head, block);
+        segment.append(&file, &pages, &workers.for_operations(pages.len() * PAGE_OPERATIONS))?;
         if segment.first == head.id {
             self.enter(segment.clone());
         }

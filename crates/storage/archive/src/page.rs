@@ -70,18 +70,23 @@ impl Page {
 /// Appends a compressed, checksummed frame. `place` says where it belongs, so that a frame
 /// written to the wrong place fails its check.
 pub fn put_frame<T: Serialize>(value: &T, place: u64, out: &mut Vec<u8>) {
-    put_marked(value, false, place, out);
+    put_body(&body(value, false), place, out);
 }
 
-/// The same, with a mark that releases which know of none can read past: the size before the
+/// What a frame holds. It may have a mark that releases which know of none can read past: the size before the
 /// compressed bytes, which need only be enough, is one more than they take.
-pub fn put_marked<T: Serialize>(value: &T, is_marked: bool, place: u64, out: &mut Vec<u8>) {
+pub fn body<T: Serialize>(value: &T, is_marked: bool) -> Vec<u8> {
     let plain = codec::encode(value);
     let mut body = lz4_flex::block::compress_prepend_size(&plain);
     body[..4].copy_from_slice(&(plain.len() as u32 + u32::from(is_marked)).to_le_bytes());
+    body
+}
+
+/// Appends the frame of a [`body`].
+pub fn put_body(body: &[u8], place: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&(body.len() as u32).to_le_bytes());
-    out.extend_from_slice(&xxh3_64_with_seed(&body, place).to_le_bytes());
-    out.extend_from_slice(&body);
+    out.extend_from_slice(&xxh3_64_with_seed(body, place).to_le_bytes());
+    out.extend_from_slice(body);
 }
 
 /// Reads the frame at `offset`, which must end by `limit`, and gives the offset after it.
@@ -113,7 +118,7 @@ pub fn parse_frame<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, 
     parse_marked(bytes, place).map(|(value, size, _)| (value, size))
 }
 
-/// The same, and whether it is [marked](put_marked).
+/// The same, and whether it is [marked](body).
 pub fn parse_marked<T: DeserializeOwned>(bytes: &[u8], place: u64) -> Option<(T, usize, bool)> {
     let (length, checksum, rest) = split_frame(bytes)?;
     let body = rest.get(..length)?;

@@ -15,7 +15,8 @@ use crate::index::{self, BUCKETS, Bucket, STREAM_BUCKETS, Timed};
 use crate::page::{self, Page, damaged, is_damage};
 use crate::{FOLDER, Open, topics};
 use kestrel_disk::{Disk, File};
-use kestrel_types::{BlockId, BlockNumber, Lane, Stream};
+use kestrel_types::{BlockId, BlockNumber, Lane, Millis, Stream};
+use kestrel_workers::Workers;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -55,6 +56,22 @@ struct Table {
     landmarks: Vec<(BlockId, u64)>,
     /// Where each bucket starts in the index file, and where the last ends.
     bucket_offsets: Vec<u64>,
+}
+
+/// A page's entries in the index, each a bucket and a name.
+struct Mentions {
+    time: Millis,
+    streams: Vec<(usize, u32)>,
+    topics: Vec<(usize, u32)>,
+}
+
+fn mentions(page: &Page) -> Mentions {
+    let streams = Vec::from_iter(page.items().map(|(stream, ..)| index::locate(stream)));
+    let mut topics = Vec::with_capacity(2 * streams.len());
+    for update in page.chunk.updates.iter().flatten() {
+        topics::entries(&update, |bucket, name| topics.push((bucket, name)));
+    }
+    Mentions { time: page.head.time, streams, topics }
 }
 
 const LANDMARK_GAP_BYTES: u64 = 64 << 10;
@@ -142,37 +159,42 @@ impl Segment {
         load().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
     }
 
-    /// Writes one block's pages.
-    pub fn append(&self, file: &Arc<dyn File>, pages: &[Page]) -> io::Result<()> {
-        let (start, (bytes, offsets)) = (self.bytes(), self.frame(pages));
+    /// Writes one block's pages. `workers` compress and decode them, which is most of the work.
+    pub fn append(
+        &self,
+        file: &Arc<dyn File>,
+        pages: &[Page],
+        workers: &Workers,
+    ) -> io::Result<()> {
+        let (start, (bytes, offsets)) = (self.bytes(), self.frame(pages, workers));
         file.write_at(start, &bytes)?;
-        self.note_block(pages, &offsets, start + bytes.len() as u64);
+        self.note_mentions(workers.map(pages, mentions), &offsets, start + bytes.len() as u64);
         Ok(())
     }
 
     /// The bytes that would add one block's pages, and the offset of each. The first is marked.
-    fn frame(&self, pages: &[Page]) -> (Vec<u8>, Vec<u64>) {
+    fn frame(&self, pages: &[Page], workers: &Workers) -> (Vec<u8>, Vec<u64>) {
         let (start, mut bytes, mut offsets) = (self.bytes(), Vec::new(), Vec::new());
-        for page in pages {
+        for body in workers.map(pages.iter().enumerate(), |(at, it)| page::body(it, at == 0)) {
             let offset = start + bytes.len() as u64;
-            page::put_marked(page, offsets.is_empty(), place(self.first, offset), &mut bytes);
+            page::put_body(&body, place(self.first, offset), &mut bytes);
             offsets.push(offset);
         }
         (bytes, offsets)
     }
 
     fn note_block(&self, pages: &[Page], offsets: &[u64], end: u64) {
+        self.note_mentions(pages.iter().map(mentions), offsets, end);
+    }
+
+    fn note_mentions(&self, pages: impl IntoIterator<Item = Mentions>, offsets: &[u64], end: u64) {
         let State { table, buckets, .. } = &mut *self.state.write();
-        for (page, offset) in pages.iter().zip(offsets) {
-            for (stream, ..) in page.items() {
-                let (bucket, name) = index::locate(stream);
-                buckets[bucket].note(name, *offset);
+        for (Mentions { time, streams, topics }, &offset) in pages.into_iter().zip(offsets) {
+            for (bucket, name) in streams {
+                buckets[bucket].note(name, offset);
             }
-            let (offset, time) = (*offset, page.head.time);
-            for update in page.chunk.updates.iter().flatten() {
-                topics::entries(&update, |bucket, name| {
-                    buckets[bucket].note_timed(Timed { name, offset, time });
-                });
+            for (bucket, name) in topics {
+                buckets[bucket].note_timed(Timed { name, offset, time });
             }
         }
         if table.landmarks.last().is_none_or(|(_, at)| table.pages_end - at >= LANDMARK_GAP_BYTES) {

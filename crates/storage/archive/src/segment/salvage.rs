@@ -163,7 +163,7 @@ fn move_out<'a>(
     let (first, segment) = (run[0].id, Segment::empty(run[0].id));
     let mut bytes = header(first);
     for block in run {
-        let (framed, offsets) = segment.frame(&block.pages);
+        let (framed, offsets) = segment.frame(&block.pages, &kestrel_workers::Workers::INLINE);
         bytes.extend(framed);
         segment.note_block(&block.pages, &offsets, bytes.len() as u64);
     }
