@@ -18,6 +18,8 @@ pub struct Settings {
     pub healthy_age: Duration,
     /// Operations that may be in flight whatever the recent throughput.
     pub window_ops_min: u64,
+    /// The throughput that is counted on when clients that return together are welcomed.
+    pub welcome_ops_per_s_min: u64,
     /// The most memory for requests in flight.
     pub in_flight_bytes_max: usize,
     /// The most output that one connection may leave unread.
@@ -41,6 +43,7 @@ impl Default for Settings {
             hold: Duration::from_millis(700),
             healthy_age: Duration::from_millis(250),
             window_ops_min: 20_000,
+            welcome_ops_per_s_min: 20_000,
             in_flight_bytes_max: 128 << 20,
             backlog_bytes_max: 32 << 20,
             all_backlog_bytes_max: 256 << 20,

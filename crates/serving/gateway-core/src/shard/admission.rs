@@ -2,13 +2,17 @@
 //!
 //! While answers come promptly, everything is admitted. Once they are late, the operations in
 //! flight are held to what the venue has lately finished in a second, which rides out a stall. If that
-//! is not enough it is overload, and half as much keeps the venue busy. It then admits as fast as it
+//! is not enough it is overload, and three blocks' worth keeps the venue busy. It then admits as fast as it
 //! answers, so the queue neither drains nor grows, and the excess is refused on arrival. Cancels
 //! count against the window of other operations, but only cancels count against theirs. And a
 //! connection within an equal share of the window is always admitted, so that one client's flood
 //! gets no quiet client refused.
+//!
+//! Windows have a floor, so that light traffic rides out longer stalls. In a *flood* the floors of all
+//! threads would add up to seconds of queue, so little of them is left then.
 
 use crate::Settings;
+use kestrel_types::BLOCK_MS;
 use std::time::Duration;
 
 /// What has finished is counted in tenths of a second, for three seconds.
@@ -22,6 +26,16 @@ const GRACE: Duration = Duration::from_secs(5);
 const GRACE_WINDOWS: u64 = 4;
 /// A shard that has not been ticked for this long was frozen. Its backlog gets the same grace.
 const PAUSE_MIN: Duration = Duration::from_millis(700);
+/// The work that keeps the venue busy, beyond what is on its way there and back: a block that fills, one
+/// that waits for a seal, and one in reserve.
+const BUSY: Duration = Duration::from_millis(3 * BLOCK_MS);
+/// A request that is older than this, beyond that way, has stood in a queue.
+const PROMPT: Duration = Duration::from_millis(BLOCK_MS * 3 / 2);
+/// No more is allowed for that way, since a queue may have been there for as long as the leader.
+const WAY_MAX: Duration = Duration::from_millis(200);
+/// In a flood, each of so many tenths has brought half as much again as the venue's best.
+const FLOOD_TENTHS: usize = 3;
+const FLOOD_FLOOR_DIVISOR: u64 = 10;
 
 /// What is waiting.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +54,11 @@ pub(super) struct Load {
 pub(super) struct Admission {
     /// Operations finished in this tenth, and in those before it.
     finished: [u64; TENTHS],
+    /// The same for those that have arrived.
+    offered: [u64; FLOOD_TENTHS + 1],
+    flood_end: Duration,
+    /// The shortest wait under this leader.
+    least_wait: Option<Duration>,
     tenth_end: Duration,
     /// The most in ten of those in a row, and in two.
     best_second: u64,
@@ -57,15 +76,49 @@ impl Admission {
         self.finished[0] += u64::from(ops);
     }
 
+    pub fn offered(&mut self, ops: usize) {
+        self.offered[0] += ops as u64;
+    }
+
+    pub fn answered_after(&mut self, wait: Duration) {
+        self.least_wait = Some(self.way().min(wait));
+    }
+
+    /// How long a request and its answer travel.
+    fn way(&self) -> Duration {
+        self.least_wait.unwrap_or(WAY_MAX)
+    }
+
+    pub fn is_late(&self, age: Duration) -> bool {
+        age > self.way() + PROMPT
+    }
+
+    /// Operations finished a second, at the best of late.
+    pub fn pace(&self) -> u64 {
+        5 * self.best_fifth
+    }
+
     pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
+        self.least_wait = None;
         let earlier = if now < self.grace_end { self.grace_window } else { 0 };
-        self.grace_window = earlier.max(self.usual_window(settings) * GRACE_WINDOWS);
+        self.grace_window = earlier.max(self.usual_window(settings, now) * GRACE_WINDOWS);
         self.grace_end = now + GRACE;
     }
 
-    fn usual_window(&self, settings: &Settings) -> u64 {
+    fn floor(&self, settings: &Settings, now: Duration) -> u64 {
+        settings.window_ops_min / if now < self.flood_end { FLOOD_FLOOR_DIVISOR } else { 1 }
+    }
+
+    fn strained_window(&self, settings: &Settings, now: Duration) -> u64 {
+        // The best second may be one from before the overload, when the venue had less to do.
+        let last_half: u64 = self.finished[1..=5].iter().sum();
+        let busy = self.best_second.max(2 * last_half) * (BUSY + self.way()).as_millis() as u64;
+        (self.floor(settings, now) / 2).max(busy / 1_000)
+    }
+
+    fn usual_window(&self, settings: &Settings, now: Duration) -> u64 {
         // Only a backlog shows how fast the venue can be, and it may not have lasted a second yet.
-        settings.window_ops_min.max(self.best_second).max(3 * self.best_fifth)
+        self.floor(settings, now).max(self.best_second).max(3 * self.best_fifth)
     }
 
     /// When its last pause ended.
@@ -73,28 +126,38 @@ impl Admission {
         if self.ticked_at.is_some_and(|at| now > at + PAUSE_MIN) { Some(now) } else { self.woke_at }
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, settings: &Settings, now: Duration) {
         (self.woke_at, self.ticked_at) = (self.woke_at(now), Some(now));
         let best = |tenths| self.finished.windows(tenths).map(|it| it.iter().sum()).max();
         (self.best_second, self.best_fifth) = (best(10).unwrap_or(0), best(2).unwrap_or(0));
         if now >= self.tenth_end {
             self.finished.rotate_right(1);
             self.finished[0] = 0;
+            self.offered.rotate_right(1);
+            self.offered[0] = 0;
             self.tenth_end = (self.tenth_end + TENTH).max(now + TENTH / 2);
+            // A stall brings no more than usual, and a burst is over within a tenth.
+            let much = (self.pace() * 3 / 2).max(settings.window_ops_min) / 10;
+            let goes_on = now < self.flood_end && now + STRAIN / 2 < self.strain_end[0];
+            if goes_on || self.offered[1..].iter().all(|ops| *ops > much) {
+                self.flood_end = now + STRAIN;
+            }
         }
     }
 
     pub fn admits(&mut self, settings: &Settings, now: Duration, load: Load) -> bool {
-        let is_strained = now < self.strain_end[usize::from(load.is_urgent)];
+        // In a flood, there is no stall for cancels to ride out either.
+        let is_strained =
+            now < self.strain_end[usize::from(load.is_urgent && now >= self.flood_end)];
         if load.age < settings.healthy_age && !is_strained {
             return true;
         }
         let grace = if now < self.grace_end { self.grace_window } else { 0 };
         let has_woken = self.woke_at(now).is_some_and(|at| now < at + GRACE);
         let window = grace.max(match (has_woken, is_strained) {
-            (true, _) => GRACE_WINDOWS * self.usual_window(settings),
-            (_, true) => settings.window_ops_min.max(self.best_second) / 2,
-            _ => self.usual_window(settings),
+            (true, _) => GRACE_WINDOWS * self.usual_window(settings, now),
+            (_, true) => self.strained_window(settings, now),
+            _ => self.usual_window(settings, now),
         });
         let has_room = load.ops < window || load.ops_if_all_alike <= window;
         if !has_room {

@@ -1,13 +1,18 @@
 //! One client's state, and the bytes that wait to be written to it.
 
-use super::{in_flight::Ticket, overtaken::Overtaken, watchdog::Awaited};
+use super::{in_flight::Ticket, overtaken::Overtaken, watchdog::Awaited, welcomes::Brought};
 use kestrel_types::{client_wire::*, *};
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 /// The output capacity that a connection keeps once it has been written.
 const OUTPUT_BYTES_KEPT: usize = 512;
+/// A write costs several times what a request does. So only this many refusals get one of their own
+/// between two calls of [`Connections::list_put_off`].
+const PROMPT_REFUSALS_MAX: usize = 64;
+/// The others wait this long for a write to share.
+const PUT_OFF: Duration = Duration::from_millis(250);
 
 slotmap::new_key_type! {
     /// Names a connection within its shard. Never valid again once that has ended.
@@ -84,6 +89,8 @@ pub(super) struct Connection {
     pub pending: VecDeque<(u64, Ticket)>,
     pub ops_in_flight: u64,
     pub bytes_in_flight: usize,
+    /// Set from its welcome until its first requests are over.
+    pub brought: Option<Brought>,
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
     pub deferred: Vec<NotRun>,
     pub overtaken: Overtaken,
@@ -97,6 +104,7 @@ pub(super) struct Connection {
     marker: Option<BlockId>,
     /// The most urgent of the lists that it is on.
     listed: Option<Urgency>,
+    is_put_off: bool,
 }
 
 impl Connection {
@@ -117,6 +125,7 @@ impl Connection {
             pending: VecDeque::new(),
             ops_in_flight: 0,
             bytes_in_flight: 0,
+            brought: None,
             deferred: Vec::new(),
             overtaken: Overtaken::default(),
             streams: SmallVec::new(),
@@ -127,6 +136,7 @@ impl Connection {
             written: 0,
             marker: None,
             listed: None,
+            is_put_off: false,
         }
     }
 
@@ -192,6 +202,9 @@ pub(super) struct Connections {
     pub senders: usize,
     /// By urgency.
     dirty: [VecDeque<ConnId>; 2],
+    /// Those whose refusals wait for other output, and until when.
+    put_off: VecDeque<(Duration, ConnId)>,
+    prompt_refusals: usize,
 }
 
 impl Connections {
@@ -205,12 +218,34 @@ impl Connections {
     }
 
     pub fn send(&mut self, conn: ConnId, message: &FromGateway) {
-        self.send_as(Urgency::High, conn, message);
+        if let Some(connection) = self.writable(conn, Urgency::High) {
+            connection.write(|out| frame::put(message, out));
+        }
     }
 
-    pub fn send_as(&mut self, urgency: Urgency, conn: ConnId, message: &FromGateway) {
-        if let Some(connection) = self.writable(conn, urgency) {
-            connection.write(|out| frame::put(message, out));
+    /// Sends the refusal of an overload's excess.
+    pub fn send_thriftily(&mut self, now: Duration, conn: ConnId, message: &FromGateway) {
+        let connection = &mut self.all[conn];
+        connection.write(|out| frame::put(message, out));
+        if connection.listed.is_some() || connection.is_put_off {
+        } else if connection.trusted || self.prompt_refusals < PROMPT_REFUSALS_MAX {
+            self.prompt_refusals += 1;
+            self.writable(conn, Urgency::Low);
+        } else {
+            connection.is_put_off = true;
+            self.put_off.push_back((now + PUT_OFF, conn));
+        }
+    }
+
+    /// Lists the connections whose refusals have waited long enough.
+    pub fn list_put_off(&mut self, now: Duration) {
+        self.prompt_refusals = 0;
+        while let Some((_, conn)) = self.put_off.pop_front_if(|(until, _)| now >= *until) {
+            let Some(connection) = self.all.get_mut(conn) else { continue };
+            connection.is_put_off = false;
+            if !connection.unwritten().is_empty() {
+                self.writable(conn, Urgency::Low);
+            }
         }
     }
 

@@ -26,6 +26,7 @@ mod streams;
 mod sweeps;
 mod wants;
 mod watchdog;
+mod welcomes;
 
 pub use connection::{ConnId, Urgency};
 
@@ -65,6 +66,7 @@ pub struct Shard {
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
     admission: admission::Admission,
+    welcomes: welcomes::Welcomes,
     /// The block whose pieces are arriving, once there is a feed.
     open: Option<BlockId>,
     /// The block that history must reach to meet the feed.
@@ -172,7 +174,8 @@ impl Shard {
         self.now = now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
-            self.admission.tick(now);
+            self.admission.tick(&self.settings, now);
+            self.connections.list_put_off(now);
             self.excuse_executed();
             self.release_replies();
             self.reads.wake();
@@ -181,6 +184,7 @@ impl Shard {
             self.trim_backlogs();
             self.drop_stand_ins();
         }
+        self.welcome_some();
         self.send_some_away();
         // Without a feed, a request's answer could pass unseen.
         if self.open.is_some() {

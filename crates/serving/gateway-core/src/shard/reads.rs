@@ -337,11 +337,7 @@ impl Shard {
             Purpose::Seen => self.seen_found(conn, result),
             Purpose::Owner(program) => self.owner_found(conn, program, result),
             Purpose::Resume { .. } => unreachable!("it puts no query"),
-            Purpose::Key { .. } => {
-                if let Err(why) = self.key_found(conn, result) {
-                    self.shut(conn, why);
-                }
-            }
+            Purpose::Key { .. } => self.welcome_in_turn(conn, result),
             Purpose::Start { stream, round } => self.stream_found(conn, stream, round, result),
             Purpose::History { stream, round } => self.page_found(conn, stream, round, result),
             Purpose::FirstAnswer { lead, from } => self.first_answer(conn, lead, from, result),

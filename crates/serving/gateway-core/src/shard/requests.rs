@@ -1,6 +1,6 @@
 //! A request's way from a client to the leader, and every answer other than an update.
 
-use super::{ConnId, Shard, Urgency, admission::Load, in_flight::*, reads::Purpose};
+use super::{ConnId, Shard, admission::Load, in_flight::*, reads::Purpose};
 use crate::{Leadership, Route, ToUplink};
 use kestrel_types::{client_wire::*, *};
 use smallvec::SmallVec;
@@ -43,6 +43,7 @@ impl Shard {
             self.connections.senders += 1;
         }
         let urgent = ops.iter().all(|op| op.class().purpose.is_urgent());
+        self.admission.offered(ops.len());
         let own_ops = connection.ops_in_flight + ops.len() as u64;
         let own_bytes = connection.bytes_in_flight + body.len();
         let is_full = self.lacks_bytes_for(own_bytes * sharers) || self.reads.is_full();
@@ -91,6 +92,7 @@ impl Shard {
         connection.pending.push_back((seq, self.in_flight.admit(flight)));
         connection.ops_in_flight = own_ops;
         connection.has_lease |= asks_for_lease;
+        self.count_brought(conn, ops);
         self.stats.counters.requests += 1;
         self.stats.counters.ops += u64::from(ops);
         if self.route.leadership == Leadership::NoMajority {
@@ -105,11 +107,16 @@ impl Shard {
         all > 2 * half || all > half && own_bytes > half / self.connections.senders.max(1)
     }
 
-    fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
+    /// The age of the oldest request in flight, or the leader's lag if that is more.
+    pub(super) fn age(&self) -> Duration {
         let oldest = self.in_flight.oldest_load().map_or(self.now, |flight| flight.admitted);
         let lag = Duration::from_millis(self.route.lag_ms.into());
+        self.now.saturating_sub(oldest).max(lag)
+    }
+
+    fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
         let load = Load {
-            age: self.now.saturating_sub(oldest).max(lag),
+            age: self.age(),
             ops: self.in_flight.ops(urgent),
             is_urgent: urgent,
             ops_if_all_alike: own_ops * self.connections.senders as u64,
@@ -135,8 +142,11 @@ impl Shard {
             Refusal::NoMajority => &mut self.stats.counters.refused_no_majority,
             _ => &mut self.stats.counters.refused_other,
         } += 1;
-        let urgency = if why == Refusal::Overloaded { Urgency::Low } else { Urgency::High };
-        self.connections.send_as(urgency, conn, &FromGateway::Refused { seq, why });
+        let refusal = FromGateway::Refused { seq, why };
+        match why {
+            Refusal::Overloaded => self.connections.send_thriftily(self.now, conn, &refusal),
+            _ => self.connections.send(conn, &refusal),
+        }
     }
 
     fn doubt(&mut self, conn: ConnId, seq: u64, why: Doubt) {
@@ -200,7 +210,9 @@ impl Shard {
         if is_load {
             self.admission.finished(flight.ops);
         }
-        self.stats.acknowledge.record(self.now.saturating_sub(flight.admitted));
+        let wait = self.now.saturating_sub(flight.admitted);
+        self.admission.answered_after(wait);
+        self.stats.acknowledge.record(wait);
         true
     }
 

@@ -1,6 +1,7 @@
 //! The gateway's logic between real sessions and a toy venue.
 
 mod answers;
+mod crowds;
 mod fan_out;
 mod farewells;
 mod half_dead;

@@ -6,7 +6,8 @@ use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
 use kestrel_types::{client_wire::*, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const STEP_MS: u64 = 10;
@@ -23,6 +24,8 @@ pub struct User {
     pub session: Session,
     pub conn: Option<ConnId>,
     pub reads: bool,
+    /// Whether it has left output unread.
+    is_blocked: bool,
     pub notices: Vec<Notice<()>>,
     pub error: Option<SessionError>,
 }
@@ -72,6 +75,8 @@ pub struct Rig {
     pub now: Duration,
     /// Those of the replicas that are linked from now on.
     pub rules: Rules,
+    /// How often the gateway has named a connection to write to.
+    pub writes: usize,
     term: u64,
 }
 
@@ -87,6 +92,7 @@ impl Rig {
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
             rules: Rules::FIRST,
+            writes: 0,
             term: 1,
         };
         NODES.into_iter().for_each(|node| rig.relink(node));
@@ -125,6 +131,7 @@ impl Rig {
             session,
             conn: None,
             reads: true,
+            is_blocked: false,
             notices: Vec::new(),
             error: None,
         });
@@ -186,9 +193,13 @@ impl Rig {
 
     fn write_all(&mut self) {
         let shard = &mut self.gateway.shard;
-        while shard.next_dirty(Urgency::Low).is_some() {}
+        let dirty = BTreeSet::from_iter(std::iter::from_fn(|| shard.next_dirty(Urgency::Low)));
+        self.writes += dirty.len();
         for user in &mut self.users {
-            let Some(conn) = user.conn else { continue };
+            let Some(conn) = user.conn.filter(|it| user.is_blocked || dirty.contains(it)) else {
+                continue;
+            };
+            user.is_blocked = !user.reads;
             let (bytes, is_closing) = (shard.output(conn), shard.is_closing(conn));
             let count = if user.reads || is_closing { bytes.len() } else { 0 };
             let result = user.session.receive(&bytes[..count], |notice| user.notices.push(notice));

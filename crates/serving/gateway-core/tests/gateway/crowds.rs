@@ -1,0 +1,87 @@
+//! Crowds that return together, or flood the venue.
+
+use crate::rig::*;
+use kestrel_client::{Identity, Session};
+use kestrel_gateway_core::Settings;
+use kestrel_types::{client_wire::*, *};
+
+/// Logs on this many sessions, of a hundred accounts.
+fn crowd(rig: &mut Rig, size: u32) -> Vec<usize> {
+    let users = Vec::from_iter((0..size).map(|number| {
+        let account = AccountId(2 + number % 100);
+        let identity = Identity { account, key: crate::venue::secret(account, KeyId(0)) };
+        rig.add(Session::new(identity, SessionId((number + 1).into()), Updates::AnswersOnly))
+    }));
+    rig.run_ms(1_500);
+    assert!(users.iter().all(|user| rig.users[*user].session.is_ready()));
+    users
+}
+
+fn acknowledged(rig: &Rig, users: &[usize]) -> usize {
+    let fates = users.iter().flat_map(|user| rig.users[*user].fates().into_values());
+    fates.filter(|fate| matches!(fate, Fate::Acknowledged(..))).count()
+}
+
+#[test]
+fn a_crowd_that_returns_puts_little_of_its_backlog_in_front_of_a_bystander() {
+    let mut rig = Rig::new(1, Settings::default());
+    let (bystander, crowd) = (rig.log_on(1, 0, Updates::AnswersOnly), crowd(&mut rig, 500));
+    // They bring half a second of the venue's work, and it has three quarters to spare.
+    rig.capacity = 400;
+    for user in &crowd {
+        rig.reconnect(*user);
+        (0..40).for_each(|_| _ = rig.submit(*user, order()));
+    }
+    let mut longest_ms = 0;
+    for _ in 0..130 {
+        (0..100).for_each(|_| _ = rig.submit(bystander, order()));
+        rig.run_ms(10);
+        longest_ms = longest_ms.max(rig.venue.queue.len() / 40);
+    }
+    println!("the queue held {longest_ms} ms of work");
+    assert!(longest_ms <= 150);
+    assert_eq!(acknowledged(&rig, &crowd), 500 * 40);
+}
+
+#[test]
+fn a_venue_that_stands_still_keeps_nobody_from_logging_on() {
+    let mut rig = Rig::new(1, Settings { welcome_ops_per_s_min: 0, ..Settings::default() });
+    crowd(&mut rig, 300);
+    let operator = rig.log_on(AccountId::VENUE.0, 0, Updates::AnswersOnly);
+    assert!(rig.users[operator].session.is_ready());
+}
+
+/// A thousand makers go from half the venue's capacity to three times it, for three seconds. Returns the
+/// longest queue in each, as milliseconds of work, and the writes to sockets in the last.
+fn stampede() -> ([usize; 3], usize) {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 8_000, ..Settings::default() });
+    let crowd = crowd(&mut rig, 1_000);
+    let (mut turns, mut longest_ms) = (crowd.iter().cycle().zip(0..), [0; 3]);
+    let mut offer = |rig: &mut Rig, count| {
+        for (user, turn) in turns.by_ref().take(count) {
+            rig.submit(*user, if turn % 7 < 3 { Op::cancel(ClientOrderId(1)) } else { order() });
+        }
+        rig.run_ms(10);
+    };
+    rig.capacity = 40;
+    (0..200).for_each(|_| offer(&mut rig, 20));
+    for longest_ms in &mut longest_ms {
+        rig.writes = 0;
+        for _ in 0..100 {
+            offer(&mut rig, 120);
+            *longest_ms = (rig.venue.queue.len() / 4).max(*longest_ms);
+        }
+    }
+    let writes = rig.writes;
+    println!("queues of {longest_ms:?} ms, and {writes} writes");
+    assert!(rig.venue.ran.len() >= 15_900, "only {} of 16,000 ran", rig.venue.ran.len());
+    rig.run_ms(600);
+    assert!(crowd.iter().all(|user| rig.users[*user].session.unanswered().len() == 0));
+    (longest_ms, writes)
+}
+
+#[test]
+fn a_stampede_queues_for_what_the_venue_can_do_and_its_refusals_share_writes() {
+    let ([first, _, last], writes) = stampede();
+    assert!(first <= 700 && last <= 350 && writes <= 6_500);
+}
