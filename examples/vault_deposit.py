@@ -18,13 +18,11 @@ endpoints = json.loads((folder / "endpoints.json").read_text())
 wallet = Account.from_key(json.loads((folder / "accounts.json").read_text())[1]["private_key"])
 api = API(endpoints["http"])
 
-# The vault reads Borsh: command 0 is Deposit { amount: i128, min_shares: i128 }.
-# Five zero bytes follow every command of the example programs: "no test load".
-atoms = int(Decimal(amount) * 1_000_000)
-deposit = bytes([0]) + atoms.to_bytes(16, "little") + (1).to_bytes(16, "little") + bytes(5)
+# `kestrel program schema` shows the JSON that a program takes. Money is in millionths.
+deposit = {"deposit": {"amount": str(int(Decimal(amount) * 1_000_000)), "min_shares": 1}}
 call = {
     "program": endpoints["vault"],
-    "input": deposit.hex(),
+    "args": deposit,
     "gasLimit": 150_000,
     "lateGasLimit": 150_000,
     "spend": amount,
@@ -43,5 +41,5 @@ while (receipt := api.post("/info", ask))["status"] == "queued":
     time.sleep(0.2)
 if receipt["status"] != "committed":
     sys.exit(f"the call failed: {receipt}")
-shares = int.from_bytes(bytes.fromhex(receipt["output"][2:])[:16], "little")
+shares = receipt["result"]["shares"]
 print(f"committed at boundary {receipt['settledBoundary']}: {shares} shares, fee {receipt['fee']}")

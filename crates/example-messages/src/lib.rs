@@ -7,9 +7,14 @@
 
 extern crate alloc;
 
+use alloc::format;
+
 macro_rules! messages {
-    ($($item:item)*) => {$(
+    ($($item:item)*) => {
+        use alloc::string::ToString as _;
+    $(
         #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(borsh::BorshSchema)]
         #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
         #[cfg_attr(feature = "serde", serde(rename_all = "snake_case", deny_unknown_fields))]
         #[allow(missing_docs, reason = "each variant's text covers its fields")]

@@ -12,7 +12,7 @@ pub const LIEN_VERSION: u64 = 2;
 /// The constructor's input. It never changes.
 ///
 /// Default limits are left out of the encoding, which is then that of the first release's vault.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSchema)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(deny_unknown_fields))]
 pub struct Terms {

@@ -17,7 +17,9 @@ mod ledger;
 mod venue;
 
 pub use kestrel_machine::{Cause, Question};
+pub use kestrel_schema::Schema;
 pub use kestrel_types::*;
+pub use serde_json::json;
 pub use venue::Venue;
 
 /// Builds the program in a crate's folder, and gives its WebAssembly.

@@ -2,8 +2,10 @@
 
 use crate::ledger::{Ledger, OPERATOR, ORACLE};
 use borsh::BorshSerialize;
+use kestrel_schema::Schema;
 use kestrel_types::*;
 use kestrel_vm::gas;
+use serde_json::Value;
 
 /// A whole venue in memory. Time moves only when the test says so.
 pub struct Venue {
@@ -135,6 +137,60 @@ impl Venue {
         grant: Grant,
     ) -> Receipt {
         self.run(sender, full_gas(Target::Program(program), input, grant))
+    }
+
+    /// [`Venue::call`] in JSON, as users of the command line and of HTTP make it. It panics unless the
+    /// input, the output and the program's events all fit its schema.
+    #[track_caller]
+    pub fn call_json(
+        &mut self,
+        sender: AccountId,
+        program: AccountId,
+        input: &Value,
+        grant: Grant,
+    ) -> Result<Value, Revert> {
+        let schema = self.schema(program);
+        let bytes = schema.encode_call(input).expect("the input fits the schema");
+        let call = Call { input: bytes.into(), ..full_gas(Target::Program(program), &(), grant) };
+        let receipt = self.run(sender, call);
+        for (_, event) in receipt.events.iter().filter(|it| it.0 == program) {
+            schema.event.decode(event, &mut <_>::default()).expect("the event fits the schema");
+        }
+        let output = schema.decode_output(kestrel_schema::command_of(input), &receipt.outcome?);
+        Ok(output.expect("the output fits the schema"))
+    }
+
+    /// The schema of a program's present code, which must have one.
+    #[track_caller]
+    pub fn schema(&mut self, program: AccountId) -> Schema {
+        let Reply::Schema { text, .. } = self.query(&Query::Schema(program)) else {
+            unreachable!()
+        };
+        Schema::parse(&text.expect("the program has a `schema!`")).expect("the build checks it")
+    }
+
+    /// Tries a call without any effect, and tells all that it did. Print the trace to read it.
+    #[track_caller]
+    pub fn trace(
+        &mut self,
+        sender: AccountId,
+        program: AccountId,
+        input: &impl BorshSerialize,
+        grant: Grant,
+    ) -> CallTrace {
+        self.trace_for(
+            TraceReader::Operator,
+            sender,
+            full_gas(Target::Program(program), input, grant),
+        )
+    }
+
+    /// The trace that this reader would get of any call.
+    #[track_caller]
+    pub fn trace_for(&mut self, reader: TraceReader, sender: AccountId, call: Call) -> CallTrace {
+        let query = Query::Trace { sender, call: call.into(), reader };
+        let Reply::Trace(trace) = self.query(&query) else { unreachable!() };
+        *trace
     }
 
     /// Runs an action of a program's owner, which must be accepted.

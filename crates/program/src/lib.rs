@@ -23,9 +23,10 @@
 //! kestrel_program::program!(init, call);
 //! ```
 //!
-//! Inputs, outputs, events and stored values are encoded with [`borsh`].
+//! Inputs, outputs, events and stored values are encoded with [`borsh`]. With [`schema!`], callers can use JSON.
 
 #![no_std]
+#![allow(unexpected_cfgs, reason = "the build tool sets `kestrel_schema`")]
 
 extern crate alloc;
 
@@ -37,9 +38,14 @@ pub mod heap;
 pub mod host;
 pub mod math;
 pub mod order;
+#[cfg(target_arch = "wasm32")]
+#[doc(hidden)]
+pub mod panic;
 pub mod read;
 pub mod risk;
 pub mod schedule;
+#[doc(hidden)]
+pub mod schema;
 pub mod script;
 pub mod shares;
 pub mod storage;
@@ -88,7 +94,7 @@ macro_rules! program {
         #[cfg(target_arch = "wasm32")]
         #[panic_handler]
         fn __kestrel_panic(panic: &core::panic::PanicInfo) -> ! {
-            $crate::abort(panic.message().as_str().unwrap_or("the program panicked"))
+            $crate::panic::abort(panic)
         }
     };
 }

@@ -143,6 +143,10 @@ pub enum Query {
     /// Up to [`PAGE_MAX`] pending ones of an account or of all, by account and reference. Gives
     /// [`Reply::WithdrawalRequests`].
     PendingWithdrawals { account: Option<AccountId>, after: Option<(AccountId, Reference)> },
+    /// The schema that is stored with a program's code. Gives [`Reply::Schema`].
+    Schema(AccountId),
+    /// As `DryRun`, with what the call did. Gives [`Reply::Trace`].
+    Trace { sender: AccountId, call: Box<Call>, reader: crate::TraceReader },
 }
 
 /// The accounts in which to look for a key.
@@ -201,6 +205,7 @@ impl Query {
                 5
             }
             DryRun { .. } | TradersDryRun { .. } => 4,
+            Schema(_) | Trace { .. } => 5,
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
             Fees(_) | Operators | KeyedRecords(_) => 5,
@@ -275,6 +280,12 @@ pub enum Reply {
     Grants(Vec<(AccountId, crate::LastingGrant)>),
     Profile(crate::AccountProfile),
     WithdrawalRequests(Vec<crate::WithdrawalRequest>),
+    /// With how often the program's code has changed.
+    Schema {
+        text: Option<bytes::Bytes>,
+        upgrades: u32,
+    },
+    Trace(Box<crate::CallTrace>),
 }
 
 impl Reply {
@@ -288,6 +299,7 @@ impl Reply {
             Self::WithdrawalRequests(it) => it.len(),
             Self::Candles(it) => it.rows.len(),
             Self::Days(it) => it.len(),
+            Self::Trace(it) => it.steps.len(),
             Self::Contexts(it) => it.len(),
             Self::Marks(it) => it.markets.len(),
             Self::Book(it) => it.bids.len() + it.asks.len(),

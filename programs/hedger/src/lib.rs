@@ -14,6 +14,7 @@ const TALLIES: Map<Tally> = Map::new(b't');
 const OWNER: Constant<u32> = Constant::new(b'o');
 
 kestrel_program::program!(init, call);
+kestrel_program::schema! { input: (MarketId, MarketId, u32), output: (i64, u32) }
 
 fn init(context: &Context, (): ()) {
     OWNER.init(&context.sender);

@@ -27,10 +27,10 @@ mod valuing;
 
 use collateral::Haircut;
 use core::cell::Cell;
-use kestrel_example_messages::Input;
 use kestrel_example_messages::lender::{
-    CREDIT_LINES_MAX, Collateral, Command, Credit, Outcome, SEIZE_MAX_PPM, Terms,
+    CREDIT_LINES_MAX, Collateral, Command, Credit, Loans, Outcome, SEIZE_MAX_PPM, Terms, WrittenOff,
 };
+use kestrel_example_messages::{Input, Load};
 use kestrel_program::storage::Constant;
 use kestrel_program::{Context, reply, require};
 use pool::Pool;
@@ -39,6 +39,16 @@ const TERMS: Constant<Terms> = Constant::new(b't');
 const UNPRICED: &str = "a loan cannot be valued while a mark is in doubt or the vault is paused";
 
 kestrel_program::program!(init, call);
+kestrel_program::schema! {
+    init: Terms,
+    input: Command,
+    suffix: Load,
+    output: Outcome,
+    output_of("enforceable"): Loans,
+    output_of("terms"): Terms,
+    event: WrittenOff,
+    default: Terms,
+}
 
 fn init(context: &Context, mut terms: Terms) {
     if let Some(Collateral { borrow_ppm, seize_ppm, .. }) = terms.collateral {

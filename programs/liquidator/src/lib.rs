@@ -24,6 +24,12 @@ const QUOTE_ID: u64 = 1;
 const EXIT_ID: u64 = 2;
 
 kestrel_program::program!(init, call);
+kestrel_program::schema! {
+    input: Command,
+    suffix: Load,
+    output: Outcome,
+    default_of("min_profit"): i128,
+}
 
 fn init(context: &Context, (): ()) {
     OWNER.init(&context.sender);

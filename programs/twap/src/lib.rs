@@ -41,6 +41,7 @@ fn name(account: AccountId, slice: u32) -> u64 {
 }
 
 kestrel_program::program!(init, call);
+kestrel_program::schema! { input: Command, output: Progress }
 
 fn init(_: &Context, (): ()) {}
 

@@ -14,7 +14,7 @@ mod liens;
 mod queue;
 mod trading;
 
-use kestrel_example_messages::vault::{Command, LIEN_VERSION, Report, Terms};
+use kestrel_example_messages::vault::{self, Command, LIEN_VERSION, Report, Terms};
 use kestrel_example_messages::{Input, Load};
 use kestrel_program::fund::{Batch, Exit, Fund, holders};
 use kestrel_program::script::{self, Values};
@@ -28,6 +28,16 @@ use trading::Manager;
 const TRADING: Constant<(u32, bool)> = Constant::new(b't');
 
 kestrel_program::program!(init, call, migrate);
+kestrel_program::schema! {
+    init: Terms,
+    input: Command,
+    suffix: Load,
+    output: vault::Outcome,
+    output_of("report"): Report,
+    event: vault::Served,
+    default: vault::Limits,
+    default_of("skip"): u64,
+}
 
 /// Storage is as every vault that can be upgraded has left it.
 fn migrate(_: &Context, (): ()) {}

@@ -33,6 +33,11 @@ impl Machine {
                 run.compute();
                 self.finish_dry_run(run)
             }
+            Query::Trace { sender, call, reader } => {
+                let mut run = self.start_trace(*sender, (**call).clone(), *reader)?;
+                run.compute();
+                self.finish_dry_run(run)
+            }
             _ => Ok((self.head, self.look_up(query).map_err(QueryError::Rejected)?)),
         }
     }
@@ -56,6 +61,21 @@ impl Machine {
         Ok(self.start_dry_run(sender, call)?.of_a_trader(is_allowed))
     }
 
+    /// The same for a trace.
+    pub fn start_trace(
+        &self,
+        sender: AccountId,
+        call: Call,
+        reader: TraceReader,
+    ) -> Result<DryRun, QueryError> {
+        let run = match reader {
+            _ if !self.rules().has_owners() => Err(QueryError::RulesNotActive),
+            TraceReader::Trader => self.start_traders_dry_run(sender, call),
+            TraceReader::Sender | TraceReader::Operator => self.start_dry_run(sender, call),
+        };
+        Ok(run?.traced_for(reader))
+    }
+
     /// Has a dry run forget what it read before a seal. Says whether it must then be computed again.
     pub fn renew_dry_run(&self, run: &mut DryRun) -> bool {
         self.slow.renew_dry_run(run)
@@ -67,8 +87,8 @@ impl Machine {
         if !self.at_rest() {
             return Err(QueryError::Busy);
         }
-        let receipt = self.slow.finish_dry_run(run, &mut self.exchange).ok_or(QueryError::Busy)?;
-        Ok((self.head, Reply::DryRun(receipt)))
+        let reply = self.slow.finish_dry_run(run, &mut self.exchange).ok_or(QueryError::Busy)?;
+        Ok((self.head, reply))
     }
 
     /// The number of an account's first update, if it has had one.
@@ -142,6 +162,7 @@ impl Machine {
             Query::Grants(account) => {
                 Reply::Grants(self.slow.grants(self.known(*account)?, self.exchange.time()))
             }
+            Query::Schema(id) => self.schema_of(*id)?,
             Query::Program(id) => Reply::Program(program(*id)?),
             Query::Storage { program: id, key } => {
                 Reply::Storage(self.slow.storage(program(*id)?.id, key))
@@ -179,6 +200,7 @@ impl Machine {
             Query::CursorBefore { stream, count } => self.cursor_before(*stream, *count)?,
             Query::DryRun { .. }
             | Query::TradersDryRun { .. }
+            | Query::Trace { .. }
             | Query::History { .. }
             | Query::Sweep(_)
             | Query::Receipts(_)
@@ -223,6 +245,11 @@ impl Machine {
             }
             _ => unreachable!("`look_up` deals with the others"),
         })
+    }
+
+    fn schema_of(&self, program: AccountId) -> Result<Reply, Reject> {
+        let upgrades = self.slow.ownership(program).ok_or(Reject::UnknownProgram)?.upgrades;
+        Ok(Reply::Schema { text: self.slow.schema(program), upgrades })
     }
 
     fn times_of(&mut self, account: AccountId, orders: &[ClientOrderId]) -> Reply {

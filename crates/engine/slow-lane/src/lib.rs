@@ -11,6 +11,7 @@ mod actions;
 mod agenda;
 mod block;
 mod detour;
+mod disclosure;
 mod draft;
 mod errands;
 mod grants;

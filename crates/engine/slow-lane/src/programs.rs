@@ -30,11 +30,17 @@ pub(crate) struct Wasm {
     /// In each form. [`Programs::compile`] fills them, so that no call waits for the compiler.
     #[serde(skip)]
     compiled: [OnceLock<Option<Code>>; Code::FORMS],
+    #[serde(skip)]
+    schema: OnceLock<Option<Bytes>>,
 }
 
 impl Wasm {
     fn new(code: Code) -> Self {
-        let wasm = Self { bytes: code.wasm().clone(), compiled: Default::default() };
+        let wasm = Self {
+            bytes: code.wasm().clone(),
+            compiled: Default::default(),
+            schema: OnceLock::new(),
+        };
         wasm.compiled(code.rules()).get_or_init(|| Some(code));
         wasm
     }
@@ -48,6 +54,11 @@ impl Wasm {
 pub(crate) struct CodeRow(Arc<Wasm>);
 
 impl CodeRow {
+    pub fn schema(&self) -> Option<Bytes> {
+        let Wasm { bytes, schema, .. } = &*self.0;
+        schema.get_or_init(|| kestrel_schema::find(bytes).map(|it| bytes.slice_ref(it))).clone()
+    }
+
     /// None if it does not compile under these rules, as when a dry run that began before an
     /// activation calls what was deployed after it.
     pub fn code(&self, rules: Rules) -> Option<Code> {

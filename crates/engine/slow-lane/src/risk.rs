@@ -11,7 +11,9 @@ impl Host<'_> {
         match action {
             RiskAction::Trade(ref ops, prints) | RiskAction::TryTrade(ref ops, prints) => {
                 let strict = matches!(action, RiskAction::Trade(..));
+                let recorder = self.snapshot.recorder.as_ref();
                 let (traded, totals) = self.trade(program, ops, strict, work_left);
+                recorder.inspect(|it| it.traded(&traded.results));
                 let reply = if strict { RiskReply::traded } else { RiskReply::tried };
                 reply(traded, &totals, prints)
             }

@@ -40,6 +40,8 @@ pub(crate) struct Snapshot {
     pub upgrading: Arc<BTreeSet<AccountId>>,
     pub storage: Storage,
     pub views: Arc<dyn ViewSource>,
+    /// Set only in a traced dry run's own copy.
+    pub recorder: Option<kestrel_vm::Recorder>,
 }
 
 impl Snapshot {
@@ -135,7 +137,7 @@ impl Snapshot {
             boundary,
             time,
         };
-        Run::start(code, entry, context, input, meter)
+        Run::start_recorded(code, entry, context, input, meter, self.recorder.as_ref())
     }
 }
 

@@ -1,14 +1,14 @@
 //! What a fund promises its holders. The defaults are meant for outside money.
 
 use crate::{MarketId, require};
-use alloc::vec::Vec;
+use alloc::{string::ToString, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 pub const EXIT_BAND_MAX_PPM: u32 = 250_000;
 
 /// A fund's limits. They never change. Shares of a whole are in parts per million.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshSchema)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(default, deny_unknown_fields))]
 pub struct Limits {

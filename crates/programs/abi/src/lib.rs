@@ -34,6 +34,17 @@ pub const MODULE: &str = "kestrel";
 /// Its name, which carries the version of this interface.
 pub const FUNCTION: &str = "host_v1";
 
+/// The custom section that holds a program's schema. It has no effect on what the program does.
+pub const SCHEMA: &str = "kestrel.schema";
+
+/// The note of a panic, which only a trace reads: its line as a `u32`, its file, a zero, and its message.
+pub mod panic {
+    /// A longer one is cut.
+    pub const BYTES_MAX: usize = 384;
+    /// Stands before and after each part of the message that was made from a value. No UTF-8 has it.
+    pub const VALUE: u8 = 0xff;
+}
+
 /// Added to an action's [`Op`] to get a refusal back, where it would otherwise revert the call.
 pub const HANDLE_REFUSAL: u32 = 1 << 8;
 /// The status for a value, market or account that does not exist.
@@ -49,7 +60,7 @@ pub enum Op {
     Fetch = 1,
     /// Ends the program, with `tail` as its output.
     Return = 2,
-    /// Reverts the call, with `tail` as the message.
+    /// Reverts the call, with `tail` as the message. `head` may hold the note of a [`mod@panic`].
     Abort = 3,
     /// Adds `tail` to the receipt's events.
     Emit = 4,

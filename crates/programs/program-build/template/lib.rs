@@ -5,7 +5,11 @@
 
 #![no_std]
 
-use borsh::{BorshDeserialize, BorshSerialize};
+extern crate alloc;
+
+// Deriving `BorshSchema` needs this.
+use alloc::string::ToString;
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use kestrel_program::fund::{Batch, Exit, Fund, Limits, State, holders, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::script::{Cell, finish};
@@ -13,8 +17,8 @@ use kestrel_program::{Atoms, Context, MarketId, read, require};
 
 const STATE: Cell<State> = Cell::new(b't');
 
-/// A call's input. On the command line, a variant is its number as a `u8`, then its fields.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// A call's input. In JSON it is `{"deposit": {"amount": 5000000}}`, or `"cut"`.
+#[derive(BorshSerialize, BorshDeserialize, BorshSchema)]
 pub enum Command {
     /// Returns the shares bought.
     Deposit { amount: Atoms },
@@ -30,6 +34,7 @@ pub enum Command {
 }
 
 kestrel_program::program!(init, call, migrate);
+kestrel_program::schema! { init: (), migrate: (), input: Command, output: i128 }
 
 fn init(context: &Context, (): ()) {
     let mut limits = Limits::default();

@@ -1,7 +1,7 @@
 //! Runs the program on the venue's real engine, without a cluster.
 
 use CRATE_NAME::Command;
-use kestrel_program_test::{Atoms, Grant, Revert, Side, Ticks, Venue, build, output};
+use kestrel_program_test::{Atoms, Grant, Revert, Side, Ticks, Venue, build, json, output};
 
 #[test]
 fn depositors_share_what_the_manager_earns() {
@@ -30,7 +30,7 @@ fn depositors_share_what_the_manager_earns() {
     venue.announce(manager, vault, &code, &());
     assert!(venue.finish_upgrade(vault).outcome.is_ok());
 
-    // Rounding goes against whoever leaves.
-    let redemption = venue.call(alice, vault, &Command::Redeem { shares }, Grant::default());
-    assert_eq!(output::<i128>(&redemption), 50_999);
+    // Rounding goes against whoever leaves. A call in JSON also tests the `schema!`.
+    let redeem = json!({"redeem": {"shares": shares.to_string()}});
+    assert_eq!(venue.call_json(alice, vault, &redeem, Grant::default()), Ok(json!("50999")));
 }

@@ -193,6 +193,11 @@ impl Caller {
         }
     }
 
+    /// A gateway that shows every account still shows nobody else a program's storage.
+    pub fn is_operator(&self) -> bool {
+        matches!(&self.sight, Sight::Token(pass, _) if pass.key.account == AccountId::VENUE)
+    }
+
     pub fn reads_accounts(&self) -> bool {
         self.reach() != Scope::Named
     }

@@ -15,7 +15,7 @@ pub fn fuzz_signed(body: &[u8]) {
         Ok(Action::Order(it)) => {
             it.orders.iter().for_each(|order| drop(order.to_order(&spec, ClientOrderId(1))));
         }
-        Ok(Action::KestrelCall(call)) => drop(Call::try_from(call)),
+        Ok(Action::KestrelCall(call)) => drop(call.without_args()),
         _ => {}
     }
 }

@@ -4,6 +4,7 @@
 //! admission, resend and routing logic as a native client's. `docs/http-api.md` is its manual.
 
 mod access;
+mod calls;
 mod coins;
 mod directory;
 mod error;

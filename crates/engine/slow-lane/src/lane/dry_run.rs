@@ -1,6 +1,7 @@
 //! A call that is tried alone, and undone.
 
 use super::SlowLane;
+use crate::disclosure::Reader;
 use crate::{
     block::Block, host::Host, plan, queue::Queued, settle::*, snapshot::Snapshot, trace::Trace,
 };
@@ -14,6 +15,7 @@ pub struct DryRun {
     queued: Queued,
     trace: Trace,
     renewals: u32,
+    reader: Option<TraceReader>,
 }
 
 impl DryRun {
@@ -29,6 +31,12 @@ impl DryRun {
     /// The same, for a call that comes with a trader's key.
     pub fn of_a_trader(mut self, is_allowed: bool) -> Self {
         self.queued.mark_as_traders(is_allowed);
+        self
+    }
+
+    /// The same, for a trace that this reader is to get.
+    pub fn traced_for(mut self, reader: TraceReader) -> Self {
+        (self.snapshot.recorder, self.reader) = (Some(<_>::default()), Some(reader));
         self
     }
 
@@ -49,7 +57,13 @@ impl SlowLane {
     /// Checks a call as admission would, but for the queue's bounds and the escrow.
     pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
         let queued = self.check(sender, call)?;
-        Ok(DryRun { snapshot: self.snapshot.clone(), queued, trace: Trace::default(), renewals: 0 })
+        Ok(DryRun {
+            snapshot: self.snapshot.clone(),
+            queued,
+            trace: Trace::default(),
+            renewals: 0,
+            reader: None,
+        })
     }
 
     /// Brings a dry run to the present boundary, since what it read at an earlier one does not fit the
@@ -60,13 +74,25 @@ impl SlowLane {
             return false;
         }
         (run.snapshot, run.renewals) = (self.snapshot.clone(), run.renewals + 1);
+        run.snapshot.recorder = run.reader.map(|_| <_>::default());
         let computed = std::mem::take(&mut run.trace).standing.map(|it| it.used().gas());
         computed.is_some_and(|gas| gas > gas::LATE_MAX) || views.view(boundary, false).is_none()
     }
 
     /// Settles a dry run and undoes it, or gives `None` if that would hold up matching, or
     /// if it was begun under other rules. Its receipt depends on this block alone, so that replicas agree.
-    pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Receipt> {
+    pub fn finish_dry_run(&self, mut run: DryRun, exchange: &mut Exchange) -> Option<Reply> {
+        let receipt = self.try_alone(&mut run, exchange)?;
+        let Some(recorder) = run.snapshot.recorder else { return Some(Reply::DryRun(receipt)) };
+        let sender = run.queued.sender;
+        // Only the program that this call deploys can run without existing.
+        let owns = |program| self.ownership(program).is_none_or(|it| it.owner == Some(sender));
+        let reader =
+            Reader { sender, is_operator: run.reader == Some(TraceReader::Operator), owns };
+        Some(Reply::Trace(reader.trace(receipt, recorder.take()).into()))
+    }
+
+    fn try_alone(&self, run: &mut DryRun, exchange: &mut Exchange) -> Option<Receipt> {
         if run.snapshot.rules != self.snapshot.rules {
             return None;
         }
@@ -76,15 +102,20 @@ impl SlowLane {
         block.save_books(exchange, &before);
         exchange.hold_back(now.sender, now.escrow());
         let wait = run.snapshot.boundary == self.snapshot.boundary;
-        self.renew_dry_run(&mut run);
+        self.renew_dry_run(run);
         run.snapshot.reducing = self.snapshot.reducing.clone();
         let allowance = Allowance::Trial(DryRun::FINISHING_MAX);
         if run.trace.stops.len() <= allowance.stops_max() {
-            let mut planned = (run.trace, <_>::default());
+            let mut planned = (std::mem::take(&mut run.trace), <_>::default());
             block.agenda.list(&run.queued, &planned, &run.snapshot.storage);
             let (listed, standing) = (block.agenda.calls[0], planned.0.standing.as_mut());
             let host = Host::new(&run.snapshot, exchange, &mut block, wait);
-            Attempt::new(host, &run.queued, allowance).settle(&listed, standing, false);
+            let mut attempt = Attempt::new(host, &run.queued, allowance);
+            attempt.settle(&listed, standing, false);
+            // A wrong plan that was not run again has read an account that is now closed to it.
+            if attempt.missed.is_some() && attempt.detour.is_none() {
+                run.snapshot.recorder.iter().for_each(|it| drop(it.take()));
+            }
         }
         block.hand_over_receipts();
         let receipt = block.output.payouts().first().map(|payout| {

@@ -66,6 +66,7 @@ impl SlowLane {
             upgrading: Arc::default(),
             storage: Storage::default(),
             views,
+            recorder: None,
         };
         Self {
             row: LaneRow::default(),
@@ -217,6 +218,11 @@ impl SlowLane {
     /// A deployed program.
     pub fn program(&self, program: AccountId) -> Option<ProgramInfo> {
         self.snapshot.programs.read().info(program)
+    }
+
+    /// The schema that is stored with a program's code.
+    pub fn schema(&self, program: AccountId) -> Option<bytes::Bytes> {
+        self.snapshot.programs.read().code(program)?.schema()
     }
 
     /// The memory of the programs that an account has deployed.

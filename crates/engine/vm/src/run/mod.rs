@@ -81,6 +81,7 @@ pub struct Run {
     /// In the order in which they were left.
     deferred: Vec<Deferred>,
     wakes: u32,
+    recorder: Option<Recorder>,
 }
 
 /// What to do with the driver's reply.
@@ -116,6 +117,18 @@ impl Run {
         input: &[u8],
         meter: Meter,
     ) -> (Self, Step) {
+        Self::start_recorded(code, entry, context, input, meter, None)
+    }
+
+    /// The same, with a recorder that then holds this run alone.
+    pub fn start_recorded(
+        code: &Code,
+        entry: Entry,
+        context: Context,
+        input: &[u8],
+        meter: Meter,
+        recorder: Option<&Recorder>,
+    ) -> (Self, Step) {
         let (rules, frames) = (code.rules(), Vec::with_capacity(1));
         let (events, deferred) = Default::default();
         let mut run = Self {
@@ -127,6 +140,7 @@ impl Run {
             event_bytes: 0,
             deferred,
             wakes: 0,
+            recorder: recorder.inspect(|it| drop(it.take())).cloned(),
         };
         let is_restricted = context.is_restricted && !code.checks_keys();
         let stop = run.enter(code, entry, Context { is_restricted, ..context }, input.to_vec());
@@ -146,10 +160,16 @@ impl Run {
     /// The same, but it does not stop for the host calls that `driver` can answer in place.
     pub fn resume_with(&mut self, reply: Reply, driver: &mut dyn Direct) -> Step {
         let stop = self.take_reply(reply);
-        self.drive(stop, Some(driver))
+        self.drive(stop, self.recorder.is_none().then_some(driver))
+    }
+
+    #[inline(always)]
+    fn record(&self, note: impl FnOnce(&Recorder)) {
+        self.recorder.as_ref().map(note);
     }
 
     fn take_reply(&mut self, reply: Reply) -> Result<Stop, Revert> {
+        self.record(|it| it.replied(&reply));
         match (self.waiting.take().expect("the run waits for a reply"), reply) {
             (Waiting::Enter { context, input, .. }, Reply::Code(Some(code))) => {
                 self.enter(&code, Entry::Call, context, input)
@@ -312,6 +332,7 @@ impl Run {
     /// Frees only what this thread's next script can use at once.
     fn end(&mut self, outcome: Result<Output, Revert>) -> Step {
         self.frames.iter_mut().flat_map(|frame| &mut frame.script).for_each(Script::free_memory);
+        self.record(|it| it.ended(&self.events));
         Step::Done(outcome)
     }
 
@@ -339,7 +360,9 @@ impl Run {
         self.meter.charge(fixed)?;
         let (rules, sender) = (self.rules, self.top().context.sender);
         let request = request::decode(&raw, self.top().memory(), rules, sender);
-        match request.map_err(|revert| as_host_call(revert, rules))? {
+        let request = request.map_err(|revert| as_host_call(revert, rules))?;
+        self.record(|it| it.asked(&raw, &request, &self.frames, self.meter.used()));
+        match request {
             Request::Call { .. } | Request::Return(_) | Request::Defer
                 if self.top().has_ended() =>
             {
@@ -510,7 +533,10 @@ impl Run {
                 self.waiting = Some(Waiting::Answer { handles_refusal, positions, spends, extra });
                 Ok(Next::Stop(Step::Host(call)))
             }
-            Err(reason) => reply::refuse(reason, handles_refusal).map(Next::Continue),
+            Err(reason) => {
+                self.record(|it| it.refused(reason));
+                reply::refuse(reason, handles_refusal).map(Next::Continue)
+            }
         }
     }
 }

@@ -5,13 +5,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
 use kestrel_examples::{compute, lender, liquidator, twap, vault};
+use kestrel_schema::Schema;
 use kestrel_types::Atoms;
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::Value;
 
 #[derive(clap::Args)]
 pub struct Input {
-    /// The input, as TYPE:VALUE words such as `u8:0 money:12.5`, or as JSON with --example
+    /// The input, as JSON such as `{"deposit": {"amount": 5000000}}`, or as TYPE:VALUE words such as `u8:0 money:5`
     ///
+    /// JSON needs a program with a schema, or --example. With words, the output is shown in hex.
     /// The types are u8, u16, u32, u64, i64, i128, bool, money, text and hex. They are encoded in
     /// order as Borsh does, so an enum's variant is a u8 and a list starts with its length as a u32.
     #[arg(value_name = "INPUT")]
@@ -45,9 +48,28 @@ pub enum Kind {
 }
 
 impl Input {
-    pub fn for_constructor(&self) -> Result<Vec<u8>> {
+    /// Whether it is given as TYPE:VALUE words.
+    pub fn is_typed(&self) -> bool {
+        let kind = self.words.first().and_then(|word| word.split_once(':'));
+        kind.is_some_and(|(kind, _)| kind.chars().all(char::is_alphanumeric))
+    }
+
+    pub fn needs_schema(&self) -> bool {
+        self.example.is_none() && !self.words.is_empty() && !self.is_typed()
+    }
+
+    /// The command that it names, if it is JSON.
+    pub fn command_name(&self) -> Option<String> {
+        kestrel_schema::command_of(&serde_json::from_str(&self.text()).ok()?).map(Into::into)
+    }
+
+    pub fn for_migration(&self, schema: Option<&[u8]>) -> Result<Vec<u8>> {
+        self.plain(schema, |schema, input| schema.migrate.encode(input))
+    }
+
+    pub fn for_constructor(&self, schema: Option<&[u8]>) -> Result<Vec<u8>> {
         match self.example {
-            None => self.typed(),
+            None => self.plain(schema, |schema, input| schema.init.encode(input)),
             Some(Example::Vault) => encode(self.json::<vault::Terms>()?),
             Some(Example::Lender) => encode(self.json::<lender::Terms>()?),
             Some(Example::Liquidator | Example::Twap | Example::Compute) => {
@@ -56,9 +78,9 @@ impl Input {
         }
     }
 
-    pub fn for_call(&self) -> Result<Vec<u8>> {
+    pub fn for_call(&self, schema: Option<&[u8]>) -> Result<Vec<u8>> {
         match self.example {
-            None => self.typed(),
+            None => self.plain(schema, Schema::encode_call),
             Some(Example::Vault) => self.command::<vault::Command>(),
             Some(Example::Lender) => self.command::<lender::Command>(),
             Some(Example::Liquidator) => self.command::<liquidator::Command>(),
@@ -71,20 +93,39 @@ impl Input {
         encode(kestrel_examples::Input::from(self.json::<C>()?))
     }
 
-    fn json<T: DeserializeOwned>(&self) -> Result<T> {
-        let text = match self.words.join(" ") {
-            text if text.is_empty() => "null".into(),
+    fn plain(
+        &self,
+        schema: Option<&[u8]>,
+        encode: impl FnOnce(&Schema, &Value) -> kestrel_schema::Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
+        if self.words.is_empty() || self.is_typed() {
+            return self.typed();
+        }
+        let first = &self.words[0];
+        let schema = Schema::parse(schema.with_context(|| {
+            format!("bad input {first:?}: the program has no schema, so write it as TYPE:VALUE")
+        })?)?;
+        let input = serde_json::from_str(&self.text()).context("the input is not JSON")?;
+        encode(&schema, &input).context("the input does not fit the program's schema")
+    }
+
+    fn text(&self) -> String {
+        match self.words.join(" ").trim_start_matches('\u{feff}').trim() {
+            "" => "null".into(),
             // A command without fields is a JSON string, whose quotes a shell would drop.
-            word if word.chars().all(char::is_alphabetic) => format!("\"{word}\""),
-            text => text,
-        };
-        serde_json::from_str(&text).context(
+            word if is_name(word) => format!("\"{word}\""),
+            text => text.into(),
+        }
+    }
+
+    fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_str(&self.text()).context(
             "the input is not what this example takes, which is JSON with whole numbers, money in \
              millionths, and no quotes around either",
         )
     }
 
-    pub fn typed(&self) -> Result<Vec<u8>> {
+    fn typed(&self) -> Result<Vec<u8>> {
         let one = |word: &str| {
             let (kind, value) = word.split_once(':').context("write it as TYPE:VALUE")?;
             Kind::from_str(kind, true).map_err(|_| anyhow!("unknown type {kind:?}"))?.encode(value)
@@ -93,6 +134,12 @@ impl Input {
             self.words.iter().map(|word| one(word).with_context(|| format!("bad input {word:?}")));
         Ok(parts.collect::<Result<Vec<_>>>()?.concat())
     }
+}
+
+fn is_name(word: &str) -> bool {
+    word.starts_with(char::is_alphabetic)
+        && word.chars().all(|it| it.is_alphanumeric() || it == '_')
+        && !matches!(word, "true" | "false" | "null")
 }
 
 impl Example {
@@ -173,7 +220,7 @@ mod tests {
     use super::*;
 
     fn input(words: &[&str], example: Option<Example>) -> Result<Vec<u8>> {
-        Input { words: words.iter().map(|&word| word.into()).collect(), example }.for_call()
+        Input { words: words.iter().map(|&word| word.into()).collect(), example }.for_call(None)
     }
 
     #[test]

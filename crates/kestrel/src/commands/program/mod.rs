@@ -13,9 +13,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use input::{Example, Input};
 use kestrel_client::{Client, ClientError};
 use kestrel_net::{announce, remark, say};
+use kestrel_schema::Schema;
 use kestrel_types::*;
 use kestrel_vm::{Code, gas};
 use std::path::{Path, PathBuf};
+
+/// The source of the authors' libraries, which `build.rs` lists.
+const LIBRARIES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
 #[derive(clap::Subcommand)]
 pub enum ProgramCommand {
@@ -23,7 +27,7 @@ pub enum ProgramCommand {
     New {
         /// The folder to create, which also names the program
         folder: PathBuf,
-        /// A checkout of Kestrel, or its git URL [default: the source of this binary]
+        /// A checkout of Kestrel, or its git URL [default: a copy of the libraries in the crate]
         #[arg(long, value_name = "SOURCE")]
         kestrel: Option<String>,
     },
@@ -38,7 +42,14 @@ pub enum ProgramCommand {
     /// Call a program, and wait for the receipt
     Call(CallArgs),
     /// Run a call alone on the current state, undo it, and show its receipt
-    DryRun(CallArgs),
+    DryRun(DryRunArgs),
+    /// Show the JSON that a program takes and gives
+    Schema {
+        /// The program's account
+        program: AccountId,
+        #[command(flatten)]
+        common: Plain,
+    },
     /// Show a program's owner, its code's hash, its cash and any pending upgrade
     Show {
         /// The program's account
@@ -112,6 +123,18 @@ pub struct CallArgs {
 }
 
 #[derive(clap::Args)]
+pub struct DryRunArgs {
+    #[command(flatten)]
+    call: CallArgs,
+    /// Show its host calls, any refused order, its events so far and any panic, as far as your key may read them
+    #[arg(long)]
+    trace: bool,
+    /// Try it as this account, which takes the operator's key [default: your own]
+    #[arg(long, value_name = "ACCOUNT")]
+    sender: Option<AccountId>,
+}
+
+#[derive(clap::Args)]
 struct Terms {
     #[command(flatten)]
     input: Input,
@@ -137,7 +160,7 @@ struct Terms {
 pub async fn run(command: ProgramCommand) -> Result<()> {
     match command {
         ProgramCommand::New { folder, kestrel } => {
-            kestrel_program_build::create(&folder, kestrel.as_deref())?;
+            kestrel_program_build::create(&folder, kestrel.as_deref(), LIBRARIES)?;
             let folder = folder.display();
             announce(format!(
                 "Created {folder}. Next:\n  cd {folder}\n  cargo test\n  kestrel program deploy"
@@ -154,29 +177,13 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             )?;
             Ok(())
         }
-        ProgramCommand::Deploy(args) => {
-            let call = args.terms.call(
-                args.target()?.with_delay(args.upgrade_delay),
-                args.terms.input.for_constructor()?,
-            );
-            submit(call, &args.terms).await
-        }
-        ProgramCommand::Call(args) => submit(args.call()?, &args.terms).await,
-        ProgramCommand::DryRun(args) => {
-            let call = args.call()?;
-            let client = args.terms.common.connect.connect().await?;
-            let sender = super::account_or_own(None, &client)?;
-            let receipt = match client.query(Query::DryRun { sender, call }).await {
-                Ok((_, Reply::DryRun(receipt))) => receipt,
-                Ok(_) => return Err(ClientError::Unexpected.into()),
-                // The account is the key's own, so it is the call that is refused.
-                Err(ClientError::Read(client_wire::ReadError::NotPermitted)) => {
-                    return Err(Reject::NotPermitted.into());
-                }
-                Err(error) => return Err(error.into()),
-            };
-            let markets = receipt::markets_for(&client, &receipt).await;
-            receipt::report(&receipt, markets, &args.terms, receipt::Of::DryRun)
+        ProgramCommand::Deploy(args) => submit(args.call().await?, &args.terms).await,
+        ProgramCommand::Call(args) => submit(args.call().await?, &args.terms).await,
+        ProgramCommand::DryRun(args) => dry_run(&args).await,
+        ProgramCommand::Schema { program, common } => {
+            let text = common.connect.connect().await?.schema(program).await?;
+            let schema = Schema::parse(&text.context("the program has no schema")?)?;
+            common.output.print(&schema, || schema.to_string())
         }
         ProgramCommand::Show { program, common } => {
             owning::show(&common.connect.connect().await?, program, &common).await
@@ -214,6 +221,28 @@ async fn reserve(mebibytes: Option<u32>, program: Option<AccountId>, common: &Pl
     sender.again(op, None).await?.report(&Markets(Vec::new()), common.output)
 }
 
+async fn dry_run(args: &DryRunArgs) -> Result<()> {
+    let (call, terms) = (args.call.call().await?, &args.call.terms);
+    let client = terms.common.connect.connect().await?;
+    let sender = super::account_or_own(args.sender, &client)?;
+    let query = match args.trace {
+        true => Query::Trace { sender, call: call.into(), reader: TraceReader::Sender },
+        false => Query::DryRun { sender, call },
+    };
+    let (receipt, trace) = match client.query(query).await {
+        Ok((_, Reply::DryRun(receipt))) => (receipt, None),
+        Ok((_, Reply::Trace(trace))) => (trace.with_events_so_far(), Some(trace)),
+        Ok(_) => return Err(ClientError::Unexpected.into()),
+        Err(ClientError::Read(client_wire::ReadError::NotPermitted)) => {
+            return Err(Reject::NotPermitted.into());
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let of = receipt::Of::DryRun;
+    let more = receipt::More { trace, ..receipt::More::fetch(&client, &receipt, terms, of).await };
+    receipt::report(&receipt, &more, terms, of)
+}
+
 async fn submit(call: Call, terms: &Terms) -> Result<()> {
     let of = if matches!(call.target, Target::Program(_)) {
         receipt::Of::Call
@@ -233,14 +262,14 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
         _ => return Err(ClientError::Unexpected.into()),
     };
     let receipt = answered.receipt(&sender.client, call).await?;
-    let markets = match &receipt {
-        Ok(receipt) => receipt::markets_for(&sender.client, receipt).await,
-        Err(_) => None,
+    let more = match &receipt {
+        Ok(receipt) => receipt::More::fetch(&sender.client, receipt, terms, of).await,
+        Err(_) => receipt::More::default(),
     };
     answered.settle_after(|| {
         let receipt =
             receipt.with_context(|| format!("call {call} ran, but its receipt is lost"))?;
-        receipt::report(&receipt, markets, terms, of)
+        receipt::report(&receipt, &more, terms, of)
     })
 }
 
@@ -270,6 +299,9 @@ async fn slow(program: Option<AccountId>, common: &Plain) -> Result<()> {
 /// Checks code here, so that a mistake costs no fee.
 fn load(path: &Path) -> Result<Code> {
     let wasm = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    if kestrel_schema::is_left_out(&wasm) {
+        remark!("{} lacks its schema; `kestrel program build` adds that", path.display());
+    }
     Code::compile(wasm.into(), Rules::NEWEST)
         .map_err(|cause| anyhow!("{} is not a valid program: {cause}", path.display()))
 }
@@ -287,22 +319,37 @@ fn code_of(path: Option<&Path>, example: Option<Example>, gas: Gas) -> Result<Co
 }
 
 impl DeployArgs {
-    fn target(&self) -> Result<Target> {
-        if let Some(program) = self.copy {
-            return Ok(Target::DeployCopy(program));
-        }
-        let code = code_of(self.code.as_deref(), self.terms.input.example, self.terms.gas)?;
-        Ok(Target::Deploy(code.wasm().clone()))
+    async fn call(&self) -> Result<Call> {
+        let (target, schema) = match self.copy {
+            Some(program) => (Target::DeployCopy(program), self.terms.schema_of(program).await?),
+            None => {
+                let code = code_of(self.code.as_deref(), self.terms.input.example, self.terms.gas)?;
+                let schema = kestrel_schema::find(code.wasm()).map(Vec::from);
+                (Target::Deploy(code.wasm().clone()), schema)
+            }
+        };
+        let input = self.terms.input.for_constructor(schema.as_deref())?;
+        Ok(self.terms.call(target.with_delay(self.upgrade_delay), input))
     }
 }
 
 impl CallArgs {
-    fn call(&self) -> Result<Call> {
-        Ok(self.terms.call(Target::Program(self.program), self.terms.input.for_call()?))
+    async fn call(&self) -> Result<Call> {
+        let schema = self.terms.schema_of(self.program).await?;
+        let input = self.terms.input.for_call(schema.as_deref())?;
+        Ok(self.terms.call(Target::Program(self.program), input))
     }
 }
 
 impl Terms {
+    /// A program's schema, if the input needs it.
+    async fn schema_of(&self, program: AccountId) -> Result<Option<Vec<u8>>> {
+        if !self.input.needs_schema() {
+            return Ok(None);
+        }
+        Ok(self.common.connect.connect().await?.schema(program).await?.map(Vec::from))
+    }
+
     fn call(&self, target: Target, input: Vec<u8>) -> Call {
         Call {
             target,

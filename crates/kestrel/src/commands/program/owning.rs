@@ -119,7 +119,8 @@ impl ToOp for UpgradeArgs {
             code.migrates(),
             "this code has no `migrate`; name one as the third function of `program!`"
         );
-        let (code, input) = (code.wasm().clone(), self.input.typed()?.into());
+        let code = code.wasm().clone();
+        let input = self.input.for_migration(kestrel_schema::find(&code))?.into();
         let upgrade = Upgrade {
             code,
             input,

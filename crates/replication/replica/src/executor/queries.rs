@@ -14,6 +14,8 @@ const BUDGET: Duration = Duration::from_millis(10);
 const STEP_QUERIES_MAX: usize = 64;
 /// How often a dry run is computed again, because a slow block was sealed meanwhile.
 const RENEWALS_MAX: u32 = 1;
+/// What putting a trace into words counts for.
+const TRACE_GAS: Gas = Gas(1_000_000);
 
 enum Question {
     /// With the first block to settle a dry run at.
@@ -134,6 +136,9 @@ impl Queries {
         let result = machine.finish_dry_run(run);
         let gas = match &result {
             Ok((_, Reply::DryRun(receipt))) => receipt.gas.min(DryRun::FINISHING_MAX),
+            Ok((_, Reply::Trace(trace))) => {
+                trace.receipt.gas.min(DryRun::FINISHING_MAX) + TRACE_GAS
+            }
             _ => DryRun::FINISHING_MAX,
         };
         self.dry_runs.charge(sender, gas, now);
@@ -155,6 +160,10 @@ impl Queries {
             }
             Query::TradersDryRun { sender, call } => {
                 let run = Box::new(machine.start_traders_dry_run(sender, call)?);
+                return self.compute(ComputeDryRun(caller, run, finish_at), world);
+            }
+            Query::Trace { sender, call, reader } => {
+                let run = Box::new(machine.start_trace(sender, *call, reader)?);
                 return self.compute(ComputeDryRun(caller, run, finish_at), world);
             }
             Query::History { stream, after, limit } => {

@@ -22,7 +22,10 @@ pub(super) struct Owning {
 pub(super) fn owners_secret_of(query: &Query) -> Option<AccountId> {
     let is_in_its_name = matches!(
         query,
-        Query::DryRun { .. } | Query::TradersDryRun { .. } | Query::ShownAccount { .. }
+        Query::DryRun { .. }
+            | Query::TradersDryRun { .. }
+            | Query::Trace { .. }
+            | Query::ShownAccount { .. }
     );
     secret_of(query).filter(|_| !is_in_its_name)
 }

@@ -46,6 +46,12 @@ impl Connection {
             {
                 Ok(Query::TradersDryRun { sender, call })
             }
+            Query::Schema(_) | Query::Trace { .. } if !rules.has_owners() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::Trace { sender, call, .. } if !self.trusted && self.may_read(sender) => {
+                Ok(Query::Trace { sender, call, reader: self.trace_reader(sender) })
+            }
             _ if self.may_ask(&query) => Ok(query),
             // Only the state knows whom the account is shown to.
             Query::Account(account) if rules.hides_accounts() => {
@@ -55,6 +61,16 @@ impl Connection {
             // Until then any program can read it, so any holder of a key could anyway.
             Query::Account(_) if self.is_known() => Ok(query),
             _ => Err(ReadError::NotPermitted),
+        }
+    }
+
+    fn trace_reader(&self, sender: AccountId) -> TraceReader {
+        if self.may_read(AccountId::VENUE) {
+            TraceReader::Operator
+        } else if self.only_trades_for(sender) {
+            TraceReader::Trader
+        } else {
+            TraceReader::Sender
         }
     }
 
@@ -82,9 +98,11 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Chart(_)
         | Query::Program(_)
         | Query::Ownership(_)
+        | Query::Schema(_)
         | Query::QueuePlace(_)
         | Query::Liquidatable(_) => None,
         Query::ShownAccount { viewer, .. } => viewer,
+        Query::Trace { reader: TraceReader::Operator, .. } => Some(AccountId::VENUE),
         Query::Withheld(account) | Query::Fees(account) => account,
         Query::PendingWithdrawals { account, .. } => account.or(Some(AccountId::VENUE)),
         Query::Directory { .. } | Query::Operators | Query::Payees(_) => Some(AccountId::VENUE),
@@ -109,6 +127,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Movement { sender: account, .. }
         | Query::DryRun { sender: account, .. }
         | Query::TradersDryRun { sender: account, .. }
+        | Query::Trace { sender: account, .. }
         | Query::FirstAnswer(NotRun { account, .. }) => Some(account),
         Query::Records(ref query) | Query::KeyedRecords(ref query) => match query.subject {
             Subject::Account(account) => Some(account),

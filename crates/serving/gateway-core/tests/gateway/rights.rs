@@ -253,6 +253,8 @@ fn an_owner_reads_its_program_but_never_as_it_and_nothing_from_its_hand_over_on(
         let (input, gas_limit, late_gas_limit, grant) = Default::default();
         let call =
             Call { target: Target::Program(AccountId(8)), input, gas_limit, late_gas_limit, grant };
+        let (traced, reader) = (call.clone().into(), TraceReader::Sender);
+        ask(&mut rig, user, 6, Query::Trace { sender: program, call: traced, reader });
         ask(&mut rig, user, 2, Query::DryRun { sender: program, call });
         ask(
             &mut rig,

@@ -3,8 +3,8 @@
 use super::making::{CancelAllWire, LeaseWire, ProtectWire, Quotes};
 use super::owning::{GrantWire, ManageWire};
 use super::self_service::OwnersAction;
+use crate::calls::CallWire;
 use crate::error::{Result, invalid};
-use crate::hex_text::HexBytes;
 use crate::signing::Signed;
 use kestrel_types::{decimal::*, *};
 use serde::{Deserialize, Deserializer, de::Error};
@@ -295,39 +295,4 @@ pub fn on_tick(spec: &MarketSpec, text: &str, rounds_up: bool) -> Option<Ticks> 
         (fine.parse(text).ok()?, spec.prices().step_in(fine)?.unsigned_abs());
     let ticks = if rounds_up { price.div_ceil(tick) } else { price / tick };
     ticks.try_into().ok().map(Ticks)
-}
-
-/// A call, for sending or for a dry run.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct CallWire {
-    program: Option<AccountId>,
-    code: Option<HexBytes>,
-    #[serde(default)]
-    input: HexBytes,
-    gas_limit: Gas,
-    late_gas_limit: Gas,
-    upgrade_delay_ms: Option<Millis>,
-    spend: Option<String>,
-    #[serde(default)]
-    trade: bool,
-}
-
-impl TryFrom<CallWire> for Call {
-    type Error = crate::ApiError;
-    fn try_from(wire: CallWire) -> Result<Self> {
-        let target = match (wire.program, wire.code) {
-            (Some(program), None) => Target::Program(program),
-            (None, Some(code)) => Target::Deploy(code.0.into()).with_delay(wire.upgrade_delay_ms),
-            _ => return invalid("A call needs either `program` or `code`."),
-        };
-        let spend = Atoms(Scale::MONEY.parse(wire.spend.as_deref().unwrap_or("0"))?);
-        Ok(Self {
-            target,
-            input: wire.input.0.into(),
-            gas_limit: wire.gas_limit,
-            late_gas_limit: wire.late_gas_limit,
-            grant: Grant { spend, trade: wire.trade },
-        })
-    }
 }

@@ -85,7 +85,12 @@ impl Batch {
                 ("default", vec![op])
             }
             Action::KestrelCall(call) => {
-                ("kestrelCall", vec![Ok(Op::Call(Box::new(call.try_into()?)))])
+                let op = match call.has_args() {
+                    // An upgrade can come between a call and its resend, and change what fits the schema.
+                    true => Box::pin(call.into_call(venue)).await,
+                    false => Ok(call.without_args()?),
+                };
+                ("kestrelCall", vec![op.map(|call| Op::Call(call.into()))])
             }
             other => ("default", Vec::from_iter(setting(other)?.map(Ok))),
         };

@@ -1,6 +1,7 @@
 //! Reads of an account's orders and past. An address without an account has none, as on Hyperliquid.
 
 use super::Answer;
+use crate::calls;
 use crate::error::{ApiError, Result};
 use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, OrderShape};
@@ -108,7 +109,12 @@ pub async fn transfers(caller: &Caller, topic: Topic, range: Range) -> Result<Pa
     Ok(Partial { value: Answer::of(rows), since })
 }
 
-pub async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Value> {
+pub async fn receipt(
+    caller: &Caller,
+    user: Hex<20>,
+    call: CallId,
+    command: Option<&str>,
+) -> Result<Value> {
     // The queue is asked first, so that a call that settles in between is not missed by both.
     let (_, place) = ask!(caller.api.venue, Query::QueuePlace(call), Reply::QueuePlace(it) => it)?;
     if let Some(ahead) = place {
@@ -118,5 +124,6 @@ pub async fn receipt(caller: &Caller, user: Hex<20>, call: CallId) -> Result<Val
         Some(past) => past.receipt(call).await?,
         None => None,
     };
-    Ok(found.map_or_else(|| json!({"call": call, "status": "unknown"}), |it| shapes::receipt(&it)))
+    let Some(receipt) = found else { return Ok(json!({"call": call, "status": "unknown"})) };
+    Ok(calls::receipt(&receipt, &calls::decode(&caller.api.venue, &receipt, command).await?))
 }

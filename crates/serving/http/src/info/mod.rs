@@ -17,8 +17,9 @@ pub use charts::{Days, RecentDays};
 pub use grouping::Grouping;
 pub use market::{PublicReads, book};
 
+use crate::calls::{self, CallWire};
 use crate::error::{Result, invalid};
-use crate::exchange::action::{CallWire, OrderName};
+use crate::exchange::action::OrderName;
 use crate::past::Partial;
 use crate::venue::ask;
 use crate::{Caller, Hex, shapes};
@@ -131,16 +132,22 @@ pub enum Info {
     KestrelProfile {
         user: Hex<20>,
     },
+    KestrelSchema {
+        program: AccountId,
+    },
     KestrelVenue,
     KestrelBoundaries,
     KestrelMarks,
     KestrelDryRun {
         user: Hex<20>,
         call: CallWire,
+        #[serde(default)]
+        trace: bool,
     },
     KestrelReceipt {
         user: Hex<20>,
         call: CallId,
+        command: Option<String>,
     },
     KestrelHistory {
         stream: Stream,
@@ -248,15 +255,17 @@ async fn read_own(caller: &Caller, info: Info) -> Result<Value> {
             json!(ask!(venue, Query::Liquidatable(from), Reply::Accounts(it) => it)?.1)
         }
         Info::KestrelProgram { program } => programs::ownership(venue, program).await?,
+        Info::KestrelSchema { program } => programs::schema(venue, program).await?,
         Info::KestrelGrants { user } => programs::grants(caller, user).await?,
         Info::KestrelBoundaries => market::boundaries(venue),
         Info::KestrelMarks => market::marks(venue).await?,
-        Info::KestrelDryRun { user, call } => {
+        Info::KestrelDryRun { user, call, trace } => {
             let Some(sender) = caller.account(user).await? else { return invalid("Unknown user.") };
-            let query = Query::DryRun { sender, call: call.try_into()? };
-            shapes::receipt(&ask!(venue, query, Reply::DryRun(it) => it)?.1)
+            Box::pin(calls::dry_run(caller, sender, call, trace)).await?
         }
-        Info::KestrelReceipt { user, call } => history::receipt(caller, user, call).await?,
+        Info::KestrelReceipt { user, call, command } => {
+            history::receipt(caller, user, call, command.as_deref()).await?
+        }
         Info::KestrelHistory { stream, after, after_time, limit } => {
             caller.check_may_read(stream).await?;
             venue.check_cursor(stream, StreamCursor { after, time: after_time }).await?;

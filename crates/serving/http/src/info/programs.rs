@@ -1,6 +1,6 @@
 //! Who controls a program, and what an account has granted to programs.
 
-use crate::error::Result;
+use crate::error::{Result, invalid};
 use crate::venue::{Venue, ask};
 use crate::{Caller, Hex};
 use kestrel_types::{decimal::Scale, *};
@@ -20,6 +20,14 @@ pub async fn ownership(venue: &Venue, program: AccountId) -> Result<Value> {
         "upgradeDelayMs": it.upgrade_delay,
         "upgrade": upgrade,
     }))
+}
+
+pub async fn schema(venue: &Venue, program: AccountId) -> Result<Value> {
+    let (_, text) = ask!(venue, Query::Schema(program), Reply::Schema { text, .. } => text)?;
+    match text.as_deref().map(kestrel_schema::Schema::parse).transpose() {
+        Ok(schema) => Ok(json!(schema)),
+        Err(error) => invalid(error.to_string()),
+    }
 }
 
 pub async fn grants(caller: &Caller, user: Hex<20>) -> Result<Value> {

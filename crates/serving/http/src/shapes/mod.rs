@@ -205,7 +205,6 @@ pub fn trades_with_id(market: MarketId, tid: u64, last: TradeSeq) -> Vec<TradeSe
 }
 
 pub fn receipt(receipt: &Receipt) -> Value {
-    let emitted = |(program, data): &(AccountId, _)| json!({"program": program, "data": to_text(AsRef::as_ref(data))});
     let filled = |(account, fill): &(AccountId, Fill)| json!({"account": account, "fill": fill});
     json!({
         "call": receipt.call,
@@ -219,7 +218,6 @@ pub fn receipt(receipt: &Receipt) -> Value {
         "lateGas": receipt.late_gas,
         "fee": money(receipt.fee),
         "fills": receipt.fills.iter().map(filled).collect::<Value>(),
-        "events": receipt.events.iter().map(emitted).collect::<Value>(),
     })
 }
 

@@ -1,0 +1,96 @@
+//! Programs' messages as JSON, by the schemas that are stored with their code.
+
+use crate::{Client, ClientError};
+use kestrel_schema::{Budget, Schema};
+use kestrel_types::*;
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+/// The most programs whose schemas are fetched for one receipt.
+const PROGRAMS_MAX: usize = 8;
+
+/// A receipt's output and events. Each is none if no schema is known to fit it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Decoded {
+    /// The output.
+    pub result: Option<Value>,
+    /// One for each event.
+    pub events: Vec<Option<Value>>,
+}
+
+impl Client {
+    /// The schema of a program's present code, for [`Schema::parse`]. There is none before rules 5.
+    pub async fn schema(&self, program: AccountId) -> Result<Option<bytes::Bytes>, ClientError> {
+        if !self.rules().await?.has_owners() {
+            return Ok(None);
+        }
+        match self.query(Query::Schema(program)).await?.1 {
+            Reply::Schema { text, .. } => Ok(text),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// Decodes a receipt. Name its call's command, if you know it.
+    pub async fn decode(
+        &self,
+        it: &Receipt,
+        command: Option<&str>,
+    ) -> Result<Decoded, ClientError> {
+        Decoded::of(it, command, self.rules().await?, |query| self.query(query)).await
+    }
+}
+
+impl Decoded {
+    /// [`Client::decode`], with any way to ask queries.
+    pub async fn of<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
+        receipt: &Receipt,
+        command: Option<&str>,
+        rules: Rules,
+        ask: impl Fn(Query) -> F,
+    ) -> Result<Self, E> {
+        let output = receipt.program.zip(receipt.outcome.as_ref().ok().filter(|it| !it.is_empty()));
+        let mut programs = Vec::from_iter(output.map(|it| it.0));
+        programs.extend(receipt.events.iter().map(|it| it.0));
+        let mut schemas = BTreeMap::new();
+        for id in programs {
+            if rules.has_owners() && schemas.len() < PROGRAMS_MAX && !schemas.contains_key(&id) {
+                schemas.insert(id, schema_at(id, receipt.settled, &ask).await?);
+            }
+        }
+        let (schema, mut budget) = (|id| schemas.get(&id)?.as_ref(), Budget::default());
+        let result = output.and_then(|(id, bytes)| schema(id)?.decode_output(command, bytes).ok());
+        let events = receipt.events.iter();
+        let events = events.map(|(id, bytes)| schema(*id)?.event.decode(bytes, &mut budget).ok());
+        Ok(Self { result, events: events.collect() })
+    }
+}
+
+/// The present schema, if it is sure to be that of the calls which settled at this boundary.
+async fn schema_at<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
+    program: AccountId,
+    settled: Boundary,
+    ask: &impl Fn(Query) -> F,
+) -> Result<Option<Schema>, E> {
+    let (head, Reply::Schema { text: Some(text), upgrades }) = ask(Query::Schema(program)).await?
+    else {
+        return Ok(None);
+    };
+    let block = BlockId { number: settled.block(), lane: Lane::Fast };
+    if upgrades > 0 && block <= head.id {
+        let all =
+            RecordsQuery::new(Subject::Account(program), RecordKinds::of(&[RecordKind::Action]));
+        let since = RecordsQuery { past: Some(RecordPlace::before(block)), ..all };
+        let Ok((_, Reply::Records(page))) = ask(Query::Records(since.into())).await else {
+            return Ok(None);
+        };
+        if page.next.is_some() || page.records.iter().any(is_upgrade) {
+            return Ok(None);
+        }
+    }
+    Ok(Schema::parse(&text).ok())
+}
+
+fn is_upgrade(record: &Recorded) -> bool {
+    let Event::ProgramChanged(it) = &record.event else { return false };
+    matches!(it.change, ProgramChange::Upgraded(_))
+}
