@@ -68,10 +68,14 @@ impl Engine {
     /// Whether an account's held order is having its turn, and still counts for margin.
     #[inline(always)]
     pub(super) fn is_releasing(&self, account: AccountId) -> bool {
-        let last = self.shards[account].accounts[account].headroom.unbooked;
-        let last =
-            last.and_then(|id| self.unbooked.shards[account].list[id.get() as usize - 1].as_ref());
-        last.is_some_and(|it| matches!(it.step, Step::Release { .. }))
+        matches!(self.last_booking(account), Some((_, Step::Release { .. })))
+    }
+
+    /// The last that an account has waiting.
+    #[inline(always)]
+    pub(super) fn last_booking(&self, account: AccountId) -> Option<(BookingId, &Step)> {
+        let id = self.shards[account].accounts[account].headroom.unbooked?;
+        Some((id, &self.unbooked.shards[account].list[id.get() as usize - 1].as_ref()?.step))
     }
 
     /// Does the bookings that an account has waiting.
@@ -131,11 +135,21 @@ impl Engine {
         out: &mut Output,
         unplaced: Option<&mut Sharded<Fills>>,
     ) -> Vec<u32> {
-        let Unbooked { shards, busy, listed, lots, done, done_by, has_taken_trails, .. } =
-            &mut *self.unbooked;
+        let Unbooked {
+            shards,
+            busy,
+            listed,
+            lots,
+            done,
+            done_by,
+            has_taken_trails,
+            loss_rooms,
+            ..
+        } = &mut *self.unbooked;
         let mut payments = Vec::new();
         let listed = std::mem::take(listed);
         if std::mem::take(has_taken_trails) || listed > 0 {
+            loss_rooms.clear();
             done.boxes.take_all(&mut out.boxes);
             for (bookings, own) in shards.iter().zip(done_by.iter_mut()) {
                 own.boxes.stock(bookings.list.len() + bookings.legs.len(), &mut done.boxes);

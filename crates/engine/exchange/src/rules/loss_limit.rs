@@ -6,7 +6,9 @@
 
 use crate::limits::*;
 use crate::math;
-use crate::state::{Common, Deal, Market, Meter, Party, Phase, Pool, Samples, ShardMut};
+use crate::state::{
+    BookingId, Common, Deal, Market, Meter, Party, Phase, Pool, Samples, ShardMut, Step,
+};
 use crate::{Engine, Output};
 use kestrel_abi::Totals;
 use kestrel_types::*;
@@ -88,6 +90,38 @@ impl Engine {
         self.is_metered(account) && self.passes_limit_of(account, &{ *maker }, &{ *deal })
     }
 
+    /// Takes the most that a resting order's fill can cost off a bound on what is left of its account's limit.
+    /// False if that does not suffice. The bound holds for as long as that fill is the account's last booking.
+    pub(super) fn set_loss_aside(
+        &mut self,
+        account: AccountId,
+        maker: &Party,
+        deal: &Deal,
+    ) -> bool {
+        if !self.unbooked.is_lazy || self.may_owe_funding() {
+            return false;
+        }
+        let known = self.unbooked.loss_rooms.remove(&account);
+        let room = match (self.last_booking(account), known) {
+            (None, _) => self.shards[account].meters[&account].room(),
+            (Some((last, Step::Make { .. })), Some((after, room))) if after == Some(last) => room,
+            _ => return false,
+        };
+        let (market, bought) = (self.market_row(deal.market), maker.bought(deal));
+        // Whatever the position, no more funding than that of these lots alone can be added, but for rounding.
+        let due = |lots| market.funding_due(self.funding_span(), lots, None).0.abs();
+        let owed = Atoms(due(bought) + due(-bought) + 1);
+        let left = room - loss(market, bought, deal.price, maker.fee(deal, market)) - owed;
+        let next = BookingId::new(self.unbooked.shards[account].list.len() as u32 + 1);
+        self.unbooked.loss_rooms.insert(account, (next, left));
+        left >= Atoms::ZERO
+    }
+
+    /// Funding is unpaid only until the ledger's round is over.
+    fn may_owe_funding(&self) -> bool {
+        self.venue.round.running.is_some() || self.venue.round.due.is_some()
+    }
+
     #[inline(never)]
     fn passes_limit_of(&self, account: AccountId, maker: &Party, deal: &Deal) -> bool {
         self.meter(account).is_some_and(|meter| {
@@ -98,10 +132,8 @@ impl Engine {
                 deal,
                 math::share(value, maker.fee),
             );
-            // The last review may be long ago. Funding is unpaid only until the ledger's round is over.
-            let round = &self.venue.round;
-            let may_owe =
-                lost + owed > Atoms::ZERO && (round.running.is_some() || round.due.is_some());
+            // The last review may be long ago.
+            let may_owe = lost + owed > Atoms::ZERO && self.may_owe_funding();
             let unpaid = if may_owe { self.unpaid_funding(account) } else { Atoms::ZERO };
             lost + owed > Meter { owed: meter.owed.max(unpaid), ..meter }.room().max(Atoms::ZERO)
         })
@@ -124,6 +156,7 @@ impl Engine {
     /// Gives the number of positions.
     fn review(&mut self, account: AccountId) -> u32 {
         let (mut owed, mut count) = (Atoms::ZERO, 0);
+        self.prefetch_stakes(self.stake_ids(account));
         for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
             let (id, position) = (self.key_of(stake).1, self.position(stake));
             owed += position.will_owe(self.market_row(id), self.funding_span(), self.premium(id));

@@ -266,13 +266,15 @@ impl Engine {
         (maker, deal): (&Party, &Deal),
     ) -> Option<Due> {
         let has_exits = self.first_reducing(maker.stake, maker.side).is_some();
-        if has_exits || self.is_metered(resting.account) {
+        let may_pass =
+            self.is_metered(resting.account) && !self.set_loss_aside(resting.account, maker, deal);
+        if has_exits || may_pass {
             self.catch_up(resting.account);
         }
         let needs_more = self.is_isolated(maker.stake)
             || self.is_pull_due(resting)
             || self.would_pull_after(resting, deal.lots)
-            || self.passes_loss_limit(resting.account, maker, deal);
+            || may_pass && self.passes_loss_limit(resting.account, maker, deal);
         (!needs_more).then_some(if has_exits { Due::Now } else { Due::Later })
     }
 

@@ -16,6 +16,8 @@ use std::collections::VecDeque;
 const BATCH: usize = 8;
 /// A slice ends after so many turns and events. It is then worth waking the shards' threads, and still in the cache.
 const SLICE: usize = 8_192;
+/// Or after so many, once it has had twice the turns that are left. Nothing runs beside the joining of the last slice.
+const LATE_SLICE: usize = 2_048;
 
 /// What became of some held orders.
 #[derive(Default)]
@@ -155,7 +157,9 @@ impl Engine {
             }
             let turn = self.give_turn(&held, slice.turns.len() as u32, &mut slice.out);
             enqueue(&mut slice.turns, turn);
-            let is_full = slice.turns.len() + slice.out.events.len() >= SLICE;
+            let is_late = slice.turns.len() >= 2 * self.turns_left();
+            let is_full = slice.turns.len() + slice.out.events.len()
+                >= if is_late { LATE_SLICE } else { SLICE };
             if is_full && self.held.left().first().is_some_and(|next| next.account != held.account)
             {
                 break;
@@ -226,9 +230,9 @@ impl Engine {
 
     #[inline(always)]
     fn give_turn(&mut self, held: &HeldOrder, number: u32, out: &mut Output) -> Turn {
-        let HeldOrder { id, slot, account, ref order, tag, removed } = *held;
+        let HeldOrder { id, slot, account, ref order, tag } = *held;
         let (mut result, mut found) = (Ok(id), (0, Atoms::ZERO));
-        let mut end = removed.map(|reason| removal(order, reason));
+        let end;
         if self.books.is_at(slot, id) {
             let live = &self.books.get(slot);
             let tag = if live.flags.has_extras() { self.extras_of(slot).tag } else { tag };
@@ -251,6 +255,8 @@ impl Engine {
                 let filled = self.filled_after(live.filled, live.lots - lots);
                 out.filled_so_far(account, order, filled, Some(reason));
             }
+        } else {
+            end = self.held.take_removal(id).map(|reason| removal(order, reason));
         }
         // Moving an event waits for every earlier store, even if there is none.
         let told =

@@ -3,6 +3,7 @@
 //! Each is a live order in the books' storage, where no book shows it. None outlives its block, and
 //! none is removed under a savepoint, so they are in no journal and no record.
 
+use foldhash::HashMap;
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 use std::collections::BTreeSet;
@@ -16,21 +17,12 @@ pub struct HeldOrder {
     pub order: Order,
     /// An immediate order's. Any other has its own among its extras.
     pub tag: Option<OrderTag>,
-    /// Why an immediate order has been removed, which only its answer tells.
-    pub removed: Option<RemoveReason>,
 }
 
 impl HeldOrder {
     #[inline(always)]
     pub fn new(slot: Slot, order: &Resting, tag: Option<OrderTag>) -> Self {
-        Self {
-            id: order.id,
-            slot,
-            account: order.account,
-            order: order.order(),
-            tag,
-            removed: None,
-        }
+        Self { id: order.id, slot, account: order.account, order: order.order(), tag }
     }
 }
 
@@ -41,6 +33,8 @@ pub struct HeldOrders {
     orders: Vec<HeldOrder>,
     /// How many of those have had their turn.
     done: usize,
+    /// Why immediate ones have been removed, which only their answers tell.
+    removed: HashMap<OrderId, RemoveReason>,
     /// The places of the first `indexed` that are not reduce-only. Most blocks never need them.
     entries: BTreeSet<((AccountId, MarketId, Side), usize)>,
     indexed: usize,
@@ -101,7 +95,11 @@ impl HeldOrders {
     }
 
     pub fn note_removed(&mut self, id: OrderId, reason: RemoveReason) {
-        let at = self.orders.binary_search_by_key(&id, |it| it.id).expect("it is held");
-        self.orders[at].removed = Some(reason);
+        self.removed.insert(id, reason);
+    }
+
+    /// Call it at the turn of each order that has left its slot.
+    pub fn take_removal(&mut self, id: OrderId) -> Option<RemoveReason> {
+        self.removed.remove(&id)
     }
 }

@@ -136,6 +136,11 @@ impl Engine {
     fn refile_changed(&mut self, mut changes: Vec<Change>, samples: &Samples) {
         changes.sort_unstable();
         changes.dedup();
+        for group in changes.chunks(crate::HINT_DISTANCE) {
+            let keys = group.iter().filter_map(|it| Some((it.0, it.1?)));
+            self.expect_stakes(keys.clone());
+            self.prefetch_stakes(keys.filter_map(|it| self.find_stake(it.0, it.1)));
+        }
         for own in changes.chunk_by(|one, next| one.0 == next.0) {
             let account = own[0].0;
             let markets = own.iter().filter_map(|it| it.1);

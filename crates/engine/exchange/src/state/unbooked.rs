@@ -4,6 +4,7 @@
 
 use super::{Deal, Party, StakeId};
 use crate::Boxes;
+use foldhash::HashMap;
 use kestrel_book::{Arena, Sharded, Slot};
 use kestrel_types::*;
 use std::num::NonZeroU32;
@@ -28,6 +29,8 @@ pub struct Unbooked {
     pub lots: Lots,
     /// The makers whose orders have had the exact checks while matching was lazy, for the waterfall.
     pub met_exactly: Vec<AccountId>,
+    /// For makers with a loss limit, the least that is left of it after some booking of theirs.
+    pub loss_rooms: HashMap<AccountId, (Option<BookingId>, Atoms)>,
     pub counts: MatchCounts,
     /// See [`crate::Engine::ignore_bounds`].
     pub ignores_bounds: bool,

@@ -319,6 +319,25 @@ fn funding_that_the_ledger_has_yet_to_pay_goes_before_its_fill_without_an_exact_
 }
 
 #[test]
+fn makers_far_from_their_loss_limits_need_no_catching_up_and_those_near_them_stop_exactly() {
+    for limit in [RICH, 300, 301, 333] {
+        let [exact, lean] = [true, false].map(|is_exact| {
+            let mut desk = holding(&[1_000], &[RICH; 2]);
+            is_exact.then(|| desk.exchange.ignore_bounds());
+            desk.exchange.limit_loss(AccountId(1), Atoms(limit));
+            desk.bulk((0..50).map(|id| (1, format!("buy 4@1005 #{id}"))));
+            let mut answers = Output::default();
+            for _ in 0..20 {
+                desk.exchange.apply_in_full(AccountId(2), &op("sell 9@990 ioc"), &mut answers);
+            }
+            (close(&mut desk, &answers), desk.exchange.match_counts().caught_up)
+        });
+        assert_same(&lean.0, &exact.0);
+        assert_eq!([lean.1 == 0, lean.0.trades.len() > 50], [limit == RICH; 2]);
+    }
+}
+
+#[test]
 fn a_crowd_that_closes_its_positions_is_booked_by_its_shards() {
     let mut desk = holding(&[1_000], &[RICH; CROWD as usize + 1]);
     desk.bulk(
