@@ -199,10 +199,12 @@ impl Acceptor<'_, Staged<'_>> {
     fn avoids_dooms(&self, account: AccountId, op: &Op) -> bool {
         let shard = &self.shard;
         let is_alive = |slot| shard.doom_of(&shard.orders.get(slot)).is_none();
-        let Op::Place { order, extras } = op else {
-            return op
-                .target()
-                .is_some_and(|it| shard.find_order(account, it).is_none_or(is_alive));
+        let is_clear = |name| shard.find_order(account, name).is_none_or(is_alive);
+        let (order, extras) = match op {
+            Op::Place { order, extras } => (order, extras),
+            Op::Cancel(name) | Op::Replace { order: name, .. } => return is_clear(name),
+            Op::Modify(modify) => return is_clear(&modify.name),
+            _ => return false,
         };
         let tagged = extras.as_ref().and_then(|it| shard.find_tagged(account, it.tag?));
         !order.reduce_only

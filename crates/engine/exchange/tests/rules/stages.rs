@@ -332,11 +332,15 @@ fn compare(seed: u64, has_brackets: bool, workers: &Workers, seen: &mut Seen) {
     }
 }
 
+fn seed_count() -> u64 {
+    std::env::var("STAGE_SEEDS").map_or(300, |it| it.parse().unwrap())
+}
+
 #[test]
 fn pieces_in_stages_give_what_the_full_rules_give_one_by_one() {
     let pools = [2, 4, 8].map(|threads| Workers::pool(threads.try_into().unwrap(), || {}).unwrap());
     let mut seen = Seen::new();
-    for seed in 0..std::env::var("STAGE_SEEDS").map_or(300, |it| it.parse().unwrap()) {
+    for seed in 0..seed_count() {
         println!("seed {seed}");
         let workers = pools.get(seed as usize % 23).cloned().unwrap_or(Workers::shuffled(seed));
         compare(seed, false, &workers, &mut seen);
@@ -351,7 +355,7 @@ fn pieces_in_stages_give_what_the_full_rules_give_one_by_one() {
 #[test]
 fn brackets_end_the_same_way_in_stages_and_one_by_one() {
     let mut seen = Seen::new();
-    for seed in 0..100 {
+    for seed in 0..seed_count() / 3 {
         println!("seed {seed}");
         compare(seed, true, &Workers::shuffled(seed), &mut seen);
     }
