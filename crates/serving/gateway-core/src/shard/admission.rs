@@ -9,7 +9,7 @@
 //! gets no quiet client refused.
 //!
 //! Windows have a floor, so that light traffic rides out longer stalls. In a *flood* the floors of all
-//! threads would add up to seconds of queue, so little of them is left then.
+//! threads would add up to seconds of queue, so they follow the best throughput of that flood.
 
 use crate::Settings;
 use kestrel_types::BLOCK_MS;
@@ -57,6 +57,9 @@ pub(super) struct Admission {
     /// The same for those that have arrived.
     offered: [u64; FLOOD_TENTHS + 1],
     flood_end: Duration,
+    /// The best fifth of the flood. A window that followed only the last seconds would feed on its own
+    /// effect, and shrink without end while answers are slow for another reason than the queue.
+    flood_fifth: u64,
     /// The shortest wait under this leader.
     least_wait: Option<Duration>,
     tenth_end: Duration,
@@ -106,7 +109,11 @@ impl Admission {
     }
 
     fn floor(&self, settings: &Settings, now: Duration) -> u64 {
-        settings.window_ops_min / if now < self.flood_end { FLOOD_FLOOR_DIVISOR } else { 1 }
+        let usual = settings.window_ops_min;
+        match now < self.flood_end {
+            true => (3 * self.flood_fifth).clamp(usual / FLOOD_FLOOR_DIVISOR, usual),
+            false => usual,
+        }
     }
 
     fn strained_window(&self, settings: &Settings, now: Duration) -> u64 {
@@ -138,8 +145,9 @@ impl Admission {
             self.tenth_end = (self.tenth_end + TENTH).max(now + TENTH / 2);
             // A stall brings no more than usual, and a burst is over within a tenth.
             let much = (self.pace() * 3 / 2).max(settings.window_ops_min) / 10;
-            let goes_on = now < self.flood_end && now + STRAIN / 2 < self.strain_end[0];
-            if goes_on || self.offered[1..].iter().all(|ops| *ops > much) {
+            let earlier = if now < self.flood_end { self.flood_fifth } else { 0 };
+            self.flood_fifth = earlier.max(self.best_fifth);
+            if self.offered[1..].iter().all(|ops| *ops > much) {
                 self.flood_end = now + STRAIN;
             }
         }

@@ -85,3 +85,24 @@ fn a_stampede_queues_for_what_the_venue_can_do_and_its_refusals_share_writes() {
     let ([first, _, last], writes) = stampede();
     assert!(first <= 700 && last <= 350 && writes <= 6_500);
 }
+
+#[test]
+fn a_flood_does_not_choke_a_venue_that_is_slow_whatever_its_load() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 4_000, ..Settings::default() });
+    let user = rig.log_on(1, 0, Updates::AnswersOnly);
+    // On a starved host, all that waits runs only now and then.
+    let mut run_in_a_second = |per_step, every_steps| {
+        let before = rig.venue.ran.len();
+        for step in 1..=100 {
+            (0..per_step).for_each(|_| _ = rig.submit(user, order()));
+            rig.capacity = if step % every_steps == 0 { usize::MAX } else { 0 };
+            rig.run_ms(10);
+        }
+        rig.venue.ran.len() - before
+    };
+    run_in_a_second(10, 1);
+    let [flood, after] = [300, 10].map(|per_step| [(); 8].map(|()| run_in_a_second(per_step, 100)));
+    println!("{flood:?} in the flood, and {after:?} after it");
+    assert!(flood.iter().all(|ran| *ran >= 2_000));
+    assert_eq!(after[2..], [1_000; 6]);
+}
