@@ -23,6 +23,7 @@ mod controls;
 mod customers;
 mod driver;
 mod error;
+mod funds;
 mod gateways;
 mod itinerary;
 mod link;

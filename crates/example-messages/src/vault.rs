@@ -3,15 +3,15 @@
 use alloc::vec::Vec;
 use borsh::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use kestrel_program::fund::Limits;
+pub use kestrel_program::fund::{Fees, Limits, Quote};
 
 /// What `Lien` tells in `lots`, so that a lender knows which commands the vault has. With 1 it has `Secure`,
 /// `Assets` and `Recover`. With 2, `Transfer` takes the place of `Recover`.
 pub const LIEN_VERSION: u64 = 2;
 
-/// The constructor's input. It never changes.
+/// The constructor's input. It never changes, but for fees that are lowered.
 ///
-/// Default limits are left out of the encoding, which is then that of the first release's vault.
+/// Default fees, and then default limits, are left out of the encoding, which is then that of the first release's vault.
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSchema)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(deny_unknown_fields))]
@@ -25,12 +25,19 @@ pub struct Terms {
     /// What binds the manager and the holders.
     #[cfg_attr(feature = "serde", serde(default))]
     pub limits: Limits,
+    /// What the manager is paid at first.
+    #[cfg_attr(feature = "serde", serde(default))]
+    pub fees: Fees,
 }
 
 impl BorshSerialize for Terms {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         (self.manager, self.band_ppm, self.anyone_may_trade).serialize(writer)?;
-        if self.limits == Limits::default() { Ok(()) } else { self.limits.serialize(writer) }
+        match (self.limits == Limits::default(), self.fees == Fees::default()) {
+            (true, true) => Ok(()),
+            (false, true) => self.limits.serialize(writer),
+            (_, false) => (&self.limits, self.fees).serialize(writer),
+        }
     }
 }
 
@@ -39,11 +46,12 @@ impl BorshDeserialize for Terms {
         let (manager, band_ppm, anyone_may_trade) = BorshDeserialize::deserialize_reader(reader)?;
         // Each market of the venue's 4,096 takes two bytes.
         let mut rest = alloc::vec![0; 9_000];
-        let limits = match reader.read(&mut rest)? {
-            0 => Limits::default(),
-            length => borsh::from_slice(&rest[..length])?,
-        };
-        Ok(Self { manager, band_ppm, anyone_may_trade, limits })
+        let length = reader.read(&mut rest)?;
+        let mut rest = &rest[..length];
+        let limits =
+            if rest.is_empty() { Limits::default() } else { Limits::deserialize(&mut rest)? };
+        let fees = if rest.is_empty() { Fees::default() } else { borsh::from_slice(rest)? };
+        Ok(Self { manager, band_ppm, anyone_may_trade, limits, fees })
     }
 }
 
@@ -118,6 +126,9 @@ messages! {
         Collect,
         /// Gives another account shares that a holder has pledged to the sender.
         Transfer { holder: u32, to: u32, shares: i128 },
+        /// Manager: makes these the vault's post-only orders in one market, each side best first. Unchanged
+        /// levels keep their place, and refused ones are left out. `lots` is the first refusal's number, or 0.
+        Quote { market: u16, bids: Vec<Quote>, asks: Vec<Quote> },
     }
 
     /// What `Recover` did in a vault of 0.4.0.
@@ -139,6 +150,7 @@ messages! {
         pub limits: Limits,
         /// How much of `limits.loss_ppm` is used.
         pub loss_used_ppm: u64,
+        /// Without the fees that are yet to be minted.
         pub total_shares: i128,
         /// How many redemptions are queued.
         pub waiting: u32,

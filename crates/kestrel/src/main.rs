@@ -42,6 +42,9 @@ enum Command {
     /// Write, deploy and call programs
     #[command(subcommand)]
     Program(program::ProgramCommand),
+    /// Deposit into a vault, withdraw from it, and see or lower its fees
+    #[command(subcommand)]
+    Vault(vault::VaultCommand),
     /// Send money to another account of the venue
     Transfer(accounts::TransferArgs),
     /// Open and list sub-accounts, and move money to and from them
@@ -124,6 +127,7 @@ fn run(command: Command) -> Result<()> {
         Command::Statement(args) => block_on(records::statement::run(args)),
         Command::Records(command) => block_on(records::run(command)),
         Command::Program(command) => block_on(program::run(command)),
+        Command::Vault(command) => block_on(vault::run(command)),
         Command::Transfer(args) => block_on(accounts::transfer(args)),
         Command::SubAccount(args) => block_on(accounts::run(args.command, args.common)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),

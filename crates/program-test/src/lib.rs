@@ -18,7 +18,7 @@ mod venue;
 
 pub use kestrel_machine::{Cause, Question};
 pub use kestrel_schema::Schema;
-pub use kestrel_types::*;
+pub use kestrel_types::{funds::FundRequest, *};
 pub use serde_json::json;
 pub use venue::Venue;
 

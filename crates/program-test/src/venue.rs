@@ -3,7 +3,7 @@
 use crate::ledger::{Ledger, OPERATOR, ORACLE};
 use borsh::BorshSerialize;
 use kestrel_schema::Schema;
-use kestrel_types::*;
+use kestrel_types::{funds::FundRequest, *};
 use kestrel_vm::gas;
 use serde_json::Value;
 
@@ -242,6 +242,34 @@ impl Venue {
     pub fn ownership(&mut self, program: AccountId) -> Ownership {
         let Reply::Ownership(it) = self.query(&Query::Ownership(program)) else { unreachable!() };
         it
+    }
+
+    /// Sends a fund one of the standard requests, as `kestrel vault` does, and tells what moved.
+    #[track_caller]
+    pub fn ask_fund(
+        &mut self,
+        sender: AccountId,
+        fund: AccountId,
+        request: FundRequest,
+    ) -> Result<funds::Moved, Revert> {
+        let output = self.run(sender, request.call(fund)).outcome?;
+        Ok(funds::Moved::read(&output).expect("the output is not a fund's `Moved`"))
+    }
+
+    /// How a fund and an account's holding in it stand, net of fees.
+    #[track_caller]
+    pub fn standing(&mut self, fund: AccountId, holder: AccountId) -> funds::Standing {
+        let Reply::DryRun(receipt) = self.query(&funds::standing_query(fund, holder)) else {
+            unreachable!()
+        };
+        funds::standing_in(&receipt).unwrap_or_else(|why| panic!("{why}: {:?}", receipt.outcome))
+    }
+
+    /// An account's shares, by fund.
+    pub fn holdings(&mut self, account: AccountId) -> Vec<(AccountId, i128)> {
+        let query = Query::Holdings { account, from: AccountId::VENUE };
+        let Reply::Holdings(page) = self.query(&query) else { unreachable!() };
+        page.shares
     }
 
     /// Gives a program a lasting grant, or revokes it. Its `until` is on the clock of [`Venue::time`].

@@ -66,17 +66,20 @@ use zerocopy::IntoBytes;
 /// Each takes `(&Context, input)` and returns its output. With a third function, `migrate`, the program's
 /// owner can upgrade it. That of the new code runs once, as it takes the old code's place. Without one, the
 /// code never changes. Add it only if the program's users can always leave within the delay.
+///
+/// A program that is built on [`fund::Fund`] ends the list with `; fund = handler`. That function takes
+/// `(&Context, fund::Request)` and ends the call. It lets `kestrel vault` and the HTTP API serve the program's holders.
 #[macro_export]
 macro_rules! program {
-    ($init:path, $call:path, $migrate:path) => {
-        $crate::program!($init, $call);
+    ($init:path, $call:path, $migrate:path $(; fund = $fund:path)?) => {
+        $crate::program!($init, $call $(; fund = $fund)?);
 
         #[unsafe(export_name = "migrate")]
         extern "C" fn __kestrel_migrate() {
             $crate::serve($migrate)
         }
     };
-    ($init:path, $call:path) => {
+    ($init:path, $call:path $(; fund = $fund:path)?) => {
         #[unsafe(export_name = "init")]
         extern "C" fn __kestrel_init() {
             $crate::serve($init)
@@ -84,7 +87,12 @@ macro_rules! program {
 
         #[unsafe(export_name = "call")]
         extern "C" fn __kestrel_call() {
-            $crate::serve($call)
+            $crate::serve_after(
+                |_context, _input| {
+                    $($crate::fund::intercept(_context, _input, $fund);)?
+                },
+                $call,
+            )
         }
 
         #[cfg(target_arch = "wasm32")]
@@ -101,9 +109,22 @@ macro_rules! program {
 
 #[doc(hidden)]
 pub fn serve<I: BorshDeserialize, O: BorshSerialize>(handler: impl FnOnce(&Context, I) -> O) {
+    serve_after(|_, _| (), handler);
+}
+
+/// `first` sees the input before it is decoded, and may end the call.
+#[doc(hidden)]
+pub fn serve_after<I: BorshDeserialize, O: BorshSerialize>(
+    first: impl FnOnce(&Context, &[u8]),
+    handler: impl FnOnce(&Context, I) -> O,
+) {
     let mut context = Context::default();
     host::call(Op::Context as u32, &[], &[], context.as_mut_bytes());
-    let input = decode(&host::fetch(context.input_len as usize), "the input is malformed");
+    let input = {
+        let bytes = host::fetch(context.input_len as usize);
+        first(&context, &bytes);
+        decode(&bytes, "the input is malformed")
+    };
     let output = encode(&handler(&context, input));
     if !output.is_empty() {
         host::call(Op::Return as u32, &[], &output, &mut []);

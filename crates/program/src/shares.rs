@@ -30,6 +30,11 @@ impl Price {
         self.assets
     }
 
+    /// Its assets and its shares, with the virtual ones.
+    pub(crate) fn totals(self) -> (Num, Num) {
+        (self.all_assets, self.all_shares)
+    }
+
     /// The shares that a deposit buys. Aborts if the pool is insolvent, or if rounding would cost
     /// the depositor more than an atom and one part in a million.
     pub fn issue(self, deposit: Atoms) -> Num {

@@ -28,6 +28,7 @@ pub mod feed;
 pub mod fees;
 pub mod fill;
 pub mod frame;
+pub mod funds;
 pub mod history;
 pub mod keys;
 pub mod link_version;

@@ -147,6 +147,9 @@ pub enum Query {
     Schema(AccountId),
     /// As `DryRun`, with what the call did. Gives [`Reply::Trace`].
     Trace { sender: AccountId, call: Box<Call>, reader: crate::TraceReader },
+    /// An account's shares in the funds among [`PAGE_MAX`] programs, from this one on. Gives
+    /// [`Reply::Holdings`].
+    Holdings { account: AccountId, from: AccountId },
 }
 
 /// The accounts in which to look for a key.
@@ -198,7 +201,7 @@ impl Query {
             Markets | Book { .. } | Depth { .. } | Marks | Contexts => 4,
             Venue | Fund | Liquidatable(_) => 4,
             Program(_) | Storage { .. } | Memory(_) | QueuePlace(_) | Receipts(_) => 4,
-            Ownership(_) | WakeUps { .. } | Grants(_) => 5,
+            Ownership(_) | WakeUps { .. } | Grants(_) | Holdings { .. } => 5,
             DryRun { call, .. } | TradersDryRun { call, .. }
                 if call.target.first_rules().has_owners() =>
             {
@@ -286,6 +289,7 @@ pub enum Reply {
         upgrades: u32,
     },
     Trace(Box<crate::CallTrace>),
+    Holdings(crate::funds::HoldingsPage),
 }
 
 impl Reply {
@@ -295,6 +299,7 @@ impl Reply {
             Self::Orders(it) => it.len(),
             Self::Markets(it) => it.len(),
             Self::WakeUps(_, it) => it.len(),
+            Self::Holdings(it) => it.shares.len(),
             Self::Directory(it) => it.len(),
             Self::WithdrawalRequests(it) => it.len(),
             Self::Candles(it) => it.rows.len(),

@@ -53,25 +53,30 @@ pub fn appraise(fund: &Fund, shares: Num) -> Outcome {
     Outcome { amount: fund.price(&LEDGER.get().fund).value(shares), ..Outcome::of_shares(shares) }
 }
 
+impl AsMut<State> for Ledger {
+    fn as_mut(&mut self) -> &mut State {
+        &mut self.fund
+    }
+}
+
 impl Ledger {
     pub fn issue(&mut self, fund: &Fund, amount: Atoms) -> Outcome {
         Outcome { amount: amount.into(), ..Outcome::of_shares(fund.issue(&mut self.fund, amount)) }
     }
 
-    pub fn redeem(&mut self, context: &Context, fund: &Fund, shares: i128, exit: Exit) -> Outcome {
+    pub fn redeem(&mut self, context: &Context, fund: &Fund, shares: Num, exit: Exit) -> Outcome {
         fund.debit(&self.fund, shares);
         // A leaver in kind takes nothing from the books that the queue waits for.
         if !matches!(exit, Exit::InKind { .. }) && rarely(self.queue.waiting.above(0)) {
             require(self.serve_round(context, fund).into(), "others are waiting: join the queue");
         }
-        fund.redeem(&mut self.fund, (context.sender.into(), shares.into()), exit, None).into()
+        fund.redeem(&mut self.fund, (context.sender.into(), shares), exit, None).into()
     }
 
     pub fn deposit_and_queue(&mut self, context: &Context, fund: &Fund, amount: Atoms) -> Outcome {
         require((fund.lock_up_ms() == 0).into(), "a new deposit is in its lock-up");
         let bought = self.issue(fund, amount);
-        self.queue
-            .push(Request { holder: context.sender.into(), shares: bought.shares }, context.time);
+        self.queue.push(Request::uncounted(context.sender, bought.shares), context.time);
         bought
     }
 
@@ -86,16 +91,16 @@ impl Ledger {
             self.queue.admit_small(context.sender);
         });
         self.queue
-            .push(Request { holder: context.sender.into(), shares: shares.into() }, context.time);
+            .push(Request { owner: context.sender.into(), shares: shares.into() }, context.time);
         Outcome::of_shares(shares)
     }
 
     pub fn unqueue(&mut self, context: &Context, fund: &Fund, skip: u64) -> Outcome {
         kestrel_program::require_owner();
-        let shares = self.queue.leave(context.sender, skip);
+        let (shares, counted) = self.queue.leave(context.sender, skip);
         require((shares > 0).into(), "the sender has no shares in that part of the queue");
         holders::credit(context.sender, shares);
-        fund.set_aside(context.sender, -shares);
+        fund.set_aside(context.sender, -counted);
         Outcome::of_shares(shares)
     }
 
@@ -162,22 +167,23 @@ impl Ledger {
         &mut self,
         context: &Context,
         fund: &Fund,
-        Request { holder, shares }: Request,
+        request: Request,
         trade: Option<Trade>,
         sender_waits: bool,
     ) -> Outcome {
+        let (holder, shares) = (request.holder(), request.shares);
         let exit =
             Exit::Part { shared: self.queue.waiting.above(0) | sender_waits, cost_ppm: u32::MAX };
         let paid = fund.redeem(&mut self.fund, (holder.u32(), shares), exit, trade);
         // The event is the messages' `Served`.
         when(paid.shares.above(0), || script::emit(paid.amount));
         when(paid.too_small, || holders::credit(holder.u32(), shares));
-        if fund.lock_up_ms() > 0 {
+        when(request.is_counted(), || {
             fund.set_aside(holder.u32(), Num::ZERO - paid.too_small.select(shares, paid.shares));
-        }
+        });
         let go_to_the_back = || {
             let mut queue = self.queue;
-            queue.push(Request { holder, shares: shares - paid.shares }, context.time);
+            queue.push(Request { shares: shares - paid.shares, ..request }, context.time);
             queue
         };
         self.queue =

@@ -16,10 +16,10 @@ mod trading;
 
 use kestrel_example_messages::vault::{self, Command, LIEN_VERSION, Report, Terms};
 use kestrel_example_messages::{Input, Load};
-use kestrel_program::fund::{Batch, Exit, Fund, holders};
+use kestrel_program::fund::{Batch, Exit, Fund, Moved, Request, holders};
 use kestrel_program::script::{self, Values};
 use kestrel_program::{
-    AccountId, Context, abort, act, math::MILLION, read, require, risk, storage::Constant,
+    AccountId, Context, abort, act, math::MILLION, require, risk, storage::Constant,
 };
 use ledger::{LEDGER, Outcome};
 use trading::Manager;
@@ -27,7 +27,7 @@ use trading::Manager;
 /// The band of the manager's orders, and whether anyone may send them.
 const TRADING: Constant<(u32, bool)> = Constant::new(b't');
 
-kestrel_program::program!(init, call, migrate);
+kestrel_program::program!(init, call, migrate; fund = answer);
 kestrel_program::schema! {
     init: Terms,
     input: Command,
@@ -36,6 +36,7 @@ kestrel_program::schema! {
     output_of("report"): Report,
     event: vault::Served,
     default: vault::Limits,
+    default: vault::Fees,
     default_of("skip"): u64,
 }
 
@@ -45,7 +46,22 @@ fn migrate(_: &Context, (): ()) {}
 fn init(_: &Context, terms: Terms) {
     require(i128::from(terms.band_ppm) < MILLION, "the band must be below 100%");
     TRADING.init(&(terms.band_ppm, terms.anyone_may_trade));
-    Fund::found(terms.manager, terms.limits);
+    Fund::found_with_fees(terms.manager, terms.limits, terms.fees);
+}
+
+/// The standard requests, of which a withdrawal must mind the queue.
+fn answer(context: &Context, request: Request) -> ! {
+    let fund = &Fund::open(context);
+    match request {
+        Request::Withdraw(amount) => script::finish(|| {
+            let Outcome { shares, amount, .. } = LEDGER.update(|it| {
+                let shares = fund.shares_to_withdraw(&mut it.fund, amount);
+                it.redeem(context, fund, shares, Exit::Whole { min_amount: 0 })
+            });
+            Moved { shares, amount }
+        }),
+        _ => fund.answer(request, &LEDGER),
+    }
 }
 
 /// Every command but `Report` ends the call itself.
@@ -59,7 +75,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
         Command::Report { account } => {
             require(!load.abort, ASKED_TO_ABORT);
             act::require_sender_sees(context, account);
-            report(context, fund, account)
+            report(fund, account)
         }
         Command::Recover { .. } => {
             abort("only a vault of 0.4.0 has `recover`: use `foreclose` or `transfer`")
@@ -69,6 +85,9 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
         }
         Command::Rebalance(plan) => Manager::check(context, fund).rebalance(&plan, load),
         Command::Trade(orders) => Manager::check(context, fund).trade(&orders, load),
+        Command::Quote { market, bids, asks } => {
+            Manager::check(context, fund).quote(market, &bids, &asks, load)
+        }
         Command::Cancel { market } => Manager::check(context, fund).cancel(market, load),
         Command::Serve { take, otherwise_deposit } => {
             let order = take.map(|take| Manager::check(context, fund).take(&take));
@@ -92,7 +111,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
                 Command::Redeem { .. } => Exit::Whole { min_amount },
                 _ => Exit::InKind { min_amount },
             };
-            finish(load, &|| LEDGER.update(|it| it.redeem(context, fund, shares, exit)))
+            finish(load, &|| LEDGER.update(|it| it.redeem(context, fund, shares.into(), exit)))
         }
         Command::Queue { shares } => {
             finish(load, &|| LEDGER.update(|it| it.enqueue(context, fund, shares)))
@@ -159,7 +178,7 @@ fn run_plainly(context: &Context, fund: &Fund, command: &Command) -> Outcome {
     }
 }
 
-fn report(context: &Context, fund: &Fund, account: AccountId) -> Report {
+fn report(fund: &Fund, account: AccountId) -> Report {
     let ((band_ppm, anyone_may_trade), ledger) = (TRADING.get(), LEDGER.get());
     Report {
         manager: fund.manager(),
@@ -171,9 +190,6 @@ fn report(context: &Context, fund: &Fund, account: AccountId) -> Report {
         waiting: ledger.queue.waiting.get() as u32,
         shares: holders::balance(account).get(),
         queued_shares: ledger.queue.shares_of(account),
-        locked_until: match holders::locked_until(account).get() as u64 {
-            0 => 0,
-            until => (until + read::unix_time()).saturating_sub(context.time),
-        },
+        locked_until: fund.locked_until_unix(account),
     }
 }

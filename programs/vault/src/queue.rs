@@ -1,7 +1,7 @@
 //! The queue of redemptions: numbered places, of which those that were given up stay empty.
 
 use core::ops::Range;
-use kestrel_program::script::{Map, Num, rarely, require};
+use kestrel_program::script::{Bool, Map, Num, rarely, require};
 use kestrel_program::{AccountId, storage, values};
 
 const PLACES: Map<Request> = Map::new(b'q');
@@ -17,7 +17,8 @@ pub const PLACES_SEEN_MAX: u64 = 2_000;
 values! {
     /// A holder, and the shares that it wants redeemed.
     pub struct Request {
-        pub holder: Num,
+        /// The holder's number, negated if the fund does not count the shares as set aside.
+        pub owner: Num,
         pub shares: Num,
     }
 
@@ -27,6 +28,21 @@ values! {
         front: Num,
         /// When the front request got there.
         pub moved_at: Num,
+    }
+}
+
+impl Request {
+    /// For shares that go straight from a deposit into the queue, which saves two writes.
+    pub fn uncounted(holder: AccountId, shares: Num) -> Self {
+        Self { owner: (-i64::from(holder)).into(), shares }
+    }
+
+    pub fn holder(self) -> Num {
+        self.owner.max(Num::from(0) - self.owner)
+    }
+
+    pub fn is_counted(self) -> Bool {
+        self.owner.above(0)
     }
 }
 
@@ -64,28 +80,29 @@ impl Queue {
     }
 
     pub fn shares_of(&self, holder: AccountId) -> i128 {
-        self.requests_of(holder, 0).map(|(_, shares)| shares).sum()
+        self.requests_of(holder, 0).map(|(_, (_, shares))| shares).sum()
     }
 
-    /// Removes a holder's requests, and gives their shares.
-    pub fn leave(&mut self, holder: AccountId, skip: u64) -> i128 {
-        let (mut count, mut left) = (0, 0);
-        for (place, shares) in self.requests_of(holder, skip) {
+    /// Removes a holder's requests, and gives their shares, and those of them that were counted.
+    pub fn leave(&mut self, holder: AccountId, skip: u64) -> (i128, i128) {
+        let (mut count, mut left, mut counted) = (0, 0, 0);
+        for (place, (owner, shares)) in self.requests_of(holder, skip) {
             PLAIN_PLACES.remove(&place);
             count += 1;
             left += shares;
+            counted += if owner > 0 { shares } else { 0 };
         }
         self.waiting -= count;
-        left
+        (left, counted)
     }
 
     fn requests_of(
         &self,
         holder: AccountId,
         skip: u64,
-    ) -> impl Iterator<Item = (u64, i128)> + use<> {
+    ) -> impl Iterator<Item = (u64, (i128, i128))> + use<> {
         let own = move |place| {
-            Some((place, PLAIN_PLACES.get(&place).filter(|it| it.0 == holder.into())?.1))
+            Some((place, PLAIN_PLACES.get(&place).filter(|it| it.0.abs() == holder.into())?))
         };
         self.places(skip, PLACES_SEEN_MAX).filter_map(own)
     }

@@ -5,7 +5,7 @@ use crate::{TRADING, finish};
 use alloc::vec::Vec;
 use kestrel_example_messages::Load;
 use kestrel_example_messages::vault::{self, Rebalance, Take};
-use kestrel_program::fund::{Batch, Fund, through};
+use kestrel_program::fund::{Batch, Fund, Quote, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
 use kestrel_program::require;
@@ -56,11 +56,27 @@ impl<'a> Manager<'a> {
 
     fn checked(&self, order: &vault::Order, mark: Ticks) -> Order {
         let vault::Order { client_id, market, sell, lots, price, immediate } = *order;
-        let edge = through(mark, side(sell), self.band_ppm);
         require(client_id < OWN_IDS, "a client id must be below 2^63");
-        require(if sell { price >= edge } else { price <= edge }, "a price is outside the band");
+        self.check_band(sell, price, mark);
         let build = if immediate { order::immediate } else { order::limit };
         build(client_id, market, side(sell), lots, price)
+    }
+
+    fn check_band(&self, sell: bool, price: Ticks, mark: Ticks) {
+        let edge = through(mark, side(sell), self.band_ppm);
+        require(if sell { price >= edge } else { price <= edge }, "a price is outside the band");
+    }
+
+    pub fn quote(self, market: MarketId, bids: &[Quote], asks: &[Quote], load: Load) -> ! {
+        let mark = read::market(market).mark;
+        for (sell, best) in [(false, bids.first()), (true, asks.first())] {
+            best.inspect(|best| self.check_band(sell, best.price, mark));
+        }
+        finish(load, &|| {
+            let quoted =
+                LEDGER.update(|ledger| self.fund.quote(&mut ledger.fund, market, bids, asks));
+            Outcome { lots: quoted.traded.refusal(), ..Outcome::ZERO }
+        })
     }
 
     pub fn cancel(self, market: MarketId, load: Load) -> ! {

@@ -163,6 +163,9 @@ impl Machine {
                 Reply::Grants(self.slow.grants(self.known(*account)?, self.exchange.time()))
             }
             Query::Schema(id) => self.schema_of(*id)?,
+            Query::Holdings { account, from } => {
+                Reply::Holdings(self.slow.holdings(self.known(*account)?, *from))
+            }
             Query::Program(id) => Reply::Program(program(*id)?),
             Query::Storage { program: id, key } => {
                 Reply::Storage(self.slow.storage(program(*id)?.id, key))

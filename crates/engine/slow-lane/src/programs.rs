@@ -134,6 +134,10 @@ impl Programs {
         self.programs.contains_key(&program)
     }
 
+    pub fn ids_from(&self, first: AccountId) -> impl Iterator<Item = AccountId> {
+        self.programs.range(first..).map(|(id, _)| *id)
+    }
+
     pub fn deployer(&self, program: AccountId) -> Option<AccountId> {
         self.programs.get(&program).map(|row| row.deployer)
     }

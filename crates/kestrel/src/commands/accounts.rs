@@ -48,7 +48,7 @@ pub struct TransferArgs {
     common: Plain,
 }
 
-fn parse_positive(text: &str) -> Result<Atoms> {
+pub(super) fn parse_positive(text: &str) -> Result<Atoms> {
     let amount = parse_money(text)?;
     ensure!(amount > Atoms::ZERO, "it must be above zero");
     Ok(amount)

@@ -7,12 +7,16 @@ use anyhow::ensure;
 
 /// Reads `MAKER/TAKER`, each a fraction or a percentage.
 pub fn parse_tier(text: &str) -> Result<FeeRates> {
-    let rate = |text: &str| match text.trim().strip_suffix('%') {
+    let (maker, taker) = text.split_once('/').context("a tier is written as -0.01%/0.03%")?;
+    Ok(FeeRates { maker: parse_percentage(maker)?, taker: parse_percentage(taker)? })
+}
+
+/// A rate such as 1.5%, or 0.015.
+pub fn parse_percentage(text: &str) -> Result<Ppm> {
+    match text.trim().strip_suffix('%') {
         Some(percentage) => Ok(Ppm(Scale::places(4).parse(percentage)?)),
         None => parse_rate(text),
-    };
-    let (maker, taker) = text.split_once('/').context("a tier is written as -0.01%/0.03%")?;
-    Ok(FeeRates { maker: rate(maker)?, taker: rate(taker)? })
+    }
 }
 
 pub async fn set_table(sender: &Sender, tiers: Vec<FeeRates>, output: Output) -> Result<()> {

@@ -26,6 +26,7 @@ pub mod status;
 pub mod stream;
 pub mod trade;
 pub mod upgrade;
+pub mod vault;
 mod withdrawals;
 
 use crate::markets::Markets;

@@ -19,7 +19,7 @@ pub enum ShowCommand {
         #[command(flatten)]
         common: Plain,
     },
-    /// Show an account's money and positions
+    /// Show an account's money, positions and holdings in vaults
     Account {
         /// The account [default: the key's]
         account: Option<AccountId>,
@@ -69,12 +69,20 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             let markets = Markets::load(&client).await?;
             // A viewer may not ask.
             let withheld = withheld(&client, Some(account.id)).await.unwrap_or_default();
-            let shown = WithWithheld { rest: &account, withheld };
+            let vaults = &vault::holdings(&client, account.id).await?;
+            let shown = WithVaults { rest: WithWithheld { rest: &account, withheld }, vaults };
             let status = restriction(&client, account.id).await;
             status.inspect(|it| {
                 kestrel_net::remark!("The operator has set this account to {}.", word(it))
             });
-            common.output.print(&shown, || account_text(&account, withheld, &markets))
+            common.output.print(&shown, || {
+                let text = account_text(&account, withheld, &markets);
+                if vaults.is_empty() {
+                    text
+                } else {
+                    format!("{text}\n\n{}", vault::holding_table(vaults))
+                }
+            })
         }
         ShowCommand::Orders { account, id, common } => {
             let client = common.connect.connect().await?;
@@ -112,6 +120,15 @@ struct WithWithheld<T> {
     rest: T,
     #[serde(skip_serializing_if = "Option::is_none")]
     withheld: Option<Atoms>,
+}
+
+/// An account, and its holdings if it has any.
+#[derive(serde::Serialize)]
+struct WithVaults<'a, T> {
+    #[serde(flatten)]
+    rest: T,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    vaults: &'a [vault::Holding],
 }
 
 /// An account's status, unless it is active or the caller may not know.

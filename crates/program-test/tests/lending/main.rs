@@ -4,6 +4,7 @@ mod auction;
 mod credit;
 mod enforcing;
 mod fairness;
+mod fees;
 mod leavers;
 mod liquidator;
 mod loans;

@@ -2,13 +2,35 @@
 
 use super::{Fund, MARKETS, State, is_set};
 use crate::math::Round;
+use crate::order::{self, Side};
 use crate::risk::{self, Figures, Traded};
 use crate::script::{self, Bool, Num, either, require, when};
-use crate::{Atoms, MarketId, Order};
+use crate::{Atoms, Lots, MarketId, Order, Refusal, Ticks};
+use alloc::{string::ToString, vec::Vec};
+use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_abi::kind;
 
 const IN_DOUBT: &str = "a mark is in doubt";
 const SPENT: &str = "the loss budget is used up";
+const NOT_ITS_MARKET: &str = "the fund may not trade in that market";
+
+/// The venue's most.
+const LEVELS_MAX: usize = 500;
+/// The client id of a quote has these bits, its market from bit 32, and a number below 500.
+const QUOTE_IDS: u64 = 3 << 62;
+
+/// One level of a ladder.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshSchema,
+)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(deny_unknown_fields))]
+pub struct Quote {
+    /// Where it rests.
+    pub price: Ticks,
+    /// Its size.
+    pub lots: Lots,
+}
 
 /// What the manager does in one call.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,7 +68,7 @@ impl Fund<'_> {
         let (markets, mut adds_risk) = (MARKETS.get(), batch.set_aside > 0);
         for order in batch.orders {
             crate::require(order.kind <= kind::FILL_OR_KILL, "a batch holds only new orders");
-            crate::require(is_set(&markets, order.market), "the fund may not trade in that market");
+            crate::require(is_set(&markets, order.market), NOT_ITS_MARKET);
             adds_risk |= matches!(order.kind, kind::GOOD_TILL_CANCEL | kind::POST_ONLY);
         }
         Plan { batch, adds_risk }
@@ -62,7 +84,47 @@ impl Fund<'_> {
         if set_aside != 0 {
             script::take(self.context.program, set_aside);
         }
-        let traded = risk::trade(orders, fills_kept);
+        self.hold_to_limits(state, risk::trade(orders, fills_kept), plan.adds_risk)
+    }
+
+    /// Makes these the fund's post-only orders in one market, each side best first. A level that is
+    /// unchanged, or only smaller, keeps its place in the queue.
+    ///
+    /// A level that is refused, as one that would cross is, is left out, and the rest goes on. Then
+    /// [`Traded::refusal`] has the first reason. It aborts if what rests breaks a limit, which no empty ladder
+    /// does. The caller checks who sent it.
+    pub fn quote(
+        &self,
+        state: &mut State,
+        market: MarketId,
+        bids: &[Quote],
+        asks: &[Quote],
+    ) -> Trade {
+        let levels = bids.len() + asks.len();
+        require(is_set(&MARKETS.get(), market).into(), NOT_ITS_MARKET);
+        require((levels <= LEVELS_MAX).into(), "a ladder has at most 500 levels");
+        let is_sorted =
+            bids.iter().rev().chain(asks).is_sorted_by(|low, high| low.price < high.price);
+        require(
+            is_sorted.into(),
+            "a ladder's sides go best first, and its prices neither repeat nor cross",
+        );
+
+        let mut orders = Vec::with_capacity(1 + levels);
+        orders.push(order::ladder(QUOTE_IDS | u64::from(market) << 32, market, levels));
+        for (side, quotes) in [(Side::Buy, bids), (Side::Sell, asks)] {
+            orders.extend(
+                quotes.iter().map(|it| order::post_only(0, market, side, it.lots, it.price)),
+            );
+        }
+        let traded = risk::try_trade(&orders, 0);
+        // These can refuse a ladder as a whole, before it has cancelled anything.
+        let is = |refusal: Refusal| traded.refusal().equals(refusal as u32);
+        when(is(Refusal::RateLimit) | is(Refusal::OpenOrderLimit), || risk::cancel(Some(market)));
+        self.hold_to_limits(state, traded, levels > 0)
+    }
+
+    fn hold_to_limits(&self, state: &mut State, traded: Traded, adds_risk: bool) -> Trade {
         require(traded.doubted().equals(0), IN_DOUBT);
 
         let now = risk::measure_anyway();
@@ -79,7 +141,7 @@ impl Fund<'_> {
         let shrunk =
             || when(!self.is_within_cap(now.exposure(), now.equity()), || risk::cancel(None));
         let has_traded = || when(traded.lots().above(0), shrunk);
-        either(opens | plan.adds_risk, || self.check_new_risk(state, now, room), has_traded);
+        either(opens | adds_risk, || self.check_new_risk(state, now, room), has_traded);
         Trade { traded, after: now }
     }
 

@@ -2,17 +2,18 @@
 
 use super::{Fund, State};
 use crate::math::Round;
-use crate::script::{Bool, Field, Map, Num, require, when};
+use crate::script::{Bool, Field, Map, Num, either, require, when};
+use crate::shares::Price;
 use crate::storage::{Cell, Tallies};
-use crate::{AccountId, Atoms, act, encode, host};
+use crate::{AccountId, Atoms, act, encode, host, read};
+use kestrel_abi::fund::{ASIDE_TAG, BALANCES_TAG};
 
-const BALANCES_TAG: u8 = 242;
 const BALANCES: Map<Num> = Map::new(BALANCES_TAG);
 /// The same values, to add to without reading them.
 const UNSEEN_BALANCES: Tallies<AccountId, 1> = Tallies::new(BALANCES_TAG);
 const LOCKS: Map<Lock> = Map::new(243);
-/// Shares that are out of a holder's balance and still its own. Only a fund with a lock-up counts them.
-const ASIDE: Map<Num> = Map::new(245);
+/// Shares that are out of a holder's balance and still its own.
+const ASIDE: Map<Num> = Map::new(ASIDE_TAG);
 /// Values as large as a balance, by the number of the gift that left each.
 const PADDING: Tallies<u32, 1> = Tallies::new(246);
 /// No account has a value under this tag.
@@ -34,6 +35,11 @@ crate::values! {
 /// An account's shares.
 pub fn balance(holder: AccountId) -> Num {
     BALANCES.get(holder)
+}
+
+/// Those that it has [set aside](Fund::set_aside).
+pub fn aside(holder: AccountId) -> Num {
+    ASIDE.get(holder)
 }
 
 /// When an account's lock-up ends, or ended, on the clock of `context.time`. 0 if it had none.
@@ -75,16 +81,15 @@ impl Fund<'_> {
     /// Notes that a holder still owns shares that were debited, as when they are pledged or queued. Undo it
     /// with a negative number once they are redeemed or credited.
     pub fn set_aside(&self, holder: impl Into<Field>, shares: impl Into<Num>) {
-        if self.limits.lock_up_ms > 0 {
-            ASIDE.update(holder, |aside| *aside += shares);
-        }
+        ASIDE.update(holder, |aside| *aside += shares);
     }
 
     /// Takes shares from the sender. Aborts unless it has them, they are past their lock-up, and the
     /// call came with an owner's key.
-    pub fn debit(&self, state: &State, shares: i128) {
+    pub fn debit(&self, state: &State, shares: impl Into<Num>) {
         crate::require_owner();
-        require((shares > 0).into(), "the number of shares must be positive");
+        let shares = shares.into();
+        require(shares.above(0), "the number of shares must be positive");
         BALANCES.update(self.context.sender, |balance| {
             *balance -= shares;
             require(balance.at_least(0), "not enough shares");
@@ -94,19 +99,34 @@ impl Fund<'_> {
 
     /// Aborts if the sender is in its lock-up. `debited` are shares of its own that are neither in its
     /// balance nor set aside.
-    pub fn require_unlocked(&self, state: &State, debited: i128) {
+    pub fn require_unlocked(&self, state: &State, debited: impl Into<Num>) {
+        if self.limits.lock_up_ms > 0 {
+            let is_locked = self.is_locked(state, debited.into(), || self.price(state));
+            require(!is_locked, "the shares are in their lock-up");
+        }
+    }
+
+    pub(super) fn is_locked(&self, state: &State, debited: Num, price: impl Fn() -> Price) -> Bool {
         // A deposit just before the announcement could otherwise be locked for all of the delay.
-        if self.limits.lock_up_ms > 0 && self.ownership().is_upgrade_near() {
-            return;
+        if self.ownership().is_upgrade_near() {
+            return false.into();
         }
         let lock = LOCKS.get(self.context.sender);
-        when(lock.until.above(self.context.time), || {
+        let is_bound = || {
             let is_alone = owns(self.context.sender, state.shares - debited);
             // A visitor at a loss has taken nothing, and nobody should have to sit and watch one grow.
             let floor = lock.amount - lock.amount.ppm(self.limits.loss_ppm, Round::Up) - ROUNDING;
-            let has_lost = || self.price(state).value(lock.shares).below(floor);
-            when(!is_alone, || require(has_lost(), "the shares are in their lock-up"));
-        });
+            either(is_alone, || false.into(), || price().value(lock.shares).at_least(floor))
+        };
+        either(lock.until.above(self.context.time), is_bound, || false.into())
+    }
+
+    /// [`locked_until`], in milliseconds since the Unix epoch. It is for plain code.
+    pub fn locked_until_unix(&self, holder: AccountId) -> u64 {
+        match locked_until(holder).get() as u64 {
+            0 => 0,
+            until => (until + read::unix_time()).saturating_sub(self.context.time),
+        }
     }
 
     /// Locks all of the sender's shares after a deposit. Were only the new ones locked, it could

@@ -2,7 +2,8 @@
 //!
 //! - [`Fund::issue`] and [`Fund::redeem`] swap money and shares. A leaver's part of every position
 //!   is closed at the leaver's cost, so those who stay keep their value and their leverage.
-//! - [`Fund::trade`] holds a manager to the [`Limits`].
+//! - [`Fund::trade`] and [`Fund::quote`] hold a manager to the [`Limits`]. Its [`Fees`] are minted as shares.
+//! - [`Fund::answer`] serves the [`Request`]s of the command line and the HTTP API.
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
 //! Call them within [`crate::script::finish`], after [`Fund::open`] and [`Fund::plan`].
@@ -13,12 +14,16 @@
 mod budget;
 mod closing;
 mod desk;
+mod fees;
 pub mod holders;
 mod limits;
+mod standard;
 mod supply;
 
-pub use desk::{Batch, Plan, Trade};
+pub use desk::{Batch, Plan, Quote, Trade};
+pub use fees::Fees;
 pub use limits::Limits;
+pub use standard::{Moved, Request, intercept};
 pub use supply::{Exit, Redeemed, State};
 
 use crate::risk;
@@ -27,8 +32,8 @@ use crate::{AccountId, Context, MarketId, Ticks, host, order::Side, read, requir
 use alloc::{vec, vec::Vec};
 use core::cell::Cell;
 
-/// The manager, and the limits less their list of markets, which most calls do not need.
-const CHARTER: Constant<(AccountId, Limits)> = Constant::new(240);
+/// The manager, the limits less their list of markets, which most calls do not need, and whether there are fees.
+const CHARTER: Constant<(AccountId, Limits, bool)> = Constant::new(kestrel_abi::fund::CHARTER_TAG);
 /// One bit for each market, set if the manager may trade there.
 const MARKETS: Constant<Vec<u8>> = Constant::new(241);
 
@@ -43,6 +48,8 @@ pub struct Fund<'a> {
     context: &'a Context,
     manager: AccountId,
     limits: Limits,
+    /// A fund that was founded without fees takes no step for them.
+    charges_fees: bool,
     /// The budget's period that the call is in, and each half of that budget.
     period: u64,
     allowance: u64,
@@ -52,7 +59,12 @@ pub struct Fund<'a> {
 
 impl<'a> Fund<'a> {
     /// Fixes the fund's terms. Call it from the constructor. If the program can be upgraded, the lock-up must not be longer than the delay.
-    pub fn found(manager: AccountId, mut limits: Limits) {
+    pub fn found(manager: AccountId, limits: Limits) {
+        Self::found_with_fees(manager, limits, Fees::default());
+    }
+
+    /// The same, for a manager who is paid.
+    pub fn found_with_fees(manager: AccountId, mut limits: Limits, fees: Fees) {
         limits.check();
         let context: Context = host::ask_for(host::Op::Context, &[]).unwrap_or_default();
         let delay_ms = read::program(context.program).delay_ms;
@@ -77,15 +89,23 @@ impl<'a> Fund<'a> {
         // Otherwise whoever makes the first deposit after a gift could tell whether the manager ever held shares.
         holders::credit(manager, 0);
         MARKETS.init(&bits);
-        CHARTER.init(&(manager, limits));
+        CHARTER.init(&(manager, limits, fees.start()));
     }
 
     /// Reads the terms, which never makes gas late.
     pub fn open(context: &'a Context) -> Self {
-        let (manager, limits) = CHARTER.get();
+        let (manager, limits, charges_fees) = CHARTER.get();
         let (period, allowance) =
             (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));
-        Self { context, manager, limits, period, allowance, steps_left: STEPS_MAX.into() }
+        Self {
+            context,
+            manager,
+            limits,
+            charges_fees,
+            period,
+            allowance,
+            steps_left: STEPS_MAX.into(),
+        }
     }
 
     /// Reading this never makes gas late.

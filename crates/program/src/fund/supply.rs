@@ -63,16 +63,17 @@ pub enum Exit {
 }
 
 impl State {
-    /// All the shares.
+    /// All the shares, but for fees that are yet to be minted.
     pub fn shares(&self) -> Num {
         self.shares
     }
 }
 
 impl Fund<'_> {
-    /// What a share is worth at the marks of this moment. It is refused while they are in doubt.
+    /// What a share is worth at the marks of this moment, net of the fees that are due. It is refused while they are in doubt.
     pub fn price(&self, state: &State) -> Price {
-        Price::new(risk::measure().assets(), state.shares)
+        let assets = risk::measure().assets();
+        Price::new(assets, self.after_fees(state, assets).1)
     }
 
     /// The account and its assets, once the losses since the last call are counted. It is refused
@@ -93,6 +94,7 @@ impl Fund<'_> {
             "an upgrade is under way, so no deposit is taken",
         );
         let ((_, assets), amount) = (self.look(state), Num::from(deposit));
+        self.mint_fees(state, assets);
         // Unowned money would make one share dearer than any small deposit.
         let to_the_manager = || {
             let shares = Price::new(Num::ZERO, Num::ZERO).shares_worth(assets, Round::Down);
@@ -129,6 +131,7 @@ impl Fund<'_> {
                 (after, after.assets())
             }
         };
+        self.mint_fees(state, assets);
         let price = Price::new(assets, state.shares);
         let amount = price.value(shares);
         let has_margin = amount.at_most(now.cash() + now.withdrawable());

@@ -17,6 +17,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::iter_over_hash_type))]
 #![no_std]
 
+pub mod fund;
 mod messages;
 mod mul_div;
 mod risk;

@@ -101,7 +101,13 @@ pub mod vault {
     /// Terms with a band of 5% and the default limits, under which only the manager trades.
     pub fn terms(manager: AccountId) -> Terms {
         let limits = Limits::default();
-        Terms { manager: manager.0, band_ppm: 50_000, anyone_may_trade: false, limits }
+        Terms {
+            manager: manager.0,
+            band_ppm: 50_000,
+            anyone_may_trade: false,
+            limits,
+            fees: Fees::default(),
+        }
     }
 
     /// The same with no lock-up, and limits that are checked but never bind. Not for outside money.
@@ -147,6 +153,7 @@ pub mod vault {
             }
             Command::Trade(list) => (orders(list.len()) + list.len() as u64 * DECODING_GAS, 0),
             Command::Cancel { .. }
+            | Command::Quote { .. }
             | Command::Redeem { .. }
             | Command::RedeemInKind { .. }
             | Command::Seize { .. }

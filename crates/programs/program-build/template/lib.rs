@@ -1,4 +1,4 @@
-//! A small vault. Anyone can deposit for shares; its deployer can trade, but not withdraw.
+//! A small vault. Anyone can deposit for shares; its deployer can trade and earn fees, but not withdraw.
 //!
 //! The library's `Fund` keeps it fair: a loss budget, a leverage cap and a list of markets for the
 //! manager, a lock-up, and redemptions that close their own part of the positions.
@@ -9,13 +9,19 @@ extern crate alloc;
 
 // Deriving `BorshSchema` needs this.
 use alloc::string::ToString;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
-use kestrel_program::fund::{Batch, Exit, Fund, Limits, State, holders, through};
+use kestrel_program::fund::{
+    Batch, Exit, Fees, Fund, Limits, Quote, Request, State, holders, through,
+};
 use kestrel_program::order::{self, Side};
 use kestrel_program::script::{Cell, finish};
 use kestrel_program::{Atoms, Context, MarketId, read, require};
 
 const STATE: Cell<State> = Cell::new(b't');
+
+/// 1% a year, and a tenth of gains above the high-water mark.
+const FEES: Fees = Fees { management_ppm: 10_000, performance_ppm: 100_000 };
 
 /// A call's input. In JSON it is `{"deposit": {"amount": 5000000}}`, or `"cut"`.
 #[derive(BorshSerialize, BorshDeserialize, BorshSchema)]
@@ -31,9 +37,12 @@ pub enum Command {
     RedeemInKind { shares: i128, min_amount: Atoms },
     /// Anyone: closes positions at the mark, if margin is short. Returns the lots.
     Cut,
+    /// Makes these the vault's quotes in a market, each side best first. Returns 0, or the number
+    /// of the reason why a level was left out.
+    Quote { market: MarketId, bids: Vec<Quote>, asks: Vec<Quote> },
 }
 
-kestrel_program::program!(init, call, migrate);
+kestrel_program::program!(init, call, migrate; fund = answer);
 kestrel_program::schema! { init: (), migrate: (), input: Command, output: i128 }
 
 fn init(context: &Context, (): ()) {
@@ -42,7 +51,12 @@ fn init(context: &Context, (): ()) {
     if let delay_ms @ 1.. = read::program(context.program).delay_ms {
         limits.lock_up_ms = limits.lock_up_ms.min(delay_ms);
     }
-    Fund::found(context.sender, limits);
+    Fund::found_with_fees(context.sender, limits, FEES);
+}
+
+/// Serves `kestrel vault` and the HTTP API. A rule of your own for deposits or redemptions goes here too.
+fn answer(context: &Context, request: Request) -> ! {
+    Fund::open(context).answer(request, &STATE)
 }
 
 /// Runs once when this code takes the place of older code. Without it, the code can never change.
@@ -59,6 +73,11 @@ fn call(context: &Context, command: Command) {
             redeem(context, fund, shares, Exit::InKind { min_amount })
         }
         Command::Cut => finish(|| STATE.update(|state| fund.cut(state))),
+        Command::Quote { market, bids, asks } => {
+            require(context.sender == fund.manager(), "only the manager may trade");
+            let quote = |state: &mut State| fund.quote(state, market, &bids, &asks);
+            finish(|| STATE.update(quote).traded.refusal())
+        }
     }
 }
 

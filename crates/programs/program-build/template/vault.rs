@@ -26,11 +26,14 @@ fn depositors_share_what_the_manager_earns() {
     let theft = venue.call(manager, vault, &Command::Redeem { shares }, Grant::default());
     assert_eq!(theft.outcome, Err(Revert::Aborted("not enough shares".into())));
 
+    // A tenth of the gain is the manager's, and rounding goes against the holder.
+    assert_eq!(venue.standing(vault, alice).value, 50_899);
+
     // The shares outlast an upgrade.
     venue.announce(manager, vault, &code, &());
     assert!(venue.finish_upgrade(vault).outcome.is_ok());
 
-    // Rounding goes against whoever leaves. A call in JSON also tests the `schema!`.
+    // The day of the upgrade costs a fee of 1.4. A call in JSON also tests the `schema!`.
     let redeem = json!({"redeem": {"shares": shares.to_string()}});
-    assert_eq!(venue.call_json(alice, vault, &redeem, Grant::default()), Ok(json!("50999")));
+    assert_eq!(venue.call_json(alice, vault, &redeem, Grant::default()), Ok(json!("50898")));
 }

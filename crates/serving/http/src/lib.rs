@@ -21,6 +21,7 @@ mod shapes;
 mod shares;
 mod signing;
 mod tokens;
+mod vaults;
 mod venue;
 mod ws;
 

@@ -1,6 +1,7 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
 mod dry_run;
+mod holdings;
 mod managing;
 mod overrun;
 mod records;

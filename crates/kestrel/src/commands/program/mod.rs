@@ -249,7 +249,21 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
     } else {
         receipt::Of::Deployment
     };
-    let sender = Sender::trader(&terms.common.connect).await?;
+    let fetch = async |client: &Client, receipt: &Receipt| {
+        receipt::More::fetch(client, receipt, terms, of).await
+    };
+    settle(call, &terms.common, fetch, |receipt, more| receipt::report(receipt, more, terms, of))
+        .await
+}
+
+/// Sends a call, and has its receipt reported with what `fetch` adds.
+pub async fn settle<M: Default>(
+    call: Call,
+    common: &Plain,
+    fetch: impl AsyncFnOnce(&Client, &Receipt) -> M,
+    report: impl FnOnce(&Receipt, &M) -> Result<()>,
+) -> Result<()> {
+    let sender = Sender::trader(&common.connect).await?;
     let answered = sender.call(call).await?;
     let call = match answered.ack.update.events.first() {
         Some(&Event::Queued { call, ahead }) => {
@@ -263,13 +277,13 @@ async fn submit(call: Call, terms: &Terms) -> Result<()> {
     };
     let receipt = answered.receipt(&sender.client, call).await?;
     let more = match &receipt {
-        Ok(receipt) => receipt::More::fetch(&sender.client, receipt, terms, of).await,
-        Err(_) => receipt::More::default(),
+        Ok(receipt) => fetch(&sender.client, receipt).await,
+        Err(_) => M::default(),
     };
     answered.settle_after(|| {
         let receipt =
             receipt.with_context(|| format!("call {call} ran, but its receipt is lost"))?;
-        receipt::report(&receipt, &more, terms, of)
+        report(&receipt, &more)
     })
 }
 

@@ -33,7 +33,10 @@ impl Connection {
             Query::TradersDryRun { .. } if !rules.serves_funds() => {
                 Err(QueryError::RulesNotActive.into())
             }
-            Query::Ownership(_) | Query::WakeUps { .. } | Query::Grants(_)
+            Query::Ownership(_)
+            | Query::WakeUps { .. }
+            | Query::Grants(_)
+            | Query::Holdings { .. }
                 if !rules.has_owners() =>
             {
                 Err(QueryError::RulesNotActive.into())
@@ -120,6 +123,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Maker(account)
         | Query::Memory(account)
         | Query::Grants(account)
+        | Query::Holdings { account, .. }
         | Query::WakeUps { program: account, .. }
         | Query::IsSpent { account, .. }
         | Query::Activity { account, .. }

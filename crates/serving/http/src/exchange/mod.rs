@@ -22,11 +22,12 @@ pub use turn::{Line, Turn};
 
 use crate::error::{ApiError, Result, invalid};
 use crate::signing::Signed;
-use crate::{Api, Sender, venue::Venue};
+use crate::{Api, Sender, vaults, venue::Venue};
 use action::Action;
 use items::{Batch, has_orders};
 use kestrel_client::{Ack, ClientError, Refusal};
 use kestrel_types::*;
+use self_service::OwnersAction;
 use signer::{Signer, UNNAMED};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
@@ -244,6 +245,12 @@ impl Checked {
         }
         if let Some(why) = self.bar.filter(|_| is_refused_as(Reject::Expired)) {
             return invalid(why);
+        }
+        if let (Some(OwnersAction::VaultTransfer { .. }), Some(&Event::Queued { call, .. })) =
+            (self.batch.owners.as_deref(), ack.update.events.first())
+        {
+            let response = Box::pin(vaults::settled(venue, self.signer.key.account, call)).await?;
+            return Ok(statuses::ok(response).into());
         }
         let body = match self.batch.owners.as_ref().and_then(|it| it.response(venue, &ack.update)) {
             Some(response) => statuses::ok(response),

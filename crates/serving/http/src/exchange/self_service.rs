@@ -7,7 +7,7 @@ use crate::error::{ApiError, Result, invalid};
 use crate::json::{Json, object, text};
 use crate::signing::Signed;
 use crate::venue::{Venue, ask};
-use crate::{Hex, Sender, Token};
+use crate::{Hex, Sender, Token, vaults};
 use kestrel_types::{decimal::Scale, *};
 use serde::Deserialize;
 
@@ -34,6 +34,11 @@ pub enum OwnersAction {
     },
     SubAccountTransfer {
         sub_account_user: Hex<20>,
+        is_deposit: bool,
+        usd: u64,
+    },
+    VaultTransfer {
+        vault_address: Hex<20>,
         is_deposit: bool,
         usd: u64,
     },
@@ -85,12 +90,13 @@ pub fn check_meant_here(sender: Sender, signed: &Signed) -> Result<()> {
 }
 
 impl OwnersAction {
-    pub const KINDS: [&str; 7] = [
+    pub const KINDS: [&str; 8] = [
         "withdraw3",
         "usdSend",
         "approveAgent",
         "createSubAccount",
         "subAccountTransfer",
+        "vaultTransfer",
         "kestrelNewToken",
         "kestrelRevokeToken",
     ];
@@ -139,6 +145,9 @@ impl OwnersAction {
                 };
                 let amount = Atoms(if is_deposit { usd.into() } else { -i128::from(usd) });
                 Funds::SubAccountTransfer { sub_account, amount }
+            }
+            Self::VaultTransfer { vault_address, is_deposit, usd } => {
+                return vaults::transfer(venue, account, vault_address, (is_deposit, usd)).await;
             }
             Self::CreateSubAccount { ref name } => {
                 return Ok(Op::OpenSubAccount(name.as_str().into()));

@@ -22,7 +22,7 @@ use crate::error::{Result, invalid};
 use crate::exchange::action::OrderName;
 use crate::past::Partial;
 use crate::venue::ask;
-use crate::{Caller, Hex, shapes};
+use crate::{Caller, Hex, shapes, vaults};
 use history::Range;
 use kestrel_types::*;
 use serde::Deserialize;
@@ -134,6 +134,13 @@ pub enum Info {
     },
     KestrelSchema {
         program: AccountId,
+    },
+    VaultDetails {
+        vault_address: Hex<20>,
+        user: Option<Hex<20>>,
+    },
+    UserVaultEquities {
+        user: Hex<20>,
     },
     KestrelVenue,
     KestrelBoundaries,
@@ -257,6 +264,10 @@ async fn read_own(caller: &Caller, info: Info) -> Result<Value> {
         Info::KestrelProgram { program } => programs::ownership(venue, program).await?,
         Info::KestrelSchema { program } => programs::schema(venue, program).await?,
         Info::KestrelGrants { user } => programs::grants(caller, user).await?,
+        Info::VaultDetails { vault_address, user } => {
+            vaults::details(caller, vault_address, user).await?
+        }
+        Info::UserVaultEquities { user } => vaults::equities(caller, user).await?,
         Info::KestrelBoundaries => market::boundaries(venue),
         Info::KestrelMarks => market::marks(venue).await?,
         Info::KestrelDryRun { user, call, trace } => {

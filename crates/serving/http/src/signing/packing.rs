@@ -6,7 +6,7 @@ use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visi
 /// The fields of all actions, each before those that follow it in Hyperliquid's own types.
 const FIELDS: &str = "type orders grouping builder cancels modifies oid order time asset cloid \
     isCross leverage isBuy ntli a b p s r t c isMarket triggerPx tpsl \
-    name subAccountUser isDeposit usd";
+    name subAccountUser vaultAddress isDeposit usd";
 
 /// Appends it with each object's fields as they were sent, or else in the order of [`FIELDS`].
 pub fn pack(json: &str, reorders: bool, out: &mut Vec<u8>) -> serde_json::Result<()> {
