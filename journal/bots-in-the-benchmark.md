@@ -42,6 +42,6 @@ So each bot trades on an extra account, and its rank's native account keeps the 
 
 ## What it costs, and what is left
 
-With a tenth of `peak-web`'s rates and 1,250 bots, a development build took 0.7 to 0.8 cores. The whole scenario has not been run.
+With a tenth of `peak-web`'s rates and 1,250 bots, a development build took 0.7 to 0.8 cores. [The whole scenario](peak-on-sockets.md) came later.
 
 An order that trades in part and then rests is answered only with `resting`, so its wait ends without those fills. They are still checked. The sizes in `l2Book` are not compared with anything.
