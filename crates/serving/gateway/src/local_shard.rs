@@ -230,3 +230,31 @@ fn send(outputs: &mut SecondaryMap<ConnId, Output>, conn: ConnId, bytes: &[u8]) 
     }
     bytes.len()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_types::{ClientOrderId, Role};
+    use oneshot::error::TryRecvError::{Closed, Empty};
+
+    #[test]
+    fn a_request_without_an_answer_is_given_up_at_its_own_deadline() {
+        let (outputs, lives, blocked, deadlines) = Default::default();
+        let mut local = LocalShard { shard: Shard::default(), outputs, lives, blocked, deadlines };
+        let (account, id, session_floor, last_update) = Default::default();
+        let key = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
+        let mut answers = [1, 2].map(|second| {
+            let (answer, answered) = oneshot::channel();
+            let (id, ops) = ((key, SessionId(second), 1), [Op::cancel(ClientOrderId(1))].into());
+            let request = LocalInput::Request { id, ops, body: Vec::new(), answer };
+            local.take(Duration::from_secs(second), request);
+            answered
+        });
+        for (second, expected) in (0..).zip([[Empty, Empty], [Closed, Empty], [Closed, Closed]]) {
+            local.write_dirty();
+            local.give_up_late_requests(TIMEOUT + Duration::from_secs(second));
+            assert_eq!(answers.each_mut().map(|it| it.try_recv().unwrap_err()), expected);
+        }
+        assert!(local.shard.is_empty() && local.deadlines.is_empty());
+    }
+}
