@@ -32,3 +32,22 @@ impl Following {
         left < OVERRUN
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_tries_a_bounded_step_of_calls_and_only_while_its_leader_is_heard() {
+        let (mut following, ms) = (Following::default(), Duration::from_millis);
+        let tried = |following: &Following, at, limit: Gas| {
+            let mut calls = 0;
+            following.step(ms(at), |most| (limit <= most).then_some(limit).inspect(|_| calls += 1));
+            calls
+        };
+        assert_eq!(tried(&following, 9, Gas(100_000)), 0);
+        following.heard(ms(10));
+        assert_eq!([12, 16].map(|at| tried(&following, at, Gas(100_000))), [100, 0]);
+        assert_eq!(tried(&following, 12, Gas(20_000_000)), 0);
+    }
+}
