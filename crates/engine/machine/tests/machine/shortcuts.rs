@@ -261,6 +261,15 @@ fn light_calls_between_scripts_wait_for_the_ledger_and_do_not_run_again() {
 }
 
 #[test]
+fn light_calls_stop_guessing_at_a_ledger_that_several_parked_programs_have_read() {
+    let (_, work) = work_of(|sender| match sender.0 % 2 {
+        0 => vec![get(b"ledger"), store_digest(&sender.0.to_le_bytes())],
+        _ => vec![get(b"ledger"), measure(true), store_digest(b"ledger")],
+    });
+    assert_eq!(work.reruns, 3);
+}
+
+#[test]
 fn a_call_into_another_program_waits_for_its_totals_and_not_its_settings_whatever_their_keys() {
     for [setting, total] in [[&b"s"[..], b"t"], [b"settings", b"totals/all"]] {
         let mut venue = Venue::new(SENDERS);

@@ -321,9 +321,11 @@ impl Ahead<'_> {
             false => (Reader::Program, self.stakes(used)),
         };
         let expected = self.basis.forecast.read(self.basis.lessons, (self.index, reader), key).0;
+        // The forecast may lack another program's earlier calls, and a script takes no such chance.
+        let may_be_shared = || run.is_in_script() || self.basis.lessons.read().may_be_shared(key);
         let sure_enough = !staked
             || !(expected.doubtful
-                || (self.is_foreign(key.program) && self.basis.lessons.read().may_be_shared(key))
+                || (self.is_foreign(key.program) && may_be_shared())
                 || (self.is_unsure(key.program) && used > self.stake()));
         (sure_enough && !expected.unknown).then(|| {
             let read = Read { expected: expected.clone(), staked, reader };

@@ -120,7 +120,7 @@ impl Forecast {
                 && {
                     let is_announced = self.part(key.program).read().is_announced(index, key);
                     let lessons = lessons.read();
-                    (parks_anyway || is_announced || lessons.is_contested(key))
+                    (parks_anyway || is_announced || lessons.may_be_shared(key))
                         && !lessons.was_awaited_in_vain(key)
                 }
         };
