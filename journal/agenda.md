@@ -89,4 +89,4 @@ try past the seal's count, and undo the rest, with memory nearly full. The other
 ## What is left
 
 Three quarters of settling is now the exchange. Of 60 ms in `hot-programs`, booking fills takes about 12, mostly waiting for the makers' rows. The seal takes 5.5, of which 2 collect the
-sessions' and streams' edits. Walking the agenda takes 3.7, and scripts' steps 2.5. We have not tried one event for a whole ladder, a path of its own for a program's immediate orders, or a profile-guided build.
+sessions' and streams' edits. Walking the agenda takes 3.7, and scripts' steps 2.5. [A later entry](after-a-boundary.md#the-engine) has what came of a path for programs' own orders, and of a profile-guided build.

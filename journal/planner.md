@@ -114,6 +114,26 @@ to end its call is freed at once, so that the next call gets warm memory; if the
 
 Together, on six planners, `peak` fell from 533 to 432 ms and `hot-programs` from 737 to 634. They were not timed apart. Those figures leave out most of the load's own computing, which is three quarters of planning on a cluster, and which no planner can save.
 
+## Light calls, and other programs' keys
+
+A vault and a lender that were written from the guide alone showed two faults.
+
+**A light call guessed at every value,** since running it again costs little. But a deposit without a script reads a total and then parks at its cash, so its guess was always wrong and could have saved nothing.
+The example vault's pledges did the same between deposits. Parking every light call would be wrong too, as much computing may follow the read. So the planner runs on first. If the whole call turns out light, it plans
+it again and parks it at the read. It does that where the call parks anyway, or where an earlier script is about to write the key, or where the key is contested or *busy*: four calls of one recent block may have written it.
+A key that was waited for in vain is guessed at again.
+
+| On a local venue, one run each | Before | After |
+|---|---|---|
+| Deposits without a script that ran again | All but one or two of each block | None of 12,000 |
+| A mix of all those programs' calls | 4,270 of 12,000 | 397 |
+| The example vault's first deposits and pledges, in the worst block | 2,261 | 207 |
+
+Those runs lacked the rule about busy keys. In a test of the last row's pattern, it takes 50 reruns to 3. Such calls still wake the interpreter, and the machine was too busy to time them.
+
+**A call into another program took any key of over one byte for private.** It now waits at keys that are busy or contested, whatever their length. Our first version treated scripts alike, and
+31% of secured loans then needed the interpreter: a vault with three calls a block is not busy, but its ledger does change. A script parks for next to nothing, so it now always waits at another program's keys.
+
 ## What is left
 
 A sender can make a call that no planner gets right: read a key that an earlier parked call may

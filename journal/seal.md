@@ -57,6 +57,8 @@ An owed window counts its own lateness against it, as it may have been what made
 
 So orders can still be late under a steady load that only just fits. That is the price of a bounded queue. This rule's effect by itself has not been measured on a cluster.
 
+[Later](after-a-boundary.md#what-bounds-the-calls-of-a-second), the pace became the recent one, and the seven eighths three quarters.
+
 Across sites, a majority 70 ms away left calls 28 ms. They may now take 57, on the same condition.
 
 ## Slipping for free
