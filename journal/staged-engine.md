@@ -101,6 +101,6 @@ The floors add up to about 65 ns, and the goal is 130. But all threads together 
 ## Not built
 
 - **Letting an account go on in its shard after a call.** Its later orders in the piece run serially, and each has the books filed up to its place. With calls, the parked requests are 44% of the lead's time
-  for `peak`'s requests, though over half of that is filing, most of which it would do anyway. It would not help a maker whose post-only orders are unconfirmed.
+  for `peak`'s requests, though over half of that is filing, most of which it would do anyway. It would not help a maker whose post-only orders are unconfirmed. It was [built later](crash-tail.md), and gained far more than this expected.
 - **Encoding beside the hot market's filing, or merging beside the next piece.** Each is worth about 5%.
 - **Joining beside the rest of the close.** The close's liquidations must see the costs that the join restates.
