@@ -86,6 +86,27 @@ cut, the end of a hole that it had filled behind its checkpoint, where no later 
 
 Decoding on another thread would gain a tenth at most, and was not built. Three records in four are orders, so what is left is the book's cost.
 
+## With the staged engine
+
+In a profile of a follower that caught up on 60,000 operations a second, in a build with little optimisation, the archivist took three times the processor time of applying the changes.
+It also [rested](waiting-for-a-core.md) for every close, and since such a replica publishes nothing, no rest ended early: 285 ms of each second. Now it does not rest then, and the idle hashing threads
+compress and decode its pages. Neither change was timed by itself.
+
+With both, one run of `failover.toml` on a quiet 32-thread EPYC (family 25) gave:
+
+| Measure | Result | Goal |
+|---|---|---|
+| The gap in answers | 181 ms, and nothing refused | 200 ms: met |
+| Each second's order p99 | 110 to 230 ms before the kill; 220, 240, 150 and 140 from it on | 125 ms within 2 s: missed |
+| Call p99 | 16.6 s. They were falling behind before the kill | |
+| Loading 115 million orders | 28.0 s | |
+| Replay | 3.0 times live speed | 5: missed |
+| Level after | 47.6 s | 30 s: missed |
+
+Applying one boundary took 347 ms at the median, which is all of the replay's time. So that one thread is now the limit. A small run's profile of it is flat, with the books and decoding in front.
+Decoding, the tables outside the exchange and the planners' view need no book, and could each have a thread. In the load, the stage that queues orders at their prices took over twice the time of the other stages that add orders,
+with the thread that decodes them next. It could be split by book group. None of that is built. Being level in 30 s needs both: for example a load of 20 s and a replay at 5 times.
+
 ## A slow leader
 
 A leader settles what fits its window, so it never lags, however slow it is. Two slow replicas once led in turn at 69 and 78 ms against the

@@ -87,3 +87,5 @@ Each refusal was a write of its own ahead of the answers, so refusals are now wr
 flood of those now queues for under 550 ms. And the window's floor of 20,000 a thread was a second's work by itself, so it halves too. The last two were not timed on a cluster.
 
 They cannot reach 300 ms. The first second of any surge is admitted on purpose, because a gateway cannot yet tell it from a failover or a crash in prices, in which nothing may be refused.
+
+[Crowds](crowds.md) has what came next.

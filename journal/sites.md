@@ -42,6 +42,10 @@ On processes at 70 ms, a client went without an answer for 650 to 670 ms in six 
 A try now lasts 150 ms and three round trips, and begins anew with each commit. We began with two round trips, which was enough on the relays. The simulator
 showed a leader with a saturated link, whose successor needed many round trips to get level.
 
+A successor that trailed the commits still made a try fail, and nothing is logged during one. The lead is now offered only to a follower that has stored what committed 150 ms and a round trip ago,
+so it catches up while blocks go on. A try also begins anew with each of its gains. With round trips of 300 ms and a successor 1.5 s behind, the gap between blocks went from 1,354 to 1,063 simulated ms.
+The floor is three and a half round trips: the offer, the votes, the first entry and the first close. The two rules were not measured apart.
+
 ## Where the lead goes
 
 We considered comparing the waits that clients really have. But that is known only for the present leader, so every comparison would be an experiment on clients.

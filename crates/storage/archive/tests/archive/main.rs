@@ -206,3 +206,20 @@ fn blocks_that_compress_well_are_read_in_batches_that_are_small_when_decoded_too
     let bytes: usize = read.iter().flatten().map(Chunk::item_bytes).sum();
     assert!((100_000..600_000).contains(&bytes), "{bytes}");
 }
+
+#[test]
+fn the_files_are_the_same_in_whatever_order_threads_take_the_pages() {
+    use kestrel_workers::Workers;
+    let (blocks, pool) = (blocks_of(3, 6, 30_000), Workers::pool(4.try_into().unwrap(), || ()));
+    let [alone, shuffled, shared] =
+        [Workers::INLINE, Workers::shuffled(1), pool.unwrap()].map(|workers| {
+            let disk = Arc::new(SimDisk::new(0));
+            let mut archive = filled(&disk, u64::MAX, &[]);
+            archive.set_segment_bytes(1 << 18);
+            blocks.iter().for_each(|block| archive.append_with(block, &workers).unwrap());
+            let names = disk.list("archive").unwrap();
+            assert!(names.iter().any(|name| name.ends_with(".index")));
+            Vec::from_iter(names.iter().map(|name| disk.read(&format!("archive/{name}")).unwrap()))
+        });
+    assert!(alone == shuffled && alone == shared);
+}
