@@ -104,7 +104,7 @@ With both, one run of `failover.toml` on a quiet 32-thread EPYC (family 25) gave
 | Level after | 47.6 s | 30 s: missed |
 
 Applying one boundary took 347 ms at the median, which is all of the replay's time. So that one thread is now the limit. A small run's profile of it is flat, with the books and decoding in front.
-Decoding, the tables outside the exchange and the planners' view need no book, and could each have a thread. In the load, the stage that queues orders at their prices took over twice the time of the other stages that add orders,
+Decoding, the tables outside the exchange and the planners' view need no book, and could each have a thread. In the load, the stage that queues orders at their prices took over twice the time of any other that adds orders,
 with the thread that decodes them next. It could be split by book group. None of that is built. Being level in 30 s needs both: for example a load of 20 s and a replay at 5 times.
 
 ## A slow leader

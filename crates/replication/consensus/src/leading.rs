@@ -207,8 +207,9 @@ impl Leading {
             _ if self.handover.is_some() => return Err(ChangeError::Busy),
             Some(id) if id == engine.id() => return Ok(()),
             Some(id) if !engine.members().voters.contains(&id) => Err(ChangeError::NotVoter(id)),
-            Some(id) if !self.keeps_up(engine, id, now) => Err(ChangeError::NotLevel(id)),
-            Some(id) => self.lag(engine, id, now).map(|_| id).ok_or(ChangeError::NotLevel(id)),
+            Some(id) if self.lag(engine, id, now).is_none() => Err(ChangeError::NotLevel(id)),
+            Some(id) if !self.keeps_up(engine, id, now) => Err(ChangeError::Trails(id)),
+            Some(id) => Ok(id),
             None => self.successor(engine, now).ok_or(ChangeError::NoSuccessor),
         }?;
         tracing::info!(%to, "handing over");

@@ -53,6 +53,9 @@ pub enum ChangeError {
     NotVoter(NodeId),
     #[error("replica {0} is unreachable or has not caught up")]
     NotLevel(NodeId),
+    /// It stores entries long after they commit, which may soon pass.
+    #[error("replica {0} does not keep up with the log; check its disk and its link")]
+    Trails(NodeId),
     #[error("replica {0} is unreachable, so nothing shows which rules it supports")]
     Unreachable(NodeId),
     #[error("replica {0} does not support rules {1}; upgrade it first")]

@@ -46,6 +46,7 @@ impl Handover {
                 Ok(()) => self.tried = Some((status.term, now.elapsed)),
                 Err(_) if self.tried.is_some() => {}
                 Err(Busy | NoSuccessor | NotLevel(_)) if waited < REFUSE_AFTER => return None,
+                Err(Trails(_)) if waited < CONTROL_PATIENCE => return None,
                 Err(why) => return Some(Err(why.to_string())),
             }
         }
@@ -68,7 +69,16 @@ mod tests {
     /// Two voters. The follower's disk stores nothing during the first range, and it is not fit to lead
     /// during the second. The command comes at 2,000 ms.
     fn answer(hangs: Range<u64>, is_unfit: Range<u64>) -> Result<(), String> {
-        let (ids, disk) = ([1, 2].map(NodeId), || Arc::new(SimDisk::new(0)));
+        answer_among([1, 2], hangs, is_unfit)
+    }
+
+    /// With more voters, that follower is the one after the leader, and the command names it.
+    fn answer_among<const N: usize>(
+        ids: [u64; N],
+        hangs: Range<u64>,
+        is_unfit: Range<u64>,
+    ) -> Result<(), String> {
+        let (ids, disk) = (ids.map(NodeId), || Arc::new(SimDisk::new(0)));
         let mut nodes = ids.map(|id| {
             let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
             let config =
@@ -79,8 +89,8 @@ mod tests {
         let mut command = None;
         let step = |ms| {
             let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
-            for at in 0..2 {
-                let follows = nodes[at].0.status(now).leader == Some(ids[1 - at]);
+            for at in 0..N {
+                let follows = nodes[at].0.status(now).leader == Some(ids[(at + N - 1) % N]);
                 let (node, unsynced) = &mut nodes[at];
                 node.set_lag((!(follows && is_unfit.contains(&ms))).then_some(Duration::ZERO));
                 if let Some(number) = unsynced.take_if(|_| !(follows && hangs.contains(&ms))) {
@@ -90,20 +100,29 @@ mod tests {
                 while let Some(effect) = nodes[at].0.poll() {
                     match effect {
                         Effect::Write(write) => nodes[at].1 = Some(write.number),
-                        Effect::Send { message, .. } => {
-                            nodes[1 - at].0.receive(now, ids[at], message)
+                        Effect::Send { to, message } => {
+                            nodes[to.0 as usize - 1].0.receive(now, ids[at], message)
                         }
                         _ => {}
                     }
                 }
             }
             if ms == 2_000 {
-                command = Some((nodes[0].0.status(now).leader.unwrap(), Handover::new(None, now)));
+                let leader = nodes[0].0.status(now).leader.unwrap();
+                let named = (N > 2).then_some(ids[leader.0 as usize % N]);
+                command = Some((leader, Handover::new(named, now)));
             }
             let (leader, handover) = command.as_mut()?;
             handover.pursue(*leader, &mut nodes[leader.0 as usize - 1].0, now)
         };
         (0..10_000).find_map(step).unwrap()
+    }
+
+    #[test]
+    fn a_named_successor_that_trails_has_the_commands_whole_time_to_catch_up() {
+        assert_eq!(answer_among([1, 2, 3], 1_500..5_000, 0..0), Ok(()));
+        let refusal = answer_among([1, 2, 3], 1_500..10_000, 0..0).unwrap_err();
+        assert!(refusal.contains("does not keep up"), "{refusal}");
     }
 
     #[test]
