@@ -114,7 +114,7 @@ impl Machine {
 
     pub(crate) fn end_due_agents(&mut self) {
         while let Some(&(until, key)) = self.customers.key_notes.ends.first()
-            && until <= self.head.time
+            && until <= self.exchange.time()
         {
             self.end_key(key);
         }

@@ -107,7 +107,7 @@ impl Machine {
         }
         restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));
         self.exchange.answer_moves(&mut self.outbox.open.raw);
-        restore.movements.iter().for_each(|(sender, it)| _ = self.run_again(*sender, it));
+        restore.movements.iter().for_each(|(sender, it)| self.redo(*sender, it));
         restore.paid.iter().for_each(|paid| self.take_again(paid));
         self.collect_owed();
         self.withdrawals.hold_after_restore(restore.unknown_after);

@@ -1,6 +1,7 @@
 //! The tables of withdrawal requests, reversals, sub-accounts and agents, as one part of the state.
 
 use crate::agents::{KeyNote, KeyNotes};
+use crate::redoing::WaitingRow;
 use crate::reversals::RecoveredRow;
 use crate::side_table::SideTable;
 use crate::sub_accounts::{Arrival, NameRow};
@@ -13,6 +14,7 @@ pub(crate) struct Customers {
     pub key_notes: KeyNotes,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
+    pub waiting: SideTable<WaitingRow>,
     pub requests: Requests,
     /// What waits for the close. It is empty at every boundary, and so in no record.
     pub arrivals: Vec<Arrival>,
@@ -25,6 +27,7 @@ pub(crate) struct CustomerEdits(
     Edits<KeyNote>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
+    Edits<WaitingRow>,
     Edits<RequestRow>,
 );
 
@@ -35,6 +38,7 @@ impl CustomerEdits {
         self.2.net(sink);
         self.3.net(sink);
         self.4.net(sink);
+        self.5.net(sink);
     }
 }
 
@@ -45,6 +49,7 @@ impl Customers {
             .or_else(|| self.key_notes.load(key, value))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
+            .or_else(|| self.waiting.load(key, value).map(drop))
             .or_else(|| self.two_step.load(key, value).map(drop))
     }
 
@@ -54,6 +59,7 @@ impl Customers {
             self.key_notes.rows.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
+            self.waiting.take_edits(),
             self.requests.rows.take_edits(),
         )
     }
@@ -65,12 +71,17 @@ impl Customers {
             key_notes.rows.all(),
             names.all(),
             recovered.all(),
+            self.waiting.all(),
             requests.rows.all(),
         )
     }
 
     pub fn bytes(&self) -> usize {
         let Self { key_notes, names, recovered, requests, .. } = self;
-        key_notes.rows.bytes() + names.bytes() + recovered.bytes() + requests.rows.bytes()
+        key_notes.rows.bytes()
+            + names.bytes()
+            + recovered.bytes()
+            + self.waiting.bytes()
+            + requests.rows.bytes()
     }
 }

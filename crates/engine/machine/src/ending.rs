@@ -219,7 +219,7 @@ impl Machine {
         let entries = if rules.holds_withdrawals() {
             let paid = retaken.iter().map(|it| it.paid.clone()).collect();
             let unsure_keys = Vec::from_iter(unsure_keys.iter().copied());
-            let movements = redone.iter().filter(|it| it.outcome.is_ok());
+            let movements = redone.iter().filter(|it| it.outcome.is_ok() || it.waits());
             let movements = movements.map(|it| (it.sender, it.movement.clone())).collect();
             let restore = Restore {
                 set_aside,

@@ -250,6 +250,7 @@ impl Machine {
             self.slow.step_back(by);
         }
         self.collect_owed();
+        self.run_waiting_transfers();
         self.move_cutoff(self.exchange.time());
         if let Some(lineup) = self.lineup.take() {
             self.emit(AccountId::VENUE, Event::Lineup(lineup.into()));

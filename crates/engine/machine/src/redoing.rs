@@ -2,7 +2,9 @@
 
 use crate::Machine;
 use crate::movements::Run;
-use kestrel_types::*;
+use crate::side_table::{Letter, SIDE_TABLES};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
 
 /// A movement of an abandoned block.
 #[derive(Debug)]
@@ -13,6 +15,32 @@ pub struct Redone {
     pub movement: Movement,
     /// Whether it runs in the new history.
     pub outcome: Result<(), Reject>,
+}
+
+impl Redone {
+    /// Whether it is a transfer that may run once its payer has the money.
+    pub fn waits(&self) -> bool {
+        use Reject::*;
+        is_transfer(&self.movement)
+            && matches!(
+                self.outcome,
+                Err(MarginShort | StalePrice | LiquidationsPending | WithdrawalsHeld)
+            )
+    }
+}
+
+fn is_transfer(movement: &Movement) -> bool {
+    matches!(movement.funds, Funds::Transfer { .. } | Funds::SubAccountTransfer { .. })
+}
+
+/// A transfer that a restore could not make, and its sender. Its receiver may have withdrawn the money, which
+/// would leave twice if the payer kept a deposit that is sent again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WaitingRow(AccountId, Movement);
+
+impl Row for WaitingRow {
+    const TABLE: u8 = SIDE_TABLES;
+    type Key = (Letter<b't'>, u64);
 }
 
 /// Each kind comes after those that it depends on, and a payment outweighs a void in another history.
@@ -27,7 +55,28 @@ fn turn(funds: &Funds) -> u8 {
 }
 
 impl Machine {
-    pub(crate) fn run_again(&mut self, sender: AccountId, sent: &Movement) -> Result<(), Reject> {
+    pub(crate) fn redo(&mut self, sender: AccountId, sent: &Movement) {
+        if self.run_again(sender, sent).is_err() && is_transfer(sent) {
+            let waiting = &mut self.customers.waiting;
+            let place = waiting.keys().next_back().map_or(0, |last| last.1 + 1);
+            waiting.set((Letter, place), Some(WaitingRow(sender, sent.clone())));
+        }
+    }
+
+    /// A close's try at them. Once withdrawals are released, no more deposits are to come.
+    pub(crate) fn run_waiting_transfers(&mut self) {
+        let all = (*self.customers.waiting).clone();
+        for (key, WaitingRow(sender, sent)) in &all {
+            if self.run_again(*sender, sent).is_ok() {
+                self.customers.waiting.set(*key, None);
+            }
+        }
+        if self.customers.waiting.len() == all.len() && self.withdrawals.check(false).is_ok() {
+            all.into_keys().for_each(|key| self.customers.waiting.set(key, None));
+        }
+    }
+
+    fn run_again(&mut self, sender: AccountId, sent: &Movement) -> Result<(), Reject> {
         if self.movements.get(self.known(sender)?, &sent.reference).is_some() {
             return Err(Reject::ReferenceInUse);
         }
@@ -35,8 +84,9 @@ impl Machine {
             self.note_movement(sender, sent.clone(), self.known(account)?);
             self.add_recovered(&sent.reference, amount);
         } else {
-            self.run_referenced(sender, sent, Run::Again)?;
+            let outcome = self.run_referenced(sender, sent, Run::Again);
             self.deliver_arrivals();
+            outcome?;
         }
         Ok(())
     }

@@ -110,10 +110,9 @@ impl Machine {
         reason: fn(AccountId) -> TransferReason,
         run: Run,
     ) -> Result<(), Reject> {
-        if run == Run::First {
-            if self.exchange.owes(from) {
-                return Err(Reject::WithdrawalsHeld);
-            }
+        if self.exchange.owes(from) {
+            return Err(Reject::WithdrawalsHeld);
+        } else if run == Run::First {
             self.check_active(from)?;
             self.exchange.count_op(sender)?;
         }

@@ -154,7 +154,8 @@ impl Machine {
     ) -> Result<(), Reject> {
         let (name, row) = self.customers.requests.find_pending(named)?;
         if run == Run::First {
-            self.withdrawals.check(false)?;
+            // What it owes may be this very request, which a restore has made again.
+            self.withdrawals.check(self.exchange.owes(named.account))?;
             self.check_active(named.account)?;
         }
         self.answer_done(AccountId::VENUE, run);

@@ -171,7 +171,7 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
     })
 }
 
-fn describe_redone(Redone { sender, movement, outcome }: &Redone) -> String {
+fn describe_redone(redone @ Redone { sender, movement, outcome }: &Redone) -> String {
     let request = |it: &RequestedWithdrawal| {
         format!("request {} of account {} for {}", it.reference, it.account, money(it.amount))
     };
@@ -199,7 +199,13 @@ fn describe_redone(Redone { sender, movement, outcome }: &Redone) -> String {
             "was reversed, and cannot be sent again",
         ),
     };
-    let fate = outcome.map_or_else(|why| format!("is ABANDONED: {why}"), |()| fate.into());
+    let fate = match outcome {
+        Ok(()) => fate.into(),
+        Err(_) if redone.waits() => {
+            "WAITS until its payer can afford it, and is abandoned if withdrawals are released first".into()
+        }
+        Err(why) => format!("is ABANDONED: {why}"),
+    };
     format!("{what}, with reference {}, {fate}", movement.reference)
 }
 

@@ -275,3 +275,59 @@ fn a_confirmation_that_comes_to_light_later_takes_its_money_once_whatever_became
         venue.assert_feed_balances();
     }
 }
+
+#[test]
+fn a_request_that_a_restore_leaves_unfunded_is_not_confirmed() {
+    let mut venue = restored_after(
+        || Venue::new(1),
+        |it| {
+            it.send(OPERATOR, [two_steps(), deposit("wrong", 1_000)]);
+            it.send(ALICE, [request("own", FUNDS.0), request("more", 1_000)]);
+        },
+    );
+    release(&mut venue);
+    venue.refuses(OPERATOR, confirm("1", "more", 1_000), Reject::WithdrawalsHeld);
+    venue.accepts(OPERATOR, void("1", "more", 1_000));
+    venue.close();
+    venue.accepts(OPERATOR, confirm("2", "own", FUNDS.0));
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_transfer_waits_for_the_deposit_that_a_restore_took_back_but_not_past_the_release() {
+    let pay = |to| under("bill", Funds::Transfer { to, amount: Atoms(3 * FUNDS.0) });
+    let pay_on = |venue: &mut Venue| {
+        for (from, to) in [(ALICE, BOB), (BOB, CAROL)] {
+            venue.accepts(from, pay(to));
+            venue.close();
+        }
+    };
+    for is_sent_again in [true, false] {
+        let mut venue = reloaded(restored_after(
+            || Venue::new(3),
+            |it| {
+                it.send(OPERATOR, [two_steps(), deposit("wire", 3 * FUNDS.0)]);
+                pay_on(it);
+                it.accepts(CAROL, request("out", 3 * FUNDS.0));
+            },
+        ));
+        if !is_sent_again {
+            release(&mut venue);
+            venue.close();
+        }
+        venue.accepts(OPERATOR, deposit("wire", 3 * FUNDS.0));
+        release(&mut venue);
+        (0..2).for_each(|_| venue.close());
+        if !is_sent_again {
+            assert_eq!(withdrawals(&mut venue).owed, [(CAROL, Atoms(2 * FUNDS.0))]);
+            pay_on(&mut venue);
+        }
+        for _ in 0..2 {
+            assert_eq!([ALICE, BOB, CAROL].map(|it| venue.gain(it)), [0; 3]);
+            assert_eq!(withdrawals(&mut venue).owed, []);
+            pay_on(&mut venue);
+            venue = reloaded(venue);
+        }
+        venue.assert_feed_balances();
+    }
+}
