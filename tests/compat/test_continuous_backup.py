@@ -15,8 +15,11 @@ from pathlib import Path
 import pytest
 from conftest import BINARY, Venue, eventually, hold_ports, running
 from test_records import run, s3_server, trade, use_s3
+from test_rights import bound, command, send
+from test_self_service import Customer
 
 PLACE, RECORDS = "s3://venue/backup", "s3://venue/records"
+MOVED = {"status": "ok", "response": {"type": "default"}}
 Done = subprocess.CompletedProcess[str]
 
 
@@ -143,3 +146,38 @@ def test_it_outlasts_its_store_and_its_shipper_and_a_drill_and_then_starts_a_sta
             moved = Venue(standby, [], [], standby, 0)
             run(moved, "admin price BTC 65000", "oracle")
             trade(moved, 6)
+
+
+def test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(globals(), "PLACE", str(tmp_path / "backup"))
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    standby = Venue(tmp_path / "standby", [], [], tmp_path, 0)
+    with ExitStack() as stack:
+        with running(tmp_path, "--backup-to", PLACE) as venue:
+            hold_ports(venue.dir / "cluster.toml", stack)
+            prepare_hosts(venue.dir, standby.dir, tmp_path / "drill")
+            ann, bob = Customer(venue), Customer(venue)
+            command(venue, "admin", "withdrawals", "two-step", "on")
+            eventually(lambda: kestrel("verify", PLACE).returncode == 0, 120)
+            time = shipped_moment(venue)
+            deposit = ("admin", "deposit", ann.number, "20000", "--reference", "wire")
+            command(venue, *deposit)
+            terms = {"destination": bob.user, "amount": "20000"}
+            transfer = bound(ann.key, {"type": "usdSend"} | terms, ann.opened["address"])
+            request = bound(bob.key, {"type": "withdraw3"} | terms, bob.opened["address"])
+            assert [send(ann.url, transfer).json(), send(bob.url, request).json()] == [MOVED] * 2
+            shipped_moment(venue)
+
+        stack.enter_context(restored(standby.dir, ["--at", time], []))
+        admin = ("admin", "--cluster", standby.dir / "cluster.toml", "withdrawals")
+        eventually(lambda: kestrel(*admin, "pending").stdout, 120)
+        url = re.sub("/t/.*", "", venue.url).replace("127.0.0.1", "127.0.0.2")
+        assert eventually(lambda: send(url, request)).json() == MOVED
+        assert send(url, transfer).status_code == 429
+        command(standby, *deposit)
+        assert eventually(lambda: send(url, transfer)).json() == MOVED
+        assert kestrel(*admin, "release", "--accept-unknown").returncode == 0
+        confirmed = kestrel(*admin, "confirm", bob.number, f"{bob.user}-{request['nonce']}")
+        assert confirmed.returncode == 0, confirmed.stderr

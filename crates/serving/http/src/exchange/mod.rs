@@ -21,6 +21,7 @@ pub use signer::Scope;
 pub use turn::{Line, Turn};
 
 use crate::error::{ApiError, Result, invalid};
+use crate::json::object;
 use crate::signing::Signed;
 use crate::{Api, Sender, vaults, venue::Venue};
 use action::Action;
@@ -231,6 +232,11 @@ impl Checked {
             // It may run if it is sent again, so this is no rejection.
             _ if never_ran(&submitted) && self.is_early => return Err(ApiError::Early),
             Err(ClientError::Refused(Refusal::Superseded)) => {
+                if let [Op::Move(sent), ..] = &*self.batch.ops
+                    && self_service::was_redone(venue, &self.signer, self.nonce, sent).await?
+                {
+                    return Ok(statuses::ok(object! {"type": self.batch.kind}).into());
+                }
                 return invalid("Invalid nonce: too low.");
             }
             Err(ClientError::Refused(why @ (Refusal::TooLarge | Refusal::NoKey))) => {

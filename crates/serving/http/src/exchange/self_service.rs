@@ -89,6 +89,29 @@ pub fn check_meant_here(sender: Sender, signed: &Signed) -> Result<()> {
     }
 }
 
+/// Whether a restore has made a movement again whose request it abandoned. Told otherwise, a wallet would pay twice.
+pub async fn was_redone(
+    venue: &Venue,
+    signer: &Signer,
+    nonce: u64,
+    sent: &Movement,
+) -> Result<bool> {
+    let history = venue.handle.history();
+    if history == HistoryId::ORIGINAL || !venue.rules().await?.holds_withdrawals() {
+        return Ok(false);
+    }
+    let hold = ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.hold;
+    let query = Query::Movement { sender: signer.key.account, reference: sent.reference.clone() };
+    match (ask!(venue, query, Reply::Movement(it) => it)?.1, hold) {
+        (None, Some(WithdrawalHold::Restored { .. })) if nonce <= history.time().0 => {
+            Err(ApiError::NotNow(
+                "A restore may yet move this money. Ask again once withdrawals are released.",
+            ))
+        }
+        (moved, _) => Ok(moved.is_some_and(|it| it.movement == *sent)),
+    }
+}
+
 impl OwnersAction {
     pub const KINDS: [&str; 8] = [
         "withdraw3",
