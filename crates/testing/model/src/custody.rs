@@ -7,6 +7,10 @@ const VENUE: AccountId = AccountId::VENUE;
 const TRANSFERS_MAX: usize = 2_000;
 const DAY_BLOCKS: u64 = 864_000;
 
+fn is_transfer(movement: &Movement) -> bool {
+    matches!(movement.funds, Funds::Transfer { .. } | Funds::SubAccountTransfer { .. })
+}
+
 impl Model {
     /// Runs a movement that needs its reference, and tells all but `Done`. A restore runs it `again`.
     pub(crate) fn step(
@@ -28,7 +32,7 @@ impl Model {
                 let (destination, exchange) =
                     (self.pending(it)?.destination.clone(), &self.now.exchange);
                 if !again {
-                    exchange.withdrawals.check(VENUE)?;
+                    exchange.withdrawals.check(it.account)?;
                     exchange.check_status(it.account, NoWithdrawals)?;
                 }
                 self.pending(it)?.state = WithdrawalState::Confirmed(under.clone());
@@ -149,14 +153,35 @@ impl Model {
         Ok(account)
     }
 
+    /// Runs a movement that a restore knows of, and says whether it could. A transfer otherwise waits.
+    pub(crate) fn run_again(&mut self, (who, movement): (AccountId, Movement)) -> bool {
+        let mut has_run = false;
+        if self.now.exchange.check_account(who).is_ok()
+            && self.moved_under(who, &movement.reference).is_none()
+        {
+            has_run = self.step(who, &movement, true).is_ok();
+            self.do_what_waits();
+        }
+        if !has_run && is_transfer(&movement) {
+            self.waiting_transfers.push((who, movement));
+        }
+        has_run
+    }
+
+    pub(crate) fn run_waiting_transfers(&mut self) {
+        let ran = std::mem::take(&mut self.waiting_transfers)
+            .into_iter()
+            .filter(|it| self.run_again(it.clone()));
+        if ran.count() == 0 && self.now.exchange.withdrawals.check(VENUE).is_ok() {
+            self.waiting_transfers.clear();
+        }
+    }
+
     fn has_transfers_left(&self, who: AccountId) -> bool {
-        let is_transfer = |it: &&Moved| {
-            matches!(it.movement.funds, Funds::Transfer { .. } | Funds::SubAccountTransfer { .. })
-        };
         let today = self
             .moved_by(who)
             .filter(|it| it.block.0 / DAY_BLOCKS == self.open_block().0 / DAY_BLOCKS);
-        today.filter(is_transfer).count() < TRANSFERS_MAX
+        today.filter(|it| is_transfer(&it.movement)).count() < TRANSFERS_MAX
     }
 
     /// A restore is no `sender`.

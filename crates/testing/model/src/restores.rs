@@ -35,14 +35,7 @@ impl Model {
         }
         entry.ops.iter().for_each(|(who, op)| self.act_for(*who, op));
         self.now.exchange.end_request();
-        for (who, movement) in &entry.movements {
-            if self.now.exchange.check_account(*who).is_ok()
-                && self.moved_under(*who, &movement.reference).is_none()
-            {
-                _ = self.step(*who, movement, true);
-                self.do_what_waits();
-            }
-        }
+        entry.movements.iter().for_each(|it| _ = self.run_again(it.clone()));
         entry.paid.iter().for_each(|paid| _ = self.take_again(paid.clone()));
         self.now.exchange.collect_what_is_owed();
         self.now.exchange.withdrawals.hold_for_restore(entry.unknown_after);
