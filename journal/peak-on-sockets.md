@@ -100,4 +100,5 @@ We chose eight, with as many again for a backlog of signatures. That is more tha
 - Beside signatures and the kernel, half of the HTTP threads' time is a flat tail: the allocator 8%, tokio 8%, JSON 7%. A poll loop without tasks might save 1.5 cores.
 - `userFills` is woken for each of its account's updates, and decodes it, although few have a fill.
 - Books from deltas would need counts of orders in the feed. We estimate that they would save 0.6 cores.
+  They would also end a weakness of asking ahead: with a load average of 120 to 220, a busy book came only 3 to 8 times a second, before these changes and after.
 - Planners in the idle class might let orders through while calls wait. That was not tried under this load.
