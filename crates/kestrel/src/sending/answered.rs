@@ -88,6 +88,9 @@ impl Answered {
         // A ladder has a result for each of its changes.
         let failure = events.iter().find(|it| is_failure(it));
         let failure = failure.map(|event| anyhow!(describe(event, markets)));
+        if let Some(hint) = self.rejection().and_then(|it| super::hints::hint(&self.sent.op, it)) {
+            kestrel_net::remark!("{hint}");
+        }
         let shown = self.settle_after(|| {
             let printed = output.print(&Json { block, events: &events, repeat, fields }, || {
                 let lines = events.iter().map(|event| describe(event, markets) + "\n");

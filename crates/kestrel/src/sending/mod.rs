@@ -9,6 +9,7 @@ mod answered;
 mod deploying;
 mod doubt;
 mod earlier;
+mod hints;
 mod line;
 mod money;
 mod note;

@@ -10,10 +10,15 @@ fn two_keys_run_a_guarded_venue_and_the_records_name_each() {
         ["cash", "second", "ops"].map(|name| up.run(&format!("key new {name}.key --account 0")).1);
     let rows = format!("reference,owner,deposit\nc1,0x{:040x},101\n", 1);
     std::fs::write(dir.path().join("large.csv"), rows).unwrap();
+    let rows = format!("reference,owner,fee_tier\nc2,0x{:040x},1\n", 2);
+    std::fs::write(dir.path().join("tiers.csv"), rows).unwrap();
     let script = format!(
         "admin roles {cash} custody => key 3 added
          admin halt BTC --key cash.key !> may not
          token new --key cash.key !> may not
+         admin fee-tiers --tier 0%/0.01% => set the fee tiers
+         admin import accounts tiers.csv --key cash.key !> the markets role, so nothing was changed
+         admin account 11 frozen !> pause-program
          admin safeguards --daily-cap 150 !> takes a second operator's key
          key add {second} --role operator --key kestrel-data/keys/operator.key => key 4 added
          cluster hand-over --key cash.key !> operator

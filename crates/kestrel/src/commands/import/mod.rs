@@ -78,7 +78,7 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
     let tiers = items.iter().filter(|it| it.new_tier.is_some()).count();
     let new = Vec::from_iter(items.iter().filter(|it| !it.repeat));
     let (count, deposits) = (new.len(), Atoms(new.iter().map(|it| it.deposit().0).sum()));
-    check_safeguards(client, new.iter().map(|it| it.deposit())).await?;
+    check_key(client, &items).await?;
     if !args.dry_run {
         let sent = unless_interrupted(add(client, &mut items)).await?;
         sent.ok_or_else(|| InDoubt::harmless("interrupted"))??;
@@ -104,15 +104,27 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
     })
 }
 
-/// A file is no place for deposits that each wait for approval.
-async fn check_safeguards(client: &Client, deposits: impl Iterator<Item = Atoms>) -> Result<()> {
+/// The key must be able to do all of it alone. A file is no place for deposits that each wait for approval.
+async fn check_key(client: &Client, items: &[Item]) -> Result<()> {
     if !client.rules().await?.has_operator_roles() {
         return Ok(());
     }
     let OperatorsInfo { keys, safeguards, .. } = client.operators().await?;
     let own = keys.iter().find(|it| Some(it.id) == client.key().map(|key| key.id));
+    let new = items.iter().filter(|it| !it.repeat);
+    let tier = items.iter().find_map(|it| Some(set_tier(AccountId::default(), it.new_tier?)));
+    // The rows' operations are all of one kind.
+    for op in new.clone().take(1).map(|it| &it.op).chain(&tier) {
+        if let (needs @ Needs::OneOf([role, ..]), _) = op.authority(|_| None) {
+            ensure!(
+                own.is_some_and(|it| needs.are_met_by(&it.roles)),
+                "this file needs an operator's key with the {} role, so nothing was changed",
+                crate::output::word(role)
+            );
+        }
+    }
     let mut moved = own.map(|it| it.moved_today).unwrap_or_default();
-    for amount in deposits {
+    for amount in new.map(Item::deposit) {
         ensure!(
             safeguards.is_none_or(|it| it.allow(amount, moved)),
             "the safeguards ask for {}, so nothing was changed. Leave such deposits out of the file, and \
@@ -135,12 +147,15 @@ fn all_good(rows: Vec<Numbered<Item>>) -> Result<Vec<Item>> {
     rows.into_iter().map(|(_, row)| row).collect()
 }
 
+fn set_tier(account: AccountId, tier: FeeTier) -> Op {
+    Op::Admin(Admin::SetFeeTier { account, tier }.into())
+}
+
 /// A tier can be given only once its account has a number.
 async fn add(client: &Client, items: &mut [Item]) -> Result<()> {
     send(client, "added", items.iter_mut().filter(|it| !it.repeat).collect()).await?;
     let tiered = items.iter_mut().filter_map(|item| {
-        let action = Admin::SetFeeTier { account: AccountId(item.number?), tier: item.new_tier? };
-        item.op = Op::Admin(action.into());
+        item.op = set_tier(AccountId(item.number?), item.new_tier?);
         Some(item)
     });
     send(client, "set the fee tiers of", tiered.collect()).await
