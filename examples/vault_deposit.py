@@ -30,9 +30,12 @@ call = {
 trial = api.post("/info", {"type": "kestrelDryRun", "user": wallet.address, "call": call})
 print(f"dry run: {trial['gas']} gas, {trial['lateGas']} of it late")
 
+# A call that spends signs the account's own address, which makes it void on any other venue.
+address = api.post("/info", {"type": "kestrelAccount", "user": wallet.address})["address"]
 action, nonce = {"type": "kestrelCall", **call}, get_timestamp_ms()
-signature = sign_l1_action(wallet, action, None, nonce, None, False)
-sent = api.post("/exchange", {"action": action, "nonce": nonce, "signature": signature})
+signature = sign_l1_action(wallet, action, address, nonce, None, False)
+body = {"action": action, "nonce": nonce, "signature": signature, "vaultAddress": address}
+sent = api.post("/exchange", body)
 if sent["status"] != "ok":
     sys.exit(sent["response"])
 

@@ -35,6 +35,7 @@ those to dashboards.
 | Option | Why not |
 |---|---|
 | A new role of key | It changes the state and the wire, for what only the HTTP API cares about |
-| **An owner token is the preimage of a read token's secret** | Chosen. It needs no state, and ends with that key |
+| An owner token is the preimage of a read token's secret | Built first. It needs no state, but no list could say which tokens move money |
+| **An owner token's key is 8 fixed bytes and 24 of the token's hash** | Chosen. It needs no state either. A token never signs, so its key need not be a point of the curve |
 
 `usdSend` names an address, and any account can add any address as its key. So the money goes only to an account for which the operator named that address as an owner.

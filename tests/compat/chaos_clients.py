@@ -65,6 +65,7 @@ class Trader:
         self.record, self.wallet, self.random = record, wallet, random
         self.setting, self.urls = record.setting, record.setting.urls
         self.key = Account.from_key(wallet["private_key"])
+        self.address = ask(self.urls, type="kestrelAccount", user=wallet["address"])["address"]
         self.nonce = int(time.time() * 1000)
         self.sent: list[Action] = []
         self.recent: deque[Action] = deque()
@@ -74,8 +75,10 @@ class Trader:
         while not stop.wait(0.02):
             self.nonce += 1
             wire = self.choose()
-            signature = sign_l1_action(self.key, wire, None, self.nonce, None, False)
+            named = self.address if "spend" in wire else None
+            signature = sign_l1_action(self.key, wire, named, self.nonce, None, False)
             signed = {"action": wire, "nonce": self.nonce, "signature": signature}
+            signed["vaultAddress"] = named
             action = Action(self.wallet["account"], signed)
             gateway = self.random.randrange(len(self.urls))
             while (status := self.send(action, gateway)) != 200:

@@ -14,6 +14,7 @@ from hyperliquid.exchange import Exchange
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_usd_transfer_action
 from test_guards import signed
+from test_privacy import run
 from test_rights import bound, command, owner_url, send
 from trading import GTC, now, rest
 
@@ -79,6 +80,38 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
     assert send(bare, bound(ann.key, revoke, ann.opened["address"])).json()["status"] == "ok"
     eventually(lambda: requests.post(ann.url + "info", json={}, timeout=30).status_code == 401)
     assert send(ann.url, opening).status_code == 401
+
+
+def test_a_call_that_spends_and_a_grant_need_an_owner_token_or_the_venues_name(
+    venue: Venue,
+) -> None:
+    ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
+    read = ann.opened["urls"][0]
+    call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 150_000}
+    deposit = call | {"args": {"deposit": {"amount": "9000000", "min_shares": 1}}, "spend": "9"}
+    grant = {"type": "kestrelGrant", "program": 11, "until": now() + 3_600_000, "spend": "9"}
+    for action in (deposit, grant):
+        body = signed(ann.key, action, now())
+        for url in (read, venue.url):
+            assert "needs an owner token" in send(url, body).text
+        first = send(ann.url, body).json()
+        assert first["status"] == "ok"
+        assert send(read, body).json() == first
+        assert send(bare, bound(ann.key, action, ann.opened["address"])).json()["status"] == "ok"
+    for harmless in (call, {"type": "kestrelRevoke", "program": 11}):
+        assert send(read, signed(ann.key, harmless, now())).json()["status"] == "ok"
+
+
+def test_lists_tell_owner_tokens_from_read_tokens(venue: Venue) -> None:
+    read, owners = (
+        command(venue, "token", "new", *flags, "--key", venue.key(0))["id"]
+        for flags in ([], ["--owner"])
+    )
+    listed = run(venue, 0, "token", "list").split()
+    assert listed == ["token", "kind", str(read), "read", str(owners), "owner"]
+    assert command(venue, "token", "list", "--owner", "--key", venue.key(0)) == [owners]
+    profile = Customer(venue).read("kestrelProfile")
+    assert len(profile["tokens"]) == 2 and profile["ownerTokens"] == profile["tokens"][1:]
 
 
 def test_an_agent_trades_for_a_master_and_its_sub_account_and_moves_no_money(venue: Venue) -> None:

@@ -13,8 +13,12 @@ pub enum TokenCommand {
         #[arg(long)]
         owner: bool,
     },
-    /// List the ids of the tokens that still count
-    List,
+    /// List the ids and kinds of the tokens that still count. JSON has only the ids
+    List {
+        /// List only owner tokens
+        #[arg(long)]
+        owner: bool,
+    },
     /// End a token for good, and close the sockets that were opened with it
     Revoke {
         /// Its id
@@ -44,11 +48,19 @@ pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> R
         TokenCommand::New { owner } => {
             new_token(&sender, (sender.key.account, owner), &connect, output).await
         }
-        TokenCommand::List => print_numbers(output, "token", &token_ids(&sender).await?),
+        TokenCommand::List { owner } => {
+            let mut tokens = live_tokens(&sender).await?;
+            tokens.retain(|&(_, is_owners)| is_owners || !owner);
+            let row = |&(id, is_owners): &(KeyId, bool)| {
+                [id.to_string(), if is_owners { "owner" } else { "read" }.into()]
+            };
+            let ids = Vec::from_iter(tokens.iter().map(|it| it.0));
+            output.print(&ids, || table(["token", "kind"], tokens.iter().map(row)))
+        }
         TokenCommand::Revoke { id } => {
             let draft = async {
                 // A slip of the finger must not revoke the key that trades.
-                let is_token = token_ids(&sender).await?.contains(&id);
+                let is_token = live_tokens(&sender).await?.iter().any(|it| it.0 == id);
                 anyhow::ensure!(is_token, "no live token has id {id}");
                 Ok(Draft::new(Op::RevokeKey(id), None))
             };
@@ -137,7 +149,7 @@ async fn ask_for_token(
 ) -> Result<(Answered, Option<Token>)> {
     let (secret, config) =
         (kestrel_http::Token { account, secret: rand::random(), is_owners }, connect.config()?);
-    let (key, is_own) = (secret.key().public(), account == sender.key.account);
+    let (key, is_own) = (PublicKey::Ed25519(secret.public()), account == sender.key.account);
     let (meaning, op) = match is_own {
         true => ("token new".into(), Op::AddKey(KeyGrant { key, role: Role::Reader }.into())),
         false => (
@@ -169,9 +181,11 @@ async fn ask_for_token(
     Ok((answered, Some(Token { id, token, address, urls })))
 }
 
-async fn token_ids(sender: &Sender) -> Result<Vec<KeyId>> {
+/// Each one's id, and whether it is an owner token.
+async fn live_tokens(sender: &Sender) -> Result<Vec<(KeyId, bool)>> {
     let keys = ask!(sender.client, Query::Keys(sender.key.account), Reply::Keys(it) => it);
-    Ok(keys.into_iter().filter(|(_, it)| it.role == Role::Reader).map(|(id, _)| id).collect())
+    let tokens = keys.into_iter().filter(|(_, it)| it.role == Role::Reader);
+    Ok(tokens.map(|(id, it)| (id, kestrel_http::Token::is_owners_key(it.key))).collect())
 }
 
 pub async fn viewer(command: ViewerCommand, Plain { output, connect }: Plain) -> Result<()> {

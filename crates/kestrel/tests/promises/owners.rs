@@ -3,8 +3,8 @@
 use crate::user::{User, now, until};
 use crate::venue::*;
 use kestrel_examples::{probe, twap};
-use kestrel_http::Wallet;
-use kestrel_net::{KeyFile, NodeName};
+use kestrel_http::{Token, Wallet};
+use kestrel_net::NodeName;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
@@ -73,21 +73,37 @@ async fn an_owners_wallet_and_token_run_its_program_until_it_is_handed_over() {
     let [owner, heir] = [0, 1].map(|at| &venue.traders[at]);
     let quotes = probe::orders(program, &[1, 2].map(|id| place(id, Side::Buy, MARK - 1, 1_000)));
     owner.call(probe::call(program, &[quotes], Grant::default())).await;
-    let (wallet, token) = (Wallet::generate(), KeyFile::generate(owner.account));
+    let wallet = Wallet::generate();
+    let [read, owners] =
+        [false, true].map(|is_owners| Token { account: owner.account, secret: [7; 32], is_owners });
+    let reader = |token: &Token| (PublicKey::Ed25519(token.public()), Role::Reader);
     let keys =
-        [(PublicKey::Address(wallet.address().0), Role::Owner), (token.public(), Role::Reader)];
+        [(PublicKey::Address(wallet.address().0), Role::Owner), reader(&read), reader(&owners)];
     owner.run(keys.map(|(key, role)| Op::AddKey(KeyGrant { key, role }.into())).into()).await;
 
-    let base = format!("http://{}/t/{}", venue.cluster.config().gateways[0].http, token.token());
+    let base = format!("http://{}/t", venue.cluster.config().gateways[0].http);
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let post = async |path: &str, body: Value| {
-        let response = http.post(format!("{base}/{path}")).json(&body).send().await.unwrap();
+    let post_with = async |token: &Token, path: &str, body: Value| {
+        let url = format!("{base}/{}/{path}", token.text());
+        let response = http.post(url).json(&body).send().await.unwrap();
         (response.status().as_u16(), response.json::<Value>().await.unwrap_or_default())
     };
+    let post = async |path: &str, body: Value| post_with(&read, path, body).await;
     let first_nonce = now().0;
+    let send = async |token: &Token, nonce: u64, action: Value| {
+        post_with(token, "exchange", wallet.sign(action, first_nonce + nonce)).await.1
+    };
     let act = async |nonce, action: Value| {
-        let reply = post("exchange", wallet.sign(action, first_nonce + nonce)).await.1;
+        let reply = send(&read, nonce, action).await;
         assert_eq!(reply["status"], "ok", "{reply}");
+    };
+    let act_as_owner = async |nonce, action: Value| {
+        let refusal = send(&read, nonce, action.clone()).await;
+        assert!(refusal.to_string().contains("needs an owner token"), "{refusal}");
+        for token in [&owners, &owners, &read] {
+            let reply = send(token, nonce, action.clone()).await;
+            assert_eq!(reply["status"], "ok", "{reply}");
+        }
     };
     let manage =
         |action: Value| json!({"type": "kestrelManage", "program": program, "action": action});
@@ -101,15 +117,13 @@ async fn an_owners_wallet_and_token_run_its_program_until_it_is_handed_over() {
     let grant = json!({"program": program, "until": now().0 + 600_000, "spend": "5", "band": "0.01", "assets": [{"asset": 0, "buy": "1.5", "sell": "0"}]});
     let mut signed = grant.clone();
     signed["type"] = "kestrelGrant".into();
-    act(1, signed).await;
+    act_as_owner(1, signed).await;
     assert_eq!(
         post("info", json!({"type": "kestrelGrants", "user": wallet.address()})).await.1,
         json!([grant])
     );
     act(2, manage(json!("pause"))).await;
-    for _resend in 0..2 {
-        act(3, manage(json!({"handOver": heir.account}))).await;
-    }
+    act_as_owner(3, manage(json!({"handOver": heir.account}))).await;
     let shown = show().await;
     assert_eq!((&shown["owner"], &shown["isPaused"]), (&json!(heir.account), &json!(true)));
     assert_eq!(post("info", orders).await.0, 403);

@@ -3,14 +3,14 @@
 //! A token is the secret of a read-only key, and the venue has only the public half. So no log,
 //! backup or replica holds a token, and a gateway only while it reads the request's path.
 //!
-//! An owner token is what such a secret is the hash of. So it reads as that key does and ends with it,
-//! and no holder of a read token can make one.
+//! An owner token's key has a fixed beginning and then a hash of the token, in place of a public half.
+//! So it reads and ends as such a key does, lists can tell it apart, and no read token leads to one.
 
 use crate::error::{ApiError, Result};
 use crate::{Api, shares::Party, signing::keccak};
 use kestrel_gateway::KeyWatch;
 use kestrel_net::KeyFile;
-use kestrel_types::{AccountId, Role};
+use kestrel_types::{AccountId, PublicKey, Role};
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::num::NonZero;
@@ -25,6 +25,8 @@ pub type Name = (AccountId, [u8; 32]);
 
 /// What an owner token has after its account.
 const OWNERS_MARK: &str = "-owner-";
+/// How an owner token's key begins.
+const OWNERS_KEY_START: &[u8] = b"kestrel\0";
 
 /// What a token's text says.
 pub struct Token {
@@ -51,14 +53,23 @@ impl Token {
     pub fn text(&self) -> String {
         match self.is_owners {
             true => format!("{}{OWNERS_MARK}{}", self.account, hex::encode(self.secret)),
-            false => self.key().token(),
+            false => KeyFile::new(self.account, self.secret).token(),
         }
     }
 
-    /// The read-only key that it stands for.
-    pub fn key(&self) -> KeyFile {
-        let hashed = || keccak(&[b"Kestrel owner token", &self.secret]);
-        KeyFile::new(self.account, if self.is_owners { hashed() } else { self.secret })
+    /// The public half of the read-only key that it stands for.
+    pub fn public(&self) -> [u8; 32] {
+        if !self.is_owners {
+            return KeyFile::new(self.account, self.secret).public_bytes();
+        }
+        let mut key = keccak(&[b"Kestrel owner token", &self.secret]);
+        key[..OWNERS_KEY_START.len()].copy_from_slice(OWNERS_KEY_START);
+        key
+    }
+
+    /// Whether a read-only key is an owner token's.
+    pub fn is_owners_key(key: PublicKey) -> bool {
+        matches!(key, PublicKey::Ed25519(bytes) if bytes.starts_with(OWNERS_KEY_START))
     }
 }
 
@@ -90,8 +101,8 @@ impl Tokens {
         if let Some(name) = self.names.lock().get(&hash) {
             return Ok(*name);
         }
-        let key = Token::parse(token).ok_or(ApiError::BadToken)?.key();
-        let name = (key.account, key.public_bytes());
+        let token = Token::parse(token).ok_or(ApiError::BadToken)?;
+        let name = (token.account, token.public());
         self.names.lock().put(hash, name);
         Ok(name)
     }

@@ -122,10 +122,33 @@ struct Checked {
 }
 
 impl Checked {
-    /// An account's revoked token still lets its bot cancel, and learn what became of an action that
-    /// has run. The operator's counts as no token.
+    /// What only an owner may do must name this venue, or come with an owner token. A call may have
+    /// run before rules 5 asked for that, so a resend still finds its first answer.
     async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
         self_service::check_meant_here(sender, signed)?;
+        let checked = Self::by_token(api, sender, signed).await?;
+        let is_meant_here = signed.vault_address.is_some() || sender.is_owner;
+        if is_meant_here
+            || !checked.batch.ops.iter().any(self_service::is_only_for_owners)
+            || !api.venue.rules().await?.has_owners()
+        {
+            return Ok(checked);
+        }
+        let refusal = ApiError::Invalid(self_service::NEEDS_OWNER_TOKEN.into());
+        checked.only_as_resend(&api.venue, refusal).await
+    }
+
+    /// Refuses it unless its nonce is spent. Sent as expired, it then only finds its first answer.
+    async fn only_as_resend(self, venue: &Venue, refusal: ApiError) -> Result<Self> {
+        match self.signer.has_spent(venue, self.nonce).await? {
+            true => Ok(Self { expires: Some(Millis::ZERO), ..self }),
+            false => Err(refusal),
+        }
+    }
+
+    /// An account's revoked token still lets its bot cancel, and learn what became of an action that
+    /// has run. The operator's counts as no token.
+    async fn by_token(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
         let (venue, scope) = (&api.venue, sender.scope);
         let only_cancels =
             matches!(&*signed.kind()?, "cancel" | "cancelByCloid" | "kestrelCancelAll" | "noop");
@@ -136,11 +159,7 @@ impl Checked {
         } else if scope == Scope::Any {
             return Self::of(venue, Scope::Named, signed).await;
         }
-        let checked = Self::of(venue, scope, signed).await?;
-        match checked.signer.has_spent(venue, checked.nonce).await? {
-            true => Ok(Self { expires: Some(Millis::ZERO), ..checked }),
-            false => Err(ApiError::RevokedToken),
-        }
+        Self::of(venue, scope, signed).await?.only_as_resend(venue, ApiError::RevokedToken).await
     }
 
     /// One that names no account may have run before rules 4 asked for that. It is sent only if it

@@ -13,6 +13,9 @@ use serde::Deserialize;
 
 /// Hyperliquid's clients put an agent's last time into its name, after this.
 const VALID_UNTIL: &str = "valid_until ";
+pub const NEEDS_OWNER_TOKEN: &str = "This action could have been signed for another venue, so it needs \
+    an owner token of your account in the base URL. kestrelNewToken makes one, and so does \
+    `kestrel token new --owner`.";
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -80,10 +83,7 @@ pub fn check_meant_here(sender: Sender, signed: &Signed) -> Result<()> {
             "Sign this with a vaultAddress: your account's, or the one that kestrelVenue gives.",
         )
     } else if !sender.is_owner {
-        invalid(
-            "This action could have been signed for another venue, so it needs an owner token of your \
-             account in the base URL. kestrelNewToken makes one, and so does `kestrel token new --owner`.",
-        )
+        invalid(NEEDS_OWNER_TOKEN)
     } else {
         Ok(())
     }
@@ -110,6 +110,11 @@ pub async fn was_redone(
         }
         (moved, _) => Ok(moved.is_some_and(|it| it.movement == *sent)),
     }
+}
+
+/// Whether no trader's key may send it. Any action with such an operation must be meant for this venue.
+pub fn is_only_for_owners(op: &Op) -> bool {
+    !op.class().senders.include(Some(Role::Trader))
 }
 
 impl OwnersAction {
@@ -146,7 +151,7 @@ impl OwnersAction {
                 }
             }
             Self::KestrelNewToken { secret, owner } => {
-                let key = token(account, secret, owner).key().public();
+                let key = PublicKey::Ed25519(token(account, secret, owner).public());
                 return Ok(Op::AddKey(KeyGrant { key, role: Role::Reader }.into()));
             }
             Self::KestrelRevokeToken { id } => {

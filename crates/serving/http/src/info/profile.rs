@@ -3,7 +3,7 @@
 use super::{Answer, account};
 use crate::error::{Result, invalid};
 use crate::venue::{Venue, ask};
-use crate::{Caller, Hex, json::object, shapes::money};
+use crate::{Caller, Hex, Token, json::object, shapes::money};
 use kestrel_types::*;
 use serde_json::json;
 
@@ -78,7 +78,10 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let venue = &caller.api.venue;
     let Some(account) = caller.account(user).await? else { return invalid("Unknown user.") };
     let (profile, keys) = tokio::try_join!(venue.profile(account), keys(venue, account))?;
-    let tokens = keys.into_iter().filter(|it| it.1.role == Role::Reader).map(|it| it.0);
+    let tokens = keys.iter().filter(|it| it.1.role == Role::Reader);
+    let owners = tokens.clone().filter(|it| Token::is_owners_key(it.1.key));
+    let owners = Vec::from_iter(owners.map(|it| it.0));
+    let tokens = Vec::from_iter(tokens.map(|it| it.0));
     let mut pending = Vec::new();
     if venue.rules().await?.has_sub_accounts() {
         let query = Query::PendingWithdrawals { account: Some(account), after: None };
@@ -89,7 +92,8 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     };
     Ok(Answer::of(object! {
         "status": profile.status,
-        "tokens": Vec::from_iter(tokens),
+        "tokens": tokens,
+        "ownerTokens": owners,
         "pendingWithdrawals": Vec::from_iter(pending.into_iter().map(row)),
     }))
 }
