@@ -133,8 +133,8 @@ pub(crate) struct Weather {
     pub work: Duration,
     /// Whether every replica has the smallest window for the log, and keeps the most of it.
     pub has_narrow_log: bool,
-    /// Whether no replica has small pieces. Between sites those carry as little as 1,600 bytes in 70 ms, which
-    /// clients can outrun, so requests would be refused and handovers fail without any fault.
+    /// Whether no replica has the smallest. Between sites that carries 1,600 bytes in 70 ms, which
+    /// clients can outrun, so requests would be refused without any fault.
     bars_narrow_log: bool,
     /// Whether it has a continuous backup whatever its troubles, and any restore is from that.
     pub always_ships: bool,
@@ -293,7 +293,7 @@ impl Weather {
             // These count the moves of the lead, and clocks that are a quarter off can add one.
             self.drift = self.drift.min(10);
         }
-        self.bars_narrow_log = self.is_far_apart;
+        self.bars_narrow_log = matches!(script, Script::LostSite);
         self.always_ships = matches!(script, Script::Shipped);
         Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
     }
@@ -321,8 +321,8 @@ pub(crate) fn shrink(config: &mut Config, weather: &Weather, random: &mut impl R
         config.consensus.limits =
             Limits { piece_bytes: 200, appends_in_flight: 8, ..Limits::default() };
     }
-    if weather.bars_narrow_log {
-        config.consensus.limits.piece_bytes = Limits::default().piece_bytes;
+    if weather.bars_narrow_log && config.consensus.limits.piece_bytes == 200 {
+        config.consensus.limits.appends_in_flight = 64;
     }
     config.consensus.timing.settle_window = ms(one_of(random, &[20, 72]));
     config.planners = random.random_range(0..3);
