@@ -43,7 +43,7 @@ pub use error::ClientError;
 pub use itinerary::{Itinerary, RETURN_WITHIN};
 pub use kestrel_schema::Schema;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};
-pub use schemas::Decoded;
+pub use schemas::{Decoded, SchemaRead};
 pub use scout::Scout;
 pub use session::{Identity, Notice, Session, SessionError};
 pub use socket::tune_socket;

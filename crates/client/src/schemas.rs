@@ -18,25 +18,45 @@ pub struct Decoded {
     pub events: Vec<Option<Value>>,
 }
 
+/// How often a program had been upgraded when its schema was read.
+#[derive(Clone, Copy, Debug)]
+pub struct SchemaRead {
+    program: AccountId,
+    upgrades: u32,
+    at: BlockId,
+}
+
 impl Client {
     /// The schema of a program's present code, for [`Schema::parse`]. There is none before rules 5.
     pub async fn schema(&self, program: AccountId) -> Result<Option<bytes::Bytes>, ClientError> {
+        Ok(self.read_schema(program).await?.map(|(text, _)| text))
+    }
+
+    /// The same, with what [`Client::decode`] needs to know that it held for a later call.
+    pub async fn read_schema(
+        &self,
+        program: AccountId,
+    ) -> Result<Option<(bytes::Bytes, SchemaRead)>, ClientError> {
         if !self.rules().await?.has_owners() {
             return Ok(None);
         }
-        match self.query(Query::Schema(program)).await?.1 {
-            Reply::Schema { text, .. } => Ok(text),
+        match self.query(Query::Schema(program)).await? {
+            (head, Reply::Schema { text, upgrades }) => {
+                Ok(text.map(|text| (text, SchemaRead { program, upgrades, at: head.id })))
+            }
             _ => Err(ClientError::Unexpected),
         }
     }
 
-    /// Decodes a receipt. Name its call's command, if you know it.
+    /// Decodes a receipt. Name its call's command, if you know it. Only a program's owner can look up when it was
+    /// upgraded, so for one that ever was, anyone else needs a read of the schema from `before` the call.
     pub async fn decode(
         &self,
         it: &Receipt,
         command: Option<&str>,
+        before: Option<SchemaRead>,
     ) -> Result<Decoded, ClientError> {
-        Decoded::of(it, command, self.rules().await?, |query| self.query(query)).await
+        Decoded::of(it, command, before, self.rules().await?, |query| self.query(query)).await
     }
 }
 
@@ -45,6 +65,7 @@ impl Decoded {
     pub async fn of<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
         receipt: &Receipt,
         command: Option<&str>,
+        before: Option<SchemaRead>,
         rules: Rules,
         ask: impl Fn(Query) -> F,
     ) -> Result<Self, E> {
@@ -54,7 +75,7 @@ impl Decoded {
         let mut schemas = BTreeMap::new();
         for id in programs {
             if rules.has_owners() && schemas.len() < PROGRAMS_MAX && !schemas.contains_key(&id) {
-                schemas.insert(id, schema_at(id, receipt.settled, &ask).await?);
+                schemas.insert(id, schema_at(id, receipt.settled, before, &ask).await?);
             }
         }
         let (schema, mut budget) = (|id| schemas.get(&id)?.as_ref(), Budget::default());
@@ -69,6 +90,7 @@ impl Decoded {
 async fn schema_at<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
     program: AccountId,
     settled: Boundary,
+    before: Option<SchemaRead>,
     ask: &impl Fn(Query) -> F,
 ) -> Result<Option<Schema>, E> {
     let (head, Reply::Schema { text: Some(text), upgrades }) = ask(Query::Schema(program)).await?
@@ -76,7 +98,9 @@ async fn schema_at<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
         return Ok(None);
     };
     let block = BlockId { number: settled.block(), lane: Lane::Fast };
-    if upgrades > 0 && block <= head.id {
+    let is_unchanged =
+        before.is_some_and(|it| (it.program, it.upgrades) == (program, upgrades) && it.at < block);
+    if upgrades > 0 && block <= head.id && !is_unchanged {
         let all =
             RecordsQuery::new(Subject::Account(program), RecordKinds::of(&[RecordKind::Action]));
         let since = RecordsQuery { past: Some(RecordPlace::before(block)), ..all };

@@ -80,16 +80,19 @@ async fn a_schema_follows_an_upgrade_and_never_reads_older_receipts(owner: &Clie
     let target = Target::Deploy(code("u32")).with_delay(Some(Millis(1_000)));
     let program = owner.call(Call { target, ..probe::deploy(&[]) }).await?.program.unwrap();
     let call = || owner.call(probe::call(program, &[], Grant::default()));
+    let before = owner.read_schema(program).await?.map(|it| it.1);
     let old = call().await?;
-    assert_eq!(owner.decode(&old, None).await?.result, Some(0.into()));
+    assert_eq!(owner.decode(&old, None, None).await?.result, Some(0.into()));
 
     let upgrade = Upgrade { code: code("string"), ..probe::upgrade(1, &[]) };
     owner.manage(program, Manage::Announce(upgrade)).await?;
     while owner.ownership(program).await?.upgrade.is_some() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
-    assert_eq!(owner.decode(&old, None).await?.result, None);
-    assert_eq!(owner.decode(&call().await?, None).await?.result, Some("".into()));
+    for read in [None, before, owner.read_schema(program).await?.map(|it| it.1)] {
+        assert_eq!(owner.decode(&old, None, read).await?.result, None);
+    }
+    assert_eq!(owner.decode(&call().await?, None, None).await?.result, Some("".into()));
     Ok(())
 }
 

@@ -27,3 +27,15 @@ fn an_owner_runs_a_program_and_a_twap_needs_no_keeper() {
         program show 13 => owner 2 paused by owner yes upgrade delay its code can never change"#,
     );
 }
+
+#[test]
+fn a_depositor_still_gets_json_from_a_program_that_has_been_upgraded() {
+    let dir = tempfile::tempdir().unwrap();
+    Up::start(dir.path()).play(
+        r#"admin upgrade-delay 1 => done
+        program deploy --example vault --upgrade-delay 1 {"manager":1,"band_ppm":50000,"anyone_may_trade":false,"limits":{"lock_up_ms":0}} => program 13
+        program upgrade 13 --example vault => announced
+        program show 13 ~> upgrades so far 1
+        program call 13 --spend 5 {"deposit":{"amount":5000000,"min_shares":0}} as2 => "amount":"5000000""#,
+    );
+}

@@ -132,7 +132,7 @@ pub async fn dry_run(
 }
 
 pub async fn decode(venue: &Venue, receipt: &Receipt, command: Option<&str>) -> Result<Decoded> {
-    Decoded::of(receipt, command, venue.rules().await?, |query| venue.query(query)).await
+    Decoded::of(receipt, command, None, venue.rules().await?, |query| venue.query(query)).await
 }
 
 pub fn receipt(receipt: &Receipt, decoded: &Decoded) -> Value {

@@ -150,6 +150,8 @@ struct Terms {
     /// The most late gas to use [default: all that is allowed]
     #[arg(long, value_name = "GAS")]
     late_gas: Option<Gas>,
+    #[arg(skip)]
+    schema_read: std::sync::OnceLock<kestrel_client::SchemaRead>,
     /// Show the output as these types, such as `i128` or `money,u64` [default: hex]
     #[arg(long, value_name = "TYPES", value_delimiter = ',', conflicts_with = "example")]
     returns: Vec<input::Kind>,
@@ -361,7 +363,11 @@ impl Terms {
         if !self.input.needs_schema() {
             return Ok(None);
         }
-        Ok(self.common.connect.connect().await?.schema(program).await?.map(Vec::from))
+        let found = self.common.connect.connect().await?.read_schema(program).await?;
+        Ok(found.map(|(text, read)| {
+            _ = self.schema_read.set(read);
+            text.into()
+        }))
     }
 
     fn call(&self, target: Target, input: Vec<u8>) -> Call {

@@ -34,7 +34,9 @@ impl More {
         if !terms.input.is_typed() {
             let command =
                 if of == Of::Deployment { Some("init".into()) } else { terms.input.command_name() };
-            more.decoded = client.decode(receipt, command.as_deref()).await.unwrap_or_default();
+            let before = terms.schema_read.get().copied();
+            more.decoded =
+                client.decode(receipt, command.as_deref(), before).await.unwrap_or_default();
         }
         more
     }
