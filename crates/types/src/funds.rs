@@ -57,14 +57,19 @@ impl FundRequest {
                 Request { management_ppm, performance_ppm, ..of(kind::LOWER_FEES, Atoms::ZERO) }
             }
         };
-        // A withdrawal may meet thousands of orders.
-        let gas = Gas(if matches!(self, Self::Withdraw(_)) { 10_000_000 } else { 500_000 });
+        let (gas, late_gas) = match self {
+            // It may meet thousands of orders.
+            Self::Withdraw(_) => (10_000_000, 10_000_000),
+            // Its escrow cannot be deposited, and comes back. So that leaves enough for a withdrawal's.
+            Self::Deposit(_) => (20_000_000, 10_000_000),
+            _ => (500_000, 500_000),
+        };
         let spend = if let Self::Deposit(amount) = self { amount } else { Atoms::ZERO };
         Call {
             target: Target::Program(fund),
             input: request.bytes().to_vec().into(),
-            gas_limit: gas,
-            late_gas_limit: gas,
+            gas_limit: Gas(gas),
+            late_gas_limit: Gas(late_gas),
             grant: Grant { spend, trade: false },
         }
     }

@@ -130,6 +130,17 @@ fn a_standard_withdrawal_keeps_to_the_lock_up_and_takes_an_owners_key() {
 }
 
 #[test]
+fn whoever_deposits_as_much_as_it_can_is_able_to_withdraw() {
+    let mut world = charging(10_000, 100_000);
+    let saver = world.venue.open_account(Atoms(2_000_000));
+    let mut amounts = (1..=20).rev().map(|tenths| Atoms(tenths * 100_000));
+    let most = amounts.find(|&it| world.ask(saver, Deposit(it)).is_ok()).unwrap();
+    let first = world.ask(saver, Withdraw(Some(Atoms(1_000)))).unwrap().amount;
+    let rest = world.ask(saver, Withdraw(None)).unwrap().amount;
+    assert!((0..=2).contains(&(most.0 - first - rest)));
+}
+
+#[test]
 fn shares_in_a_vault_of_the_last_release_are_listed() {
     let mut world = World::with(vault::WASM_0_4, vault::terms);
     let shares = world.deposit(world.alice, 1_000);
