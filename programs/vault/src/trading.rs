@@ -75,7 +75,7 @@ impl<'a> Manager<'a> {
         finish(load, &|| {
             let quoted =
                 LEDGER.update(|ledger| self.fund.quote(&mut ledger.fund, market, bids, asks));
-            Outcome { lots: quoted.traded.refusal(), ..Outcome::ZERO }
+            Outcome { lots: quoted.refusal, ..Outcome::ZERO }
         })
     }
 

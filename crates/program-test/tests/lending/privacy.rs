@@ -97,6 +97,25 @@ fn no_command_of_the_vault_tells_a_stranger_who_holds_or_has_pledged_shares() {
 }
 
 #[test]
+fn a_trace_does_not_tell_the_vaults_owner_who_holds_shares() {
+    let mut world = World::secured();
+    let (owner, holder) = (world.alice, world.supplier);
+    let nobody = world.venue.open_account(RICH);
+    for depositor in [owner, holder] {
+        world.ask_vault(depositor, vault::Command::Deposit { amount: 1_000, min_shares: 0 });
+    }
+    world.ask_vault(owner, vault::Command::Pledge { lender: owner.0, shares: 1 });
+    let [of_holder, of_nobody] = [holder, nobody].map(|AccountId(to)| {
+        let transfer = vault::Command::Transfer { holder: owner.0, to, shares: 1 };
+        let call = vault::call(world.vault, transfer, Load::default());
+        let trace = world.venue.trace_for(TraceReader::Sender, owner, call);
+        assert!(trace.receipt.outcome.is_ok() && !trace.steps.is_empty());
+        trace.steps
+    });
+    assert_eq!(of_holder, of_nobody);
+}
+
+#[test]
 fn a_transfer_does_not_tell_who_moved_shares_in_its_block() {
     let deposit = vault::Command::Deposit { amount: 1_000, min_shares: 0 };
     for command in [deposit.clone(), vault::Command::Pledge { lender: 1, shares: 1 }] {

@@ -45,6 +45,17 @@ fn a_crossed_level_is_left_out_and_the_old_quotes_go() {
 }
 
 #[test]
+fn a_ladder_that_the_owners_pause_keeps_out_does_not_pass_for_resting() {
+    let mut world = quoting();
+    let again = ladder(&[(999, LOTS)], &[(1_001, LOTS)]);
+    for (action, reason, resting) in [(Manage::Pause, 12, 0), (Manage::Resume, 0, 2)] {
+        world.venue.manage(world.manager, world.vault, action);
+        assert_eq!(world.run(world.manager, again.clone()).lots, reason);
+        assert_eq!(prices(&mut world).len(), resting);
+    }
+}
+
+#[test]
 fn a_ladder_is_held_to_the_limits_and_an_empty_one_always_passes() {
     let mut world = quoting();
     let manager = world.manager;

@@ -61,6 +61,16 @@ pub struct Trade {
     pub after: Figures,
 }
 
+/// What a ladder did.
+#[derive(Clone, Copy)]
+pub struct Quoted {
+    /// As for any batch.
+    pub trade: Trade,
+    /// 0, or the number of the first [`Refusal`] of a level. Without one it is `CannotFill` if the fund has
+    /// fewer orders than the ladder had levels, as under its owner's pause.
+    pub refusal: Num,
+}
+
 impl Fund<'_> {
     /// Does the part of a trade that never makes gas late, so call it before the call's ending.
     /// Aborts if a market is not the fund's.
@@ -91,7 +101,7 @@ impl Fund<'_> {
     /// unchanged, or only smaller, keeps its place in the queue.
     ///
     /// A level that is refused, as one that would cross is, is left out, and the rest goes on. Then
-    /// [`Traded::refusal`] has the first reason. It aborts if what rests breaks a limit, which no empty ladder
+    /// [`Quoted::refusal`] has the first reason. It aborts if what rests breaks a limit, which no empty ladder
     /// does. The caller checks who sent it.
     pub fn quote(
         &self,
@@ -99,7 +109,7 @@ impl Fund<'_> {
         market: MarketId,
         bids: &[Quote],
         asks: &[Quote],
-    ) -> Trade {
+    ) -> Quoted {
         let levels = bids.len() + asks.len();
         require(is_set(&MARKETS.get(), market).into(), NOT_ITS_MARKET);
         require((levels <= LEVELS_MAX).into(), "a ladder has at most 500 levels");
@@ -121,7 +131,10 @@ impl Fund<'_> {
         // These can refuse a ladder as a whole, before it has cancelled anything.
         let is = |refusal: Refusal| traded.refusal().equals(refusal as u32);
         when(is(Refusal::RateLimit) | is(Refusal::OpenOrderLimit), || risk::cancel(Some(market)));
-        self.hold_to_limits(state, traded, levels > 0)
+        let trade = self.hold_to_limits(state, traded, levels > 0);
+        // What the owner's pause or protection keeps out is no refusal to the venue.
+        let is_skipped = traded.refusal().equals(0) & trade.after.orders().below(levels as u32);
+        Quoted { trade, refusal: is_skipped.select(Refusal::CannotFill as u32, traded.refusal()) }
     }
 
     fn hold_to_limits(&self, state: &mut State, traded: Traded, adds_risk: bool) -> Trade {

@@ -16,9 +16,10 @@ const LOCKS: Map<Lock> = Map::new(243);
 const ASIDE: Map<Num> = Map::new(ASIDE_TAG);
 /// Values as large as a balance, by the number of the gift that left each.
 const PADDING: Tallies<u32, 1> = Tallies::new(246);
-/// No account has a value under this tag.
-const GIFTS_TAG: u8 = 247;
-const GIFTS: Cell<u32> = Cell::new(GIFTS_TAG);
+const GIFTS: Cell<u32> = Cell::new(247);
+
+/// No account has this number, so it has no balance.
+const NOBODY: AccountId = AccountId::MAX;
 
 /// What a deposit can lose to rounding alone, in atoms.
 const ROUNDING: Atoms = 2;
@@ -52,9 +53,9 @@ pub fn credit(holder: impl Into<Field>, shares: impl Into<Num>) {
     BALANCES.update(holder, |balance| *balance += shares);
 }
 
-/// 1 if an account has a value under this tag, and otherwise 0. It takes no branch on that.
-fn count_rows(tag: u8, holder: AccountId) -> u8 {
-    let status = host::call(host::Op::Get as u32, &encode(&(tag, holder)), &[], &mut []);
+/// 1 if an account has a stored balance, and otherwise 0. It takes no branch on that.
+fn count_rows(holder: AccountId) -> u8 {
+    let status = host::call(host::Op::Get as u32, &encode(&(BALANCES_TAG, holder)), &[], &mut []);
     core::hint::black_box(u8::from(status >= 0))
 }
 
@@ -64,17 +65,17 @@ fn owns(holder: AccountId, shares: Num) -> Bool {
 }
 
 impl Fund<'_> {
-    /// [`credit`] for an account that the sender has named. The call's gas, the memory that it adds and the cause
+    /// [`credit`] for an account that the sender has named. The call's gas, its trace, the memory that it adds and the cause
     /// of its slowness are the same whether or not that account ever held shares. It is for plain code, and waits for settling.
     pub fn give(&self, holder: AccountId, shares: i128) {
         // Otherwise the call would wait only if the holder had just moved shares, and the venue reports that.
         _ = act::appraise(self.context.program);
-        let held = count_rows(BALANCES_TAG, holder);
+        let held = count_rows(holder);
         let is_added = UNSEEN_BALANCES.add(&holder, [shares]);
         // Exactly one row is new: the balance, or else padding.
         let is_padded = PADDING.add(&GIFTS.update(|count| *count += 1), [held.into()]);
-        // A read that finds a value costs more, so exactly one of the two does.
-        count_rows([BALANCES_TAG, GIFTS_TAG][usize::from(held)], holder);
+        // A read that finds a value costs more, so exactly one of the two does. Both have the same tag, which a trace shows.
+        count_rows([holder, NOBODY][usize::from(held)]);
         crate::require(is_added && is_padded, "the number of shares is out of range");
     }
 

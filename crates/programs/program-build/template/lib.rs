@@ -76,7 +76,7 @@ fn call(context: &Context, command: Command) {
         Command::Quote { market, bids, asks } => {
             require(context.sender == fund.manager(), "only the manager may trade");
             let quote = |state: &mut State| fund.quote(state, market, &bids, &asks);
-            finish(|| STATE.update(quote).traded.refusal())
+            finish(|| STATE.update(quote).refusal)
         }
     }
 }
