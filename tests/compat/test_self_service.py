@@ -82,24 +82,21 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
     assert send(ann.url, opening).status_code == 401
 
 
-def test_a_call_that_spends_and_a_grant_need_an_owner_token_or_the_venues_name(
-    venue: Venue,
-) -> None:
+def test_a_grant_needs_an_owner_token_or_the_venues_name_and_a_call_does_not(venue: Venue) -> None:
     ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
     read = ann.opened["urls"][0]
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 150_000}
     deposit = call | {"args": {"deposit": {"amount": "9000000", "min_shares": 1}}, "spend": "9"}
     grant = {"type": "kestrelGrant", "program": 11, "until": now() + 3_600_000, "spend": "9"}
-    for action in (deposit, grant):
-        body = signed(ann.key, action, now())
-        for url in (read, venue.url):
-            assert "needs an owner token" in send(url, body).text
-        first = send(ann.url, body).json()
-        assert first["status"] == "ok"
-        assert send(read, body).json() == first
-        assert send(bare, bound(ann.key, action, ann.opened["address"])).json()["status"] == "ok"
-    for harmless in (call, {"type": "kestrelRevoke", "program": 11}):
-        assert send(read, signed(ann.key, harmless, now())).json()["status"] == "ok"
+    body = signed(ann.key, grant, now())
+    for url in (read, venue.url):
+        assert "needs an owner token" in send(url, body).text
+    first = send(ann.url, body).json()
+    assert first["status"] == "ok"
+    assert send(read, body).json() == first
+    assert send(bare, bound(ann.key, grant, ann.opened["address"])).json()["status"] == "ok"
+    for unguarded in (deposit, {"type": "kestrelRevoke", "program": 11}):
+        assert send(read, signed(ann.key, unguarded, now())).json()["status"] == "ok"
 
 
 def test_lists_tell_owner_tokens_from_read_tokens(venue: Venue) -> None:

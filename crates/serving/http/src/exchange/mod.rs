@@ -122,16 +122,13 @@ struct Checked {
 }
 
 impl Checked {
-    /// What only an owner may do must name this venue, or come with an owner token. A call may have
-    /// run before rules 5 asked for that, so a resend still finds its first answer.
+    /// What only an owner may do must name this venue, or come with an owner token.
+    /// A resend still finds its first answer.
     async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
         self_service::check_meant_here(sender, signed)?;
         let checked = Self::by_token(api, sender, signed).await?;
         let is_meant_here = signed.vault_address.is_some() || sender.is_owner;
-        if is_meant_here
-            || !checked.batch.ops.iter().any(self_service::is_only_for_owners)
-            || !api.venue.rules().await?.has_owners()
-        {
+        if is_meant_here || !checked.batch.ops.iter().any(self_service::is_only_for_owners) {
             return Ok(checked);
         }
         let refusal = ApiError::Invalid(self_service::NEEDS_OWNER_TOKEN.into());

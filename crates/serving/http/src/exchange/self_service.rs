@@ -113,8 +113,9 @@ pub async fn was_redone(
 }
 
 /// Whether no trader's key may send it. Any action with such an operation must be meant for this venue.
+/// A call is like an order in this: an account that wants as much denies unbound actions.
 pub fn is_only_for_owners(op: &Op) -> bool {
-    !op.class().senders.include(Some(Role::Trader))
+    !matches!(op, Op::Call(_)) && !op.class().senders.include(Some(Role::Trader))
 }
 
 impl OwnersAction {
