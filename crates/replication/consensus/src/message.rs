@@ -15,6 +15,18 @@ pub struct PeerMessage {
     pub(crate) message: Message,
 }
 
+impl PeerMessage {
+    /// Whether it tells a follower to drop its log and go on from a later place. Like any message it
+    /// may be lost, and the leader then sends another.
+    pub fn is_skip(&self) -> bool {
+        matches!(
+            self.message,
+            Message::Raft { says: Says::SkipTo(_), .. }
+                | Message::Marked { says: Says::SkipTo(_), .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
     Raft {

@@ -183,7 +183,9 @@ impl Archivist {
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
         let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
         let kept = &offered | &self.records.as_ref().map(Recorded::stored).unwrap_or_default();
-        self.facts.post(|facts| *facts = Archiving { offered, kept, start, end, confirmed_end });
+        let inherited = self.trust.never_confirmed(&held, passed);
+        let archiving = Archiving { offered, kept, start, end, confirmed_end, inherited };
+        self.facts.post(|facts| *facts = archiving);
         let mut lacking =
             self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
         let debts = Debts {

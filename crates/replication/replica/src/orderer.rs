@@ -7,6 +7,7 @@ mod handover;
 mod leaving;
 mod placement;
 mod screening;
+mod skipping;
 mod steering;
 mod timekeeper;
 mod wholeness;
@@ -102,6 +103,7 @@ pub(crate) struct Orderer {
     board: Board,
     facts: Pen<Ordering>,
     wholeness: wholeness::Wholeness,
+    skipping: skipping::Skipping,
     wanted: Option<u64>,
     admission: Admission,
     closes: Closes,
@@ -129,6 +131,7 @@ impl Orderer {
             board: board.clone(),
             facts,
             wholeness: <_>::default(),
+            skipping: <_>::default(),
             wanted: None,
             admission: Admission::default(),
             closes: Closes::default(),
@@ -334,6 +337,8 @@ impl Logic for Orderer {
     fn handle(&mut self, mail: ToOrderer, world: &mut dyn World) -> Result<()> {
         let now = world.now();
         match mail {
+            ToOrderer::Peer(_, message)
+                if message.is_skip() && self.skipping.must_wait(&self.board, now.elapsed) => {}
             ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
             ToOrderer::Clock(from, probe) => {

@@ -36,11 +36,18 @@ pub enum Script {
     SlowLeader,
     /// The backup's store fails for a second, and a replica dies. The venue is then restored from that backup.
     Shipped,
+    /// One of three replicas dies with its newest blocks unconfirmed. While it is away, the others'
+    /// logs are trimmed and their archives rot.
+    LastWitness,
 }
 
 impl Script {
     pub(crate) fn founders(self) -> usize {
-        if matches!(self, Self::LoneState | Self::RetiredFounders) { 2 } else { 5 }
+        match self {
+            Self::LoneState | Self::RetiredFounders => 2,
+            Self::LastWitness => 3,
+            _ => 5,
+        }
     }
 
     pub(crate) fn storm(self) -> std::time::Duration {
@@ -112,6 +119,11 @@ impl Script {
                 (7_000, Fault::Away(second, down(true, 4_000))),
                 (13_000, Fault::Restore),
             ],
+            Self::LastWitness => {
+                let rots = [second, NodeId(3)].repeat(30).into_iter().map(Fault::Rot);
+                let away = (1_950, Fault::Away(first, down(false, 6_000)));
+                rots.map(|fault| (3_200, fault)).chain([away]).collect()
+            }
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![

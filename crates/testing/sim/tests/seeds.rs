@@ -172,6 +172,12 @@ fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
     assert!(run_script(Script::DamagedLogs, 50, "path: mended its damaged log from its peers") > 0);
 }
 
+#[test]
+fn a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped() {
+    let kept = "path: keeping its log, for archived blocks that no peer offers";
+    assert!(run_script(Script::LastWitness, 32, kept) > 0);
+}
+
 const MOVED_NEARER: &str = "path: making way for a replica that answers sooner";
 
 #[test]

@@ -114,6 +114,12 @@ impl Trust {
         blocks
     }
 
+    /// The held blocks from `first` on that were not confirmed before the start either.
+    pub fn never_confirmed(&self, held: &Blocks, first: BlockId) -> Blocks {
+        let known = &(&self.confirmed | &self.confirmed_earlier) | &before(first);
+        held.iter().flat_map(|run| known.gaps(run)).collect()
+    }
+
     /// The held blocks before `end` that nobody has confirmed.
     pub fn unconfirmed(&self, held: &Blocks, end: BlockId) -> Blocks {
         held & &self.confirmed.gaps(&(BlockId::default()..end)).collect()

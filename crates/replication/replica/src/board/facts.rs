@@ -68,6 +68,8 @@ pub(crate) struct Archiving {
     pub end: BlockId,
     /// The same, but an archived block counts only once it is confirmed.
     pub confirmed_end: BlockId,
+    /// What an earlier process left unconfirmed, and this one has neither executed nor skipped.
+    pub inherited: Blocks,
 }
 
 /// The archivist's too, of the volume.
