@@ -118,7 +118,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         ),
         Trouble::SlowLink => Fault::SlowLinks(victim, env.millis(10..200), env.millis(500..12_000)),
         Trouble::ClockJump if env.chance(0.6) => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
-        Trouble::ClockJump => return jump_and_back(&several, env),
+        Trouble::ClockJump => return any_jump_and_back(&several, env),
         Trouble::WrongResult => return wrong_result(&cast, lasts, env),
         Trouble::Gateway if env.chance(0.2) => {
             let kill = Fault::KillGateway(gateway, lasts);
@@ -157,6 +157,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
 /// What a run starts with, so that its later faults have something to work on.
 pub(crate) fn prologue(env: &mut Env) -> Plot {
     let mut plot = Plot::new();
+    let (founders, youth) = (env.roster.founders.clone(), env.weather.youth);
     if env.weather.has(Trouble::Members) {
         plot.push((ms(300), Fault::Change));
     }
@@ -167,8 +168,16 @@ pub(crate) fn prologue(env: &mut Env) -> Plot {
         plot.extend(wild_clock(env));
     }
     if env.weather.has(Trouble::Move) && env.chance(0.5) {
-        let founders = env.roster.founders.clone();
         plot.extend(founders.iter().map(|id| (env.millis(300..1_200), Fault::Move(*id, BLINK))));
+    }
+    // Storms seldom move a majority's clocks, or damage the records while they have files.
+    if env.weather.has(Trouble::ClockJump) && env.chance(0.2) {
+        let (start, by) = (env.millis(800..2_000), env.draw(4_000..20_000));
+        let jumps = jump_and_back(&founders, by, true, env);
+        plot.extend(jumps.into_iter().map(|(at, fault)| (start + at, fault)));
+    }
+    if env.weather.has(Trouble::FlippedBit) && env.weather.has(Trouble::Ageing) && env.chance(0.3) {
+        plot.push((youth, Fault::FlipBit(env.pick(&founders), "records")));
     }
     plot
 }
@@ -183,12 +192,16 @@ fn wild_clock(env: &mut Env) -> Plot {
     plot
 }
 
+fn any_jump_and_back(ids: &[NodeId], env: &mut Env) -> Plot {
+    jump_and_back(ids, env.draw(-9_000..20_000), env.chance(0.5), env)
+}
+
 /// Enough clocks to take the venue's time with them, until they are set right.
-fn jump_and_back(ids: &[NodeId], env: &mut Env) -> Plot {
-    let (by, back) = (env.draw(-9_000..20_000), env.millis(200..1_500));
+fn jump_and_back(ids: &[NodeId], by: i64, sets_time: bool, env: &mut Env) -> Plot {
+    let back = env.millis(200..1_500);
     let jump = |id| [(ms(0), Fault::JumpClock(id, by)), (back, Fault::JumpClock(id, -by))];
     let mut plot: Plot = ids.iter().copied().flat_map(jump).collect();
-    if env.chance(0.5) {
+    if sets_time {
         plot.extend([ms(20), back + ms(20)].map(|at| (at, Fault::SetTime)));
     }
     plot

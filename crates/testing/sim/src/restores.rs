@@ -96,6 +96,8 @@ impl Simulation {
         }
         if is_shipped {
             env.count("restores from the continuous backup");
+        } else if until.is_some() {
+            env.count("restores of an ordinary backup to an earlier boundary");
         }
         stores::back_up(if is_shipped { &env.bucket } else { &best.disk }, &backup, &verified);
         let voters = verified.end.membership.voters;
