@@ -102,6 +102,8 @@ impl Host {
         }
         let founders = startup.founders();
         if founders.as_ref().is_some_and(|tickets| env.is_second_history(tickets)) {
+            // Its own ticket may be in both, if another founder has drawn again.
+            self.cannot_begin = true;
             return Ok(true);
         }
         let running = startup.finish().inspect_err(|_| self.cannot_begin = !self.disk_may_fail)?;
