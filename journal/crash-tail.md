@@ -87,3 +87,21 @@ Most samples sit on prefetch instructions, which wait for page tables and for me
 - **Isolated quotes in shards.** Each still has the books filed up to its place. Triggers, and isolated and fill-or-kill takers, are still booked by the matching thread.
 
 The closes after early bursts should now set the tail. If they take 70 ms, the p99 will be about 170, so we expect the goal to be missed still.
+
+## That estimate was wrong
+
+At c59e15a3, `panic`'s order p99 on a quiet host was 272, 350 and 258 ms, which is no gain. We suspected [the new flood rule](after-a-boundary.md), and tried switches on 0353dda2 with a log line for every block.
+**The host took 32 to 156 s of processor time from each of these runs, against 1 or 2 when it is quiet.** So they cannot rank the switches, and we changed no default.
+
+| Two runs each | Order p99, ms | Time taken away, s |
+|---|---|---|
+| The defaults | 614, 1,035 | 80, 139 |
+| The earlier flood rule | 833, 428 | 152, 156 |
+| Eight engine threads | 358, 266 | 47, 72 |
+| Calls always cede what orders need, up to seven eighths of a trial | 1,129, 397 | 153, 32 |
+
+- **The tail is in the replicas.** In each run the median replica's worst block took over half of the order p99. Of 687 blocks over 100 ms, 608 mostly waited for the matching thread, and 73 for their own close. The generator was 8 to 26 ms late at p99.
+- **In the crash's first five seconds that thread is full.** Requests took 382 to 496 ms of each second, and closes 415 to 629. Settling took only 9 to 23, so no flood rule can help there.
+- **In its last two seconds** the requests of the block after a boundary took up to 274 ms, and the following blocks waited for it. That was the higher peak in two runs of eight.
+
+Eight threads had the two best runs, but also less time taken away than most. They should be timed again on a quiet host.
