@@ -193,13 +193,12 @@ impl Model {
         reason: fn(AccountId) -> TransferReason,
     ) -> Result<(), Reject> {
         let exchange = &mut self.now.exchange;
+        need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
         if let Some(sender) = sender {
-            need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
             exchange.check_status(from, NoWithdrawals)?;
             exchange.admit_ops(sender, 1)?;
         }
         exchange.check_can_pay(from, amount)?;
-        exchange.check_can_pay(from, amount + exchange.withdrawals.owed_by(from))?;
         exchange.credit(from, -amount, reason(to));
         self.deferred.push((to, Deferred::Credit(amount, reason(from))));
         Ok(())
