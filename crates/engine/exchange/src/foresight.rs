@@ -214,6 +214,9 @@ impl Loads for &AccountShard {
     }
 
     #[inline(always)]
+    fn expect_market(&self, _: MarketId) {}
+
+    #[inline(always)]
     fn expect_takers(&mut self, _: &Lane<Insert>, _: usize, _: &Kept<(Likely, u32)>, _: bool) {}
 }
 
@@ -226,6 +229,11 @@ impl Loads for Engine {
     #[inline(always)]
     fn books(&self) -> Option<&Books> {
         Some(&self.books)
+    }
+
+    #[inline(always)]
+    fn expect_market(&self, market: MarketId) {
+        self.prefetch_market(market);
     }
 
     /// A scout needs more turns than the order's own steps, and so starts earlier.
@@ -263,6 +271,7 @@ impl Loads for Engine {
 trait Loads {
     fn shard_of(&self, account: AccountId) -> &AccountShard;
     fn books(&self) -> Option<&Books>;
+    fn expect_market(&self, market: MarketId);
     fn expect_takers(
         &mut self,
         lane: &Lane<Insert>,
@@ -342,6 +351,7 @@ trait Loads {
                 group.expect_in_level(level);
             }
             self.shard_of(insert.account).expect_in_stake(insert.account, stake);
+            self.expect_market(insert.market);
         }
     }
 
@@ -421,6 +431,7 @@ trait Loads {
             3 => {
                 if let Some(books) = self.books() {
                     books.expect_level_of(*slot);
+                    self.expect_market(books.get(*slot).market);
                 }
                 if !removal.is_by_tag && shard.orders.get(*slot).flags.has_extras() {
                     shard.extras.expect_tag_of(*slot);

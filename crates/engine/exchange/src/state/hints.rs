@@ -43,6 +43,16 @@ impl Engine {
         self.shards[account].prefetch_account(account);
     }
 
+    /// Starts to load what an order's checks read of a market. Any number is allowed.
+    #[inline(always)]
+    pub(crate) fn prefetch_market(&self, market: MarketId) {
+        if let Some(row) = self.common.markets.get(usize::from(market.0)) {
+            prefetch_line(std::ptr::from_ref(&row.spec.terms).cast());
+            prefetch_line(std::ptr::from_ref(&row.mark).cast());
+            prefetch_line(std::ptr::from_ref(&row.risk.position_cap).cast());
+        }
+    }
+
     /// Starts to load all that the standings of a few accounts read.
     pub(crate) fn expect_accounts(&self, group: impl Iterator<Item = AccountId> + Clone) {
         expect_accounts(group.map(|account| (&self.shards[account], account)));
