@@ -60,6 +60,12 @@ impl ChangeSink for Tally<'_> {
 }
 
 impl Tally<'_> {
+    /// The hash is the same in any order, but a checkpoint of unsorted changes cannot be read.
+    pub fn into_changes(self) -> Records {
+        debug_assert!(self.changes.iter().is_sorted_by(|a, b| a.0 < b.0), "keys are out of order");
+        self.changes
+    }
+
     fn net_by_shard(
         &mut self,
         own: OwnChanges,
@@ -189,9 +195,9 @@ impl Keeper {
                     }
                     slow.net(&mut tally);
                     *hash = tally.hash;
+                    let changes = tally.into_changes();
                     if let Some(result) = result.upgrade() {
-                        let Tally { hash, changes, .. } = tally;
-                        *result.lock() = Some(Sealed { boundary, hash: StateHash(hash), changes });
+                        *result.lock() = Some(Sealed { boundary, hash: StateHash(*hash), changes });
                     }
                 }
             }

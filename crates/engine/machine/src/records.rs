@@ -96,8 +96,8 @@ impl OwnChanges {
         self.order_times.net(sink);
         joined(&mut self.shards, |it| &mut it.leases).net(sink);
         self.withdrawals.net(sink);
-        self.operators.net(sink);
         self.customers.net(sink);
+        self.operators.net(sink);
         joined(&mut self.shards, |it| &mut it.sessions.bands).net(sink);
         self.permissions.net(sink);
         self.forks.net(sink);
@@ -163,7 +163,7 @@ impl Machine {
 
     /// Every record. Takes time in proportion to the state; for tests and offline checks.
     pub fn all_records(&self) -> Records {
-        self.tally_all().changes
+        self.tally_all().into_changes()
     }
 
     /// The hash of [`Machine::all_records`].
