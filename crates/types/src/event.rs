@@ -331,6 +331,8 @@ impl Event {
                 | Self::Unknown(_)
                 | Self::FilledSoFar(_)
                 | Self::ProgramChanged(_)
+                | Self::CustodyStep(_)
+                | Self::Unrecovered(_)
                 | Self::Declined { .. }
                 | Self::Frozen { .. }
         )
