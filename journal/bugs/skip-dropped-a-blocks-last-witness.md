@@ -7,13 +7,19 @@ The first came back, skipped ahead in the log, and deleted the last copies.
 
 **Cause.** Its log could have confirmed the blocks, but the skip came before it had executed them again.
 
-**Fix.** A follower ignores a skip while it has such blocks that no peer offers, for at most 5 s. In that seed it waited 138 ms.
+**The first fix** had the follower ignore a skip for at most 5 s, while its executor went through blocks that no peer offered. That left three ways to lose one:
 
-Storing confirmations at once would only narrow the gap, since a process can die before a peer's digest arrives.
-Waiting even when a peer offers the blocks would keep a replica that is far behind out of every majority until its checkpoint has loaded.
+- The commit index is stored only with the next write, so after a restart the executor stops short of the last block.
+- A peer offers a block until it finds its copy damaged.
+- A large checkpoint takes longer than 5 s to load.
 
-**Test.** `a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped`. Without the fix, 4 of its 32 seeds fail.
+With the script's timings drawn at random, 5 of 400 runs still lost a block.
 
-**Left.** With four timings of that script, 13 of 128 runs lost a block before the fix, and one does after it: seed 3, with the death at 2,100 ms and 60 rots each at 4,500 ms.
-That replica died 12 ms after its last block, and did not wait for it. The likely reason is that its log did not yet say that the block was committed.
-By reading, a block also goes if the peer that offers it has yet to find its copy damaged, or if executing takes over 5 s. In each case every other voter must have lost its copy.
+**Fix.** A skip waits until the archivist has dealt with each unconfirmed block. It fetches a peer's copy. If none comes for 2 s, it executes the log on a machine of its own, past the commit index too, and stores
+which blocks came out alike. Only then does the log go. None of the same 400 runs loses a block.
+
+Storing the commit index or the confirmations at once would only narrow the gap. Taking the archive as proof of a commit is unsafe, since a block names no term.
+
+**Test.** `a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped`. With the first fix, its seed 52 failed.
+
+**Cost.** A skip waits for one fetch. If no peer has the blocks, it waits for 2 s and a load of the checkpoint, and the replica holds two states meanwhile.

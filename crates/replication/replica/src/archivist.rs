@@ -5,6 +5,7 @@
 mod confirmations;
 mod holes;
 mod records;
+mod skipping;
 mod trust;
 
 use crate::executor::ToExecutor;
@@ -17,9 +18,11 @@ use confirmations::Confirmations;
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks, Slice};
 use kestrel_disk::Disk;
+use kestrel_log::LogReader;
 use kestrel_machine::Workers;
 use kestrel_types::{BlockId, BlockNumber, Boundary, Chunk, NodeId};
 use records::Recorded;
+use skipping::Skipping;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use trust::Trust;
 
@@ -40,6 +43,8 @@ pub(crate) enum ToArchivist {
     /// The blocks up to this boundary will be skipped if they can be fetched first. Replaces the
     /// last such wish.
     Prefetch(Boundary),
+    /// A skip ahead in the log was put off, for [`Archiving::holds_skip`].
+    SkipWaits,
     /// Asks for [`ToCheckpointer::Archived`] once the blocks up to this boundary are durable.
     Sync(Boundary),
     /// The blocks executed here whose digests a second replica shares, and the last agreed boundary.
@@ -61,6 +66,7 @@ pub(crate) struct Archivist {
     asker: Asker,
     trust: Trust,
     confirmations: Confirmations,
+    skipping: Skipping,
     records: Option<Recorded>,
     executed: VecDeque<Vec<Chunk>>,
     executed_before: BlockId,
@@ -85,7 +91,7 @@ impl Archivist {
     pub fn new(
         config: &Config,
         board: &Board,
-        disk: Arc<dyn Disk>,
+        (disk, log): (Arc<dyn Disk>, LogReader),
         mut archive: Archive,
     ) -> Result<Self> {
         let room = Room::new(config, board, disk.clone());
@@ -95,6 +101,7 @@ impl Archivist {
         let trust = Trust::new(checkpoint, &archive.reader().held());
         let mut this = Self {
             trust,
+            skipping: Skipping::new(disk.clone(), log, config.load_threads),
             confirmations: Confirmations::read(disk),
             records: config.records.as_ref().map(Recorded::new),
             id: config.id(),
@@ -183,8 +190,13 @@ impl Archivist {
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
         let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
         let kept = &offered | &self.records.as_ref().map(Recorded::stored).unwrap_or_default();
-        let inherited = self.trust.never_confirmed(&held, passed);
-        let archiving = Archiving { offered, kept, start, end, confirmed_end, inherited };
+        // What has aged out at a peer comes as records.
+        let first = notes.sound(now).map(|(_, note)| note.archive_start).max().unwrap_or_default();
+        let can_replay = ordering.log_start.1 <= self.board.saving.get().checkpoint.block();
+        let at_stake = can_replay.then(|| self.trust.never_confirmed(&held, first));
+        self.skipping.update(at_stake.unwrap_or_default(), now);
+        let holds_skip = !self.skipping.at_stake.is_empty();
+        let archiving = Archiving { offered, kept, start, end, confirmed_end, holds_skip };
         self.facts.post(|facts| *facts = archiving);
         let mut lacking =
             self.records.as_ref().map(|it| it.lacking(&held, end)).unwrap_or_default();
@@ -249,6 +261,14 @@ impl Archivist {
         Ok(())
     }
 
+    fn prepare_skip(&mut self, world: &mut dyn World) -> Result<()> {
+        if let Some(alike) = self.skipping.turn_to_log(&self.archive.reader(), world.elapsed()) {
+            self.confirmations.add_now(&alike, &self.archive, world.elapsed())?;
+        }
+        self.skipping.ask(world.elapsed());
+        Ok(())
+    }
+
     /// Tells readers, and the next start, which blocks to stop waiting for.
     fn give_up(&mut self, holes: &Holes, now: Duration) -> Result<()> {
         if holes.all_heard && !holes.aged_out.is_empty() {
@@ -271,6 +291,12 @@ impl Archivist {
             return;
         }
         self.sliced = Vec::new();
+        let awaited = self.skipping.awaited();
+        if !awaited.is_empty()
+            && let Some(run) = self.choose_among(&awaited, now).first()
+        {
+            return self.ask(Ask::Blocks(run.clone()), world);
+        }
         let ahead = self.board.archiving.get().confirmed_end..self.prefetch_before;
         if !ahead.is_empty() && self.asker.choose(now, |note| note.has_block(ahead.start)) {
             return self.ask(Ask::Blocks(ahead), world);
@@ -369,6 +395,7 @@ impl Logic for Archivist {
             ToArchivist::Skipped(boundary) => {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
             }
+            ToArchivist::SkipWaits => self.prepare_skip(world)?,
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Confirmed(blocks, agreed) => self.trust.verdict = (blocks, agreed),
             ToArchivist::Recorded(report) => {
@@ -443,7 +470,8 @@ mod tests {
     fn started_on(disk: Arc<SimDisk>, board: &Board) -> Archivist {
         let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
         archive.append(&block(1)).unwrap();
-        Archivist::new(&config(), board, disk, archive).unwrap()
+        let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
+        Archivist::new(&config(), board, (disk, log), archive).unwrap()
     }
 
     #[test]

@@ -131,6 +131,7 @@ pub fn open(
         backup::LogShipper::new(who, backup, &board, (disk.clone(), log.reader()))
     });
     let relief = room::Relief::new(archive.reader());
+    let log_reader = log.reader();
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, clock::Ahead::read(&*disk), &config, &board).into(),
         clock::AheadWriter(disk.clone()).into(),
@@ -146,7 +147,7 @@ pub fn open(
         librarian::Librarian::new(archive.reader(), config.records.is_some())
             .with_candles(config.keeps_candles)
             .into(),
-        archivist::Archivist::new(&config, &board, disk.clone(), archive)?.into(),
+        archivist::Archivist::new(&config, &board, (disk.clone(), log_reader), archive)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, relief, now).into(),
     ];

@@ -7,7 +7,6 @@ mod handover;
 mod leaving;
 mod placement;
 mod screening;
-mod skipping;
 mod steering;
 mod timekeeper;
 mod wholeness;
@@ -19,6 +18,7 @@ pub(crate) use wholeness::{Debts, Lack};
 
 use crate::{
     Config, Now, Result,
+    archivist::ToArchivist,
     board::{Board, Ordering, Pen},
     clock::Ahead,
     decoder::*,
@@ -103,7 +103,6 @@ pub(crate) struct Orderer {
     board: Board,
     facts: Pen<Ordering>,
     wholeness: wholeness::Wholeness,
-    skipping: skipping::Skipping,
     wanted: Option<u64>,
     admission: Admission,
     closes: Closes,
@@ -131,7 +130,6 @@ impl Orderer {
             board: board.clone(),
             facts,
             wholeness: <_>::default(),
-            skipping: <_>::default(),
             wanted: None,
             admission: Admission::default(),
             closes: Closes::default(),
@@ -338,7 +336,10 @@ impl Logic for Orderer {
         let now = world.now();
         match mail {
             ToOrderer::Peer(_, message)
-                if message.is_skip() && self.skipping.must_wait(&self.board, now.elapsed) => {}
+                if message.is_skip() && self.board.archiving.get().holds_skip =>
+            {
+                world.send(ToArchivist::SkipWaits)
+            }
             ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
             ToOrderer::Clock(from, probe) => {

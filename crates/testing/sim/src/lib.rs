@@ -64,9 +64,10 @@ pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
 
 /// Runs a seed whose only faults are a script's.
 pub fn run_script(seed: u64, script: Script) -> Outcome {
-    let env = env::Env::new(seed, |weather| weather.for_script(script));
+    let mut env = env::Env::new(seed, |weather| weather.for_script(script));
+    let plot = script.plot(&mut env);
     let mut simulation = simulation::Simulation::new(env);
-    simulation.hatch(script.plot(), env::ms(0));
+    simulation.hatch(plot, env::ms(0));
     simulation.run()
 }
 

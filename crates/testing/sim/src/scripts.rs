@@ -1,7 +1,7 @@
 //! Fixed runs of faults, for what random storms reach too seldom. Each keeps a cause that they found.
 
 use crate::{
-    env::{Place, ms},
+    env::{Env, Place, ms},
     faults::{Fault, Loss},
     host::Death,
     plots::Plot,
@@ -59,7 +59,7 @@ impl Script {
         })
     }
 
-    pub(crate) fn plot(self) -> Plot {
+    pub(crate) fn plot(self, env: &mut Env) -> Plot {
         let (first, second, others) = (NodeId(1), NodeId(2), (2..=5).map(NodeId));
         let down = |power, for_ms| Death { power, down_for: ms(for_ms) };
         let plot = match self {
@@ -120,9 +120,12 @@ impl Script {
                 (13_000, Fault::Restore),
             ],
             Self::LastWitness => {
-                let rots = [second, NodeId(3)].repeat(30).into_iter().map(Fault::Rot);
-                let away = (1_950, Fault::Away(first, down(false, 6_000)));
-                rots.map(|fault| (3_200, fault)).chain([away]).collect()
+                let rots =
+                    [second, NodeId(3)].repeat(env.pick(&[30, 60])).into_iter().map(Fault::Rot);
+                let (dies_at, rots_at) = (env.draw(1_900..2_200), env.pick(&[3_200, 4_500]));
+                let dies_at = env.pick(&[1_950, 2_100, dies_at, dies_at]);
+                let away = (dies_at, Fault::Away(first, down(false, 6_000)));
+                rots.map(|fault| (rots_at, fault)).chain([away]).collect()
             }
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));

@@ -175,7 +175,7 @@ fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
 #[test]
 fn a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped() {
     let kept = "path: keeping its log, for archived blocks that no peer offers";
-    assert!(run_script(Script::LastWitness, 32, kept) > 0);
+    assert!(run_script(Script::LastWitness, 64, kept) > 0);
 }
 
 const MOVED_NEARER: &str = "path: making way for a replica that answers sooner";

@@ -37,8 +37,17 @@ impl Confirmations {
 
     /// Adds these blocks of the archive, if a write is due.
     pub fn add(&mut self, confirmed: &Blocks, archive: &Archive, now: Duration) -> io::Result<()> {
+        if now >= self.write_at { self.add_now(confirmed, archive, now) } else { Ok(()) }
+    }
+
+    pub fn add_now(
+        &mut self,
+        confirmed: &Blocks,
+        archive: &Archive,
+        now: Duration,
+    ) -> io::Result<()> {
         let all = &self.blocks | confirmed;
-        if now >= self.write_at && all != self.blocks {
+        if all != self.blocks {
             (self.blocks, self.write_at) = (&all & &archive.reader().held(), now + WRITE_EVERY);
             archive.sync()?;
             self.disk.replace(FILE, &small_file::encode(&self.blocks))?;

@@ -68,8 +68,8 @@ pub(crate) struct Archiving {
     pub end: BlockId,
     /// The same, but an archived block counts only once it is confirmed.
     pub confirmed_end: BlockId,
-    /// What an earlier process left unconfirmed, and this one has neither executed nor skipped.
-    pub inherited: Blocks,
+    /// Whether a skip ahead must wait, since the log may be all that can confirm some of its blocks.
+    pub holds_skip: bool,
 }
 
 /// The archivist's too, of the volume.
