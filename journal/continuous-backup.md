@@ -11,7 +11,7 @@ These were weighed by reasoning, and only the chosen ones were built.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Who ships | Whoever the store's head names; the others step in by rank | The leader has the most to do. All five cost five times the traffic. A lease in the log needs a new rule, and cannot see who reaches the store |
-| A store that hangs | Hold nothing back, and accept a gap until the next checkpoint | Keeping the log for it fills the disk |
+| A store that hangs | Keep the log within a budget, and past that accept a gap until the next checkpoint | Keeping all of it fills the disk. Keeping none, as at first, [left a gap after 30 s](bugs/store-outage-left-a-gap.md) |
 | Reading a checkpoint that is being merged | The transfer that peers use, a few files at a time in memory | Open files or hard links hold space while the store hangs |
 | Restoring | Lay one moment out as an ordinary backup, and the end of each abandoned history as a later folder | A second restore path would repeat the rules about money and keys |
 | Finding the log | Folders of 16,384 entries | One folder has 1.2 million files after a week |

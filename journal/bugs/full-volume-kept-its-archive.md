@@ -18,16 +18,24 @@ end, which was meant to keep less on a full volume, and waited instead, with the
 
 The monitor, which writes nothing, drops the oldest recorded segment each half second while the volume is full. That takes no write. The copy of a segment's end does not wait.
 
-**That is only a part.** In the first test the other program takes all that the archive gives up, and what is left is not yet recorded. The replicas then
-still wait, with 8 to 30 MiB of log of which some is kept only for peers. Trimming that takes a write, and the ballast has gone to the other program. Holding the
-ballast back until nobody else takes freed space was considered, but replicas that share a volume would take each other for that somebody.
-`a_volume_that_is_full_to_the_last_byte_still_keeps_the_log_that_a_trim_would_free` asserts that this is still so.
+That alone left the replicas waiting with 8 to 30 MiB of log, of which some was kept only for peers. Trimming it had three obstacles:
+
+| Obstacle | Cure |
+|---|---|
+| The archivist said how much old log may stay, and it waited in a write | The monitor says so |
+| The log's writer waited inside a batch, ahead of any trim | Its writes fail at once. It keeps them and reads its mail, and a trim overtakes them |
+| The trim itself takes room | A file of 16 KiB is kept for it, and is renamed to be the next segment |
+
+Removing that file, as with the ballast, would hand its space to whichever writer tries first. Removing segments with no trim would look like damage at the next start.
+A file system that copies on each write may refuse even the reserve, and the replica then waits as before.
 
 ## Test
 
 `recorded_blocks_give_way_on_a_full_volume_though_the_archivist_waits_in_a_write`. On processes, with a volume that is filled at once, two of five
 replicas had kept over 35 MiB before, and now none kept more than its unrecorded 7.
 
+`a_trim_frees_a_volume_that_is_full_to_the_last_byte_and_no_crash_within_it_loses_an_entry` covers the log.
+
 ## Cost
 
-None.
+16 KiB in each data folder.

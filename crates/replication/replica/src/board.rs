@@ -60,6 +60,8 @@ pub(crate) struct Sections {
     pub executed: Posted<BlockId>,
     pub archiving: Posted<Archiving>,
     pub space: Posted<Space>,
+    /// The monitor's, since that stage goes on while the volume is full.
+    pub spare: Posted<Option<u64>>,
     pub saving: Posted<Saving>,
     pub shipping: Posted<crate::backup::Shipping>,
     pub basing: Posted<crate::backup::Basing>,
@@ -87,9 +89,9 @@ impl Sections {
         self.judging.get().level_after == Some(self.saving.get().skips)
     }
 
-    /// The most that each thing may take which is kept only for peers that lag.
+    /// The most that each thing may take which is kept only for peers that lag, or for the backup.
     pub fn spare_bytes(&self) -> u64 {
-        self.space.get().spare_bytes.unwrap_or(u64::MAX)
+        self.spare.get().unwrap_or(u64::MAX)
     }
 
     /// Raises an alarm with this detail, or with `None` clears it.

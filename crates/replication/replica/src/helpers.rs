@@ -2,6 +2,7 @@
 
 use crate::{
     Config, Result,
+    backup::Holding,
     board::{Board, Pen},
     checkpointer::*,
     executor::*,
@@ -16,6 +17,8 @@ use std::{sync::Arc, time::Duration};
 
 /// By this long after a close, every replica has synced it, and pieces are far apart.
 const LULL_AFTER: Duration = Duration::from_millis(10);
+/// Between tries on a full volume.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Writes all that has queued up under one sync.
 pub(crate) struct LogWriter {
@@ -23,33 +26,48 @@ pub(crate) struct LogWriter {
     board: Board,
     syncing_since: Pen<Option<Duration>>,
     writes: Vec<Write>,
+    holding: Holding,
     lull_at: Wake,
+    retry_at: Wake,
 }
 
 impl LogWriter {
     pub fn new(log: Log, board: &Board) -> Self {
         let syncing_since = board.syncing_since.take_pen();
-        Self { log, board: board.clone(), syncing_since, writes: Vec::new(), lull_at: None }
+        let (holding, (writes, lull_at, retry_at)) =
+            (Holding::new(board, log.reader()), Default::default());
+        Self { log, board: board.clone(), syncing_since, writes, holding, lull_at, retry_at }
     }
 }
 
 impl Logic for LogWriter {
     type Mail = Write;
 
-    fn handle(&mut self, write: Write, world: &mut dyn World) -> Result<()> {
+    fn handle(&mut self, mut write: Write, world: &mut dyn World) -> Result<()> {
         if write.entries.iter().any(|it| matches!(it.body, Body::Venue(Entry::Close { .. }))) {
             self.lull_at = Some(world.elapsed() + LULL_AFTER);
         }
+        self.holding.put_off(&mut write);
         self.writes.push(write);
         Ok(())
     }
 
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let started = world.elapsed();
-        self.syncing_since.post(|since| *since = Some(started));
-        if let Some(number) = self.writes.last().map(|write| write.number) {
+        if self.retry_at.is_some_and(|at| started < at) {
+            return Ok(self.retry_at);
+        }
+        self.syncing_since.post(|since| _ = since.get_or_insert(started));
+        if let Some(&mut Write { number, ref mut trim, .. }) = self.writes.last_mut() {
+            *trim = self.holding.release().or(trim.take());
             self.log.limit_slack(self.board.spare_bytes());
-            self.log.write(&self.writes)?;
+            if !self.log.write_if_room(&self.writes)? {
+                if self.retry_at.replace(world.elapsed() + RETRY_AFTER).is_none() {
+                    tracing::error!("the volume is full; waiting for room");
+                }
+                return Ok(self.retry_at);
+            }
+            self.retry_at = None;
             world.send(ToOrderer::Written(number));
             self.writes.clear();
             self.board.time("log_sync", world.elapsed() - started);

@@ -130,7 +130,7 @@ pub fn open(
         let who = (config.id(), records.lineage.history());
         backup::LogShipper::new(who, backup, &board, (disk.clone(), log.reader()))
     });
-    let relief = room::Relief::new(archive.reader());
+    let relief = room::Relief::new(&board, archive.reader());
     let log_reader = log.reader();
     let mut stages: Vec<Stage> = vec![
         orderer::Orderer::new(consensus, clock::Ahead::read(&*disk), &config, &board).into(),

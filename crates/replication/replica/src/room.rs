@@ -4,7 +4,7 @@
 //! volume settle at equal shares without knowing of each other. As space runs out, things give way
 //! in this order:
 //!
-//! 1. What is kept only so that peers catch up faster: old log, old runs, the spare segment.
+//! 1. What is kept only so that peers catch up faster, or for the backup: old log, old runs, the spare segment.
 //! 2. The archive beyond its retention.
 //! 3. The archive's oldest blocks within it, with an alarm, since the replica would stop otherwise.
 //!
@@ -39,8 +39,6 @@ const RESERVE_BYTES_MAX: u64 = 256 << 20;
 const MERGE_BYTES: u64 = 32 << 20;
 /// The alarm starts this far above twice the reserve.
 const WARNING_BYTES: u64 = 256 << 20;
-/// Each of the things in step 1 may take one part in this many of the free space.
-const SPARE_PARTS: u64 = 8;
 /// How long step 1 gets before step 3 begins in full.
 const GRACE: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
@@ -126,7 +124,6 @@ impl Room {
             );
         }
         self.has_spare = kept < limit / 4 * 3 && !low;
-        self.facts.post(|facts| facts.spare_bytes = Some(free / SPARE_PARTS));
         self.raise_alarms(free, kept, retention);
         if let Some(ballast) = self.ballast_due.take_if(|it| *it > 0 && free > reserve + 4 * *it) {
             self.disk.replace(BALLAST, &vec![0xff; ballast as usize])?;

@@ -3,7 +3,7 @@
 //! Gateways refuse what would fill it long before. But a minority's volumes fill while the rest go on,
 //! and other programs fill them too. A sync that fails is never tried again: see [`File::sync`].
 
-use kestrel_disk::{Disk, File};
+use kestrel_disk::{Disk, File, lacks_room};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 
@@ -29,8 +29,6 @@ impl PatientDisk {
     }
 
     fn insist<T>(&self, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        let lacks_room = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
         let mut result = write();
         if self.waits.load(Relaxed) && result.as_ref().is_err_and(lacks_room) {
             tracing::error!("the volume is full; waiting for room");

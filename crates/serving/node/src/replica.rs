@@ -194,9 +194,11 @@ impl ReplicaArgs {
     }
 
     fn open(&self, config: Config) -> Result<Vec<Stage>> {
-        let disk = Arc::new(PatientDisk::new(Arc::new(RealDisk::new(&self.data)?)));
+        let volume = Arc::new(RealDisk::new(&self.data)?);
+        let disk = Arc::new(PatientDisk::new(volume.clone()));
         let options = kestrel_log::Options::new(self.id, rand::random());
-        let log = Log::open(disk.clone(), Witness::for_folder(&self.data)?, options)?;
+        // The log's writer does its own waiting, so that a trim can overtake the write that waits.
+        let log = Log::open(volume, Witness::for_folder(&self.data)?, options)?;
         let stages = kestrel_replica::open(config, disk.clone(), log, now())?;
         disk.begin_waiting();
         Ok(stages)

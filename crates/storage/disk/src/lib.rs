@@ -27,6 +27,11 @@ pub const INODE_BYTES_MAX: u64 = 1 << 20;
 /// What is free on a disk with no known limit.
 const UNBOUNDED_BYTES: u64 = 1 << 40;
 
+/// Whether a write failed only because the volume, or its user's share of it, is full.
+pub fn lacks_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// A replica's data folder.
 pub trait Disk: Debug + Send + Sync {
     /// Makes an empty file, in place of any of that name.

@@ -62,6 +62,17 @@ impl LogReader {
         Self { places: Arc::new(RwLock::new(places)) }
     }
 
+    /// The index before the first entry.
+    pub fn base(&self) -> u64 {
+        self.places.read().before
+    }
+
+    /// What the entries `from..=through` take on the disk.
+    pub fn bytes(&self, from: u64, through: u64) -> u64 {
+        let places = self.places.read();
+        (from..=through).map_while(|index| places.get(index)).map(|it| it.bytes.len() as u64).sum()
+    }
+
     /// The entries `from..=through`, or as many as reach `max_bytes`. None if `from` is not kept.
     ///
     /// An error means that the disk is damaged. The replica should stop: opening the log again

@@ -10,7 +10,7 @@ use std::{io, sync::Arc};
 
 /// The folder of the data folder that holds the log.
 pub const FOLDER: &str = "log";
-const SPARE: &str = "log/spare";
+pub(crate) const SPARE: &str = "log/spare";
 const ASIDE: &str = ".damaged";
 const DRAFT: &str = "log/next.tmp";
 
@@ -72,7 +72,7 @@ pub(crate) fn list_aside(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(names.map(|name| format!("{FOLDER}/{name}")).collect())
 }
 
-/// Frees the space of the files that hold no part of the log. It must not be open.
+/// Frees the space of the files that hold no part of the log. No other thread may have it open.
 pub fn remove_spares(disk: &dyn Disk) -> io::Result<()> {
     [SPARE, DRAFT].iter().try_for_each(|name| disk.remove(name))
 }

@@ -4,6 +4,8 @@
 //! and made to look whole. Each segment's first batch repeats the base, and every batch the hard
 //! state, so that older segments can go once their entries are trimmed.
 
+mod full;
+
 use crate::{
     Doubt, Finding, HardState, LogReader, Position, Recovered, Remains, Witness, Write,
     format::{self, BATCH_HEAD_BYTES, Record, SEGMENT_HEAD_BYTES, VERSION},
@@ -13,6 +15,7 @@ use crate::{
     segments::{self, Segment},
     witness::Mark,
 };
+use full::if_room;
 use kestrel_disk::Disk;
 use kestrel_types::NodeId;
 use std::{borrow::Cow, collections::VecDeque, io, ops::Range, sync::Arc};
@@ -63,12 +66,16 @@ pub struct Log {
     /// Files that were set aside after damage.
     aside: Vec<String>,
     has_remains: bool,
+    has_reserve: bool,
     older: VecDeque<Segment>,
     current: Segment,
     offset: usize,
     /// The bytes of batches since the last [`Log::prepare`].
     recent_bytes: u64,
     last_batch: u64,
+    /// The number of the segment that has that batch, and its hard state.
+    written_to: u64,
+    state: HardState,
     base: Position,
     reader: LogReader,
     buffer: Vec<u8>,
@@ -110,6 +117,7 @@ impl Log {
             current: options.start_segment(&*disk, number)?,
             aside: segments::list_aside(&*disk)?,
             has_remains: disk.open(remains::FILE).is_ok(),
+            has_reserve: full::has_reserve(&*disk),
             segment_bytes: options.segment_bytes,
             disk,
             witness,
@@ -118,6 +126,8 @@ impl Log {
             offset: SEGMENT_HEAD_BYTES,
             recent_bytes: 0,
             last_batch: scan.last_batch,
+            written_to: 0,
+            state: HardState::default(),
             base: scan.recovered.base.clone(),
             reader: LogReader::new(scan.places),
             buffer: Vec::new(),
@@ -148,12 +158,21 @@ impl Log {
 
     /// Makes all of `writes` durable, as one batch with one sync.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
-        let Some(Write { state, .. }) = writes.last() else { return Ok(()) };
-        self.end_segment_past(self.segment_bytes + self.segment_bytes / 8)?;
+        self.write_if_room(writes)?.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+
+    /// Says whether there was room.
+    fn try_write(&mut self, writes: &[Write]) -> io::Result<bool> {
+        let Some(Write { state, .. }) = writes.last() else { return Ok(true) };
+        if !self.end_segment_past(self.segment_bytes + self.segment_bytes / 8)? {
+            return Ok(false);
+        }
         let spans = self.encode(writes, state.clone());
         let end = self.offset + self.buffer.len();
         self.buffer.extend(format::end_mark(self.current.salt, end));
-        self.current.file.write_at(self.offset as u64, &self.buffer)?;
+        if if_room(self.current.file.write_at(self.offset as u64, &self.buffer))?.is_none() {
+            return Ok(false);
+        }
         self.current.file.sync()?;
         self.last_batch += 1;
         self.witness.note(
@@ -163,23 +182,26 @@ impl Log {
         self.publish(writes, spans);
 
         self.recent_bytes += (end - self.offset) as u64;
-        self.offset = end;
+        (self.offset, self.written_to) = (end, self.current.number);
+        self.state.clone_from(state);
         if !state.awaits_mending && std::mem::take(&mut self.has_remains) {
             self.disk.remove(remains::FILE)?;
         }
-        self.free_one(writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None)
+        let recovered = writes.iter().any(|it| it.trim.is_some()) && state.doubt == Doubt::None;
+        if_room(self.free_one(recovered)).map(|_| true)
     }
 
     /// Does what would slow a later write, so call it in a lull. It starts a segment if one is due,
     /// and writes zeros for as much as was written since the last call, and half as much again:
     /// a sync that extends a file has to commit the file system's journal too.
     pub fn prepare(&mut self) -> io::Result<()> {
+        self.keep_reserve()?;
         self.end_segment_past(self.segment_bytes)?;
         let ahead = AHEAD_BYTES_MAX.min(std::mem::take(&mut self.recent_bytes) * 3 / 2);
         let (file, end) = (&self.current.file, self.offset as u64 + ahead);
         let size = file.size()?;
         if size < end && self.has_room() {
-            file.write_at(size, &vec![0; (end - size) as usize])?;
+            if_room(file.write_at(size, &vec![0; (end - size) as usize]))?;
             file.sync()?;
         }
         Ok(())
@@ -189,14 +211,16 @@ impl Log {
         self.segment_bytes == self.options.segment_bytes
     }
 
-    fn end_segment_past(&mut self, bytes: u64) -> io::Result<()> {
+    /// False if that is due, and there is no room for the next.
+    fn end_segment_past(&mut self, bytes: u64) -> io::Result<bool> {
         if self.offset as u64 >= bytes {
-            let next = self.options.start_segment(&*self.disk, self.current.number + 1)?;
-            self.current.unmark(self.offset)?;
+            let next = self.options.start_segment(&*self.disk, self.current.number + 1);
+            let next = next.and_then(|next| self.current.unmark(self.offset).map(|()| next));
+            let Some(next) = if_room(next)? else { return Ok(false) };
             self.older.push_back(std::mem::replace(&mut self.current, next));
             self.offset = SEGMENT_HEAD_BYTES;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Removing a file is slow, and the next batch is waiting. What was set aside goes only once

@@ -241,22 +241,40 @@ fn trimming_bounds_the_disk_and_reads_notice_damage() {
     assert_eq!(error.kind(), io::ErrorKind::InvalidData);
 }
 
-/// A known issue: segments go only once their trim is on the disk, and that takes room.
+/// Fills a volume under a log of 16 writes, but for `room`. The next then waits, with a trim behind it.
+/// Gives the index of the last entry after a power loss, which comes after so many changes.
+fn trim_on_a_full_volume(room: u64, changes: Option<u64>) -> u64 {
+    let machine = Machine::new(room + changes.unwrap_or(0));
+    let (mut log, _) = machine.open(0).unwrap();
+    log.prepare().unwrap();
+    let writes = Vec::from_iter(script().into_iter().map(|it| Write { trim: None, ..it }));
+    writes[..16].chunks(1).for_each(|write| log.write(write).unwrap());
+    let used = machine.disk.used_bytes().unwrap();
+    machine.disk.set_capacity(Some(used + room));
+    let trim = Some(Position { index: 20, ..Position::default() }.into());
+    let trim = Write { trim, state: writes[16].state.clone(), ..Write::default() };
+    let waiting = [writes[16].clone(), trim];
+    let fits = log.write_if_room(&waiting[..1]).unwrap();
+    assert!(room > 0 || !fits);
+    machine.disk.fail_after(changes);
+    if let Ok(is_written) = log.write_if_room(&waiting[usize::from(fits)..]) {
+        assert!(is_written && machine.disk.used_bytes().unwrap() <= used + room, "room {room}");
+    }
+    machine.disk.fail_after(None);
+    machine.disk.set_capacity(None);
+    machine.disk.lose_power();
+    let (contents, finding) = machine.contents(1);
+    assert_eq!(finding, Finding::Witnessed, "room {room}, after {changes:?}");
+    assert!([0, 20].contains(&contents.base));
+    contents.entries.last().unwrap().index
+}
+
 #[test]
-fn a_volume_that_is_full_to_the_last_byte_still_keeps_the_log_that_a_trim_would_free() {
-    let frees = |room: u64| {
-        let machine = Machine::new(0);
-        let (mut log, _) = machine.open(0).unwrap();
-        let untrimmed = script().into_iter().take(17).map(|it| Write { trim: None, ..it });
-        untrimmed.for_each(|write| log.write(&[write]).unwrap());
-        let used = machine.disk.used_bytes().unwrap();
-        machine.disk.set_capacity(Some(used + room));
-        let trim = Some(Position { index: 28, ..Position::default() }.into());
-        let write = [Write { trim, state: script().remove(16).state, ..Write::default() }];
-        (0..4).all(|_| log.write(&write).is_ok()) && machine.disk.used_bytes().unwrap() < used
-    };
-    assert!(frees(1_000));
-    assert!(!frees(0), "this is fixed, so take it out of docs/known-issues.md");
+fn a_trim_frees_a_volume_that_is_full_to_the_last_byte_and_no_crash_within_it_loses_an_entry() {
+    for room in 0..400 {
+        assert_eq!(trim_on_a_full_volume(room, None), 30, "room {room}");
+        assert!((0..50).all(|changes| trim_on_a_full_volume(room, Some(changes)) >= 28));
+    }
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub(crate) struct LogShipper {
     board: Board,
     facts: Pen<Shipping>,
     disk: Arc<dyn Disk>,
-    log: LogReader,
+    pub(super) log: LogReader,
     place: BackupPlace,
     claim: Claim,
     has_claimed: bool,
@@ -77,10 +77,12 @@ impl LogShipper {
         board: &Board,
         (disk, log): (Arc<dyn Disk>, LogReader),
     ) -> Self {
+        let facts = board.shipping.take_pen();
+        facts.post(|facts| facts.shipped = Some(0));
         Self {
             id,
             board: board.clone(),
-            facts: board.shipping.take_pen(),
+            facts,
             disk,
             log,
             place: config.place.clone(),
@@ -116,7 +118,7 @@ impl LogShipper {
 
     fn step(&mut self, now: Duration) -> Result<bool> {
         let ordering = self.board.ordering.get();
-        let commit = ordering.stored_commit;
+        let (log_start, commit) = (self.log.base(), ordering.stored_commit);
         self.unshipped.truncate(UNSHIPPED_MAX);
         self.unshipped.push_back((commit, now));
         if !self.has_claimed {
@@ -130,15 +132,14 @@ impl LogShipper {
             self.has_claimed = true;
         }
         let before = self.head.clone();
-        let is_trimmed = |head: &Option<Head>| {
-            head.as_ref().is_some_and(|it| it.end.index < ordering.log_start.0)
-        };
+        let is_trimmed =
+            |head: &Option<Head>| head.as_ref().is_some_and(|it| it.end.index < log_start);
         let may_ship = ordering.role != ReplicaRole::Rejoining;
         // It reads the head only just before it writes the next. Right after the last, each of two
         // shippers would always find its own.
         let goes_on = std::mem::take(&mut self.has_shipped) && may_ship && !is_trimmed(&before);
         let sent = if goes_on { self.send_pieces(before.clone(), commit)? } else { None };
-        self.read_head(ordering.log_start.0, commit)?;
+        self.read_head(log_start, commit)?;
         if sent.is_some() && self.head == before {
             return self.write_head(sent, commit);
         }
@@ -195,6 +196,7 @@ impl LogShipper {
         let fresh_at = self.unshipped.drain(..shipped).next_back().map(|(_, at)| at);
         self.facts.post(|facts| {
             facts.fresh_at = fresh_at.or(facts.fresh_at);
+            facts.shipped = Some(head.end.index);
             facts.head = Some((head.shipper, head.since));
         });
         self.head = Some(head);

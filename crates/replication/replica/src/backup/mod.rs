@@ -4,11 +4,12 @@
 //! Every replica that is given the place watches it, and one of them ships. Nothing rests on there
 //! being only one, since committed entries are the same everywhere and each base has its own files.
 //!
-//! A store may hang. So no other stage touches it or waits for these two, and they hold no file
-//! back. If the log is trimmed before it is shipped, the backup has a gap until its next base.
+//! A store may hang. So no other stage touches it or waits for these two, and the unshipped log
+//! is [kept](holding) only within a budget. Past that, the backup has a gap until its next base.
 
 mod base_shipper;
 mod fetch;
+mod holding;
 mod log_shipper;
 mod place;
 mod retention;
@@ -17,6 +18,7 @@ mod tests;
 
 pub(crate) use base_shipper::{BaseShipper, ToBaseShipper};
 pub use fetch::{Fetched, Uncovered, Wanted};
+pub(crate) use holding::Holding;
 pub(crate) use log_shipper::{LogShipper, ToLogShipper};
 pub use place::BackupPlace;
 
@@ -51,6 +53,8 @@ pub struct BackupConfig {
 pub(crate) struct Shipping {
     /// The backup has all that the replica had committed by then. Unset if there is no backup.
     fresh_at: Option<Duration>,
+    /// The last entry that it is known to have. Unset if there is no backup.
+    shipped: Option<u64>,
     failure: Option<String>,
     /// Who ships, and the index after which the shipped log has no gap.
     head: Option<(NodeId, u64)>,

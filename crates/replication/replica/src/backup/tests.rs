@@ -2,6 +2,7 @@
 
 use super::{log_shipper::LOOK_EVERY, place::*, *};
 use crate::board::{Ordering, Pen};
+use crate::{helpers::LogWriter, stage::*};
 use kestrel_checkpoint::{Stamp, Tuning};
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
@@ -23,7 +24,7 @@ fn place_on(bucket: &SimDisk) -> BackupPlace {
 struct Venue {
     place: BackupPlace,
     disk: Arc<SimDisk>,
-    log: Log,
+    logs: Vec<(LogWriter, Pen<Option<u64>>)>,
     end: Position,
     now: Duration,
     replicas: Vec<(LogShipper, Board, Pen<Ordering>)>,
@@ -31,7 +32,7 @@ struct Venue {
 
 impl Venue {
     fn new(bucket: &SimDisk) -> Self {
-        let (place, log, disk) = (place_on(bucket), empty_log(), Arc::new(SimDisk::new(0)));
+        let (place, mut logs, disk) = (place_on(bucket), Vec::new(), Arc::new(SimDisk::new(0)));
         let config = BackupConfig {
             place: place.clone(),
             records: place.0.clone(),
@@ -49,11 +50,13 @@ impl Venue {
                 (it.role, it.leader) = (ReplicaRole::Follower, Some(NodeId(1)));
                 it.membership.voters = [1, 2, 3].map(NodeId).into();
             });
-            let who = (NodeId(id), HISTORY);
-            (LogShipper::new(who, &config, &board, (disk.clone(), log.reader())), board, pen)
+            let (who, log) = ((NodeId(id), HISTORY), empty_log());
+            let shipper = LogShipper::new(who, &config, &board, (disk.clone(), log.reader()));
+            logs.push((LogWriter::new(log, &board), board.spare.take_pen()));
+            (shipper, board, pen)
         };
         let replicas = [1, 2, 3].map(replica).into();
-        Self { place, disk, log, end: Position::default(), now: Duration::ZERO, replicas }
+        Self { place, disk, logs, end: Position::default(), now: Duration::ZERO, replicas }
     }
 
     /// Before each look, one block of so many entries commits. Its time is the look's.
@@ -66,13 +69,26 @@ impl Venue {
             let entries =
                 Vec::from_iter(bodies.map(|(body, index)| LogEntry { index, term: 1, body }));
             entries.iter().for_each(|entry| self.end.advance(entry));
-            self.log.write(&[Write { entries, ..Write::default() }]).unwrap();
+            self.write(&Write { entries, ..Write::default() });
             for id in alive {
                 let (shipper, _, pen) = &mut self.replicas[id - 1];
                 pen.post(|it| it.stored_commit = self.end.index);
                 while shipper.look(self.now) {}
             }
         }
+    }
+
+    fn write(&mut self, write: &Write) {
+        for (writer, _) in &mut self.logs {
+            writer.handle(write.clone(), &mut Idle).unwrap();
+            writer.work(&mut Idle).unwrap();
+        }
+    }
+
+    /// Consensus drops its whole log. So many replicas, from the first on, have no room to spare.
+    fn trim(&mut self, cramped: usize) {
+        self.logs[..cramped].iter().for_each(|(_, spare)| spare.post(|it| *it = Some(0)));
+        self.write(&Write { trim: Some(self.end.clone().into()), ..Write::default() });
     }
 
     fn head(&self) -> Head {
@@ -131,6 +147,21 @@ fn a_store_that_fails_or_hangs_raises_the_alarm_and_is_then_caught_up() {
 }
 
 #[test]
+fn an_outage_of_ten_minutes_loses_no_moment_and_the_log_then_shrinks_again() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    for _ in 0..60 {
+        venue.run(20, 1, &[]);
+        venue.trim(0);
+    }
+    venue.run(30, 1, &[1, 2, 3]);
+    for at in [5_500, 300_000, 620_000] {
+        assert_eq!(venue.reach(Some(at)), at);
+    }
+    assert!(venue.replicas.iter().all(|it| it.0.log.base() == 1_210));
+}
+
+#[test]
 fn a_gap_is_left_only_if_no_replica_has_the_entries() {
     for (trimmed, since) in [(2, 0), (3, 30)] {
         let mut venue = Venue::new(&SimDisk::new(0));
@@ -141,7 +172,7 @@ fn a_gap_is_left_only_if_no_replica_has_the_entries() {
         let (boundary, position) = (Boundary(1), venue.end.encode().into());
         store.add_run(Stamp { boundary, position, ..<_>::default() }, &<_>::default()).unwrap();
         store.commit(boundary).unwrap();
-        venue.replicas[..trimmed].iter().for_each(|it| it.2.post(|it| it.log_start.0 = 30));
+        venue.trim(trimmed);
         venue.run(20, 1, &[1, 2, 3]);
         assert_eq!((venue.head().since, venue.head().end.index), (since, 50));
     }
@@ -169,7 +200,7 @@ fn a_head_that_a_paused_replica_sets_back_leaves_no_gap() {
     venue.run(10, 1, &[3]);
     let old = venue.head();
     venue.run(20, 1, &[1, 2]);
-    venue.replicas.iter().for_each(|it| it.2.post(|it| it.log_start.0 = 25));
+    venue.trim(3);
     venue.place.put(&head_name(HISTORY), &old).unwrap();
     venue.run(1, 1, &[1, 2]);
     assert_eq!((venue.head().since, venue.head().end.index), (0, 31));

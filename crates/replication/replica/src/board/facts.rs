@@ -75,7 +75,6 @@ pub(crate) struct Archiving {
 /// The archivist's too, of the volume.
 #[derive(Clone, Default)]
 pub(crate) struct Space {
-    pub spare_bytes: Option<u64>,
     pub records: crate::room::Outlook,
 }
 

@@ -218,7 +218,8 @@ mod tests {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
-        let relief = Relief::new(kestrel_archive::Archive::open(disk.clone(), 0).unwrap().reader());
+        let relief =
+            Relief::new(&board, kestrel_archive::Archive::open(disk.clone(), 0).unwrap().reader());
         let mut monitor = Monitor::new(&Arc::new(config), &board, disk, relief, Now::default());
         let (role, leader) = (ReplicaRole::Follower, Some(NodeId(2)));
         board.ordering.take_pen().post(|it| (it.role, it.leader) = (role, leader));

@@ -295,8 +295,9 @@ fn a_start_refuses_nothing_for_an_archive_that_turns_out_to_be_recorded() {
 fn recorded_blocks_give_way_on_a_full_volume_though_the_archivist_waits_in_a_write() {
     let mut tenant = Tenant::with_blocks(60);
     let reader = tenant.archive.reader();
+    let board = Board::default();
     let (mut relief, disk, mut now) =
-        (Relief::new(reader.clone()), tenant.disk.clone(), Duration::ZERO);
+        (Relief::new(&board, reader.clone()), tenant.disk.clone(), Duration::ZERO);
     // Another program takes all that is freed, for five seconds.
     let mut keep_full = || {
         for _ in 0..50 {
@@ -307,6 +308,7 @@ fn recorded_blocks_give_way_on_a_full_volume_though_the_archivist_waits_in_a_wri
         (reader.start(), reader.bytes())
     };
     assert_eq!(keep_full().0, BlockId::FIRST, "nothing is known of the records yet");
+    assert_eq!(board.spare_bytes(), 0, "old log gives way");
 
     let recorded = BlockId { number: BlockNumber(25), lane: Lane::Fast };
     tenant.archive.set_droppable([BlockId::FIRST..recorded].into());

@@ -103,6 +103,23 @@ fn candles_are_the_same_from_the_archive_and_from_the_records_and_exact_for_each
     }
 }
 
+/// A known issue: the scan goes from the first block on.
+#[test]
+fn even_the_newest_candle_is_refused_until_all_old_records_are_read() {
+    let (venue, folder) = (weeks(8), tempdir().unwrap());
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut replica], 0..5);
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks[1_400..]);
+    run(&mut [&mut replica], 0..5);
+    let mut chart = open(&replica, &Arc::new(SimDisk::new(0)));
+    assert!(chart.advance(&replica.archive.reader().held()).unwrap());
+    let (head, interval) = (venue.blocks[1_649].close.unwrap(), Interval::all().next().unwrap());
+    let newest = ChartQuery::Candles { market: MARKET, interval, from: head.time, to: head.time };
+    let refusal = chart.answer(newest, head).expect_err("take it out of docs/known-issues.md");
+    assert_eq!(refusal.to_string(), "the candles are catching up");
+    caught_up(chart, &replica).answer(newest, head).unwrap();
+}
+
 #[test]
 fn after_a_restart_candles_need_no_trade_that_was_saved() {
     let (venue, folder, disk) = (weeks(2), tempdir().unwrap(), Arc::new(SimDisk::new(0)));
