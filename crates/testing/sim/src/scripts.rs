@@ -55,6 +55,7 @@ impl Script {
             Self::LongWayBehind => 80_000,
             Self::LostSite | Self::SlowLeader => 35_000,
             Self::Shipped => 15_000,
+            Self::HastyCheckpoint => 9_000,
             _ => 8_000,
         })
     }
@@ -131,8 +132,10 @@ impl Script {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![
                     (900, Fault::Cut(one, rest.collect(), true, ms(5_000))),
-                    (5_800, Fault::Stall(vec![first], Kind::Archivist, ms(2_000))),
-                    (7_500, Fault::Away(first, down(true, 10))),
+                    // The skip needs the archivist, so that stalls between the skip and the fetch.
+                    (5_800, Fault::Stall(vec![first], Kind::Checkpointer, ms(1_100))),
+                    (6_800, Fault::Stall(vec![first], Kind::Archivist, ms(2_000))),
+                    (8_500, Fault::Away(first, down(true, 10))),
                 ]
             }
         };
