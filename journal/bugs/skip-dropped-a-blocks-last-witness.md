@@ -23,3 +23,6 @@ Storing the commit index or the confirmations at once would only narrow the gap.
 **Test.** `a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped`. With the first fix, its seed 52 failed.
 
 **Cost.** A skip waits for one fetch. If no peer has the blocks, it waits for 2 s and a load of the checkpoint, and the replica holds two states meanwhile.
+
+**Left.** A replica executes what a majority has stored, even before its own log has it. With its log stalled for the 250 ms before its death, 2 of 24 runs lose a block. That block's input is then on no disk,
+so no second execution is possible. `a_last_copy_that_its_replica_never_logged_is_still_dropped` asserts this. Archiving only what the own log has would make those runs pass, but would save nothing: the copy would never be written.

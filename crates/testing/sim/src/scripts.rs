@@ -39,13 +39,15 @@ pub enum Script {
     /// One of three replicas dies with its newest blocks unconfirmed. While it is away, the others'
     /// logs are trimmed and their archives rot.
     LastWitness,
+    /// The same, but its log's disk stalls just before, so that it archives blocks which it never logs.
+    UnloggedWitness,
 }
 
 impl Script {
     pub(crate) fn founders(self) -> usize {
         match self {
             Self::LoneState | Self::RetiredFounders => 2,
-            Self::LastWitness => 3,
+            Self::LastWitness | Self::UnloggedWitness => 3,
             _ => 5,
         }
     }
@@ -120,13 +122,15 @@ impl Script {
                 (7_000, Fault::Away(second, down(true, 4_000))),
                 (13_000, Fault::Restore),
             ],
-            Self::LastWitness => {
+            Self::LastWitness | Self::UnloggedWitness => {
                 let rots =
                     [second, NodeId(3)].repeat(env.pick(&[30, 60])).into_iter().map(Fault::Rot);
                 let (dies_at, rots_at) = (env.draw(1_900..2_200), env.pick(&[3_200, 4_500]));
                 let dies_at = env.pick(&[1_950, 2_100, dies_at, dies_at]);
                 let away = (dies_at, Fault::Away(first, down(false, 6_000)));
-                rots.map(|fault| (rots_at, fault)).chain([away]).collect()
+                let stall = (dies_at - 250, Fault::Stall(vec![first], Kind::LogWriter, ms(400)));
+                let stall = matches!(self, Self::UnloggedWitness).then_some(stall);
+                rots.map(|fault| (rots_at, fault)).chain([away]).chain(stall).collect()
             }
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));

@@ -178,6 +178,17 @@ fn a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped() {
     assert!(run_script(Script::LastWitness, 64, kept) > 0);
 }
 
+/// A known issue. About one seed in twelve shows it.
+#[test]
+fn a_last_copy_that_its_replica_never_logged_is_still_dropped() {
+    let mut found =
+        (0..300).flat_map(|seed| kestrel_sim::run_script(seed, Script::UnloggedWitness).violations);
+    assert!(
+        found.any(|it| it.contains("no voter has them")),
+        "take it out of docs/known-issues.md"
+    );
+}
+
 const MOVED_NEARER: &str = "path: making way for a replica that answers sooner";
 
 #[test]
