@@ -4,7 +4,7 @@ mod paging;
 
 pub use paging::Paging;
 
-use crate::{event::*, feed::*, op::*, query::OrderInfo, request::Update, units::*};
+use crate::{RecordKinds, event::*, feed::*, op::*, query::OrderInfo, request::Update, units::*};
 use serde::{Deserialize, Serialize};
 
 /// The most live orders in one page of [`Orders::Open`].
@@ -27,6 +27,39 @@ pub enum Topic {
 }
 
 impl Topic {
+    /// The kinds of record that its events are kept as.
+    pub fn kinds(self) -> RecordKinds {
+        use crate::RecordKind::*;
+        RecordKinds::of(match self {
+            Self::Fills => &[Fill],
+            Self::Funding => &[Funding],
+            Self::Ledger => &[
+                Deposit,
+                Withdrawal,
+                Insurance,
+                LiquidationFee,
+                LiquidationReward,
+                Program,
+                Gas,
+                WithdrawalRequest,
+                WithdrawalVoid,
+                DepositReversal,
+                Transfer,
+                SubAccountTransfer,
+            ],
+            Self::Receipt(_) => &[Receipt],
+            Self::Endings => &[],
+        })
+    }
+
+    /// The topics that have every record of these kinds between them, if there are such.
+    pub fn covering(kinds: RecordKinds) -> Option<Vec<Self>> {
+        let (mut left, mut topics) = (kinds.0, vec![Self::Fills, Self::Funding, Self::Ledger]);
+        topics.retain(|topic| kinds.0 & topic.kinds().0 != 0);
+        topics.iter().for_each(|topic| left &= !topic.kinds().0);
+        (left == 0).then_some(topics)
+    }
+
     /// The topics of an event.
     pub fn of(event: &Event) -> impl Iterator<Item = Self> {
         let money = match event {

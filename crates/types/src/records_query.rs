@@ -73,7 +73,7 @@ impl RecordKind {
 
 /// A set of kinds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordKinds(u64);
+pub struct RecordKinds(pub(crate) u64);
 
 impl RecordKinds {
     /// Every kind.

@@ -15,6 +15,7 @@ mod page;
 mod reader;
 mod receipts;
 mod retention;
+mod scan;
 mod segment;
 mod shelf;
 mod slice;
@@ -24,6 +25,7 @@ mod topics;
 pub use account::Past;
 pub use reader::ArchiveReader;
 pub use retention::drop_oldest_unopened;
+pub use scan::Filter;
 pub use slice::{Bookmark, Slice};
 
 use kestrel_disk::{Disk, File};

@@ -1,8 +1,9 @@
 //! Reading whole blocks, a stream's history, and the first answer to a request.
 
 use crate::page::damaged;
-use crate::segment::{Pages, Segment};
-use crate::shelf::{Shelf, Sorted};
+use crate::scan::{Key, Step, Trail};
+use crate::segment::Segment;
+use crate::shelf::Shelf;
 use crate::{Blocks, Catalogue};
 use kestrel_disk::Disk;
 use kestrel_types::*;
@@ -22,54 +23,8 @@ pub struct ArchiveReader {
     pub(crate) shelf: Option<Arc<Shelf>>,
 }
 
-/// A segment as a read found it. Its hole is fixed before its index is read, so one that is filled
-/// meanwhile still counts.
-pub(crate) struct Stop {
-    pub segment: Arc<Segment>,
-    /// What to answer for blocks right before it, if those are not here.
-    pub hole_before: Option<QueryError>,
-}
-
 /// What a search found, unless the blocks that would tell are not here.
 pub(crate) type Found<T> = io::Result<Result<T, QueryError>>;
-
-/// One stream's pages within one segment. There is at least one.
-pub(crate) struct Trail<'a> {
-    stream: Stream,
-    segment: &'a Arc<Segment>,
-    shelf: Option<&'a Shelf>,
-    pages: Pages<'a>,
-    offsets: Vec<u64>,
-}
-
-impl Trail<'_> {
-    fn page(&self, at: usize) -> io::Result<Arc<Sorted>> {
-        let read = || Ok(Arc::new(Sorted::new(&self.pages.read(self.offsets[at])?.0)));
-        self.shelf.map_or_else(read, |shelf| shelf.page(self.segment, self.offsets[at], read))
-    }
-
-    /// The number of the stream's first item in one of its pages.
-    pub fn first_number(&self, at: usize) -> io::Result<u64> {
-        let number = self.page(at)?.items_of(self.stream).next().map(|(number, _)| number);
-        number.ok_or_else(|| damaged("an index names the wrong page"))
-    }
-
-    fn last_number(&self) -> io::Result<u64> {
-        let page = self.page(self.offsets.len() - 1)?;
-        let number = page.items_of(self.stream).last().map(|(number, _)| number);
-        number.ok_or_else(|| damaged("an index names the wrong page"))
-    }
-
-    /// The last page that starts at or before item `number`, else the first.
-    fn page_of(&self, number: u64) -> io::Result<usize> {
-        let (mut low, mut high) = (0, self.offsets.len());
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            *if self.first_number(middle)? <= number { &mut low } else { &mut high } = middle;
-        }
-        Ok(low)
-    }
-}
 
 impl ArchiveReader {
     /// A reader that keeps the pages of its lookups, up to 256 MiB, until it is dropped.
@@ -198,30 +153,35 @@ impl ArchiveReader {
         from: u64,
         wanted: usize,
     ) -> Found<Vec<(BlockHead, StreamItem)>> {
-        let stops = self.stops();
+        let (scan, key) = (self.scan(), Key::Stream(stream));
         // Without a start, the first hole that the stream is not seen before may have `from`.
         let (mut start, mut hole) = (None, None);
-        for (at, Stop { segment, hole_before }) in stops.iter().enumerate().rev() {
-            if let Some(trail) = self.trail(segment, stream)? {
-                if trail.first_number(0)? <= from {
-                    start = Some(at);
+        for step in scan.steps(key).rev() {
+            match step? {
+                Step::Gap(why) => hole = worse(hole, &Some(why)),
+                Step::Trail(trail) if trail.first_number(0)? > from => hole = None,
+                Step::Trail(trail) => {
+                    start = Some(trail.segment.first);
                     break;
                 }
-                hole = None;
             }
-            hole = worse(hole, hole_before);
         }
         let Some(start) = start else { return Ok(Err(hole.unwrap_or(QueryError::TooOld))) };
         let (mut items, mut bytes, mut due, mut hole) = (Vec::new(), 0, from, None);
-        for (at, Stop { segment, hole_before }) in stops.iter().enumerate().skip(start) {
-            hole = worse(hole, hole_before).filter(|_| at > start);
-            let Some(trail) = self.trail(segment, stream)? else { continue };
+        for step in scan.starting_at(start).steps(key) {
+            let trail = match step? {
+                Step::Trail(trail) => trail,
+                Step::Gap(why) => {
+                    hole = worse(hole, &Some(why));
+                    continue;
+                }
+            };
             // A hole is harmless if the stream's numbers show that it has nothing there.
             if hole.is_some() && trail.first_number(0)? > due {
                 break;
             }
             hole = None;
-            for at in trail.page_of(from)?..trail.offsets.len() {
+            for at in trail.page_of(from)?..trail.leads.len() {
                 let page = trail.page(at)?;
                 for (number, raw) in page.items_of(stream).filter(|(number, _)| *number >= from) {
                     items.push((page.head, decode_item(stream, raw).map_err(damaged)?));
@@ -260,52 +220,30 @@ impl ArchiveReader {
         let (mut budget, mut unseen) = (SEARCH_PAGES_MAX, request.last.0);
         // The holes since the account was last seen, and those that had updates which matter.
         let (mut hole, mut doubt) = (None, None);
-        for Stop { segment, hole_before } in self.stops().iter().rev() {
-            if let Some(trail) = self.trail(segment, Stream::Account(request.account))? {
-                if hole.is_some() && trail.last_number()? < unseen {
-                    doubt = worse(doubt, &hole);
+        for step in self.scan().steps(Key::Stream(Stream::Account(request.account))).rev() {
+            let trail = match step? {
+                Step::Trail(trail) => trail,
+                Step::Gap(why) => {
+                    hole = worse(hole, &Some(why));
+                    continue;
                 }
-                let first = trail.first_number(0)?;
-                let outcome = search(&trail, request, &mut budget)?;
-                if matches!(outcome, Search::GaveUp) {
-                    doubt = worse(doubt, &Some(QueryError::TooOld));
-                }
-                match outcome {
-                    Search::Found(answer) => return Ok(Ok(Some(*answer))),
-                    Search::Earlier | Search::GaveUp if first > request.first.0.max(1) => {}
-                    _ => return Ok(doubt.map_or(Ok(None), Err)),
-                }
-                (hole, unseen) = (None, unseen.min(first - 1));
+            };
+            if hole.is_some() && trail.last_number()? < unseen {
+                doubt = worse(doubt, &hole);
             }
-            hole = worse(hole, hole_before);
+            let first = trail.first_number(0)?;
+            let outcome = search(&trail, request, &mut budget)?;
+            if matches!(outcome, Search::GaveUp) {
+                doubt = worse(doubt, &Some(QueryError::TooOld));
+            }
+            match outcome {
+                Search::Found(answer) => return Ok(Ok(Some(*answer))),
+                Search::Earlier | Search::GaveUp if first > request.first.0.max(1) => {}
+                _ => return Ok(doubt.map_or(Ok(None), Err)),
+            }
+            (hole, unseen) = (None, unseen.min(first - 1));
         }
         Ok(Err(worse(doubt, &hole).unwrap_or(QueryError::TooOld)))
-    }
-
-    pub(crate) fn stops(&self) -> Vec<Stop> {
-        let Catalogue { segments, start, lost, .. } = &*self.catalogue.read();
-        let mut due = BlockId::FIRST;
-        let stop = |segment: &Arc<Segment>| {
-            let hole = std::mem::replace(&mut due, segment.next())..segment.first;
-            let wanted = hole.start.max(*start)..hole.end;
-            let expected = !wanted.is_empty() && lost.gaps(&wanted).next().is_some();
-            let error = if expected { QueryError::Unavailable } else { QueryError::TooOld };
-            Stop { segment: segment.clone(), hole_before: (!hole.is_empty()).then_some(error) }
-        };
-        segments.iter().map(stop).collect()
-    }
-
-    pub(crate) fn trail<'a>(
-        &'a self,
-        segment: &'a Arc<Segment>,
-        stream: Stream,
-    ) -> io::Result<Option<Trail<'a>>> {
-        let offsets = segment.offsets_of(&*self.disk, stream)?;
-        if offsets.is_empty() {
-            return Ok(None);
-        }
-        let (shelf, pages) = (self.shelf.as_deref(), segment.pages(&*self.disk)?);
-        Ok(Some(Trail { stream, segment, shelf, offsets, pages }))
     }
 }
 
@@ -384,7 +322,7 @@ fn search(trail: &Trail, request: NotRun, budget: &mut u32) -> io::Result<Search
         let block = trail.page(near)?.head.id;
         for step in [-1, 1] {
             let pages = std::iter::successors(Some(near), |at| at.checked_add_signed(step));
-            for at in pages.skip(1).take_while(|&at| at < trail.offsets.len()) {
+            for at in pages.skip(1).take_while(|&at| at < trail.leads.len()) {
                 if trail.page(at)?.head.id != block {
                     break;
                 }

@@ -15,7 +15,7 @@ use crate::index::{self, BUCKETS, Bucket, STREAM_BUCKETS, Timed};
 use crate::page::{self, Page, damaged, is_damage};
 use crate::{FOLDER, Open, topics};
 use kestrel_disk::{Disk, File};
-use kestrel_types::{BlockId, BlockNumber, Lane, Millis, Stream};
+use kestrel_types::{BlockId, BlockNumber, Lane, Millis};
 use kestrel_workers::Workers;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -266,12 +266,6 @@ impl Segment {
     pub fn landmark(&self, block: BlockId) -> Option<u64> {
         let landmarks = &self.state.read().table.landmarks;
         landmarks[..landmarks.partition_point(|(id, _)| *id <= block)].last().map(|(_, at)| *at)
-    }
-
-    /// The offsets of the pages that mention a stream, rising.
-    pub fn offsets_of(&self, disk: &dyn Disk, stream: Stream) -> io::Result<Vec<u64>> {
-        let (bucket, owner) = index::locate(stream);
-        self.with_bucket(disk, bucket, |bucket| bucket.pages(owner))
     }
 
     pub fn with_bucket<T>(

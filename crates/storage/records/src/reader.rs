@@ -10,9 +10,9 @@ use crate::schema::{self, Cells, Col};
 use crate::summary::{self, Lead};
 use crate::{Records, index};
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_archive::{ArchiveReader, Blocks};
+use kestrel_archive::{ArchiveReader, Blocks, Filter};
 use kestrel_types::*;
-use std::ops::{Range, RangeInclusive};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::time::Duration;
 
 /// Keeps a reply well within a client's frame, however large its receipts are.
@@ -201,55 +201,23 @@ impl Search<'_> {
             Subject::Account(account) => account,
             Subject::Market(_) => AccountId::VENUE,
         };
-        // A block may hold a million of them, so the runs grow only while they give too few.
-        let (mut left, mut length) = (blocks, 1);
-        while !left.is_empty() && !self.is_full() {
-            let at = |number| BlockId { number: BlockNumber(number), lane: Lane::Fast };
-            let run = if self.query.newest_first {
-                let start = at(left.end.number.0.saturating_sub(length)).max(left.start);
-                start..std::mem::replace(&mut left.end, start)
-            } else {
-                let end = at(left.start.number.0 + length).min(left.end);
-                std::mem::replace(&mut left.start, end)..end
-            };
-            let found = self.archived_in(archive, account, run)?;
-            self.found.extend(found);
-            length *= 4;
-        }
-        Ok(())
-    }
-
-    /// A page's worth of the records in some blocks, in the page's order.
-    fn archived_in(
-        &self,
-        archive: &ArchiveReader,
-        account: AccountId,
-        blocks: Range<BlockId>,
-    ) -> Result<Vec<Keyed>> {
-        let (limit, mut found) = (self.found.limit, Vec::new());
-        let keep_first = |found: &mut Vec<Keyed>| {
-            found.sort_unstable_by_key(|record| record.0.place);
-            *found = self.in_order(std::mem::take(found));
-            found.truncate(limit);
-        };
-        archive.each_update(account, blocks, |head, update| {
-            let key = update.head.answer.map(|it| it.id.key);
-            each_record(head, update, |subject, record| {
-                let kind =
-                    RecordKind::of(&record.event).filter(|it| self.query.kinds.contains(*it));
-                if subject == self.query.subject
-                    && kind.is_some()
+        let &RecordsQuery { subject, kinds, from, to, newest_first, .. } = self.query;
+        let topics = Topic::covering(kinds);
+        let filter = Filter { account, topics, blocks, times: from..=to, newest_first };
+        let scanned = archive.each_update(&filter, |head, update| {
+            let (key, mut found) = (update.head.answer.map(|it| it.id.key), Vec::new());
+            each_record(head, update, |owner, record| {
+                if owner == subject
+                    && RecordKind::of(&record.event).is_some_and(|it| kinds.contains(it))
                     && self.wants(record.place, record.time)
                 {
                     found.push((record, key));
                 }
             });
-            if found.len() > 4 * limit {
-                keep_first(&mut found);
-            }
-        })?;
-        keep_first(&mut found);
-        Ok(found)
+            self.found.extend(self.in_order(found));
+            if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        scanned.context("the archive lacks some of the blocks")
     }
 
     fn store(&mut self, end: BlockId) -> Result<()> {

@@ -2,20 +2,19 @@
 
 mod stories;
 
-use crate::reader::{ArchiveReader, Found, Stop, answer};
+use crate::reader::{ArchiveReader, Found, answer};
+use crate::scan::{Key, Scan, Step, in_order, updates_in};
 use crate::segment::{Pages, Segment};
-use crate::{page::damaged, topics};
 use kestrel_types::*;
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{io, ops::RangeInclusive};
 
 /// One account's past, as of a block that is archived.
 pub struct Past<'a> {
-    reader: &'a ArchiveReader,
     account: AccountId,
     head: BlockId,
     first_update: Option<UpdateSeq>,
-    /// The newest segments, as far back as they have no hole and are indexed. Oldest first.
-    segments: Vec<Arc<Segment>>,
+    /// The newest segments, as far back as they have no hole and are indexed.
+    scan: Scan<'a>,
     /// Why what came before those cannot be read, if anything did.
     before: Option<QueryError>,
     /// The latest time from which the venue has stepped back.
@@ -23,11 +22,11 @@ pub struct Past<'a> {
     rules: Rules,
 }
 
-/// A page that may have events of a topic.
-#[derive(Clone, Copy, PartialEq)]
-struct Lead {
+/// A page that may have what is looked for.
+#[derive(Clone, Copy)]
+struct Lead<'a> {
     time: Millis,
-    segment: usize,
+    segment: &'a Segment,
     offset: u64,
 }
 
@@ -40,22 +39,22 @@ impl ArchiveReader {
         first_update: Option<UpdateSeq>,
         head: BlockId,
     ) -> Past<'_> {
-        let (mut segments, mut before) = (Vec::new(), Some(QueryError::Unavailable));
-        let stops = self.stops().into_iter().rev();
-        for Stop { segment, hole_before } in stops.skip_while(|it| it.segment.first > head) {
-            if !segment.has_topics() || (segments.is_empty() && segment.next() <= head) {
+        let mut scan = self.scan();
+        let lacks_head = scan.end_before(head.next()).is_some();
+        let (mut start, mut before) = (scan.stops.len(), Some(QueryError::Unavailable));
+        for (at, stop) in scan.stops.iter().enumerate().rev() {
+            if lacks_head || !stop.segment.has_topics() {
                 before = Some(QueryError::Unavailable);
                 break;
             }
-            segments.push(segment);
-            before = hole_before;
+            (start, before) = (at, stop.gap_before.clone());
             if before.is_some() {
                 break;
             }
         }
-        segments.reverse();
+        scan.stops.drain(..start);
         let (furthest, rules) = (Millis::ZERO, Rules::FIRST);
-        Past { reader: self, account, head, first_update, segments, before, furthest, rules }
+        Past { account, head, first_update, scan, before, furthest, rules }
     }
 }
 
@@ -95,33 +94,27 @@ impl Past<'_> {
 
     /// A page of what is here, oldest first. [`Paging`] has the rule.
     fn page(&self, wanted: Activity) -> io::Result<Vec<Happening>> {
-        let mut leads = self.leads(wanted.topic)?;
-        if wanted.newest {
-            leads.reverse();
+        let topics = [wanted.topic];
+        let leads = self.leads(Key::Topics(self.account, &topics), wanted.newest);
+        let is_within = |it: &Lead| wanted.times().contains(&it.time);
+        match wanted.cursor() {
+            None => self.fill(wanted, leads.filter(|it| it.as_ref().map_or(true, is_within))),
+            Some(cursor) => {
+                let leads = self.resume(wanted, cursor, leads.collect::<io::Result<_>>()?)?;
+                self.fill(wanted, leads.into_iter().map(Ok))
+            }
         }
-        let find = |leads: &[Lead], times: RangeInclusive<Millis>| {
-            for (at, lead) in leads.iter().enumerate().filter(|it| times.contains(&it.1.time)) {
-                if !self.follow(*lead, wanted.topic)?.is_empty() {
-                    return Ok(Some(at));
-                }
-            }
-            io::Result::Ok(None)
-        };
-        match wanted.cursor().map_or(Ok(None), |cursor| find(&leads, cursor))? {
-            Some(at) => {
-                let seen = leads[at..].iter().take_while(|it| wanted.was_seen(it.time)).count();
-                leads.drain(..at + seen);
-            }
-            None => leads.retain(|it| wanted.times().contains(&it.time)),
-        }
-        let (mut page, mut paging, mut reach) = (Vec::new(), Paging::new(wanted), 0);
-        for (at, lead) in leads.iter().enumerate() {
-            if at >= reach && wanted.is_beyond(lead.time) {
-                let Some(within) = find(&leads[at..], wanted.goal())? else { break };
-                reach = at + within;
-            }
-            let mut events = self.follow(*lead, wanted.topic)?;
-            if !events.is_empty() && !paging.takes(page.len(), lead.time) {
+    }
+
+    fn fill<'a>(
+        &self,
+        wanted: Activity,
+        leads: impl Iterator<Item = io::Result<Lead<'a>>>,
+    ) -> io::Result<Vec<Happening>> {
+        let (mut page, mut paging) = (Vec::new(), Paging::new(wanted));
+        for lead in leads {
+            let mut events = self.follow(lead?, wanted.topic)?;
+            if events.first().is_some_and(|it| !paging.takes(page.len(), it.head.time)) {
                 break;
             }
             page.append(&mut events);
@@ -130,36 +123,61 @@ impl Past<'_> {
         Ok(page)
     }
 
-    /// In the order of their blocks.
-    fn leads(&self, topic: Topic) -> io::Result<Vec<Lead>> {
-        let (name, mut leads) = (topics::topic_name(self.account, topic), Vec::new());
-        for (at, segment) in self.segments.iter().enumerate() {
-            let bucket = topics::topic_bucket(self.account);
-            segment.with_bucket(&*self.reader.disk, bucket, |bucket| {
-                let own = bucket.timed().filter(|it| it.name == name);
-                leads.extend(own.map(|it| Lead { time: it.time, segment: at, offset: it.offset }));
-            })?;
+    /// Those of all a topic's leads that a page with a cursor may take.
+    fn resume<'a>(
+        &self,
+        wanted: Activity,
+        cursor: RangeInclusive<Millis>,
+        mut leads: Vec<Lead<'a>>,
+    ) -> io::Result<Vec<Lead<'a>>> {
+        let find = |leads: &[Lead], times: RangeInclusive<Millis>| {
+            for (at, lead) in leads.iter().enumerate().filter(|it| times.contains(&it.1.time)) {
+                if !self.follow(*lead, wanted.topic)?.is_empty() {
+                    return Ok(Some(at));
+                }
+            }
+            io::Result::Ok(None)
+        };
+        match find(&leads, cursor)? {
+            Some(at) => {
+                let seen = leads[at..].iter().take_while(|it| wanted.was_seen(it.time)).count();
+                leads.drain(..at + seen);
+            }
+            None => leads.retain(|it| wanted.times().contains(&it.time)),
         }
-        leads.dedup();
+        let mut reach = 0;
+        while let Some(beyond) = leads[reach..].iter().position(|it| wanted.is_beyond(it.time)) {
+            reach += beyond;
+            match find(&leads[reach..], wanted.goal())? {
+                Some(within) => reach += within + 1,
+                None => leads.truncate(reach),
+            }
+        }
         Ok(leads)
     }
 
+    fn leads(&self, key: Key, newest_first: bool) -> impl Iterator<Item = io::Result<Lead<'_>>> {
+        in_order(self.scan.steps(key), newest_first).flat_map(move |step| match step {
+            Ok(Step::Trail(trail)) => in_order(trail.leads.iter(), newest_first)
+                .map(|it| Ok(Lead { time: it.time, segment: trail.segment, offset: it.offset }))
+                .collect(),
+            // The only one is `before`.
+            Ok(Step::Gap(_)) => Vec::new(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
     fn follow(&self, lead: Lead, topic: Topic) -> io::Result<Vec<Happening>> {
-        let pages = self.segments[lead.segment].pages(&*self.reader.disk)?;
-        let mut events = self.events(&pages, lead.offset)?;
+        let mut events = self.events(&self.scan.pages(lead.segment)?, lead.offset)?;
         events.retain(|it| Topic::of(&it.event).any(|it| it == topic));
         Ok(events)
     }
 
     /// The account's events in one page, in order.
     fn events(&self, pages: &Pages, offset: u64) -> io::Result<Vec<Happening>> {
-        let (page, mut events) = (pages.read(offset)?.0, Vec::new());
-        let (head, own) = (page.head, Stream::Account(self.account));
-        for (_, _, raw) in page.items().filter(|it| it.0 == own && head.id <= self.head) {
-            let update: Update = codec::decode(raw).map_err(damaged)?;
-            events.extend(Happening::all_of(head, update));
-        }
-        Ok(events)
+        let (head, updates) = updates_in(pages, offset, self.account)?;
+        let updates = updates.into_iter().filter(|_| head.id <= self.head);
+        Ok(updates.flat_map(|update| Happening::all_of(head, update)).collect())
     }
 
     /// The time from which every block is here. Two can share one, so it is after the oldest. A
@@ -170,16 +188,17 @@ impl Past<'_> {
     }
 
     fn oldest_time(&self) -> io::Result<Option<Millis>> {
-        let oldest = self.segments.first().and_then(|it| Some((it, it.landmark(it.first)?)));
+        let oldest = self.scan.stops.first().map(|it| &it.segment);
+        let oldest = oldest.and_then(|it| Some((it, it.landmark(it.first)?)));
         let Some((segment, offset)) = oldest else { return Ok(None) };
-        Ok(Some(segment.pages(&*self.reader.disk)?.read(offset)?.0.head.time))
+        Ok(Some(self.scan.pages(segment)?.read(offset)?.0.head.time))
     }
 
     /// Why some of the account's updates cannot be read, if it has any such.
     fn lacking(&self) -> io::Result<Option<QueryError>> {
         let (Some(error), Some(first)) = (&self.before, self.first_update) else { return Ok(None) };
-        for segment in &self.segments {
-            if let Some(trail) = self.reader.trail(segment, Stream::Account(self.account))? {
+        for step in self.scan.steps(Key::Stream(Stream::Account(self.account))) {
+            if let Step::Trail(trail) = step? {
                 return Ok((trail.first_number(0)? > first.0).then(|| error.clone()));
             }
         }

@@ -1,7 +1,8 @@
 //! Finds what became of orders, by going back through only the pages that mention them.
 
-use super::Past;
+use super::{Lead, Past};
 use crate::reader::{Found, answer};
+use crate::scan::{Key, Stop};
 use crate::topics::{self, Part};
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
@@ -139,19 +140,15 @@ impl Past<'_> {
             OrderTerms::of(&it.event).is_some_and(|it| it.extras.tag == Some(tag))
         };
         let mut refused = None;
-        for segment in self.segments.iter().rev() {
-            let (disk, bucket) = (&*self.reader.disk, topics::order_bucket(self.account));
-            let offsets = segment.with_bucket(disk, bucket, |bucket| {
-                Vec::from_iter(bucket.timed().filter(|it| it.name == name).map(|it| it.offset))
-            })?;
-            for offset in offsets.into_iter().rev() {
-                for it in self.events(&segment.pages(disk)?, offset)?.iter().rev().filter(has_tag) {
-                    if let Event::Placed { order, .. } = it.event {
-                        let search = Search::new((order.client_id, self.head));
-                        return self.tell(vec![Search { tag: Some(tag), ..search }], false);
-                    }
-                    refused = refused.or_else(|| OrderStory::after(None, it.head, &it.event));
+        for lead in self.leads(Key::Orders(self.account, &|it| it == name), true) {
+            let Lead { segment, offset, .. } = lead?;
+            for it in self.events(&self.scan.pages(segment)?, offset)?.iter().rev().filter(has_tag)
+            {
+                if let Event::Placed { order, .. } = it.event {
+                    let search = Search::new((order.client_id, self.head));
+                    return self.tell(vec![Search { tag: Some(tag), ..search }], false);
                 }
+                refused = refused.or_else(|| OrderStory::after(None, it.head, &it.event));
             }
         }
         self.conclude(vec![refused], true)
@@ -185,28 +182,20 @@ impl Past<'_> {
                 by_name.entry(name).or_default().push((at, part));
             }
         }
-        let (disk, bucket) = (&*self.reader.disk, topics::order_bucket(self.account));
+        let key = Key::Orders(self.account, &|name| by_name.contains_key(&name));
         let mut open = Vec::from_iter(0..searches.len());
-        for segment in self.segments.iter().rev() {
+        for Stop { segment, .. } in self.scan.stops.iter().rev() {
             open.retain(|at| !searches[*at].is_done());
             if !open.iter().any(|at| searches[*at].as_of >= segment.first) {
                 continue;
             }
-            let leads = segment.with_bucket(disk, bucket, |bucket| {
-                Vec::from_iter(
-                    bucket.timed().filter_map(|it| Some((it.offset, by_name.get(&it.name)?))),
-                )
-            })?;
-            if leads.is_empty() {
-                continue;
-            }
-            let pages = segment.pages(disk)?;
-            for leads in leads.chunk_by(|one, other| one.0 == other.0).rev() {
-                let mut wishes = leads.iter().flat_map(|lead| lead.1);
+            let Some(trail) = self.scan.trail(segment, key)? else { continue };
+            for leads in trail.leads.chunk_by(|one, other| one.offset == other.offset).rev() {
+                let mut wishes = leads.iter().flat_map(|lead| &by_name[&lead.name]);
                 if !wishes.any(|&(at, part)| searches[at].wants(part)) {
                     continue;
                 }
-                for it in self.events(&pages, leads[0].0)?.iter().rev() {
+                for it in self.events(&trail.pages, leads[0].offset)?.iter().rev() {
                     let id = match &it.event {
                         Event::FilledSoFar(it) => it.removed.is_none().then_some(it.client_id),
                         event => OrderStep::of(event).map(|step| step.id),

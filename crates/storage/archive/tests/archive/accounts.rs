@@ -1,12 +1,12 @@
 //! The index of topics and orders against a replay of everything that was appended.
 
 use crate::sample::filled;
-use kestrel_archive::Archive;
+use kestrel_archive::{Archive, Filter};
 use kestrel_disk::SimDisk;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 /// The second shares the first's buckets.
 const ACCOUNTS: [AccountId; 2] = [AccountId(1), AccountId(257)];
@@ -259,4 +259,64 @@ fn a_hole_makes_reads_across_it_wait() {
     let unknown = Orders::Named(OrderRef::Id(ClientOrderId(IDS)));
     assert_eq!(past.stories(&unknown, &[]), Err(QueryError::Unavailable));
     assert!(past.activity(fills(0, true, 10)).is_ok());
+}
+
+#[test]
+fn a_scan_gives_its_blocks_in_order_up_to_a_gap_and_reports_that() {
+    let (mut run, mut random) = (run(6, true), ChaCha8Rng::seed_from_u64(6));
+    let mut ids = Vec::from_iter(run.blocks.iter().map(|it| it[0].block));
+    let missing = [run.blocks.remove(50)[0].block, run.head().next()];
+    run.events.retain(|it| it.head.id != missing[0]);
+    ids.extend([missing[1], missing[1].next()]);
+    let reader = run.archive(u64::MAX).reader();
+    let edges = [0, 1, 23, 49, 50, 51, 52, 77, 109, 110, 111].map(|at| ids[at]);
+    for blocks in edges.into_iter().flat_map(|start| edges.map(|end| start..end)) {
+        for (newest_first, by_topic) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let times =
+                Millis(random.random_range(0..5_000))..=Millis(random.random_range(4_000..9_000));
+            let topics = by_topic.then(|| vec![Topic::Fills, Topic::Endings]);
+            let filter = Filter {
+                account: ACCOUNTS[0],
+                topics,
+                blocks: blocks.clone(),
+                times,
+                newest_first,
+            };
+            let mut seen = Vec::new();
+            let outcome = reader.each_update(&filter, |head, update| {
+                seen.extend(Happening::all_of(head, update));
+                ControlFlow::Continue(())
+            });
+            let mut gaps = missing.into_iter().filter(|it| blocks.contains(it));
+            let gap = if newest_first { gaps.next_back() } else { gaps.next() };
+            assert_eq!(outcome.err(), gap.map(|_| QueryError::Unavailable), "{filter:?}");
+            let mut due = run.events.clone();
+            due.retain(|it| blocks.contains(&it.head.id) && filter.times.contains(&it.head.time));
+            due.retain(|it| gap.is_none_or(|gap| (it.head.id > gap) == newest_first));
+            if newest_first {
+                due.reverse();
+            }
+            for events in [&mut seen, &mut due] {
+                events.retain(|it| !by_topic || Topic::of(&it.event).next().is_some());
+            }
+            assert!(seen == due, "{filter:?}");
+        }
+    }
+}
+
+#[test]
+fn the_newest_fills_cost_no_more_in_a_longer_archive() {
+    let run = run(7, false);
+    let [short, long] = [100, 0].map(|first| {
+        let disk = Arc::new(SimDisk::new(0));
+        let mut archive = filled(&disk, u64::MAX, &[]);
+        archive.set_segment_bytes(1);
+        run.blocks[first..].iter().for_each(|block| archive.append(block).unwrap());
+        let (reader, _) = (archive.reader(), disk.take_traffic());
+        reader.past(ACCOUNTS[0], None, run.head()).activity(fills(0, true, 10)).unwrap();
+        disk.take_traffic()
+    });
+    // Each also reads its own oldest page.
+    assert!(long < short + 8_000, "{long} and {short}");
 }

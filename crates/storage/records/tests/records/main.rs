@@ -3,6 +3,7 @@
 mod buckets;
 mod candles;
 mod cold;
+mod costs;
 mod due;
 mod durability;
 mod pages;
