@@ -11,33 +11,63 @@ const FILL_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
-fn kinds(topic: Topic) -> RecordKinds {
-    use RecordKind::*;
-    RecordKinds::of(match topic {
-        Topic::Fills => &[Fill],
-        Topic::Funding => &[Funding],
-        Topic::Ledger => &[
-            Deposit,
-            Withdrawal,
-            Insurance,
-            LiquidationFee,
-            LiquidationReward,
-            Program,
-            Gas,
-            WithdrawalRequest,
-            WithdrawalVoid,
-            DepositReversal,
-            Transfer,
-            SubAccountTransfer,
-        ],
-        Topic::Receipt(_) => &[Receipt],
-        Topic::Endings => &[],
-    })
-}
-
 fn happening(Recorded { place, time, event }: Recorded) -> Happening {
     let head = BlockHead { id: place.block, time, count: 0 };
     Happening { head, update: place.update, place: place.item, event }
+}
+
+/// The search for an order's last fill.
+struct FillSearch<'a> {
+    past: Past<'a>,
+    name: &'a OrderRef,
+    /// The archive is whole from this time on.
+    since: Millis,
+    /// The records keep an account's fills together, and the archive has a page for each. So that is
+    /// read only once the records have failed, or have turned out to lack more.
+    has_records: bool,
+}
+
+impl FillSearch<'_> {
+    async fn last_within(&mut self, from: Millis, to: Millis) -> Result<Option<Happening>> {
+        let all = RecordsQuery::new(Subject::Account(self.past.account), Topic::Fills.kinds());
+        let mut next = Some(RecordsQuery { from, to, newest_first: true, ..all });
+        for _ in 0..FILL_PAGES_MAX {
+            let Some(query) = next else { break };
+            let fills;
+            (fills, next) = self.page(query).await?;
+            let last = fills.into_iter().find(|it| match (&it.event, self.name) {
+                (Event::Filled(fill), OrderRef::Id(id)) => fill.client_id == Some(*id),
+                (Event::Filled(fill), OrderRef::Tag(tag)) => fill.tag == Some(**tag),
+                _ => false,
+            });
+            if last.is_some() {
+                return Ok(last);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fills, newest first, and the query for those before them.
+    async fn page(
+        &mut self,
+        query: RecordsQuery,
+    ) -> Result<(Vec<Happening>, Option<RecordsQuery>)> {
+        if self.has_records
+            && let Ok(page) = self.past.records(&query).await
+            && page.whole_since <= Some(self.since)
+        {
+            let next = page.next.map(|past| RecordsQuery { past: Some(past), ..query });
+            return Ok((page.records.into_iter().map(happening).collect(), next));
+        }
+        self.has_records = false;
+        let newest = page_of(Topic::Fills, None, Some(query.to));
+        let wanted = Activity { from: query.from, limit: PAGE_MAX, ..newest };
+        let mut fills = self.past.archived(wanted).await?.1.items;
+        fills.reverse();
+        let oldest = fills.last().filter(|_| fills.len() >= PAGE_MAX as usize);
+        let to = oldest.map(|it| Millis(it.head.time.0.saturating_sub(1)));
+        Ok((fills, to.map(|to| RecordsQuery { to, ..query })))
+    }
 }
 
 impl Past<'_> {
@@ -61,7 +91,7 @@ impl Past<'_> {
         let mut query = RecordsQuery {
             newest_first: wanted.newest,
             limit: PAGE_MAX.min(wanted.limit + SPARE_ROWS),
-            ..RecordsQuery::new(Subject::Account(self.account), kinds(wanted.topic))
+            ..RecordsQuery::new(Subject::Account(self.account), wanted.topic.kinds())
         };
         if let Some(cursor) = wanted.cursor()
             && let Some(RecordPlace { block, .. }) = self.first_in(&query, cursor).await?
@@ -119,41 +149,19 @@ impl Past<'_> {
         name: &OrderRef,
         since: Millis,
     ) -> Result<Option<OrderStory>> {
-        if let OrderRef::Tag(_) = name
-            && let Some(story) = self.traded_within(name, since, Millis(u64::MAX)).await?
-        {
-            return Ok(Some(story));
+        let mut search = FillSearch { past: self, name, since, has_records: true };
+        let mut last = None;
+        if let OrderRef::Tag(_) = name {
+            last = search.last_within(since, Millis(u64::MAX)).await?;
         }
-        self.traded_within(name, Millis::ZERO, since).await
-    }
-
-    async fn traded_within(
-        self,
-        name: &OrderRef,
-        from: Millis,
-        mut to: Millis,
-    ) -> Result<Option<OrderStory>> {
-        for _ in 0..FILL_PAGES_MAX {
-            let wanted =
-                Activity { from, limit: PAGE_MAX, ..page_of(Topic::Fills, None, Some(to)) };
-            let fills = self.events(wanted).await?.items;
-            let is_its = |it: &&Happening| match (&it.event, name) {
-                (Event::Filled(fill), OrderRef::Id(id)) => fill.client_id == Some(*id),
-                (Event::Filled(fill), OrderRef::Tag(tag)) => fill.tag == Some(**tag),
-                _ => false,
-            };
-            if let Some(last) = fills.iter().rfind(is_its) {
-                return match OrderStory::after(None, last.head, &last.event) {
-                    Some(story) if story.fate.is_live() => self.ended(story, last).await.map(Some),
-                    filled => Ok(filled),
-                };
-            }
-            let Some(oldest) = fills.first().filter(|_| fills.len() >= PAGE_MAX as usize) else {
-                break;
-            };
-            to = Millis(oldest.head.time.0.saturating_sub(1));
+        if last.is_none() {
+            last = search.last_within(Millis::ZERO, since).await?;
         }
-        Ok(None)
+        let Some(last) = last else { return Ok(None) };
+        match OrderStory::after(None, last.head, &last.event) {
+            Some(story) if story.fate.is_live() => self.ended(story, &last).await.map(Some),
+            filled => Ok(filled),
+        }
     }
 
     /// How an order ended that its `last` fill left open. If the venue did not remove it, it was cancelled.
@@ -188,7 +196,7 @@ impl Past<'_> {
         call: CallId,
         head: BlockNumber,
     ) -> Result<Option<Receipt>> {
-        let all = RecordsQuery::new(Subject::Account(self.account), kinds(Topic::Receipt(call)));
+        let all = RecordsQuery::new(Subject::Account(self.account), Topic::Receipt(call).kinds());
         // It comes after `low`, and the first receipt from `high` on is not an earlier call's.
         let (mut low, mut high, mut low_time) = (RecordPlace::default(), head.0 + 1, Millis::ZERO);
         loop {
