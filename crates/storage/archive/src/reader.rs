@@ -102,30 +102,30 @@ impl ArchiveReader {
         let (mut blocks, mut block, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut block_bytes = 0;
         let Some(segment) = self.holder(from) else { return Ok(blocks) };
-        let Some(mut offset) = segment.landmark(from) else { return Ok(blocks) };
         let pages = match segment.pages(&*self.disk) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(blocks),
             other => other?,
         };
-        while offset < pages.end && (blocks.is_empty() || !block.is_empty() || bytes < bytes_max) {
-            let (page, end) = match pages.read(offset) {
+        for page in pages.starting_at(from) {
+            let (page, stored) = match page {
                 Err(_) if !blocks.is_empty() => break,
                 other => other?,
             };
-            if page.head.id >= from {
-                bytes += (end - offset).max(page.chunk.item_bytes() as u64 / EXPANSION_MAX);
-                block_bytes += page.chunk.item_bytes();
-                if block_bytes > block_bytes_max {
+            bytes +=
+                (stored.end - stored.start).max(page.chunk.item_bytes() as u64 / EXPANSION_MAX);
+            block_bytes += page.chunk.item_bytes();
+            if block_bytes > block_bytes_max {
+                break;
+            }
+            let closes = page.chunk.close.is_some();
+            block.push(page.chunk);
+            if closes {
+                block_bytes = 0;
+                blocks.push(std::mem::take(&mut block));
+                if bytes >= bytes_max {
                     break;
                 }
-                let closes = page.chunk.close.is_some();
-                block.push(page.chunk);
-                if closes {
-                    block_bytes = 0;
-                    blocks.push(std::mem::take(&mut block));
-                }
             }
-            offset = end;
         }
         Ok(blocks)
     }

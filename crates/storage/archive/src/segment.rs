@@ -310,6 +310,27 @@ pub struct Pages<'a> {
 }
 
 impl Pages<'_> {
+    /// Every page from a block on, each with the bytes that it takes. It ends after an error.
+    pub fn starting_at(
+        &self,
+        block: BlockId,
+    ) -> impl Iterator<Item = io::Result<(Page, Range<u64>)>> {
+        let pages = self.at_offset(self.segment.landmark(block).unwrap_or(self.end));
+        pages.skip_while(move |it| it.as_ref().is_ok_and(|(page, _)| page.head.id < block))
+    }
+
+    /// The same from an offset on.
+    pub fn at_offset(&self, mut next: u64) -> impl Iterator<Item = io::Result<(Page, Range<u64>)>> {
+        std::iter::from_fn(move || {
+            let start = std::mem::replace(&mut next, self.end);
+            (start < self.end).then(|| {
+                let page;
+                (page, next) = self.read(start)?;
+                Ok((page, start..next))
+            })
+        })
+    }
+
     /// The page at an offset, and the offset of the next.
     pub fn read(&self, offset: u64) -> io::Result<(Page, u64)> {
         let place = place(self.segment.first, offset);

@@ -34,13 +34,12 @@ impl ArchiveReader {
             Some(it) => (it.segment == segment.first).then_some(it.offset),
             None => segment.landmark(block),
         };
-        let Some(mut offset) = start else { return Ok(None) };
+        let Some(offset) = start else { return Ok(None) };
         let (pages, mut chunks, mut bytes) = (segment.pages(&*self.disk)?, Vec::new(), 0);
-        while offset < pages.end {
-            let page;
-            (page, offset) = pages.read(offset)?;
+        for page in pages.at_offset(offset) {
+            let (page, stored) = page?;
             if page.head.id == block {
-                let rest = Bookmark { segment: segment.first, offset };
+                let rest = Bookmark { segment: segment.first, offset: stored.end };
                 let rest = page.chunk.close.is_none().then_some(rest);
                 bytes += page.chunk.item_bytes();
                 chunks.push(page.chunk);

@@ -78,12 +78,12 @@ impl ArchiveReader {
         let (mut sieve, mut next, mut read) = (Sieve::new(cursors), *from, 0);
         let goes_on = |next, read| next <= *until && read < Sweep::PAGES_MAX.min(*pages);
         while goes_on(next, read) {
-            let place = self.holder(next).and_then(|it| Some((it.landmark(next)?, it)));
-            let Some((mut offset, segment)) = place else { return Ok(Err(QueryError::TooOld)) };
+            let Some(segment) = self.holder(next) else { return Ok(Err(QueryError::TooOld)) };
             let (pages, began, mut block_bytes) = (segment.pages(&*self.disk)?, next, 0);
-            while offset < pages.end && goes_on(next, read) {
-                let page;
-                (page, offset) = pages.read(offset)?;
+            let mut pages = pages.starting_at(next);
+            while goes_on(next, read)
+                && let Some((page, _)) = pages.next().transpose()?
+            {
                 if page.head.id != next {
                     continue;
                 }

@@ -188,10 +188,9 @@ impl Past<'_> {
     }
 
     fn oldest_time(&self) -> io::Result<Option<Millis>> {
-        let oldest = self.scan.stops.first().map(|it| &it.segment);
-        let oldest = oldest.and_then(|it| Some((it, it.landmark(it.first)?)));
-        let Some((segment, offset)) = oldest else { return Ok(None) };
-        Ok(Some(self.scan.pages(segment)?.read(offset)?.0.head.time))
+        let Some(oldest) = self.scan.stops.first() else { return Ok(None) };
+        let first = self.scan.pages(&oldest.segment)?.starting_at(oldest.segment.first).next();
+        Ok(first.transpose()?.map(|(page, _)| page.head.time))
     }
 
     /// Why some of the account's updates cannot be read, if it has any such.
