@@ -17,6 +17,7 @@ and clients that wait 2 s gave up. They ask about a tag that never existed. Read
 | One new query on the wire in place of the six | Only reasoned. Nodes and clients of 0.4.0 ask and answer the six, so for one release it would be a seventh, and the gateway would need both ways |
 | Join the two stores in the replica, behind `Activity` | Only reasoned. Gateways compare two replicas' answers, and an old and a new one would differ |
 | One scan under the existing queries | Chosen. No format or message changes |
+| A `Scan` on the wire, in place of the unreleased query for records with their keys | Chosen too. It filters in the replica, over the archive and the store. The six stay while 0.4.0's clients ask them |
 | An index of orders in the records | Not tried. It needs a new format, and would remove the limit of 20,000 fills |
 
 ## What each change gained
@@ -48,4 +49,7 @@ Whether its longer time is noise was not settled.
 
 `userFills` had medians of 33 and 25 ms before, and 90 and 23 after, in the same two states. The 90 was not explained.
 
-That is far from the floor. Up to 40,000 whole fills still go to the gateway, where reading one column in the replica would do.
+That was far from the floor, since up to 40,000 whole fills still went to the gateway from each of two replicas, in eight queries.
+
+**The filter in the replica.** `Query::Scan` makes that two queries, whose replies hold only the order's fills. The store's other rows are not decoded. Its limit counts the rows that it
+goes through, not those that it keeps, so its cost is bounded and two replicas agree however far each one's store has got. It was not timed by itself.

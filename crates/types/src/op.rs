@@ -75,10 +75,21 @@ pub enum OrderRef {
 impl OrderRef {
     /// Whether it is the name of this order.
     pub fn names(&self, order: &Order, extras: Option<&OrderExtras>) -> bool {
+        self.is_either(Some(order.client_id), extras.and_then(|it| it.tag))
+    }
+
+    /// Whether it is this client id or this tag.
+    #[inline]
+    pub fn is_either(&self, id: Option<ClientOrderId>, tag: Option<OrderTag>) -> bool {
         match self {
-            Self::Id(id) => *id == order.client_id,
-            Self::Tag(tag) => extras.is_some_and(|it| it.tag == Some(**tag)),
+            Self::Id(own) => id == Some(*own),
+            Self::Tag(own) => tag == Some(**own),
         }
+    }
+
+    /// Whether an event is a fill of the order that it names.
+    pub fn is_filled_by(&self, event: &crate::Event) -> bool {
+        matches!(event, crate::Event::Filled(fill) if self.is_either(fill.client_id, fill.tag))
     }
 }
 

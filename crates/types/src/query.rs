@@ -125,8 +125,9 @@ pub enum Query {
     Fees(Option<AccountId>),
     /// The operators' keys, safeguards and proposals. Gives [`Reply::Operators`].
     Operators,
-    /// As `Records`, with the key whose request caused each. Gives [`Reply::KeyedRecords`].
-    KeyedRecords(Box<crate::RecordsQuery>),
+    /// From the archive and the permanent records: a page, filtered in the replica. Gives
+    /// [`Reply::Scan`].
+    Scan(Box<crate::RecordsScan>),
     /// Who controls a program, and which code it runs. Gives [`Reply::Ownership`].
     Ownership(AccountId),
     /// A program's first [`PAGE_MAX`] wake-ups from this name on. Gives [`Reply::WakeUps`].
@@ -175,8 +176,7 @@ impl Query {
             History { limit, .. } | Orders { limit, .. } | Book { depth: limit, .. } => {
                 *limit > 100
             }
-            KeyedRecords(_) => true,
-            PendingWithdrawals { .. } => true,
+            Scan(_) | PendingWithdrawals { .. } => true,
             Chart(query) => matches!(query, crate::ChartQuery::Candles { .. }),
             _ => matches!(self, Activity { .. } | Stories { .. } | Records(_) | Directory { .. }),
         }
@@ -211,7 +211,7 @@ impl Query {
             Schema(_) | Trace { .. } => 5,
             StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
             Activity { .. } | Records(_) | Sweep(_) => 4,
-            Fees(_) | Operators | KeyedRecords(_) => 5,
+            Fees(_) | Operators | Scan(_) => 5,
             Profile(_) | Payees(_) | WithdrawalRequest { .. } | PendingWithdrawals { .. } => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
@@ -275,7 +275,7 @@ pub enum Reply {
     Fees(crate::FeesInfo),
     Operators(crate::OperatorsInfo),
     /// One key for each record, or none if no request of its subject caused it.
-    KeyedRecords(crate::RecordsPage, Vec<Option<KeyId>>),
+    Scan(crate::RecordsPage, Vec<Option<KeyId>>),
     Ownership(crate::Ownership),
     /// The time on the programs' clock, and the wake-ups by name.
     WakeUps(Millis, Vec<crate::WakeUp>),
@@ -312,7 +312,7 @@ impl Reply {
             Self::History(it) => it.iter().map(|(_, item)| item.rows()).sum(),
             Self::Activity(it) => it.items.len(),
             Self::Stories(it) => it.orders.len(),
-            Self::Records(it) | Self::KeyedRecords(it, _) => it.records.len(),
+            Self::Records(it) | Self::Scan(it, _) => it.records.len(),
             _ => 1,
         }
     }

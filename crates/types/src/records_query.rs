@@ -1,7 +1,10 @@
 //! Questions to the permanent records. `docs/records.md` says what those hold.
 
-use crate::{event::*, feed::BlockId, units::*};
+use crate::{event::*, feed::BlockId, op::OrderRef, units::*};
 use serde::{Deserialize, Serialize};
+
+/// The most records that one [`RecordsScan`] for an order goes through.
+pub const SCAN_ROWS_MAX: u32 = 20_000;
 
 /// What a record is of. The order is part of the wire and storage formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,6 +107,16 @@ pub enum Subject {
     Market(MarketId),
 }
 
+impl Subject {
+    /// The account that it is, if any.
+    pub fn account(self) -> Option<AccountId> {
+        match self {
+            Self::Account(account) => Some(account),
+            Self::Market(_) => None,
+        }
+    }
+}
+
 /// Where a record stands among its subject's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordPlace {
@@ -157,6 +170,21 @@ impl RecordsQuery {
     pub fn new(subject: Subject, kinds: RecordKinds) -> Self {
         let (from, to, limit) = (Millis::ZERO, Millis(u64::MAX), crate::PAGE_MAX);
         Self { subject, kinds, from, to, newest_first: false, past: None, limit }
+    }
+}
+
+/// Goes through the records of a query, wherever they are stored, and keeps those that pass a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordsScan {
+    /// What it goes through. Its `limit`, and the page's `next`, count the records that it drops too.
+    pub query: RecordsQuery,
+    /// Keeps only this order's fills. The limit may then be up to [`SCAN_ROWS_MAX`].
+    pub order: Option<OrderRef>,
+}
+
+impl From<RecordsQuery> for RecordsScan {
+    fn from(query: RecordsQuery) -> Self {
+        Self { query, order: None }
     }
 }
 

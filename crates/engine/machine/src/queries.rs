@@ -20,7 +20,7 @@ impl Machine {
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
-            | Query::KeyedRecords(_)
+            | Query::Scan(_)
             | Query::Records(_) => Err(QueryError::Unavailable),
             _ if !self.at_rest() => Err(QueryError::Busy),
             Query::DryRun { sender, call } => {
@@ -213,7 +213,7 @@ impl Machine {
             | Query::FirstAnswer(_)
             | Query::Activity { .. }
             | Query::Stories { .. }
-            | Query::KeyedRecords(_)
+            | Query::Scan(_)
             | Query::Records(_) => unreachable!("`query` deals with these"),
         })
     }

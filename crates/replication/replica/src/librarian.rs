@@ -67,7 +67,7 @@ pub(crate) enum Wanted {
         orders: Orders,
         live: Vec<OrderInfo>,
     },
-    Records(Box<RecordsQuery>, RecordsReply),
+    Records(Box<RecordsScan>, RecordsReply),
     Chart(ChartQuery),
 }
 
@@ -81,7 +81,7 @@ pub(crate) struct Librarian {
     charter_room: Option<usize>,
     idle_readers: Vec<usize>,
     /// The queries that wait for one of those, each with its deadline.
-    for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsQuery>, RecordsReply)>,
+    for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsScan>, RecordsReply)>,
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
     waiting: VecDeque<(Duration, Lookup)>,

@@ -27,39 +27,43 @@ const SHORT: &str = "the store lacks some of the blocks";
 
 /// A record, and the key whose request caused it.
 type Keyed = (Recorded, Option<KeyId>);
+/// A row that the query asks for, with its record if that passes the filter.
+type Seen = (RecordPlace, Option<Keyed>);
 
 /// One query's search.
 struct Search<'a> {
     records: &'a Records,
     catalog: &'a Catalog,
     query: &'a RecordsQuery,
+    order: Option<&'a OrderRef>,
     /// The blocks that it may find records in.
     blocks: Range<BlockId>,
     deadline: Option<Duration>,
     found: Found,
 }
 
-/// Records, up to a page of them.
+/// The rows that a search has gone through, up to a page of them.
 struct Found {
-    records: Vec<Keyed>,
+    rows: Vec<Seen>,
     limit: usize,
     bytes: usize,
 }
 
 impl Found {
-    fn new(query: &RecordsQuery) -> Self {
-        Self { records: Vec::new(), limit: query.limit.clamp(1, PAGE_MAX) as usize, bytes: 0 }
+    fn new(query: &RecordsQuery, order: Option<&OrderRef>) -> Self {
+        let most = if order.is_some() { SCAN_ROWS_MAX } else { PAGE_MAX };
+        Self { rows: Vec::new(), limit: query.limit.clamp(1, most) as usize, bytes: 0 }
     }
 
     fn is_full(&self) -> bool {
-        self.records.len() >= self.limit || self.bytes >= PAGE_BYTES_MAX
+        self.rows.len() >= self.limit || self.bytes >= PAGE_BYTES_MAX
     }
 
-    fn extend(&mut self, records: impl IntoIterator<Item = Keyed>) {
-        for record in records {
+    fn extend(&mut self, rows: impl IntoIterator<Item = Seen>) {
+        for row in rows {
             if !self.is_full() {
-                self.bytes += codec::encode(&record.0).len();
-                self.records.push(record);
+                self.bytes += row.1.as_ref().map_or(0, |kept| codec::encode(&kept.0).len());
+                self.rows.push(row);
             }
         }
     }
@@ -74,13 +78,13 @@ impl Records {
         head: BlockId,
         archive: &ArchiveReader,
     ) -> Result<RecordsPage> {
-        Ok(self.keyed_page(query, head, archive)?.0)
+        Ok(self.scan(&query.clone().into(), head, archive)?.0)
     }
 
-    /// The same for [`Query::KeyedRecords`].
-    pub fn keyed_page(
+    /// The same for [`Query::Scan`].
+    pub fn scan(
         &self,
-        query: &RecordsQuery,
+        RecordsScan { query, order }: &RecordsScan,
         head: BlockId,
         archive: &ArchiveReader,
     ) -> Result<(RecordsPage, Vec<Option<KeyId>>)> {
@@ -120,9 +124,10 @@ impl Records {
             records: self,
             catalog: &catalog,
             query,
+            order: order.as_ref(),
             blocks,
             deadline,
-            found: Found::new(query),
+            found: Found::new(query, order.as_ref()),
         };
         if query.newest_first {
             search.archive(archive, unstored.clone())?;
@@ -132,8 +137,8 @@ impl Records {
             search.archive(archive, unstored)?;
         }
         ensure!(!is_short || search.is_full(), SHORT);
-        let next = search.found.records.last().filter(|_| search.is_full()).map(|it| it.0.place);
-        let (records, keys) = search.found.records.into_iter().unzip();
+        let next = search.found.rows.last().filter(|_| search.is_full()).map(|it| it.0);
+        let (records, keys) = search.found.rows.into_iter().filter_map(|it| it.1).unzip();
         Ok((RecordsPage { records, next, whole_since }, keys))
     }
 
@@ -211,7 +216,8 @@ impl Search<'_> {
                     && RecordKind::of(&record.event).is_some_and(|it| kinds.contains(it))
                     && self.wants(record.place, record.time)
                 {
-                    found.push((record, key));
+                    let is_kept = self.order.is_none_or(|it| it.is_filled_by(&record.event));
+                    found.push((record.place, is_kept.then_some((record, key))));
                 }
             });
             self.found.extend(self.in_order(found));
@@ -299,7 +305,7 @@ impl Search<'_> {
     }
 
     /// A page's worth of a file's records, in the page's order. It decodes no group beyond those.
-    fn records_in(&self, part: Part) -> Result<Vec<Keyed>> {
+    fn records_in(&self, part: Part) -> Result<Vec<Seen>> {
         let (column, id) = schema::key(self.query.subject);
         let is_market = matches!(self.query.subject, Subject::Market(_));
         let [first, last] =
@@ -310,7 +316,7 @@ impl Search<'_> {
                 file.bounds(*at, Col::Block).is_some_and(|[low, high]| low <= last && first <= high)
             };
             let groups = file.groups_with(column, id).filter(is_alike).filter(is_within);
-            let mut found = Found::new(self.query);
+            let mut found = Found::new(self.query, self.order);
             for at in self.in_order(groups.collect()) {
                 let group = file.group(at)?.with(column, id)?;
                 for row in self.in_order(group.rows().collect()) {
@@ -319,14 +325,22 @@ impl Search<'_> {
                         && self.wants(cells.place()?, cells.time()?)
                         && self.records.lineage.keeps(part.history, cells.block()?)
                     {
-                        found.extend([(cells.record()?, cells.request()?.map(|it| it.key))]);
+                        found.extend([(cells.place()?, self.kept(&cells)?)]);
                         if found.is_full() {
-                            return Ok(found.records);
+                            return Ok(found.rows);
                         }
                     }
                 }
             }
-            Ok(found.records)
+            Ok(found.rows)
+        })
+    }
+
+    /// Decodes a row only if it passes the filter.
+    fn kept(&self, cells: &Cells) -> Result<Option<Keyed>> {
+        Ok(match self.order {
+            Some(order) if !order.is_either(cells.client_id()?, cells.tag()?) => None,
+            _ => Some((cells.record()?, cells.request()?.map(|it| it.key))),
         })
     }
 }

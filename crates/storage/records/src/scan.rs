@@ -36,7 +36,7 @@ pub struct Stretch {
 impl Records {
     /// The first few of `blocks`, of which the archive may give those that are `confirmed`. None while
     /// this replica lacks the first, and may yet get it.
-    pub(crate) fn scan(
+    pub(crate) fn scan_trades(
         &self,
         blocks: Range<BlockId>,
         archive: &ArchiveReader,

@@ -326,13 +326,20 @@ impl Cells<'_> {
         Ok(Event::Transfer { amount: Atoms(self.decimal(Col::Amount)?).into(), reason })
     }
 
-    fn fill(&self) -> Result<Fill> {
+    pub fn client_id(&self) -> Result<Option<ClientOrderId>> {
+        Ok(self.unsigned(Col::ClientId)?.map(ClientOrderId))
+    }
+
+    pub fn tag(&self) -> Result<Option<OrderTag>> {
         let tag = |hex: &bytes::Bytes| OrderTag::from_hex(str::from_utf8(hex).ok()?);
-        let tag = self.0.bytes(Col::Tag, self.1)?.map(|hex| tag(hex).ok_or(Damaged));
+        Ok(self.0.bytes(Col::Tag, self.1)?.map(|hex| tag(hex).ok_or(Damaged)).transpose()?)
+    }
+
+    fn fill(&self) -> Result<Fill> {
         Ok(Fill {
-            client_id: self.unsigned(Col::ClientId)?.map(ClientOrderId),
+            client_id: self.client_id()?,
             order_id: self.unsigned(Col::OrderId)?.map(OrderId),
-            tag: tag.transpose()?,
+            tag: self.tag()?,
             market: self.market()?,
             trade: TradeSeq(self.get(Col::Trade)?),
             side: SIDES.read(self.0, Col::Side, self.1)?,

@@ -113,8 +113,8 @@ async fn keyed_page(
     if !has_actions || !client.rules().await?.has_operator_roles() {
         return Ok((page(client, query).await?, Vec::new()));
     }
-    match client.query(Query::KeyedRecords(query.clone().into())).await?.1 {
-        Reply::KeyedRecords(page, keys) => Ok((page, keys)),
+    match client.query(Query::Scan(Box::new(query.clone().into()))).await?.1 {
+        Reply::Scan(page, keys) => Ok((page, keys)),
         _ => Err(ClientError::Unexpected),
     }
 }

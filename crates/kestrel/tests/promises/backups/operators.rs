@@ -38,8 +38,8 @@ async fn an_approval_counts_once_through_a_leaders_death_and_a_restore_loosens_n
     site.await_records(survivor).await;
     let actions = RecordKinds::of(&[RecordKind::Action]);
     let all = RecordsQuery::new(Subject::Account(AccountId::VENUE), actions);
-    let last = Query::KeyedRecords(RecordsQuery { newest_first: true, limit: 4, ..all }.into());
-    let Reply::KeyedRecords(_, keys) = site.venue.operator.query(last).await.1 else { panic!() };
+    let last = Query::Scan(Box::new(RecordsQuery { newest_first: true, limit: 4, ..all }.into()));
+    let Reply::Scan(_, keys) = site.venue.operator.query(last).await.1 else { panic!() };
     assert_eq!(keys, [2, 2, 3, 0].map(|key| Some(KeyId(key))));
 
     site.shelve(&ALL, "old");

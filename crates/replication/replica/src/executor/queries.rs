@@ -175,8 +175,10 @@ impl Queries {
             Query::Receipt(call) => Wanted::Receipt(call),
             Query::BlockTime(block) => Wanted::BlockTime(block),
             Query::Chart(query) => Wanted::Chart(query),
-            Query::Records(query) => Wanted::Records(query, |page, _| Reply::Records(page)),
-            Query::KeyedRecords(query) => Wanted::Records(query, Reply::KeyedRecords),
+            Query::Records(query) => {
+                Wanted::Records(Box::new((*query).into()), |page, _| Reply::Records(page))
+            }
+            Query::Scan(scan) => Wanted::Records(scan, Reply::Scan),
             Query::FirstAnswer(request) => Wanted::FirstAnswer(request),
             Query::Activity { account, wanted } => {
                 let first = machine.first_update(account)?;

@@ -17,7 +17,7 @@ const MOVE_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ToRecordsReader {
     /// The archive has the block.
-    Query(Caller, BlockHead, Box<RecordsQuery>, crate::librarian::RecordsReply),
+    Query(Caller, BlockHead, Box<RecordsScan>, crate::librarian::RecordsReply),
     Part {
         from: NodeId,
         ticket: Ticket,
@@ -61,11 +61,10 @@ impl Logic for RecordsReader {
     fn handle(&mut self, mail: ToRecordsReader, world: &mut dyn World) -> Result<()> {
         match mail {
             ToRecordsReader::Query(caller, head, query, reply) => {
-                let page =
-                    self.records.keyed_page(&query, head.id, &self.archive).map_err(|error| {
-                        tracing::debug!(error = format!("{error:#}"), "cannot read the records");
-                        QueryError::Unavailable
-                    });
+                let page = self.records.scan(&query, head.id, &self.archive).map_err(|error| {
+                    tracing::debug!(error = format!("{error:#}"), "cannot read the records");
+                    QueryError::Unavailable
+                });
                 caller.reply(world, page.map(|(page, keys)| (head, reply(page, keys))));
                 world.send(ToLibrarian::Idle(self.number));
             }

@@ -133,10 +133,8 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::TradersDryRun { sender: account, .. }
         | Query::Trace { sender: account, .. }
         | Query::FirstAnswer(NotRun { account, .. }) => Some(account),
-        Query::Records(ref query) | Query::KeyedRecords(ref query) => match query.subject {
-            Subject::Account(account) => Some(account),
-            Subject::Market(_) => None,
-        },
+        Query::Records(ref query) => query.subject.account(),
+        Query::Scan(ref scan) => scan.query.subject.account(),
         // A program keeps its users' figures there, and decides itself whom to tell.
         Query::Storage { .. } => Some(AccountId::VENUE),
         Query::Key { account: None, .. }

@@ -235,7 +235,7 @@ impl Uplink {
                 | Reply::Activity(_)
                 | Reply::Stories(_)
                 | Reply::Records(_)
-                | Reply::KeyedRecords(..)
+                | Reply::Scan(..)
                 | Reply::Candles(_)
                 | Reply::Days(_)
         ) {

@@ -1,73 +1,19 @@
 //! What has left the archive is read from the permanent records, in the same pages.
 
-use super::{Past, page_of};
+use super::{Past, last_fill::FillSearch};
 use crate::error::{ApiError, Result};
 use crate::venue::ask;
 use kestrel_types::*;
 use std::ops::RangeInclusive;
 
-/// The records do not index orders, so one is looked for among only so many pages of fills.
-const FILL_PAGES_MAX: usize = 4;
+/// The records do not index orders, so the removal of one is looked for in only so many pages.
+const REMOVAL_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
-fn happening(Recorded { place, time, event }: Recorded) -> Happening {
+pub(super) fn happening(Recorded { place, time, event }: Recorded) -> Happening {
     let head = BlockHead { id: place.block, time, count: 0 };
     Happening { head, update: place.update, place: place.item, event }
-}
-
-/// The search for an order's last fill.
-struct FillSearch<'a> {
-    past: Past<'a>,
-    name: &'a OrderRef,
-    /// The archive is whole from this time on.
-    since: Millis,
-    /// The records keep an account's fills together, and the archive has a page for each. So that is
-    /// read only once the records have failed, or have turned out to lack more.
-    has_records: bool,
-}
-
-impl FillSearch<'_> {
-    async fn last_within(&mut self, from: Millis, to: Millis) -> Result<Option<Happening>> {
-        let all = RecordsQuery::new(Subject::Account(self.past.account), Topic::Fills.kinds());
-        let mut next = Some(RecordsQuery { from, to, newest_first: true, ..all });
-        for _ in 0..FILL_PAGES_MAX {
-            let Some(query) = next else { break };
-            let fills;
-            (fills, next) = self.page(query).await?;
-            let last = fills.into_iter().find(|it| match (&it.event, self.name) {
-                (Event::Filled(fill), OrderRef::Id(id)) => fill.client_id == Some(*id),
-                (Event::Filled(fill), OrderRef::Tag(tag)) => fill.tag == Some(**tag),
-                _ => false,
-            });
-            if last.is_some() {
-                return Ok(last);
-            }
-        }
-        Ok(None)
-    }
-
-    /// Fills, newest first, and the query for those before them.
-    async fn page(
-        &mut self,
-        query: RecordsQuery,
-    ) -> Result<(Vec<Happening>, Option<RecordsQuery>)> {
-        if self.has_records
-            && let Ok(page) = self.past.records(&query).await
-            && page.whole_since <= Some(self.since)
-        {
-            let next = page.next.map(|past| RecordsQuery { past: Some(past), ..query });
-            return Ok((page.records.into_iter().map(happening).collect(), next));
-        }
-        self.has_records = false;
-        let newest = page_of(Topic::Fills, None, Some(query.to));
-        let wanted = Activity { from: query.from, limit: PAGE_MAX, ..newest };
-        let mut fills = self.past.archived(wanted).await?.1.items;
-        fills.reverse();
-        let oldest = fills.last().filter(|_| fills.len() >= PAGE_MAX as usize);
-        let to = oldest.map(|it| Millis(it.head.time.0.saturating_sub(1)));
-        Ok((fills, to.map(|to| RecordsQuery { to, ..query })))
-    }
 }
 
 impl Past<'_> {
@@ -149,7 +95,7 @@ impl Past<'_> {
         name: &OrderRef,
         since: Millis,
     ) -> Result<Option<OrderStory>> {
-        let mut search = FillSearch { past: self, name, since, has_records: true };
+        let mut search = FillSearch::new(self, name, since);
         let mut last = None;
         if let OrderRef::Tag(_) = name {
             last = search.last_within(since, Millis(u64::MAX)).await?;
@@ -172,7 +118,7 @@ impl Past<'_> {
             limit: PAGE_MAX,
             ..RecordsQuery::new(Subject::Account(self.account), removals)
         };
-        for _ in 0..FILL_PAGES_MAX {
+        for _ in 0..REMOVAL_PAGES_MAX {
             let page = self.records(&query).await?;
             for Recorded { place, time, event } in page.records {
                 if let Event::FilledSoFar(told) = event

@@ -121,7 +121,7 @@ impl Chart {
         if blocks.is_empty() {
             return Ok(false);
         }
-        let Some(stretch) = self.records.scan(blocks, &self.archive, confirmed)? else {
+        let Some(stretch) = self.records.scan_trades(blocks, &self.archive, confirmed)? else {
             return Ok(false);
         };
         self.unless_spoilt(|this| this.take(stretch))?;

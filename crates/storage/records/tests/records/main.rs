@@ -10,6 +10,7 @@ mod pages;
 mod restores;
 mod runs;
 mod saved;
+mod scans;
 mod venue;
 
 use kestrel_archive::Blocks;
