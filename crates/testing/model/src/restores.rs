@@ -21,8 +21,8 @@ impl Model {
     /// Ends a restore.
     pub fn restore(&mut self, entry: &Restore) {
         self.run_held();
-        self.do_what_waits();
         self.now.end_upgrades_and_grants();
+        self.do_what_waits();
         let (accounts, exchange) = (self.now.exchange.account_ids().len(), &mut self.now.exchange);
         (0..entry.set_aside).for_each(|_| _ = exchange.open_account());
         exchange.generation = exchange.generation.max(entry.generation.0.into()).min(127);
