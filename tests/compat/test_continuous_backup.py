@@ -168,6 +168,7 @@ def test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_agai
             transfer = bound(ann.key, {"type": "usdSend"} | terms, ann.opened["address"])
             request = bound(bob.key, {"type": "withdraw3"} | terms, bob.opened["address"])
             assert [send(ann.url, transfer).json(), send(bob.url, request).json()] == [MOVED] * 2
+            never_sent = bound(ann.key, {"type": "usdSend"} | terms, ann.opened["address"])
             shipped_moment(venue)
 
         stack.enter_context(restored(standby.dir, ["--at", time], []))
@@ -175,7 +176,9 @@ def test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_agai
         eventually(lambda: kestrel(*admin, "pending").stdout, 120)
         url = re.sub("/t/.*", "", venue.url).replace("127.0.0.1", "127.0.0.2")
         assert eventually(lambda: send(url, request)).json() == MOVED
-        assert send(url, transfer).status_code == 429
+        assert send(url, transfer).json() == MOVED
+        assert f"of it to account {bob.number}" in kestrel(*admin).stdout
+        assert send(url, never_sent).status_code == 429
         command(standby, *deposit)
         assert eventually(lambda: send(url, transfer)).json() == MOVED
         assert kestrel(*admin, "release", "--accept-unknown").returncode == 0

@@ -47,8 +47,8 @@ pub enum Entry {
     Addendum(Box<crate::Amends>),
     /// Takes the place of [`Entry::Amend`] since rules 5.
     Restore(Box<crate::Restore>),
-    /// Paid withdrawals that the history's founders did not know of. Since rules 5.
-    Retake(Vec<crate::PaidOut>),
+    /// Money that moved without the history's founders knowing. Since rules 5.
+    Retake(Box<crate::Retake>),
 }
 
 /// Who runs the venue, and under which rules.

@@ -10,8 +10,8 @@ mod findings;
 mod restore;
 
 pub use amends::{Amends, Memo, Moment, Right};
-pub use findings::Findings;
-pub use restore::{PaidOut, Restore, WithdrawalHold, WithdrawalsInfo};
+pub use findings::{Findings, PastMovement};
+pub use restore::{PaidOut, Restore, Retake, WithdrawalHold, WithdrawalsInfo};
 
 use crate::{NodeId, PublicKey, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};

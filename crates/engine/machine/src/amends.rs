@@ -34,14 +34,19 @@ impl Known {
                 Right::Permitted(account, Permission::TraderCalls(program)) => {
                     account.max(program).0 < self.accounts
                 }
-                Right::Permitted(_, Permission::UnboundActions) if is_fresh => true,
+                Right::Permitted(_, Permission::UnboundActions) | Right::Unrestricted(..)
+                    if is_fresh =>
+                {
+                    true
+                }
                 Right::Permitted(account, Permission::UnboundActions)
                 | Right::Unrestricted(account, _)
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,
                 Right::Holds(..) => true,
-                Right::Unpaused(program) => program.0 < self.accounts,
-                Right::Own { program, owner } => program.max(owner).0 < self.accounts,
+                Right::Unpaused(program)
+                | Right::Own { program, .. }
+                | Right::UpgradeSooner { program, .. } => program.0 < self.accounts,
                 Right::OneStepWithdrawals => true,
                 Right::Open(it) | Right::Unhalted(it) => u32::from(it.0) < self.markets,
             }
@@ -107,9 +112,7 @@ impl Machine {
         }
         restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));
         self.exchange.answer_moves(&mut self.outbox.open.raw);
-        restore.movements.iter().for_each(|(sender, it)| self.redo(*sender, it));
-        restore.paid.iter().for_each(|paid| self.take_again(paid));
-        self.collect_owed();
+        self.book_again(&restore.movements, &restore.paid);
         self.withdrawals.hold_after_restore(restore.unknown_after);
         self.outbox.number_all_but(None, &mut self.streams);
     }
@@ -206,7 +209,14 @@ impl Machine {
             self.keys.put(key, KeyRow { revoked: true, ..row });
             self.tell_revoked(key);
         }
-        for (account, op) in ops {
+        for (account, mut op) in ops {
+            // The operator can give such an account to an heir whose own this history lacks.
+            if let Op::Manage { action, .. } = &mut op
+                && let Manage::HandOver(heir) = &mut **action
+                && heir.is_some_and(|it| self.check_customer(it).is_err())
+            {
+                *heir = self.exchange.open_account().ok();
+            }
             _ = self.run_op(account, &op, None);
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);

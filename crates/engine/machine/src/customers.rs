@@ -1,7 +1,7 @@
 //! The tables of withdrawal requests, reversals, sub-accounts and agents, as one part of the state.
 
 use crate::agents::{KeyNote, KeyNotes};
-use crate::redoing::WaitingRow;
+use crate::debts::DebtRow;
 use crate::reversals::RecoveredRow;
 use crate::side_table::SideTable;
 use crate::sub_accounts::{Arrival, NameRow};
@@ -14,7 +14,7 @@ pub(crate) struct Customers {
     pub key_notes: KeyNotes,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
-    pub waiting: SideTable<WaitingRow>,
+    pub debts: SideTable<DebtRow>,
     pub requests: Requests,
     /// What waits for the close. It is empty at every boundary, and so in no record.
     pub arrivals: Vec<Arrival>,
@@ -27,7 +27,7 @@ pub(crate) struct CustomerEdits(
     Edits<KeyNote>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
-    Edits<WaitingRow>,
+    Edits<DebtRow>,
     Edits<RequestRow>,
 );
 
@@ -49,7 +49,7 @@ impl Customers {
             .or_else(|| self.key_notes.load(key, value))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
-            .or_else(|| self.waiting.load(key, value).map(drop))
+            .or_else(|| self.debts.load(key, value).map(drop))
             .or_else(|| self.two_step.load(key, value).map(drop))
     }
 
@@ -59,7 +59,7 @@ impl Customers {
             self.key_notes.rows.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
-            self.waiting.take_edits(),
+            self.debts.take_edits(),
             self.requests.rows.take_edits(),
         )
     }
@@ -71,7 +71,7 @@ impl Customers {
             key_notes.rows.all(),
             names.all(),
             recovered.all(),
-            self.waiting.all(),
+            self.debts.all(),
             requests.rows.all(),
         )
     }
@@ -81,7 +81,7 @@ impl Customers {
         key_notes.rows.bytes()
             + names.bytes()
             + recovered.bytes()
-            + self.waiting.bytes()
+            + self.debts.bytes()
             + requests.rows.bytes()
     }
 }

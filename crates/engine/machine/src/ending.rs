@@ -2,6 +2,7 @@
 //! blocks. No replica needs this to execute them. See `docs/backups.md`.
 
 use crate::keys::KeyRef;
+use crate::redoing::in_turn;
 use crate::{Amended, Machine, Redone, Roster};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,8 +79,15 @@ impl Ending {
                 let own = Generation(u8::try_from(restores).unwrap_or(u8::MAX));
                 let paid = findings.paid().filter(|it| !it.reference.is_reserved()).collect();
                 let generation = next_generation(own, findings);
-                let restore =
-                    Restore { generation, amends, paid, unknown_after, ..Restore::default() };
+                let movements = in_turn(&findings.movements);
+                let restore = Restore {
+                    generation,
+                    amends,
+                    movements,
+                    paid,
+                    unknown_after,
+                    ..Restore::default()
+                };
                 vec![Entry::Restore(restore.into())]
             }
             false => {
@@ -112,6 +120,7 @@ fn stricter(own: &Admin, later: &Admin) -> Admin {
         (Admin::SetPositionCap { value, .. }, Admin::SetPositionCap { value: later, .. }) => {
             *value = *later.min(value);
         }
+        (Admin::SetUpgradeDelay(own), Admin::SetUpgradeDelay(later)) => *own = *later.max(own),
         (Admin::SetLimits(limits), Admin::SetLimits(later)) => {
             limits.open_orders_max = limits.open_orders_max.min(later.open_orders_max);
             limits.ops_per_block_max = limits.ops_per_block_max.min(later.ops_per_block_max);
@@ -144,6 +153,7 @@ impl Machine {
         let mut all = Vec::from_iter(venue.into_iter().flat_map(|it| self.exchange.spell_out(it)));
         all.extend(self.exchange.fees(None).map(|it| Admin::SetFeeTiers(it.tiers)));
         all.push(Admin::SetSafeguards(self.operators.safeguards()));
+        all.push(Admin::SetUpgradeDelay(self.slow.upgrade_delay()));
         let tiered = self.exchange.tiered_accounts();
         all.extend(tiered.map(|(account, tier)| Admin::SetFeeTier { account, tier }));
         let capped = self.exchange.controls().iter().filter(|it| it.1.ceilings != <_>::default());
@@ -205,21 +215,19 @@ impl Machine {
         let stricter = settings.iter().filter(|it| it.kept != it.own);
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
-        let mut cleared = Vec::new();
-        let redone = match rules.has_sub_accounts() {
-            true => {
-                self.set_aside(set_aside);
-                self.try_movements(findings, &mut cleared)
-            }
-            false => Vec::new(),
+        let (redone, retaken, cleared) = if rules.holds_withdrawals() {
+            self.set_aside(set_aside);
+            self.try_booking(findings)
+        } else {
+            let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
+            let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
+            (Vec::new(), self.retaken(findings), cleared)
         };
-        cleared.extend(self.free_what_orders_hold(findings));
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
-        let retaken = self.retaken(findings);
         let entries = if rules.holds_withdrawals() {
             let paid = retaken.iter().map(|it| it.paid.clone()).collect();
             let unsure_keys = Vec::from_iter(unsure_keys.iter().copied());
-            let movements = redone.iter().filter(|it| it.outcome.is_ok() || it.waits());
+            let movements = redone.iter().filter(|it| it.outcome.is_ok());
             let movements = movements.map(|it| (it.sender, it.movement.clone())).collect();
             let restore = Restore {
                 set_aside,
@@ -309,29 +317,59 @@ impl Machine {
         !self.lacks(paid) || paid.reference.request().is_some_and(has_run)
     }
 
-    /// Cancels the orders of the accounts that have too little free for their withdrawals, and names those.
-    fn free_what_orders_hold(&mut self, findings: &Findings) -> Vec<AccountId> {
-        let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
-        let mut accounts = Vec::from_iter(short.map(|it| it.paid.account));
+    /// Books the money that this state lacks, to see what becomes of it and whose orders are in its way.
+    fn try_booking(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
+        let mut movements = in_turn(&findings.movements);
+        movements.retain(|it| !self.has_made(it));
+        let paid = Vec::from_iter(findings.paid().filter(|it| !self.has_paid(it)));
+        let short = self.book_again(&movements, &paid);
+        let cleared = self.free_what_orders_hold(short);
+        self.collect_owed();
+
+        let confirmed = movements.iter().filter_map(|it| match &it.1.funds {
+            Funds::ConfirmWithdrawal(named) if self.has_made(it) => {
+                Some((named.account, &named.reference))
+            }
+            _ => None,
+        });
+        let (confirmed, mut owed) = (BTreeSet::from_iter(confirmed), BTreeMap::new());
+        // What an account still owes is put down to its last withdrawals.
+        let take = |paid: PaidOut| {
+            let owed = owed.entry(paid.account).or_insert_with(|| self.owed_to_venue(paid.account));
+            let short = paid.amount.min(*owed);
+            *owed -= short;
+            Retaken { taken: paid.amount - short, paid }
+        };
+        let others =
+            paid.into_iter().filter(|it| !confirmed.contains(&(it.account, &it.reference)));
+        let mut retaken = Vec::from_iter(others.rev().map(take));
+        retaken.reverse();
+        let redone = movements.into_iter().map(|it| Redone {
+            outcome: if self.has_made(&it) { Ok(()) } else { self.check_again(it.0, &it.1) },
+            sender: it.0,
+            movement: it.1,
+        });
+        (redone.collect(), retaken, cleared)
+    }
+
+    /// Cancels the orders of accounts that have too little free, and names those that had any.
+    fn free_what_orders_hold(&mut self, mut accounts: Vec<AccountId>) -> Vec<AccountId> {
         accounts.dedup();
         accounts.retain(|it| self.exchange.account(*it).is_ok_and(|it| it.open_orders > 0));
         accounts.iter().for_each(|account| _ = self.run_op(*account, &CANCEL_ALL, None));
         accounts
     }
 
+    /// What requests can take again, under rules by which no account owes.
     fn retaken(&self, findings: &Findings) -> Vec<Retaken> {
         let rules = self.rules();
         let free_at_first = |account| match account {
             _ if !rules.has_references() => Atoms::ZERO,
-            AccountId::VENUE if rules.holds_withdrawals() => kestrel_exchange::AMOUNT_MAX,
             AccountId::VENUE => (self.exchange.venue().fees + self.slow.fees()).max(Atoms::ZERO),
             _ => self.exchange.account(account).map_or(Atoms::ZERO, |it| it.withdrawable),
         };
         let mut free = BTreeMap::new();
         let take = |paid: PaidOut| {
-            if self.unconfirmed(&paid).is_some_and(|it| it.state == WithdrawalState::Pending) {
-                return Retaken { taken: paid.amount, paid };
-            }
             let free = free.entry(paid.account).or_insert_with(|| free_at_first(paid.account));
             let taken = paid.amount.min(*free);
             *free -= taken;

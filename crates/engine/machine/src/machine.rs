@@ -167,7 +167,7 @@ impl Machine {
             Entry::Amend(amends) => self.amend(amends),
             Entry::Restore(restore) => self.restore(restore),
             Entry::Addendum(amends) => self.amend_late(amends),
-            Entry::Retake(paid) => self.retake(paid),
+            Entry::Retake(late) => self.retake(late),
             Entry::Lineup(lineup) => self.lineup = Some(lineup.clone()),
             Entry::Activate(rules) => self.activate(rules.check()?),
             Entry::Settle { calls, .. } => self.timed(|machine| {
@@ -250,7 +250,7 @@ impl Machine {
             self.slow.step_back(by);
         }
         self.collect_owed();
-        self.run_waiting_transfers();
+        self.drop_internal_debts();
         self.move_cutoff(self.exchange.time());
         if let Some(lineup) = self.lineup.take() {
             self.emit(AccountId::VENUE, Event::Lineup(lineup.into()));

@@ -204,9 +204,9 @@ impl Machine {
             Funds::ReverseDeposit(deposit) => {
                 account = self.reverse_deposit(&deposit, reference, run)?
             }
-            Funds::Transfer { to, amount } => self.transfer([sender, to], amount, run)?,
+            Funds::Transfer { to, amount } => self.transfer([sender, to], amount)?,
             Funds::SubAccountTransfer { sub_account, amount } => {
-                self.transfer_within([sender, sub_account], amount, run)?
+                self.transfer_within([sender, sub_account], amount)?
             }
             _ => return Err(Reject::NotPermitted),
         }

@@ -1,10 +1,11 @@
-//! The movements that a restore runs again, as they were sent. See `docs/custody.md`.
+//! The movements of abandoned blocks, which a new history makes again. See `docs/custody.md`.
+//!
+//! None depends on what an account can afford, so it matters little when each comes to light.
 
 use crate::Machine;
 use crate::movements::Run;
-use crate::side_table::{Letter, SIDE_TABLES};
-use kestrel_types::{table::Row, *};
-use serde::{Deserialize, Serialize};
+use kestrel_types::*;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A movement of an abandoned block.
 #[derive(Debug)]
@@ -17,138 +18,98 @@ pub struct Redone {
     pub outcome: Result<(), Reject>,
 }
 
-impl Redone {
-    /// Whether it is a transfer that may run once its payer has the money.
-    pub fn waits(&self) -> bool {
-        use Reject::*;
-        is_transfer(&self.movement)
-            && matches!(
-                self.outcome,
-                Err(MarginShort | StalePrice | LiquidationsPending | WithdrawalsHeld)
-            )
-    }
+/// Each movement once, and after those that it depends on. A payment outweighs a void in another history.
+pub(crate) fn in_turn<'a>(
+    all: impl IntoIterator<Item = &'a PastMovement>,
+) -> Vec<(AccountId, Movement)> {
+    let mut seen = BTreeSet::new();
+    let distinct = all.into_iter().filter(|(_, sender, it)| seen.insert((sender, it)));
+    let mut all = Vec::from_iter(distinct.map(|(_, sender, it)| (*sender, it.clone())));
+    all.sort_by_key(|(_, it)| match it.funds {
+        Funds::Deposit { .. } | Funds::RequestWithdrawal { .. } => 0,
+        Funds::ConfirmWithdrawal(_) => 1,
+        Funds::VoidWithdrawal(_) => 2,
+        _ => 3,
+    });
+    all
 }
 
-fn is_transfer(movement: &Movement) -> bool {
-    matches!(movement.funds, Funds::Transfer { .. } | Funds::SubAccountTransfer { .. })
-}
-
-/// A transfer that a restore could not make, and its sender. Its receiver may have withdrawn the money, which
-/// would leave twice if the payer kept a deposit that is sent again.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct WaitingRow(AccountId, Movement);
-
-impl Row for WaitingRow {
-    const TABLE: u8 = SIDE_TABLES;
-    type Key = (Letter<b't'>, u64);
-}
-
-/// Each kind comes after those that it depends on, and a payment outweighs a void in another history.
-fn turn(funds: &Funds) -> u8 {
-    match funds {
-        Funds::Deposit { .. } => 0,
-        Funds::RequestWithdrawal { .. } => 2,
-        Funds::ConfirmWithdrawal(_) => 3,
-        Funds::VoidWithdrawal(_) => 4,
-        _ => 1,
+/// A transfer's payer and receiver, and its amount.
+fn as_transfer(sender: AccountId, funds: &Funds) -> Option<((AccountId, AccountId), Atoms)> {
+    match *funds {
+        Funds::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
+            Some(((sub_account, sender), Atoms(amount.0.saturating_abs())))
+        }
+        Funds::SubAccountTransfer { sub_account: to, amount } | Funds::Transfer { to, amount } => {
+            Some(((sender, to), amount))
+        }
+        _ => None,
     }
 }
 
 impl Machine {
-    pub(crate) fn redo(&mut self, sender: AccountId, sent: &Movement) {
-        if self.run_again(sender, sent).is_err() && is_transfer(sent) {
-            let waiting = &mut self.customers.waiting;
-            let place = waiting.keys().next_back().map_or(0, |last| last.1 + 1);
-            waiting.set((Letter, place), Some(WaitingRow(sender, sent.clone())));
-        }
+    /// Books the money of abandoned blocks. Gives the accounts that then owe more than before.
+    pub(crate) fn book_again(
+        &mut self,
+        movements: &[(AccountId, Movement)],
+        paid: &[PaidOut],
+    ) -> Vec<AccountId> {
+        let before = BTreeMap::from_iter(self.exchange.owing());
+        // A reversal took only what its account had not spent.
+        let (reversals, others): (Vec<_>, Vec<_>) =
+            movements.iter().partition(|it| matches!(it.1.funds, Funds::ReverseDeposit(_)));
+        others.into_iter().for_each(|(sender, it)| self.run_again(*sender, it));
+        paid.iter().for_each(|it| self.take_again(it));
+        self.collect_owed();
+        reversals.into_iter().for_each(|(sender, it)| self.run_again(*sender, it));
+        let short =
+            self.exchange.owing().filter(|(account, owed)| Some(owed) > before.get(account));
+        short.map(|it| it.0).collect()
     }
 
-    /// A close's try at them. Once withdrawals are released, no more deposits are to come.
-    pub(crate) fn run_waiting_transfers(&mut self) {
-        let all = (*self.customers.waiting).clone();
-        for (key, WaitingRow(sender, sent)) in &all {
-            if self.run_again(*sender, sent).is_ok() {
-                self.customers.waiting.set(*key, None);
-            }
-        }
-        if self.customers.waiting.len() == all.len() && self.withdrawals.check(false).is_ok() {
-            all.into_keys().for_each(|key| self.customers.waiting.set(key, None));
-        }
-    }
-
-    fn run_again(&mut self, sender: AccountId, sent: &Movement) -> Result<(), Reject> {
+    /// Whether a movement would be made again now.
+    pub(crate) fn check_again(&self, sender: AccountId, sent: &Movement) -> Result<(), Reject> {
         if self.movements.get(self.known(sender)?, &sent.reference).is_some() {
             return Err(Reject::ReferenceInUse);
         }
+        if let Some(((payer, receiver), amount)) = as_transfer(sender, &sent.funds) {
+            self.check_customer(payer)?;
+            self.known(receiver).map_or(Ok(()), |it| self.check_customer(it))?;
+            if payer == receiver {
+                return Err(Reject::NotPermitted);
+            } else if !(Atoms(1)..=kestrel_exchange::AMOUNT_MAX).contains(&amount) {
+                return Err(Reject::AmountOutOfRange);
+            }
+        }
+        match &sent.funds {
+            Funds::Deposit { account, .. } => self.known(*account).map(drop),
+            Funds::ReverseDeposit(deposit) => self.unrecovered(deposit).map(drop),
+            Funds::ConfirmWithdrawal(named) | Funds::VoidWithdrawal(named) => {
+                self.customers.requests.find_pending(named).map(drop)
+            }
+            Funds::SubAccountTransfer { sub_account, amount } if *amount > Atoms::ZERO => {
+                self.check_master_of(sender, *sub_account)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn run_again(&mut self, sender: AccountId, sent: &Movement) {
+        if self.check_again(sender, sent).is_err() {
+            return;
+        }
         if let Funds::Deposit { account, amount } = sent.funds {
-            self.note_movement(sender, sent.clone(), self.known(account)?);
+            self.note_movement(sender, sent.clone(), account);
             self.add_recovered(&sent.reference, amount);
+        } else if let Some((pair, amount)) = as_transfer(sender, &sent.funds) {
+            self.add_debt(pair, amount, matches!(sent.funds, Funds::SubAccountTransfer { .. }));
+            self.note_movement(sender, sent.clone(), sender);
         } else {
-            let outcome = self.run_referenced(sender, sent, Run::Again);
-            self.deliver_arrivals();
-            outcome?;
+            _ = self.run_referenced(sender, sent, Run::Again);
         }
-        Ok(())
     }
 
-    /// Tries the movements that this state lacks. It adds to `cleared` the accounts whose orders it has to cancel first.
-    pub(crate) fn try_movements(
-        &mut self,
-        findings: &Findings,
-        cleared: &mut Vec<AccountId>,
-    ) -> Vec<Redone> {
-        let mut all =
-            Vec::from_iter(findings.movements.iter().map(|(_, sender, it)| (*sender, it)));
-        let is_confirmed =
-            std::collections::BTreeSet::from_iter(all.iter().filter_map(|it| match &it.1.funds {
-                Funds::ConfirmWithdrawal(named) => Some(named),
-                _ => None,
-            }));
-        // The void of a request that the backup has keeps its place in time, since what follows may need its money.
-        all.sort_by_key(|(_, it)| match &it.funds {
-            Funds::VoidWithdrawal(named)
-                if !is_confirmed.contains(named)
-                    && self.customers.requests.get(named.account, &named.reference).is_some() =>
-            {
-                1
-            }
-            funds => turn(funds),
-        });
-        let mut redone = Vec::new();
-        for (sender, movement) in all {
-            if self
-                .movements
-                .get(sender, &movement.reference)
-                .is_some_and(|it| it.movement == *movement)
-            {
-                continue;
-            }
-            if let Some((payer, amount)) = self.cost_of(sender, &movement.funds)
-                && self
-                    .exchange
-                    .account(payer)
-                    .is_ok_and(|it| it.open_orders > 0 && it.withdrawable < amount)
-            {
-                _ = self.run_op(payer, &Op::CancelAll { market: None }, None);
-                cleared.push(payer);
-            }
-            let outcome = self.run_again(sender, movement);
-            redone.push(Redone { sender, movement: movement.clone(), outcome });
-        }
-        redone
-    }
-
-    /// Who has to give up how much.
-    fn cost_of(&self, sender: AccountId, funds: &Funds) -> Option<(AccountId, Atoms)> {
-        match *funds {
-            Funds::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
-                Some((sub_account, -amount))
-            }
-            Funds::SubAccountTransfer { amount, .. }
-            | Funds::Transfer { amount, .. }
-            | Funds::RequestWithdrawal { amount, .. } => Some((sender, amount)),
-            Funds::ReverseDeposit(ref deposit) => self.unrecovered(deposit).ok(),
-            _ => None,
-        }
+    pub(crate) fn has_made(&self, (sender, sent): &(AccountId, Movement)) -> bool {
+        self.movements.get(*sender, &sent.reference).is_some_and(|it| it.movement == *sent)
     }
 }

@@ -1,8 +1,11 @@
-//! Paid withdrawals that come to light after a restore has ended. See `docs/backups.md`.
+//! Withdrawals and other movements that come to light after a restore has ended. See `docs/backups.md`.
 
-use crate::Machine;
+use crate::{Machine, redoing::in_turn};
 use kestrel_types::*;
 use std::collections::BTreeSet;
+
+/// How many withdrawals one entry takes, and how many other movements, apart from the steps that end those.
+const OFFER_MAX: usize = 1_000;
 
 /// Where a state stands with a withdrawal of an abandoned block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +16,60 @@ pub enum PaidState {
     Lacking,
     /// It has been left to the operator: its account is unknown, or a restore before rules 5 abandoned it.
     OutOfReach,
+}
+
+/// The money of abandoned blocks that one replica knows of, as far as its state may lack that.
+#[derive(Default)]
+pub struct LateMoney {
+    /// The withdrawals, each with the history that told of it.
+    pub paid: Vec<(HistoryId, PaidOut)>,
+    /// As in [`Findings`].
+    pub movements: BTreeSet<PastMovement>,
+}
+
+impl LateMoney {
+    /// The next entry that a state needs, if any. It forgets what the state has, and gives `out_of_reach` each
+    /// withdrawal that is left to the operator.
+    pub fn next_entry(
+        &mut self,
+        machine: &Machine,
+        mut out_of_reach: impl FnMut(&PaidOut),
+    ) -> Option<Box<Retake>> {
+        self.paid.retain(|(told_by, paid)| {
+            let state = machine.paid_state(*told_by, paid);
+            if state == PaidState::OutOfReach {
+                out_of_reach(paid);
+            }
+            state == PaidState::Lacking
+        });
+        // One that cannot run is kept, since its request or deposit may yet come.
+        self.movements.retain(|(((told_by, _), _), sender, it)| {
+            machine.retakes_from(*told_by)
+                && machine.movements.get(*sender, &it.reference).is_none()
+        });
+        let (mut offered, mut put_off) = (BTreeSet::new(), BTreeSet::new());
+        let mut movements = in_turn(&self.movements);
+        // A request comes in one entry with its end, so that custody never sees it pending.
+        movements.retain(|(sender, it)| {
+            let ends_one = match &it.funds {
+                Funds::ConfirmWithdrawal(it) | Funds::VoidWithdrawal(it) => {
+                    offered.contains(&(it.account, it.reference.clone()))
+                }
+                Funds::ReverseDeposit(it) => offered.contains(&(*sender, it.clone())),
+                _ => false,
+            };
+            if ends_one || machine.check_again(*sender, it).is_err() {
+                return ends_one;
+            }
+            let fits = offered.len() < OFFER_MAX;
+            if fits { &mut offered } else { &mut put_off }.insert((*sender, it.reference.clone()));
+            fits
+        });
+        let paid = self.paid.iter().map(|it| it.1.clone());
+        let paid = paid.filter(|it| !put_off.contains(&(it.account, it.reference.clone())));
+        let entry = Retake { movements, paid: paid.take(OFFER_MAX).collect() };
+        (entry != Retake::default()).then(|| entry.into())
+    }
 }
 
 impl Machine {
@@ -26,25 +83,21 @@ impl Machine {
     pub fn paid_state(&self, told_by: HistoryId, paid: &PaidOut) -> PaidState {
         if !self.lacks(paid) {
             PaidState::Taken
-        } else if self.known(paid.account).is_ok()
-            && self.forks.generation_after(told_by) > Generation::FIRST
-        {
+        } else if self.known(paid.account).is_ok() && self.retakes_from(told_by) {
             PaidState::Lacking
         } else {
             PaidState::OutOfReach
         }
     }
 
-    pub(crate) fn retake(&mut self, paid: &[PaidOut]) {
+    fn retakes_from(&self, abandoned: HistoryId) -> bool {
+        self.forks.generation_after(abandoned) > Generation::FIRST
+    }
+
+    pub(crate) fn retake(&mut self, Retake { movements, paid }: &Retake) {
         self.run_held();
-        let accounts =
-            BTreeSet::from_iter(paid.iter().filter(|it| self.lacks(it)).map(|it| it.account));
-        paid.iter().for_each(|it| self.take_again(it));
-        self.collect_owed();
-        for account in accounts {
-            if self.exchange.owed(account) > Atoms::ZERO {
-                _ = self.run_op(account, &Op::CancelAll { market: None }, None);
-            }
+        for account in self.book_again(movements, paid) {
+            _ = self.run_op(account, &Op::CancelAll { market: None }, None);
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);

@@ -53,6 +53,11 @@ impl Machine {
             self.slow.note_withdrawal(member);
         }
         self.add_recovered(deposit, due - left);
+        if run == Run::Again {
+            // What it recovered the first time may have come from a deposit that is yet to be sent again.
+            self.exchange.add_owed(account, left);
+            self.add_recovered(deposit, left);
+        }
         self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
         self.tell_custody(
             (account, deposit.clone()),

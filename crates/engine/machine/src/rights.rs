@@ -47,7 +47,9 @@ impl From<Right> for RightKey {
             Right::OneStepWithdrawals => (19, 0, 0),
             Right::Run(program) => (3, program.0, 0),
             Right::Unpaused(program) => (16, program.0, 0),
-            Right::Own { program, owner } => (17, program.0, owner.0),
+            // A program has one owner and one delay, so a later change of either outdates all earlier ones.
+            Right::Own { program, .. } => (17, program.0, 0),
+            Right::UpgradeSooner { program, .. } => (20, program.0, 0),
             Right::OwnLimits(account) => (4, account.0, 0),
             Right::Permitted(account, Permission::UnboundActions) => (5, account.0, 0),
             Right::Permitted(account, Permission::TraderCalls(it)) => (6, account.0, it.0),

@@ -17,6 +17,8 @@ pub struct Roster {
     pub(crate) keys: BTreeMap<KeyRef, Listed>,
     /// Those that hold.
     rights: BTreeSet<Right>,
+    /// The delay of each program whose code can change.
+    delays: BTreeMap<AccountId, Millis>,
     settings: Vec<Admin>,
     /// Those of the live operators' keys.
     roles: BTreeMap<PublicKey, OperatorRoles>,
@@ -139,9 +141,11 @@ impl Roster {
             keys.remove(key);
         }
         let mut rights = &self.rights - &earlier.rights;
-        // Every new account has these.
         rights.retain(|right| match *right {
-            Right::Unpaused(program) | Right::Own { program, .. } => earlier.accounts.has(program),
+            // Its owner did sign it away, and an heir that these entries opened loses its keys.
+            Right::Own { .. } => false,
+            // Every new account has these.
+            Right::Unpaused(program) => earlier.accounts.has(program),
             Right::Permitted(account, Permission::UnboundActions)
             | Right::Unrestricted(account, _) => earlier.accounts.has(account),
             _ => true,
@@ -176,6 +180,37 @@ impl Roster {
         ops.filter(|(_, op)| Rules::needed_for(std::slice::from_ref(op)) <= self.rules).collect()
     }
 
+    fn upgrades_sooner(&self, program: AccountId, than: Millis) -> bool {
+        self.delays.get(&program).is_some_and(|it| *it < than)
+    }
+
+    /// What gives programs the delays and the owners that they last had.
+    fn last_terms_of_programs(&self, amends: &Amends) -> Vec<(AccountId, Op)> {
+        let (mut actions, mut heirs) = (Vec::new(), BTreeMap::new());
+        for &(right, at, holds) in &amends.rights {
+            match right {
+                Right::UpgradeSooner { program, delay }
+                    if !holds && self.upgrades_sooner(program, delay) =>
+                {
+                    actions.push((program, Manage::SetDelay(delay)));
+                }
+                Right::Own { program, owner } => {
+                    let last = heirs.entry(program).or_default();
+                    *last = (at, holds.then_some(owner)).max(*last);
+                }
+                _ => {}
+            }
+        }
+        heirs.retain(|program, (_, heir)| *heir != owner_of(*program, &self.rights));
+        actions.extend(
+            heirs.into_iter().map(|(program, (_, heir))| (program, Manage::HandOver(heir))),
+        );
+        let by_owner = |(program, action): (_, Manage)| {
+            Some((owner_of(program, &self.rights)?, action.of(program)))
+        };
+        actions.into_iter().filter_map(by_owner).collect()
+    }
+
     /// What a state that comes from this one adds to what is `known` of rights and settings. Any other may never have
     /// had them.
     pub fn learn_rights_from(&self, (later, at): (&Self, Moment), known: &Amends) -> Findings {
@@ -183,6 +218,15 @@ impl Roster {
         let given_back = known.rights.iter().filter(|it| later.rights.contains(&it.0));
         amends.rights.extend(given_back.map(|it| (it.0, at, true)));
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
+        let heirs = later.rights.difference(&self.rights);
+        let heirs = heirs
+            .filter(|it| matches!(it, Right::Own { program, .. } if self.accounts.has(*program)));
+        amends.rights.extend(heirs.map(|it| (*it, at, true)));
+        for (&program, &delay) in
+            later.delays.iter().filter(|it| self.upgrades_sooner(*it.0, *it.1))
+        {
+            amends.note_right(Right::UpgradeSooner { program, delay }, at, false);
+        }
         if later.rules.has_operator_roles() {
             later.roles.iter().for_each(|(key, roles)| amends.note_roles(*key, at, roles));
             // What has always been held is no news.
@@ -191,7 +235,10 @@ impl Roster {
         }
         // An account that is set aside has what every new one has.
         let opened = later.accounts.iter().filter(|it| !self.accounts.has(*it));
-        let at_first = opened.map(|it| Right::Permitted(it, Permission::UnboundActions));
+        let at_first = opened.flat_map(|account| {
+            let spared = AccountStatus::RESTRICTIONS.map(|it| Right::Unrestricted(account, it));
+            spared.into_iter().chain([Right::Permitted(account, Permission::UnboundActions)])
+        });
         let denied = at_first.filter(|it| !later.rights.contains(it));
         amends.rights.extend(denied.map(|it| (it, at, false)));
         // Records end earlier, and may have a halt without its end.
@@ -263,6 +310,7 @@ impl Roster {
         let lost = amends.rights.iter().filter(|(it, _, holds)| !holds && self.rights.contains(it));
         let lost = BTreeSet::from_iter(lost.map(|it| it.0));
         amended.ops = self.withdrawals(&lost);
+        amended.ops.extend(self.last_terms_of_programs(amends));
         let kept =
             self.managers(venue).filter(|it| !amended.revoked.contains(&it.0)).map(|it| it.1);
         for key in BTreeSet::from_iter(kept.chain(amended.operators.iter().copied())) {
@@ -275,6 +323,12 @@ impl Roster {
         amended.ops.extend(unlisted.flat_map(|id| use_up(MarketId(id as u16))));
         amended
     }
+}
+
+fn owner_of(program: AccountId, held: &BTreeSet<Right>) -> Option<AccountId> {
+    let [first, last] = [0, u32::MAX].map(|it| Right::Own { program, owner: AccountId(it) });
+    let Right::Own { owner, .. } = *held.range(first..=last).next()? else { return None };
+    Some(owner)
 }
 
 /// What takes a right away, unless the loss of another does.
@@ -292,12 +346,10 @@ fn withdrawal(
         }
         // A key's roles are taken together.
         Right::Holds(..) => return None,
-        Right::Own { program, owner } => return Some((owner, Manage::HandOver(None).of(program))),
+        // These pass to an heir, or to a longer delay.
+        Right::Own { .. } | Right::UpgradeSooner { .. } => return None,
         Right::Unpaused(program) => {
-            let [first, last] =
-                [0, u32::MAX].map(|it| Right::Own { program, owner: AccountId(it) });
-            let Right::Own { owner, .. } = *held.range(first..=last).next()? else { return None };
-            return Some((owner, Manage::Pause.of(program)));
+            return Some((owner_of(program, held)?, Manage::Pause.of(program)));
         }
         Right::Open(market) if lost.contains(&Right::Unhalted(market)) => return None,
         Right::Open(market) => Admin::SetStatus { market, status: MarketStatus::CancelOnly },
@@ -331,6 +383,8 @@ impl Machine {
         let mut rights = BTreeSet::from_iter(of_markets.chain(of_accounts));
         rights.extend((!self.two_step().is_on).then_some(Right::OneStepWithdrawals));
         self.slow.paused().for_each(|program| _ = rights.remove(&Right::Run(program)));
+        let delay = |it| Some((it, self.slow.ownership(it)?.upgrade_delay?));
+        let delays = accounts.iter().filter_map(delay).collect();
         Roster {
             rules: self.rules(),
             generation: self.generation(),
@@ -338,6 +392,7 @@ impl Machine {
             markets: markets.iter().map(|it| it.status).collect(),
             keys: self.keys.iter().map(listed).collect(),
             rights,
+            delays,
             settings: self.settings(),
             roles: self.operator_keys().map(|it| (it.key, it.roles)).collect(),
             safeguards: self.operators.safeguards(),

@@ -4,7 +4,6 @@
 //! requests side by side, and no client can tell, since it is acknowledged only after that close.
 
 use crate::Machine;
-use crate::movements::Run;
 use crate::side_table::{Letter, SIDE_TABLES};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
@@ -33,6 +32,15 @@ pub(crate) fn check_label(name: &str) -> Result<(), Reject> {
 impl Machine {
     pub(crate) fn check_no_sub_account(&self, account: AccountId) -> Result<(), Reject> {
         self.exchange.controls().own(account).master.map_or(Ok(()), |_| Err(Reject::NotPermitted))
+    }
+
+    pub(crate) fn check_master_of(
+        &self,
+        master: AccountId,
+        account: AccountId,
+    ) -> Result<(), Reject> {
+        let is_master = self.exchange.controls().own(account).master == Some(master);
+        if is_master { Ok(()) } else { Err(Reject::NotPermitted) }
     }
 
     pub(crate) fn named_sub_accounts(&self, master: AccountId) -> Vec<(AccountId, String)> {
@@ -76,31 +84,26 @@ impl Machine {
         &mut self,
         [from, to]: [AccountId; 2],
         amount: Atoms,
-        run: Run,
     ) -> Result<(), Reject> {
         self.check_customer(to)?;
         self.check_no_sub_account(from)?;
         if from == to {
             return Err(Reject::NotPermitted);
-        } else if run == Run::First {
-            self.withdrawals.check(false)?;
         }
-        self.send_money([from, from, to], amount, TransferReason::Transfer, run)
+        self.withdrawals.check(false)?;
+        self.send_money([from, from, to], amount, TransferReason::Transfer)
     }
 
     pub(crate) fn transfer_within(
         &mut self,
         [master, sub_account]: [AccountId; 2],
         amount: Atoms,
-        run: Run,
     ) -> Result<(), Reject> {
-        if self.exchange.controls().own(sub_account).master != Some(master) {
-            return Err(Reject::NotPermitted);
-        }
+        self.check_master_of(master, sub_account)?;
         let [from, to] =
             if amount < Atoms::ZERO { [sub_account, master] } else { [master, sub_account] };
         let amount = Atoms(amount.0.saturating_abs());
-        self.send_money([master, from, to], amount, TransferReason::SubAccount, run)
+        self.send_money([master, from, to], amount, TransferReason::SubAccount)
     }
 
     fn send_money(
@@ -108,17 +111,15 @@ impl Machine {
         [sender, from, to]: [AccountId; 3],
         amount: Atoms,
         reason: fn(AccountId) -> TransferReason,
-        run: Run,
     ) -> Result<(), Reject> {
         if self.exchange.owes(from) {
             return Err(Reject::WithdrawalsHeld);
-        } else if run == Run::First {
-            self.check_active(from)?;
-            self.exchange.count_op(sender)?;
         }
+        self.check_active(from)?;
+        self.exchange.count_op(sender)?;
         self.exchange.send_transfer(from, amount)?;
         self.slow.note_withdrawal(from);
-        self.answer_done(sender, run);
+        self.emit(sender, Event::Done);
         self.emit(from, Event::Transfer { amount: (-amount).into(), reason: reason(to) });
         self.customers.arrivals.push(Arrival::Money(to, amount, reason(from)));
         Ok(())

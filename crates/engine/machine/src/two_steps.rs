@@ -87,7 +87,7 @@ impl Requests {
         wanted.take(PAGE_MAX as usize).filter_map(|it| self.get(it.0, it.1.as_ref()?)).collect()
     }
 
-    fn find_pending(&self, named: &RequestedWithdrawal) -> Result<(Name, RequestRow), Reject> {
+    pub fn find_pending(&self, named: &RequestedWithdrawal) -> Result<(Name, RequestRow), Reject> {
         let name = (named.account, named.reference.clone());
         let row = self.rows.get(&(Letter, name.clone()));
         let row =

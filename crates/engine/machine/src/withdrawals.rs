@@ -99,6 +99,7 @@ impl Machine {
             requested_again: self.two_step().requested_again,
             hold,
             owed,
+            debts: self.customers.debts.page(),
             taken_again,
             net_deposits: self.exchange.venue().net_deposits,
         }
@@ -123,19 +124,29 @@ impl Machine {
         }
     }
 
-    /// Takes what accounts owe, as far as they could withdraw it.
+    /// Takes what accounts owe, as far as they could withdraw it. One that is paid may then pay in its turn.
     pub(crate) fn collect_owed(&mut self) {
-        for (account, _) in Vec::from_iter(self.exchange.owing()) {
-            // A custody system that knows of one step only might pay a `Withdrawal`.
-            let reason = match self.two_step().is_on {
-                true => TransferReason::WithdrawalRequested,
-                false => TransferReason::Withdrawal,
-            };
-            let taken = self.exchange.collect(account, reason, &mut self.outbox.open.raw);
-            if taken > Atoms::ZERO {
-                self.withdrawals.note_taken(taken);
-                self.slow.note_withdrawal(account);
+        let mut goes_on = true;
+        while std::mem::take(&mut goes_on) {
+            for (account, _) in Vec::from_iter(self.exchange.owing()) {
+                self.collect_for_venue(account);
+                goes_on |= self.pay_debts(account);
             }
+        }
+    }
+
+    fn collect_for_venue(&mut self, account: AccountId) {
+        // A custody system that knows of one step only might pay a `Withdrawal`.
+        let reason = match self.two_step().is_on {
+            true => TransferReason::WithdrawalRequested,
+            false => TransferReason::Withdrawal,
+        };
+        let due = self.owed_to_venue(account);
+        let taken = self.exchange.take_back(account, due, reason, &mut self.outbox.open.raw);
+        if taken > Atoms::ZERO {
+            self.exchange.add_owed(account, -taken);
+            self.withdrawals.note_taken(taken);
+            self.slow.note_withdrawal(account);
         }
     }
 }

@@ -172,6 +172,9 @@ fn describe(info: &WithdrawalsInfo) -> String {
     }
     for (account, owed) in &info.owed {
         text += &format!("\naccount {account} still owes {}", money(*owed));
+        for (_, receiver, part) in info.debts.iter().filter(|it| it.0 == *account) {
+            text += &format!(", {} of it to account {receiver}", money(*part));
+        }
     }
     text
 }

@@ -453,10 +453,10 @@ impl Consensus {
     }
 
     /// The same for an [`kestrel_types::Entry::Retake`]. False also under rules that have none.
-    pub fn add_retake(&mut self, paid: Vec<kestrel_types::PaidOut>) -> bool {
+    pub fn add_retake(&mut self, late: Box<kestrel_types::Retake>) -> bool {
         let leading = self.leading.as_mut();
         let leading = leading.filter(|it| it.sequencer.cursor().rules.holds_withdrawals());
-        leading.map(|it| it.addenda.push(kestrel_types::Entry::Retake(paid))).is_some()
+        leading.map(|it| it.addenda.push(kestrel_types::Entry::Retake(late))).is_some()
     }
 
     /// On the leader, the rules at the end of its log. No forward will run under older ones.

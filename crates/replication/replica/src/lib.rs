@@ -51,7 +51,7 @@ mod wrong;
 pub use backup::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
 pub use config::{Config, RecordsConfig};
 pub use kestrel_consensus::Now;
-pub use kestrel_machine::Workers;
+pub use kestrel_machine::{LateMoney, Workers};
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };

@@ -83,8 +83,8 @@ pub(crate) enum ToOrderer {
     OwnAddendum(Box<Amends>),
     PeersAddendum(Box<Amends>),
     /// Paid withdrawals of abandoned blocks, which this replica's state or a peer's lacks.
-    OwnPaidOut(Vec<PaidOut>),
-    PeersPaidOut(Vec<PaidOut>),
+    OwnRetake(Box<Retake>),
+    PeersRetake(Box<Retake>),
 }
 
 /// What an operator's command waits for.
@@ -405,8 +405,8 @@ impl Logic for Orderer {
             }
             ToOrderer::OwnAddendum(amends) => self.take_own_addendum(amends, world),
             ToOrderer::PeersAddendum(amends) => self.log_addendum(amends, world),
-            ToOrderer::OwnPaidOut(paid) => self.offer_paid_out(paid, world),
-            ToOrderer::PeersPaidOut(paid) => self.log_paid_out(paid),
+            ToOrderer::OwnRetake(late) => self.offer_retake(late, world),
+            ToOrderer::PeersRetake(late) => self.log_retake(*late),
             ToOrderer::Leave => {
                 self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));
             }

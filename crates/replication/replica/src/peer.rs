@@ -92,8 +92,8 @@ pub(crate) enum Body {
     Mandate(crate::orderer::Mandate),
     /// `Part`, with the size of the whole file.
     SizedPart(Ticket, PartPiece, u64),
-    /// To the leader, under rules 5: paid withdrawals of abandoned blocks, which the sender's state lacks.
-    PaidOut(Vec<PaidOut>),
+    /// To the leader, under rules 5: money of abandoned blocks, which the sender's state lacks.
+    Retake(Box<Retake>),
 }
 
 /// What a replica regularly tells the others about itself.

@@ -5,7 +5,7 @@ use crate::{
     executor::*, head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*,
     planner::*, publisher::*, recorder::*,
 };
-use kestrel_types::{HistoryId, NodeId, PaidOut, node_wire::*};
+use kestrel_types::{HistoryId, NodeId, node_wire::*};
 use std::time::Duration;
 
 /// Names a link from a gateway or tool. A driver never uses one twice.
@@ -247,7 +247,7 @@ impl Input {
             Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
             Body::Mandate(mandate) => ToOrderer::Mandate(from, mandate).into(),
             Body::Addendum(amends) => ToOrderer::PeersAddendum(amends).into(),
-            Body::PaidOut(paid) => ToOrderer::PeersPaidOut(paid).into(),
+            Body::Retake(late) => ToOrderer::PeersRetake(late).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
@@ -270,9 +270,9 @@ impl Input {
         ToOrderer::OwnAddendum(amends).into()
     }
 
-    /// The replica's history, and the withdrawals of those blocks, each with the history that told of it.
-    pub fn paid_out(history: HistoryId, paid: Vec<(HistoryId, PaidOut)>) -> Self {
-        ToExecutor::PaidOut(history, paid).into()
+    /// The replica's history, and the money of those blocks.
+    pub fn late_money(history: HistoryId, money: kestrel_machine::LateMoney) -> Self {
+        ToExecutor::LateMoney(history, money).into()
     }
 
     /// A replica's link to this one has ended, after its last message.

@@ -5,6 +5,8 @@ use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
+const PAID_WHEN_FREE: &str = "stands, and its payer owes what it cannot pay at once";
+
 fn money(amount: Atoms) -> String {
     Scale::MONEY.format(amount.0)
 }
@@ -76,7 +78,7 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
             "the orders of account {account} are cancelled, since they hold money that it was paid"
         )
     }));
-    lines.extend(ending.redone.iter().map(describe_redone));
+    lines.extend(ending.redone.iter().map(|it| describe_redone(it, ending)));
     lines.extend(retaken.iter().map(|it| describe_retaken(it, ending)));
     if rules.holds_withdrawals() {
         lines.push("withdrawals are held until `kestrel admin withdrawals release`".into());
@@ -139,10 +141,14 @@ fn describe_amended(
 fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
     Some(match op {
         Op::SetViewer { viewer, .. } => format!("viewer {viewer} of account {sender} was removed"),
-        Op::Manage { program, action } if **action == Manage::Pause => {
-            format!("program {program} was paused for its owner")
-        }
-        Op::Manage { program, .. } => format!("program {program} lost its owner, account {sender}"),
+        Op::Manage { program, action } => match **action {
+            Manage::HandOver(Some(heir)) => {
+                format!("program {program} was handed over to account {heir}")
+            }
+            Manage::HandOver(None) => format!("program {program} was given up by its owner"),
+            Manage::SetDelay(_) => format!("program {program} got a longer delay for upgrades"),
+            _ => format!("program {program} was paused for its owner"),
+        },
         Op::Permit { permission, .. } => format!("account {sender} denied {permission:?}"),
         Op::Admin(admin) => match **admin {
             Admin::SetStatus { market, status: MarketStatus::CancelOnly } => {
@@ -171,7 +177,7 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
     })
 }
 
-fn describe_redone(redone @ Redone { sender, movement, outcome }: &Redone) -> String {
+fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Ending) -> String {
     let request = |it: &RequestedWithdrawal| {
         format!("request {} of account {} for {}", it.reference, it.account, money(it.amount))
     };
@@ -187,12 +193,19 @@ fn describe_redone(redone @ Redone { sender, movement, outcome }: &Redone) -> St
         ),
         Funds::ConfirmWithdrawal(it) => (format!("the confirmation of {}", request(it)), "stands"),
         Funds::VoidWithdrawal(it) => (format!("the void of {}", request(it)), "stands"),
-        Funds::ReverseDeposit(it) => (format!("the reversal of deposit {it}"), "stands"),
+        Funds::ReverseDeposit(it) => (
+            format!("the reversal of deposit {it}"),
+            "stands, and the account owes what cannot be recovered",
+        ),
+        Funds::Transfer { to, amount } if !ending.has_account(*to) => (
+            transfer(sender, to, *amount),
+            "goes to the venue, since this history has no such number; add it to that customer's deposit",
+        ),
         Funds::SubAccountTransfer { sub_account, amount } if *amount < Atoms::ZERO => {
-            (transfer(sub_account, sender, -*amount), "stands")
+            (transfer(sub_account, sender, -*amount), PAID_WHEN_FREE)
         }
         Funds::Transfer { to, amount } | Funds::SubAccountTransfer { sub_account: to, amount } => {
-            (transfer(sender, to, *amount), "stands")
+            (transfer(sender, to, *amount), PAID_WHEN_FREE)
         }
         deposit => (
             format!("a deposit of {}", money(deposit.inflow())),
@@ -201,9 +214,6 @@ fn describe_redone(redone @ Redone { sender, movement, outcome }: &Redone) -> St
     };
     let fate = match outcome {
         Ok(()) => fate.into(),
-        Err(_) if redone.waits() => {
-            "WAITS until its payer can afford it, and is abandoned if withdrawals are released first".into()
-        }
         Err(why) => format!("is ABANDONED: {why}"),
     };
     format!("{what}, with reference {}, {fate}", movement.reference)
@@ -273,6 +283,7 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetAccountCeilings { account, ceilings } => {
             (format!("the ceilings of account {account}"), json!(ceilings))
         }
+        Admin::SetUpgradeDelay(delay) => ("upgrades".into(), json!({"least delay in ms": delay})),
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
         _ => Default::default(),

@@ -61,11 +61,11 @@ fn replay(path: &Path, cluster: &str, mut each: impl FnMut(HistoryId, &Chunk)) -
     Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
 }
 
-/// Notes an abandoned folder's withdrawals in the replica's store, where they outlast the folder.
+/// Notes an abandoned folder's withdrawals and other movements in the replica's store, where they outlast the folder.
 pub(crate) fn keep_withdrawals(path: &Path, cluster: &str, store: &Store) -> Result<()> {
     let mut flows = Flows::default();
     let read = replay(path, cluster, |history, chunk| flows.note_chunk(history, chunk));
-    (flows.withdrawals().keep(store).and(read.map(drop)))
+    (flows.notes().keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
 }
 

@@ -281,7 +281,7 @@ impl RestoreArgs {
         );
         // The replica may end up as no founder, and a later restore may lack these folders.
         let store = Store::new(&self.own_records()?, restored.cluster);
-        match store.and_then(|it| flows.withdrawals().keep(&it)) {
+        match store.and_then(|it| flows.notes().keep(&it)) {
             Err(why) if self.partial => remark!("cannot note the folders' withdrawals: {why:#}"),
             kept => kept.context("cannot note the folders' withdrawals")?,
         }

@@ -3,7 +3,7 @@
 //! Records and data folders may tell of the same block, and a restore runs its backup's last entries
 //! again. So each movement is named, by its reference or else by its request, and counts once.
 
-use crate::{Payout, Payouts, schema::Cells};
+use crate::{MoneyNotes, Payout, Payouts, schema::Cells};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +21,7 @@ pub struct Flows {
     /// The references that some of those had.
     named: Told<Reference>,
     /// The movements that a restore runs again as they were sent, with their senders.
-    to_redo: BTreeSet<((Moment, UpdateSeq), AccountId, Movement)>,
+    to_redo: BTreeSet<PastMovement>,
 }
 
 impl Flows {
@@ -106,29 +106,35 @@ impl Flows {
 
     /// The deposits that were not reversed, in the order of their blocks, with those that have references first.
     pub fn deposits(&self) -> Vec<Custody> {
-        self.reversed_and_other_deposits().1
+        let (reversed, mut all) = (self.reversed(), self.all_deposits());
+        all.retain(|it| it.reference.as_ref().is_none_or(|it| !reversed.contains_key(it)));
+        all
     }
 
     /// What to run again: the movements that have no plain operation, and the deposits that those reversed.
-    pub fn movements(&self) -> BTreeSet<((Moment, UpdateSeq), AccountId, Movement)> {
+    pub fn movements(&self) -> BTreeSet<PastMovement> {
+        let reversed = self.reversed();
         let deposit = |Custody { account, amount, reference }| {
             let movement =
                 Movement { reference: reference?, funds: Funds::Deposit { account, amount } };
-            Some((Default::default(), AccountId::VENUE, movement))
+            Some((*reversed.get(&movement.reference)?, AccountId::VENUE, movement))
         };
-        let reversed = self.reversed_and_other_deposits().0.into_iter().filter_map(deposit);
-        reversed.chain(self.to_redo.iter().cloned()).collect()
+        let deposits = self.all_deposits().into_iter().filter_map(deposit);
+        deposits.chain(self.to_redo.iter().cloned()).collect()
     }
 
-    fn reversed_and_other_deposits(&self) -> (Vec<Custody>, Vec<Custody>) {
-        let reversed =
-            BTreeSet::from_iter(self.to_redo.iter().filter_map(|it| match &it.2.funds {
-                Funds::ReverseDeposit(deposit) => Some(deposit),
-                _ => None,
-            }));
-        let is_reversed =
-            |it: &Custody| it.reference.as_ref().is_some_and(|it| reversed.contains(it));
-        self.all_deposits().into_iter().partition(is_reversed)
+    /// Where each deposit was last reversed.
+    fn reversed(&self) -> BTreeMap<&Reference, (Moment, UpdateSeq)> {
+        let all = self.to_redo.iter().filter_map(|(place, _, it)| match &it.funds {
+            Funds::ReverseDeposit(deposit) => Some((deposit, *place)),
+            _ => None,
+        });
+        all.collect()
+    }
+
+    /// All that a later history must not undo.
+    pub fn notes(&self) -> MoneyNotes {
+        MoneyNotes { payouts: self.withdrawals(), movements: self.movements() }
     }
 
     fn all_deposits(&self) -> Vec<Custody> {

@@ -1,4 +1,4 @@
-//! The withdrawals that a replica knows of from abandoned histories, and which of them its own lacks.
+//! The withdrawals and other movements that a replica knows of from abandoned histories, and which of them its own lacks.
 //!
 //! They are noted in its store, which outlives data folders and histories. A note says where each was seen, so
 //! it holds for any later restore. Notes are named after their content, so replicas may share a store.
@@ -9,12 +9,13 @@ use crate::{PART_BLOCKS, Records};
 use anyhow::{Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_types::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// With the format's version.
-const NOTE_PREFIX: &str = "_paid-1-";
+const PAID_PREFIX: &str = "_paid-1-";
+const MOVED_PREFIX: &str = "_movements-1-";
 /// The entries that a restore runs again span far fewer blocks.
 const RERUN_BLOCKS_MAX: u64 = PART_BLOCKS;
 
@@ -44,38 +45,78 @@ impl Payout {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Payouts(pub BTreeSet<Payout>);
 
-fn note_name(bytes: &[u8]) -> String {
-    format!("{NOTE_PREFIX}{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+/// What a store notes of the money that has moved.
+#[derive(Default)]
+pub struct MoneyNotes {
+    /// What has left the venue.
+    pub payouts: Payouts,
+    /// As in [`Findings`].
+    pub movements: BTreeSet<PastMovement>,
 }
 
-impl Payouts {
+fn note_name(prefix: &str, bytes: &[u8]) -> String {
+    format!("{prefix}{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}
+
+fn keep_note<T: Serialize>(store: &Store, prefix: &str, all: &BTreeSet<T>) -> Result<()> {
+    let bytes = codec::encode(all);
+    if all.is_empty() { Ok(()) } else { store.upload(&note_name(prefix, &bytes), bytes.into()) }
+}
+
+/// Gives the names of the notes that are damaged.
+fn read_notes<T: DeserializeOwned + Ord>(
+    store: &Store,
+    prefix: &str,
+    all: &mut BTreeSet<T>,
+) -> Result<Vec<String>> {
+    let (mut names, mut damaged) = (Vec::new(), Vec::new());
+    store.list(|name| names.extend(name.starts_with(prefix).then(|| name.to_owned())))?;
+    for name in names {
+        match unless_lost(store.download(&name))?.filter(|it| note_name(prefix, it) == name) {
+            Some(bytes) => all.extend(codec::decode::<Vec<T>>(&bytes)?),
+            None => damaged.push(name),
+        }
+    }
+    Ok(damaged)
+}
+
+fn is_abandoned((history, block): Moment, by: &Lineage) -> bool {
+    history < by.history() && !by.keeps(history, block)
+}
+
+impl MoneyNotes {
     /// Notes them in a store, for good.
     pub fn keep(&self, store: &Store) -> Result<()> {
-        let bytes = codec::encode(&self.0);
-        if self.0.is_empty() { Ok(()) } else { store.upload(&note_name(&bytes), bytes.into()) }
+        keep_note(store, PAID_PREFIX, &self.payouts.0)?;
+        keep_note(store, MOVED_PREFIX, &self.movements)
     }
 
     /// Adds all that a store has noted, and gives the names of the notes that are damaged.
     pub fn read(&mut self, store: &Store) -> Result<Vec<String>> {
-        let (mut names, mut damaged) = (Vec::new(), Vec::new());
-        store.list(|name| names.extend(name.starts_with(NOTE_PREFIX).then(|| name.to_owned())))?;
-        for name in names {
-            match unless_lost(store.download(&name))?.filter(|it| note_name(it) == name) {
-                Some(bytes) => self.0.extend(codec::decode::<Vec<Payout>>(&bytes)?),
-                None => damaged.push(name),
-            }
-        }
-        Ok(damaged)
+        let damaged = read_notes(store, PAID_PREFIX, &mut self.payouts.0)?;
+        Ok([damaged, read_notes(store, MOVED_PREFIX, &mut self.movements)?].concat())
     }
 
-    /// Those of the blocks that a history has abandoned: first the ones with a reference, of which its state
-    /// knows whether it has them, and then the ones without, for [`Self::without_those_run`].
-    pub fn abandoned_by(self, lineage: &Lineage) -> [Self; 2] {
+    /// Adds what another source tells.
+    pub fn merge(&mut self, other: Self) {
+        self.payouts.0.extend(other.payouts.0);
+        self.movements.extend(other.movements);
+    }
+
+    /// Those of the blocks that a history has abandoned.
+    pub fn abandoned_by(mut self, lineage: &Lineage) -> Self {
+        self.payouts.0.retain(|it| is_abandoned(it.at, lineage));
+        self.movements.retain(|((at, _), ..)| is_abandoned(*at, lineage));
+        self
+    }
+}
+
+impl Payouts {
+    /// First the ones with a reference, of which a state knows whether it has them, and then the ones without,
+    /// for [`Self::without_those_run`].
+    pub fn named_and_unnamed(self) -> [Self; 2] {
         let (mut named, mut unnamed) = (BTreeSet::new(), BTreeMap::new());
         for it in self.0 {
-            if it.at.0 >= lineage.history() || lineage.keeps(it.at.0, it.at.1) {
-                continue;
-            }
             // The first in their order says best where the request ran.
             match it.paid.reference.request() {
                 Some(request) => _ = unnamed.entry((it.paid.account, request)).or_insert(it),

@@ -94,6 +94,7 @@ impl Exchange {
         WithdrawalsInfo {
             hold,
             owed,
+            debts: Vec::new(),
             taken_again,
             net_deposits,
             two_step,

@@ -34,6 +34,8 @@ pub enum Right {
     Unrestricted(AccountId, AccountStatus),
     /// Everybody's, to withdraw without custody's confirmation.
     OneStepWithdrawals,
+    /// A program's, to be upgraded in less than this delay.
+    UpgradeSooner { program: AccountId, delay: Millis },
 }
 
 impl Right {
@@ -42,7 +44,7 @@ impl Right {
         match self {
             Self::Holds(..) => rules.has_operator_roles(),
             Self::Permitted(..) => rules.has_permissions(),
-            Self::Unpaused(_) | Self::Own { .. } => rules.has_owners(),
+            Self::Unpaused(_) | Self::Own { .. } | Self::UpgradeSooner { .. } => rules.has_owners(),
             Self::Unrestricted(..) | Self::OneStepWithdrawals => rules.has_sub_accounts(),
             _ => true,
         }
@@ -157,6 +159,11 @@ impl Amends {
                     ProgramChange::Paused(paused) => {
                         self.note_right(Right::Unpaused(it.program), at, !paused)
                     }
+                    ProgramChange::Delay(delay) => self.note_right(
+                        Right::UpgradeSooner { program: it.program, delay },
+                        at,
+                        false,
+                    ),
                     ProgramChange::HandedOver(heir) => {
                         self.note_right(own(it.by), at, false);
                         heir.inspect(|heir| self.note_right(own(*heir), at, true));

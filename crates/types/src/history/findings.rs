@@ -4,6 +4,9 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A movement of some history, after its place there and its sender.
+pub type PastMovement = ((Moment, UpdateSeq), AccountId, Movement);
+
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
 /// arrival, and the restored state then decides what follows from the sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +19,8 @@ pub struct Findings {
     pub histories: BTreeSet<HistoryId>,
     /// The withdrawals, by account and reference.
     pub paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>,
-    /// The [movements to run again](Funds::needs_reference), each with its place and its sender.
-    pub movements: BTreeSet<((Moment, UpdateSeq), AccountId, Movement)>,
+    /// The [movements to run again](Funds::needs_reference).
+    pub movements: BTreeSet<PastMovement>,
     /// The last known value of each setting, as the action that sets it.
     pub settings: Vec<(Moment, Admin)>,
     /// The last entry of the restored log that anybody knows to be committed.
@@ -125,6 +128,7 @@ impl Admin {
             Self::SetGuards(_) => Some((None, 1)),
             Self::SetFeeTiers(_) => Some((None, 2)),
             Self::SetSafeguards(_) => Some((None, 3)),
+            Self::SetUpgradeDelay(_) => Some((None, 4)),
             Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
             Self::SetAccountCeilings { account, .. } => {
                 Some((None, 2 << 32 | u64::from(account.0)))

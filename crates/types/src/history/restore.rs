@@ -24,6 +24,15 @@ pub struct Restore {
     pub unknown_after: Option<BlockNumber>,
 }
 
+/// The money of abandoned blocks that has come to light since a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retake {
+    /// As in [`Restore`].
+    pub movements: Vec<(AccountId, Movement)>,
+    /// As in [`Restore`].
+    pub paid: Vec<PaidOut>,
+}
+
 /// A withdrawal that an abandoned history told custody to pay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PaidOut {
@@ -66,6 +75,8 @@ pub struct WithdrawalsInfo {
     pub hold: Option<WithdrawalHold>,
     /// What the first [`PAGE_MAX`] accounts that owe anything were paid, and have yet to give up.
     pub owed: Vec<(AccountId, Atoms)>,
+    /// The first [`PAGE_MAX`] parts of what is owed that are due to other accounts: payer, receiver and amount.
+    pub debts: Vec<(AccountId, AccountId, Atoms)>,
     /// All that restores have taken again. The custody feed does not show it a second time.
     pub taken_again: Atoms,
     /// As in [`VenueInfo`], at the same block.

@@ -1,4 +1,4 @@
-//! Accounts that owe the venue money which it has already paid out.
+//! Accounts that owe money which they spent before a restore.
 //!
 //! What one owes counts against it wherever money could leave by its own choice, as a loss in doubt
 //! does. It never makes the account fail.
@@ -33,18 +33,22 @@ impl Engine {
         self.owed.set((account, ALL_MARKETS), (owed > Atoms::ZERO).then_some(owed));
     }
 
-    /// Takes what an account owes, as far as it is withdrawable. Says how much.
-    pub fn collect(
-        &mut self,
-        account: AccountId,
-        reason: TransferReason,
-        out: &mut Output,
-    ) -> Atoms {
-        let taken = self.take_back(account, self.owed(account), reason, out);
-        if taken > Atoms::ZERO {
-            self.add_owed(account, -taken);
+    /// Pays another account up to so much of what one owes, as far as it is withdrawable. Says how much.
+    pub fn pay_debt(&mut self, [from, to]: [AccountId; 2], most: Atoms) -> Atoms {
+        let paid = self.can_give_up(from).min(most);
+        if paid > Atoms::ZERO {
+            self.add_collateral(Pool::Cross(from), -paid);
+            self.add_owed(from, -paid);
+            self.receive_transfer(to, paid);
         }
-        taken
+        paid
+    }
+
+    fn can_give_up(&self, account: AccountId) -> Atoms {
+        if self.collateral(Pool::Cross(account)) <= Atoms::ZERO {
+            return Atoms::ZERO;
+        }
+        self.account(account).map_or(Atoms::ZERO, |it| it.withdrawable)
     }
 
     /// Takes up to so much that custody does not hold, as far as it is withdrawable. Says how much.
@@ -55,11 +59,7 @@ impl Engine {
         reason: TransferReason,
         out: &mut Output,
     ) -> Atoms {
-        if self.collateral(Pool::Cross(account)) <= Atoms::ZERO {
-            return Atoms::ZERO;
-        }
-        let free = self.account(account).map_or(Atoms::ZERO, |it| it.withdrawable);
-        let taken = free.min(most);
+        let taken = self.can_give_up(account).min(most);
         if taken > Atoms::ZERO {
             self.use_late_money(account, taken);
             self.add_collateral(Pool::Cross(account), -taken);

@@ -58,7 +58,7 @@ impl Venue {
         self.feed.updates.iter().flat_map(|it| &it.1.events)
     }
 
-    fn assert_feed_balances(&mut self) {
+    pub fn assert_feed_balances(&mut self) {
         let inflow = |event: &Event| match event {
             Event::Custody(it) => it.amount,
             Event::CustodyStep(it) => -it.outflow(),
@@ -78,21 +78,33 @@ impl Venue {
 
 /// Restores a backup, knowing all that a venue which went on from it has told.
 pub fn restored_after(backup: impl Fn() -> Venue, later: impl FnOnce(&mut Venue)) -> Venue {
-    let (mut venue, mut findings) = (backup(), Findings::default());
-    let kept = venue.feed.updates.len();
+    restored_knowing(&backup, &findings_since(backup(), later))
+}
+
+/// What the records would tell of a venue's next steps.
+pub fn findings_since(mut venue: Venue, later: impl FnOnce(&mut Venue)) -> Findings {
+    let (kept, mut findings) = (venue.feed.updates.len(), Findings::default());
     later(&mut venue);
     for (block, Update { head, events }) in &venue.feed.updates[kept..] {
         let at = (HistoryId::ORIGINAL, *block);
         for event in events {
             findings.note_event((head.account, at), event, START);
             if let Event::Moved(it) = event
-                && it.movement.funds.needs_reference()
+                && it.sender() == head.account
             {
                 findings.movements.insert(((at, head.seq), it.sender(), it.movement.clone()));
             }
         }
     }
-    let ending = backup().machine.end_restore(None, &findings, HISTORY);
+    let all = Vec::from_iter(findings.movements.iter().map(|it| it.2.funds.clone()));
+    findings.movements.retain(|(_, _, Movement { reference, funds })| {
+        funds.needs_reference() || all.contains(&Funds::ReverseDeposit(reference.clone()))
+    });
+    findings
+}
+
+pub fn restored_knowing(backup: impl Fn() -> Venue, findings: &Findings) -> Venue {
+    let ending = backup().machine.end_restore(None, findings, HISTORY);
     let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };
     restored(backup(), *restore)
 }
@@ -269,7 +281,7 @@ fn a_confirmation_that_comes_to_light_later_takes_its_money_once_whatever_became
             paid.each_ref().map(|it| venue.machine.paid_state(HistoryId::ORIGINAL, it)),
             expected
         );
-        venue.apply(Entry::Retake(paid.to_vec()));
+        venue.apply(Entry::Retake(Retake { paid: paid.to_vec(), ..Retake::default() }.into()));
         venue = reloaded(venue);
         assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-1_111, Atoms::ZERO));
         venue.assert_feed_balances();
@@ -294,7 +306,7 @@ fn a_request_that_a_restore_leaves_unfunded_is_not_confirmed() {
 }
 
 #[test]
-fn a_transfer_waits_for_the_deposit_that_a_restore_took_back_but_not_past_the_release() {
+fn a_transfer_waits_for_the_deposit_that_a_restore_took_back_even_past_the_release() {
     let pay = |to| under("bill", Funds::Transfer { to, amount: Atoms(3 * FUNDS.0) });
     let pay_on = |venue: &mut Venue| {
         for (from, to) in [(ALICE, BOB), (BOB, CAROL)] {
@@ -302,7 +314,7 @@ fn a_transfer_waits_for_the_deposit_that_a_restore_took_back_but_not_past_the_re
             venue.close();
         }
     };
-    for is_sent_again in [true, false] {
+    for is_sent_in_time in [true, false] {
         let mut venue = reloaded(restored_after(
             || Venue::new(3),
             |it| {
@@ -311,17 +323,15 @@ fn a_transfer_waits_for_the_deposit_that_a_restore_took_back_but_not_past_the_re
                 it.accepts(CAROL, request("out", 3 * FUNDS.0));
             },
         ));
-        if !is_sent_again {
+        if !is_sent_in_time {
             release(&mut venue);
             venue.close();
+            let debts = [(ALICE, BOB, Atoms(2 * FUNDS.0)), (BOB, CAROL, FUNDS)];
+            assert_eq!(withdrawals(&mut venue).debts, debts);
         }
         venue.accepts(OPERATOR, deposit("wire", 3 * FUNDS.0));
         release(&mut venue);
         (0..2).for_each(|_| venue.close());
-        if !is_sent_again {
-            assert_eq!(withdrawals(&mut venue).owed, [(CAROL, Atoms(2 * FUNDS.0))]);
-            pay_on(&mut venue);
-        }
         for _ in 0..2 {
             assert_eq!([ALICE, BOB, CAROL].map(|it| venue.gain(it)), [0; 3]);
             assert_eq!(withdrawals(&mut venue).owed, []);

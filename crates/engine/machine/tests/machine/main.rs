@@ -21,6 +21,7 @@ mod owners;
 mod permissions;
 mod planning;
 mod privacy;
+mod redoing;
 mod requests;
 mod restores;
 mod safeguards;

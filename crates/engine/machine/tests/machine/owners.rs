@@ -1,5 +1,7 @@
 //! What an owner can do to its program in the fast lane, and what it cannot.
 
+use crate::custody::{findings_since, restored_knowing};
+use crate::restores::{HISTORY, restored};
 use crate::venue::*;
 use kestrel_examples::probe::*;
 use kestrel_types::*;
@@ -181,19 +183,86 @@ fn a_programs_protection_and_switch_pull_its_quotes_and_a_freeze_reverts_no_call
     assert_eq!((venue.position(program), venue.account(program).open_orders), (-5, 0));
 }
 
+/// What the records tell of a history in which a program's owners do this, each in a block of its own.
+fn told_of(steps: &[(AccountId, Manage)]) -> Amends {
+    let (venue, program) = with_probe();
+    let later = |venue: &mut Venue| {
+        let open = Admin::OpenAccount { owners: vec![key(5)], deposit: FUNDS };
+        venue.send(AccountId::VENUE, [admin(open)]);
+        for (owner, action) in steps {
+            assert_eq!(venue.manage(*owner, program, action.clone()), None);
+            venue.close();
+        }
+    };
+    findings_since(venue, later).amends
+}
+
 #[test]
-fn a_restore_neither_gives_a_program_back_to_its_former_owner_nor_ends_a_pause() {
-    let [(mut later, program), (mut restored, _)] = [with_probe(), with_probe()];
-    later.send(ALICE, [Manage::Pause, Manage::HandOver(Some(BOB))].map(|it| it.of(program)));
-    let mut amends = Amends::default();
-    for (block, Update { head, events }) in &later.feed.updates {
-        let changes = events.iter().filter(|it| RecordKind::of(it) == Some(RecordKind::Action));
-        changes.for_each(|it| {
-            amends.note_event((head.account, (HistoryId::ORIGINAL, *block)), it, START)
-        });
+fn after_a_restore_a_program_has_its_last_heir_its_pause_and_its_longer_delay() {
+    let (delay, newcomer) = (UPGRADE_DELAY + Millis(1), AccountId(5));
+    for heir in [Some(CAROL), Some(ALICE), None, Some(newcomer)] {
+        let steps = [
+            (ALICE, Manage::HandOver(Some(BOB))),
+            (BOB, Manage::Pause),
+            (BOB, Manage::SetDelay(delay)),
+            (BOB, Manage::HandOver(heir)),
+        ];
+        // The founders know some steps, one latecomer all, and the next one only the first.
+        for known in 0..=steps.len() {
+            let (venue, program) = with_probe();
+            let amends = told_of(&steps[..known]);
+            let mut venue = restored(venue, Restore { amends, ..Restore::default() });
+            for late in [&steps[..], &steps[..1]] {
+                venue.apply(Entry::Addendum(told_of(late).into()));
+                assert_eq!(venue.machine.is_news(&told_of(late)), Some(false));
+            }
+            let stand_in = |it| if it == newcomer { Generation(1).account(5) } else { it };
+            let Ownership { owner, is_paused, upgrade_delay, .. } = venue.ownership(program);
+            assert_eq!(
+                (owner, is_paused, upgrade_delay),
+                (heir.map(stand_in), true, heir.and(Some(delay)))
+            );
+        }
     }
-    restored.apply(Entry::Branch(HistoryId(1 << 37)));
-    restored.apply(Entry::Restore(Restore { amends, ..Restore::default() }.into()));
-    let Ownership { owner, is_paused, .. } = restored.ownership(program);
-    assert_eq!((owner, is_paused), (None, true));
+}
+
+#[test]
+fn a_later_folder_tells_of_an_heir_its_freeze_and_longer_delays() {
+    let ((mut later, program), heir) = (with_probe(), AccountId(5));
+    let (delay, status) = (UPGRADE_DELAY + Millis(1), AccountStatus::Frozen);
+    let actions = [
+        Admin::OpenAccount { owners: vec![key(5)], deposit: FUNDS },
+        Admin::SetAccountStatus { account: heir, status },
+        Admin::SetUpgradeDelay(delay),
+    ];
+    later.send(AccountId::VENUE, actions.map(admin));
+    later.send(
+        ALICE,
+        [Manage::SetDelay(delay), Manage::HandOver(Some(heir))].map(|it| it.of(program)),
+    );
+    let (own, at) =
+        (with_probe().0.machine.roster(), (HistoryId::ORIGINAL, later.machine.head().id));
+    let mut findings = own.learn_numbers_from(&later.machine.roster(), START);
+    findings.merge(own.learn_rights_from((&later.machine.roster(), at), &findings.amends));
+
+    let mut venue = restored_knowing(|| with_probe().0, &findings);
+    let Ownership { owner, upgrade_delay, .. } = venue.ownership(program);
+    assert_eq!((owner, upgrade_delay), (Some(heir), Some(delay)));
+    assert!(matches!(venue.ask(Query::Profile(heir)), Reply::Profile(it) if it.status == status));
+    let minimum = Event::Administered(Admin::SetUpgradeDelay(delay).into());
+    assert!(venue.events().any(|it| *it == minimum));
+}
+
+#[test]
+fn a_hand_over_among_a_backups_last_entries_stands() {
+    let (committed, program) = with_probe();
+    let backup = || {
+        let mut venue = with_probe().0;
+        venue.manage(ALICE, program, Manage::HandOver(Some(BOB)));
+        venue
+    };
+    let committed = committed.machine.roster();
+    let ending = backup().machine.end_restore(Some(&committed), &Findings::default(), HISTORY);
+    let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };
+    assert_eq!(restored(backup(), *restore).ownership(program).owner, Some(BOB));
 }

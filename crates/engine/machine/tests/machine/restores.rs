@@ -221,7 +221,7 @@ fn a_withdrawal_that_comes_to_light_later_is_taken_once_and_frees_what_orders_ho
     };
     assert_eq!(states(&venue), [Lacking, Lacking, OutOfReach]);
     for _ in 0..2 {
-        venue.apply(Entry::Retake(all.clone()));
+        venue.apply(Entry::Retake(Retake { paid: all.clone(), ..Retake::default() }.into()));
         venue = reloaded(venue);
         let left =
             [ALICE, BOB].map(|it| venue.account(it)).map(|it| (it.collateral, it.open_orders));

@@ -48,7 +48,12 @@ impl SlowLane {
         self.snapshot.ownership_now(program)
     }
 
-    /// Sets the least delay of later deployments' upgrades.
+    /// The least delay of later deployments' upgrades.
+    pub fn upgrade_delay(&self) -> Millis {
+        self.snapshot.owners.read().delay_min()
+    }
+
+    /// Sets that.
     pub fn set_upgrade_delay(&mut self, delay: Millis) -> Result<(), Reject> {
         check((DELAY_MIN..=UPGRADE_DELAY_MAX).contains(&delay), Reject::TimeOutOfRange)?;
         self.snapshot.owners.write().delay.set((), Some(DelayRow(delay)));

@@ -8,6 +8,13 @@ pub(super) fn movement(funds: Funds, reference: &str) -> Op {
     Op::Move(Movement { reference: reference.parse().unwrap(), funds }.into())
 }
 
+const GIFT: Atoms = Atoms(7);
+
+/// To the first account.
+fn gift() -> Op {
+    movement(Funds::Transfer { to: AccountId(1), amount: GIFT }, "gift")
+}
+
 impl Site {
     pub(super) async fn admin(&self, words: &[&str]) -> Result<String, String> {
         let file = self.venue.cluster.config().path();
@@ -137,7 +144,7 @@ async fn a_latecomers_records_take_again_just_the_withdrawals_that_the_history_l
     site.next_boundary(1).await;
     site.shelve(&[1], "old");
     site.serving(&[5]).await;
-    for op in [Op::Withdraw(PAID.into()), movement(Funds::Withdraw(PAID), "payout-1")] {
+    for op in [Op::Withdraw(PAID.into()), movement(Funds::Withdraw(PAID), "payout-1"), gift()] {
         assert!(site.is_let_in(&site.keys[1], op).await);
     }
     site.await_records(5).await;
@@ -150,17 +157,18 @@ async fn a_latecomers_records_take_again_just_the_withdrawals_that_the_history_l
     assert_eq!(site.collateral(&site.keys[1]).await, RICH);
 
     site.start(&[4, 5]);
-    site.await_collateral(1, RICH - PAID - PAID).await;
-    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+    site.await_collateral(1, RICH - PAID - PAID - GIFT).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID + GIFT);
 }
 
-/// Replica 4's folder knows of one withdrawal, and replica 5's of a second too. No records do.
+/// Replica 4's folder knows of one withdrawal, and replica 5's also of a second and of a transfer. No records do.
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_restore() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
     for (key, stopping) in [(0, &[4][..]), (1, &[5, 1, 2, 3])] {
         assert!(site.is_let_in(&site.keys[key], movement(Funds::Withdraw(PAID), "payout")).await);
+        assert!(key == 0 || site.is_let_in(&site.keys[key], gift()).await);
         site.next_boundary(stopping[0]).await;
         site.shelve(stopping, "old");
     }
@@ -182,7 +190,7 @@ async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_
     site.restore_without(&[1], ("unaware", &["--abandoned", text(&older)]), Some("4,5")).await;
     site.restore_without(&[2, 3], ("unaware", &[]), Some("4,5")).await;
     site.serving(&[1, 2, 3]).await;
-    site.await_collateral(1, RICH - PAID).await;
+    site.await_collateral(1, RICH - PAID - GIFT).await;
 
     site.shelve(&[1, 2, 3], "second");
     site.lose_records_of(&[1, 2, 3]);
@@ -191,8 +199,8 @@ async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_
     site.start(&[4]);
     site.await_collateral(0, RICH - PAID).await;
     site.start_with(&[5], &["--abandoned", text(&older)]);
-    site.await_collateral(1, RICH - PAID).await;
-    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+    site.await_collateral(1, RICH - PAID - GIFT).await;
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID + GIFT);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,7 +52,7 @@ pub(crate) enum ToExecutor {
     /// What the replica's records tell of abandoned blocks.
     Addendum(Box<Amends>),
     /// The replica's history, and the withdrawals of those blocks, each with the history that told of it.
-    PaidOut(HistoryId, Vec<(HistoryId, PaidOut)>),
+    LateMoney(HistoryId, kestrel_machine::LateMoney),
     Diverged,
     /// Goes back to the checkpoint.
     StartOver,
@@ -364,7 +364,7 @@ impl Logic for Executor {
                     world.send(ToKeeper::Handback(Handback(None)));
                 }
             }
-            ToExecutor::PaidOut(history, paid) => self.payouts.add(history, paid),
+            ToExecutor::LateMoney(history, money) => self.payouts.add(history, money),
             ToExecutor::Addendum(amends) => self.addendum = Some(amends),
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);

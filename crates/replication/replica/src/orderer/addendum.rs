@@ -3,7 +3,7 @@
 
 use super::Orderer;
 use crate::{executor::ToExecutor, peer::*, stage::World};
-use kestrel_types::{Amends, PaidOut, decimal::Scale};
+use kestrel_types::{Amends, PaidOut, Retake, decimal::Scale};
 use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -44,17 +44,20 @@ impl Orderer {
     }
 
     /// The executor offers them again if this comes to nothing.
-    pub(super) fn offer_paid_out(&mut self, paid: Vec<PaidOut>, world: &mut dyn World) {
+    pub(super) fn offer_retake(&mut self, late: Box<Retake>, world: &mut dyn World) {
         match self.consensus.status(world.now()).leader {
-            Some(leader) if leader == self.id => self.log_paid_out(paid),
-            Some(leader) => world.to_peer(leader, PeerMessage(Body::PaidOut(paid))),
+            Some(leader) if leader == self.id => self.log_retake(*late),
+            Some(leader) => world.to_peer(leader, PeerMessage(Body::Retake(late))),
             None => {}
         }
     }
 
-    pub(super) fn log_paid_out(&mut self, paid: Vec<PaidOut>) {
-        if self.consensus.add_retake(paid.clone()) {
-            for PaidOut { account, reference, amount } in paid {
+    pub(super) fn log_retake(&mut self, late: Retake) {
+        if self.consensus.add_retake(late.clone().into()) {
+            for (sender, it) in late.movements {
+                tracing::warn!(%sender, reference = %it.reference, funds = ?it.funds, "making a movement again");
+            }
+            for PaidOut { account, reference, amount } in late.paid {
                 let amount = Scale::MONEY.format(amount.0);
                 tracing::warn!(%account, %reference, amount, "taking a paid withdrawal again");
             }

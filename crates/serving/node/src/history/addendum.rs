@@ -5,8 +5,8 @@
 use crate::{later, wiring::now};
 use anyhow::{Result, anyhow};
 use kestrel_net::ClusterConfig;
-use kestrel_records::{Abandoned, Payouts, Store};
-use kestrel_replica::Input;
+use kestrel_records::{Abandoned, MoneyNotes, Payouts, Store};
+use kestrel_replica::{Input, LateMoney};
 use kestrel_types::{Amends, Fork, Lineage, Moment};
 use std::time::Duration;
 
@@ -21,26 +21,27 @@ pub(crate) fn tell_addenda(
     tell: impl Fn(Input),
 ) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
-    let (amends, mut payouts) = match Abandoned::summary(store, last.history) {
-        Some(amends) => (Some(amends), Payouts::default()),
+    let (amends, mut notes) = match Abandoned::summary(store, last.history) {
+        Some(amends) => (Some(amends), MoneyNotes::default()),
         None => read_files(store, (*last, earlier), file),
     };
     amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
-    for note in patiently("may tell of paid withdrawals", || payouts.read(store)) {
+    for note in patiently("may tell of paid withdrawals", || notes.read(store)) {
         tracing::error!(
             note,
             "a note of paid withdrawals is damaged; compare with custody's books"
         );
     }
-    let offer = |payouts: Payouts| {
-        let paid = payouts.0.into_iter().map(|it| (it.at.0, it.paid));
-        tell(Input::paid_out(last.history, paid.collect()));
+    let offer = |payouts: Payouts, movements| {
+        let paid = payouts.0.into_iter().map(|it| (it.at.0, it.paid)).collect();
+        tell(Input::late_money(last.history, LateMoney { paid, movements }));
     };
-    let [named, unnamed] = payouts.abandoned_by(lineage);
-    offer(named);
+    let MoneyNotes { payouts, movements } = notes.abandoned_by(lineage);
+    let [named, unnamed] = payouts.named_and_unnamed();
+    offer(named, movements);
     if !unnamed.0.is_empty() {
         let what = "tell whether abandoned withdrawals have run in this history too";
-        offer(patiently(what, || unnamed.without_those_run(store, lineage)));
+        offer(patiently(what, || unnamed.without_those_run(store, lineage)), <_>::default());
     }
 }
 
@@ -49,21 +50,21 @@ fn read_files(
     store: &Store,
     (last, earlier): (Fork, &[Fork]),
     file: &ClusterConfig,
-) -> (Option<Amends>, Payouts) {
+) -> (Option<Amends>, MoneyNotes) {
     let mut found = abandoned_by(last, earlier, store, file);
-    let (mut payouts, mut is_whole) = (found.flows.withdrawals(), true);
+    let (mut notes, mut is_whole) = (found.flows.notes(), true);
     // The replica may have missed earlier restores too.
     for (place, fork) in earlier.iter().enumerate().rev() {
         let missed = abandoned_by(*fork, &earlier[..place], store, file);
         found.findings.amends.merge(missed.findings.amends.lasting());
-        payouts.0.extend(missed.flows.withdrawals().0);
+        notes.merge(missed.flows.notes());
         is_whole &= missed.damage().is_none();
     }
     let amends = &found.findings.amends;
     let tells = amends.known_to != Moment::default() || !amends.is_silent();
     if tells && is_whole {
         // Otherwise the next start reads the files again.
-        _ = payouts.keep(store).and_then(|()| found.keep_summary(store, last.history));
+        _ = notes.keep(store).and_then(|()| found.keep_summary(store, last.history));
     }
     (tells.then_some(found.findings.amends), payouts)
 }

@@ -1,0 +1,132 @@
+//! What accounts owe each other for the transfers that a restore makes again. See `docs/custody.md`.
+//!
+//! A receiver gets only what its payer gives up, so no money appears. The exchange knows only the sum that each
+//! account owes, and keeps it from spending that. The debts never form a circle, in which each would wait for the next.
+
+use crate::Machine;
+use crate::side_table::{Letter, SIDE_TABLES, SideTable};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A payer, and its receiver.
+type Pair = (AccountId, AccountId);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct DebtRow {
+    amount: Atoms,
+    /// Whether it comes only of transfers between a master and its sub-account.
+    is_internal: bool,
+}
+
+impl Row for DebtRow {
+    const TABLE: u8 = SIDE_TABLES;
+    type Key = (Letter<b't'>, Pair);
+}
+
+impl SideTable<DebtRow> {
+    /// A payer's debts, by receiver.
+    fn of(&self, payer: AccountId) -> impl Iterator<Item = (AccountId, DebtRow)> {
+        let [first, last] = [0, u32::MAX].map(|it| (Letter, (payer, AccountId(it))));
+        self.range(first..=last).map(|((_, (_, receiver)), row)| (*receiver, *row))
+    }
+
+    fn lower(&mut self, pair: Pair, by: Atoms) {
+        let mut row = self[&(Letter, pair)];
+        row.amount -= by;
+        self.set((Letter, pair), (row.amount > Atoms::ZERO).then_some(row));
+    }
+
+    /// The first chain of debts from one account to another.
+    fn chain(&self, start: AccountId, end: AccountId) -> Option<Vec<Pair>> {
+        let (mut path, mut seen) = (vec![(start, self.of(start))], BTreeSet::new());
+        while path.last()?.0 != end {
+            match path.last_mut()?.1.find(|it| seen.insert(it.0)) {
+                Some((next, _)) => path.push((next, self.of(next))),
+                None => _ = path.pop(),
+            }
+        }
+        Some(path.windows(2).map(|it| (it[0].0, it[1].0)).collect())
+    }
+
+    pub fn page(&self) -> Vec<(AccountId, AccountId, Atoms)> {
+        let all = self.iter().map(|(&(_, (payer, receiver)), row)| (payer, receiver, row.amount));
+        all.take(PAGE_MAX as usize).collect()
+    }
+}
+
+impl Machine {
+    /// Makes a transfer again, whatever its payer has. The venue stands in for a receiver that this history lacks.
+    pub(crate) fn add_debt(
+        &mut self,
+        pair @ (payer, receiver): Pair,
+        mut amount: Atoms,
+        is_internal: bool,
+    ) {
+        if self.known(receiver).is_err() {
+            return self.exchange.add_owed(payer, amount);
+        }
+        while let Some(chain) = self.customers.debts.chain(receiver, payer) {
+            let amounts = chain.iter().map(|it| self.customers.debts[&(Letter, *it)].amount);
+            let least = amounts.fold(amount, Ord::min);
+            chain.into_iter().for_each(|it| self.cancel_debt(it, least));
+            amount -= least;
+            if amount == Atoms::ZERO {
+                return;
+            }
+        }
+        self.exchange.add_owed(payer, amount);
+        let mut row = DebtRow { amount, is_internal };
+        if let Some(earlier) = self.customers.debts.get(&(Letter, pair)) {
+            row.amount += earlier.amount;
+            row.is_internal &= earlier.is_internal;
+        }
+        self.customers.debts.set((Letter, pair), Some(row));
+    }
+
+    fn cancel_debt(&mut self, pair: Pair, amount: Atoms) {
+        self.customers.debts.lower(pair, amount);
+        self.exchange.add_owed(pair.0, -amount);
+    }
+
+    pub(crate) fn owed_to_venue(&self, account: AccountId) -> Atoms {
+        self.exchange.owed(account) - self.customers.debts.of(account).map(|it| it.1.amount).sum()
+    }
+
+    /// Pays an account's debts as far as it can, and says whether any money moved.
+    pub(crate) fn pay_debts(&mut self, payer: AccountId) -> bool {
+        let mut has_paid = false;
+        loop {
+            let Some((receiver, debt)) = self.customers.debts.of(payer).next() else {
+                return has_paid;
+            };
+            let paid = self.exchange.pay_debt([payer, receiver], debt.amount);
+            if paid == Atoms::ZERO {
+                return has_paid;
+            }
+            has_paid = true;
+            self.customers.debts.lower((payer, receiver), paid);
+            self.slow.note_withdrawal(payer);
+            let reason = if debt.is_internal {
+                TransferReason::SubAccount
+            } else {
+                TransferReason::Transfer
+            };
+            self.emit(payer, Event::Transfer { amount: (-paid).into(), reason: reason(receiver) });
+            self.emit(receiver, Event::Transfer { amount: paid.into(), reason: reason(payer) });
+        }
+    }
+
+    /// Once withdrawals are released, no more deposits are to come, and an owner need not wait for its own money.
+    pub(crate) fn drop_internal_debts(&mut self) {
+        if self.withdrawals.check(false).is_err() {
+            return;
+        }
+        let internal = self.customers.debts.iter().filter(|it| it.1.is_internal);
+        for (pair, amount) in Vec::from_iter(internal.map(|(key, row)| (key.1, row.amount))) {
+            if !self.exchange.owes(pair.1) {
+                self.cancel_debt(pair, amount);
+            }
+        }
+    }
+}
