@@ -1,6 +1,6 @@
 //! Withdrawals in two steps and reversals, as `docs/custody.md` gives them, and transfers.
 
-use crate::{Model, accounts::Deferred, exchange::need};
+use crate::{Model, accounts::Deferred, exchange::check_amount, exchange::need};
 use kestrel_types::{AccountStatus::NoWithdrawals, *};
 
 const VENUE: AccountId = AccountId::VENUE;
@@ -49,34 +49,24 @@ impl Model {
                 self.tell_custody(it.clone(), CustodyStepKind::Voided { under });
                 account = it.account;
             }
-            Funds::ReverseDeposit(ref deposit) => account = self.reverse(deposit, under)?,
+            Funds::ReverseDeposit(ref deposit) => account = self.reverse(deposit, under, again)?,
             Funds::Deposit { account: credited, amount } => {
                 self.now.exchange.check_account(credited)?;
                 self.recovered.insert(under, amount.0);
                 account = credited;
             }
             Funds::Transfer { to, amount } => {
-                need(again || self.has_transfers_left(who), Reject::TooManyTransfers)?;
+                need(self.has_transfers_left(who), Reject::TooManyTransfers)?;
                 self.check_customer(to)?;
                 need(to != who && self.now.exchange.master(who).is_none(), Reject::NotPermitted)?;
-                if !again {
-                    self.now.exchange.withdrawals.check(who)?;
-                }
-                self.pay((!again).then_some(who), [who, to], amount.0, TransferReason::Transfer)?;
+                self.now.exchange.withdrawals.check(who)?;
+                self.pay(who, [who, to], amount.0, TransferReason::Transfer)?;
             }
             Funds::SubAccountTransfer { sub_account, amount } => {
-                need(again || self.has_transfers_left(who), Reject::TooManyTransfers)?;
-                need(
-                    self.now.exchange.with_sub_accounts(who)[1..].contains(&sub_account),
-                    Reject::NotPermitted,
-                )?;
+                need(self.has_transfers_left(who), Reject::TooManyTransfers)?;
+                self.check_sub_account(who, sub_account)?;
                 let parties = if amount.0 < 0 { [sub_account, who] } else { [who, sub_account] };
-                self.pay(
-                    (!again).then_some(who),
-                    parties,
-                    amount.0.saturating_abs(),
-                    TransferReason::SubAccount,
-                )?;
+                self.pay(who, parties, amount.0.saturating_abs(), TransferReason::SubAccount)?;
             }
             _ => unreachable!("it runs as another operation"),
         }
@@ -136,7 +126,12 @@ impl Model {
         Ok((moved.account, amount.0 - self.recovered.get(deposit).unwrap_or(&0)))
     }
 
-    fn reverse(&mut self, deposit: &Reference, under: Reference) -> Result<AccountId, Reject> {
+    fn reverse(
+        &mut self,
+        deposit: &Reference,
+        under: Reference,
+        again: bool,
+    ) -> Result<AccountId, Reject> {
         let ((account, due), exchange, mut taken) =
             (self.unrecovered(deposit)?, &mut self.now.exchange, 0);
         for who in exchange.with_sub_accounts(account) {
@@ -146,35 +141,64 @@ impl Model {
             taken += amount;
         }
         exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
-        *self.recovered.entry(deposit.clone()).or_default() += taken;
+        let owed = if again { due - taken } else { 0 };
+        exchange.withdrawals.debts.owe_venue(account, owed);
+        *self.recovered.entry(deposit.clone()).or_default() += taken + owed;
         let recovered =
             RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };
         self.tell_custody(recovered, CustodyStepKind::Reversed { under });
         Ok(account)
     }
 
-    /// Runs a movement that a restore knows of, and says whether it could. A transfer otherwise waits.
-    pub(crate) fn run_again(&mut self, (who, movement): (AccountId, Movement)) -> bool {
-        let mut has_run = false;
-        if self.now.exchange.check_account(who).is_ok()
-            && self.moved_under(who, &movement.reference).is_none()
-        {
-            has_run = self.step(who, &movement, true).is_ok();
-            self.do_what_waits();
-        }
-        if !has_run && is_transfer(&movement) {
-            self.waiting_transfers.push((who, movement));
-        }
-        has_run
+    /// Books the money of a `Restore` or a `Retake`.
+    pub(crate) fn book_again(&mut self, movements: &[(AccountId, Movement)], paid: &[PaidOut]) {
+        let (reversals, others): (Vec<_>, Vec<_>) =
+            movements.iter().partition(|it| matches!(it.1.funds, Funds::ReverseDeposit(_)));
+        others.into_iter().for_each(|it| self.run_again(it));
+        paid.iter().for_each(|it| self.take_again(it.clone()));
+        self.now.exchange.collect_what_is_owed();
+        reversals.into_iter().for_each(|it| self.run_again(it));
     }
 
-    pub(crate) fn run_waiting_transfers(&mut self) {
-        let ran = std::mem::take(&mut self.waiting_transfers)
-            .into_iter()
-            .filter(|it| self.run_again(it.clone()));
-        if ran.count() == 0 && self.now.exchange.withdrawals.check(VENUE).is_ok() {
-            self.waiting_transfers.clear();
+    fn run_again(&mut self, (who, movement): &(AccountId, Movement)) {
+        if self.now.exchange.check_account(*who).is_ok()
+            && self.moved_under(*who, &movement.reference).is_none()
+        {
+            _ = match is_transfer(movement) {
+                true => self.transfer_again(*who, movement),
+                false => self.step(*who, movement, true),
+            };
         }
+    }
+
+    fn transfer_again(&mut self, who: AccountId, sent: &Movement) -> Result<(), Reject> {
+        let (payer, receiver, amount, is_internal) = match sent.funds {
+            Funds::Transfer { to, amount } => (who, to, amount.0, false),
+            Funds::SubAccountTransfer { sub_account, amount } if amount.0 < 0 => {
+                (sub_account, who, amount.0.saturating_abs(), true)
+            }
+            Funds::SubAccountTransfer { sub_account, amount } => {
+                self.check_sub_account(who, sub_account)?;
+                (who, sub_account, amount.0, true)
+            }
+            _ => unreachable!("it is a transfer"),
+        };
+        check_amount(amount).and(self.check_customer(payer))?;
+        if !is_internal && self.now.exchange.check_account(receiver).is_err() {
+            self.now.exchange.withdrawals.debts.owe_venue(payer, amount);
+        } else {
+            self.check_customer(receiver).and(need(payer != receiver, Reject::NotPermitted))?;
+            self.now.exchange.withdrawals.debts.owe((payer, receiver), amount, is_internal);
+        }
+        self.note_movement(who, sent.clone(), who);
+        Ok(())
+    }
+
+    fn check_sub_account(&self, who: AccountId, sub_account: AccountId) -> Result<(), Reject> {
+        need(
+            self.now.exchange.with_sub_accounts(who)[1..].contains(&sub_account),
+            Reject::NotPermitted,
+        )
     }
 
     fn has_transfers_left(&self, who: AccountId) -> bool {
@@ -184,20 +208,17 @@ impl Model {
         today.filter(|it| is_transfer(&it.movement)).count() < TRANSFERS_MAX
     }
 
-    /// A restore is no `sender`.
     fn pay(
         &mut self,
-        sender: Option<AccountId>,
+        sender: AccountId,
         [from, to]: [AccountId; 2],
         amount: i128,
         reason: fn(AccountId) -> TransferReason,
     ) -> Result<(), Reject> {
         let exchange = &mut self.now.exchange;
         need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
-        if let Some(sender) = sender {
-            exchange.check_status(from, NoWithdrawals)?;
-            exchange.admit_ops(sender, 1)?;
-        }
+        exchange.check_status(from, NoWithdrawals)?;
+        exchange.admit_ops(sender, 1)?;
         exchange.check_can_pay(from, amount)?;
         exchange.credit(from, -amount, reason(to));
         self.deferred.push((to, Deferred::Credit(amount, reason(from))));

@@ -10,6 +10,7 @@
 
 mod accounts;
 mod custody;
+mod debts;
 mod exchange;
 mod held;
 mod host;
@@ -66,7 +67,6 @@ pub struct Model {
     names: BTreeMap<AccountId, String>,
     /// Revoked ones too.
     agents: BTreeMap<(AccountId, KeyId), Agent>,
-    waiting_transfers: Vec<(AccountId, Movement)>,
     deferred: Vec<(AccountId, accounts::Deferred)>,
     /// The numbers of each account's first and last update.
     updates: BTreeMap<AccountId, (u64, u64)>,
@@ -113,7 +113,6 @@ impl Model {
             recovered: BTreeMap::new(),
             names: BTreeMap::new(),
             agents: BTreeMap::new(),
-            waiting_transfers: Vec::new(),
             deferred: Vec::new(),
             updates: BTreeMap::new(),
             cutoffs: None,
@@ -263,7 +262,7 @@ impl Model {
         self.now.exchange.close(time);
         self.follow_time(time);
         self.now.exchange.collect_what_is_owed();
-        self.run_waiting_transfers();
+        self.now.exchange.drop_internal_debts();
         if let Some(lineup) = self.lineup.take() {
             self.now.exchange.tell(AccountId::VENUE, Event::Lineup(lineup.into()));
         }

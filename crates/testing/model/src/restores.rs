@@ -4,6 +4,15 @@ use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
 use std::collections::BTreeSet;
 
+fn count_as_one(one: Right, other: Right) -> bool {
+    use Right::*;
+    match (one, other) {
+        (Own { program, .. }, Own { program: of, .. })
+        | (UpgradeSooner { program, .. }, UpgradeSooner { program: of, .. }) => program == of,
+        _ => one == other,
+    }
+}
+
 impl Model {
     /// What a new nonce, and a new native session, must be above.
     pub(crate) fn cutoffs(&self) -> [SessionId; 2] {
@@ -35,22 +44,19 @@ impl Model {
         }
         entry.ops.iter().for_each(|(who, op)| self.act_for(*who, op));
         self.now.exchange.end_request();
-        entry.movements.iter().for_each(|it| _ = self.run_again(it.clone()));
-        entry.paid.iter().for_each(|paid| _ = self.take_again(paid.clone()));
-        self.now.exchange.collect_what_is_owed();
+        self.book_again(&entry.movements, &entry.paid);
         self.now.exchange.withdrawals.hold_for_restore(entry.unknown_after);
         self.publish();
     }
 
-    /// Takes again the withdrawals that have come to light since a restore.
-    pub fn retake(&mut self, paid: &[PaidOut]) {
+    /// Books the money that has come to light since a restore.
+    pub fn retake(&mut self, entry: &Retake) {
         self.run_held();
-        let taken = paid.iter().filter(|it| self.take_again((*it).clone()));
-        let accounts = BTreeSet::from_iter(taken.map(|it| it.account));
+        let before = self.now.exchange.withdrawals.debts.totals();
+        self.book_again(&entry.movements, &entry.paid);
         let exchange = &mut self.now.exchange;
-        exchange.collect_what_is_owed();
-        for who in accounts {
-            if exchange.withdrawals.owed_by(who) > 0 {
+        for (who, owed) in exchange.withdrawals.debts.totals() {
+            if Some(&owed) > before.get(&who) {
                 exchange.execute(who, &Op::CancelAll { market: None });
             }
         }
@@ -107,7 +113,7 @@ impl Model {
         let was_there = |who| self.now.exchange.account_ids()[..accounts].contains(&who);
         let is_shared = match right {
             Right::View { account, viewer } => was_there(account) && was_there(viewer),
-            Right::Permitted(_, Permission::UnboundActions)
+            Right::Permitted(_, Permission::UnboundActions) | Right::Unrestricted(..)
                 if self.renumbered.contains(history) =>
             {
                 true
@@ -115,13 +121,15 @@ impl Model {
             Right::Run(who) | Right::OwnLimits(who) | Right::Permitted(who, _) => was_there(who),
             Right::Holds(..) => true,
             Right::Unpaused(program) => was_there(program),
-            Right::Own { program, owner } => was_there(program) && was_there(owner),
+            Right::Own { program, .. } | Right::UpgradeSooner { program, .. } => was_there(program),
             Right::Unrestricted(who, _) => was_there(who),
             Right::OneStepWithdrawals => true,
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         };
         let was_read = changed.0 == known.0 && changed.1 <= known.1;
-        is_shared && !was_read && !self.counted.iter().any(|it| it.0 == right && it.1 >= changed)
+        is_shared
+            && !was_read
+            && !self.counted.iter().any(|it| count_as_one(it.0, right) && it.1 >= changed)
     }
 
     /// Moves the floor of nonces at a close.
@@ -169,6 +177,8 @@ impl Model {
             }
         }
         lost.iter().for_each(|right| self.take_away(*right, &lost));
+        self.lengthen_delays(&lost);
+        self.hand_over_again(amends);
         let mut operators = self.live_operators();
         operators.sort_by_key(|it| it.1);
         for (id, key) in operators {
@@ -186,6 +196,37 @@ impl Model {
         self.now.exchange.end_request();
         amends.sessions.iter().for_each(|session| self.keys.raise_floor(*session));
         self.publish();
+    }
+
+    fn lengthen_delays(&mut self, lost: &[Right]) {
+        for right in lost {
+            if let Right::UpgradeSooner { program, delay } = *right
+                && let Some(Ownership { owner: Some(owner), upgrade_delay: Some(now), .. }) =
+                    self.now.programs.get(&program).map(|it| it.ownership())
+                && now < delay
+            {
+                _ = self.manage(owner, program, &Manage::SetDelay(delay));
+            }
+        }
+    }
+
+    fn hand_over_again(&mut self, amends: &Amends) {
+        let owned = self.now.programs.iter().filter_map(|(id, it)| Some((*id, it.title.owner?)));
+        for (id, owner) in owned.collect::<Vec<_>>() {
+            let changes = amends.rights.iter().filter_map(|&(right, at, holds)| match right {
+                Right::Own { program, owner } if program == id => {
+                    Some((at, holds.then_some(owner)))
+                }
+                _ => None,
+            });
+            if let Some((_, heir)) = changes.max().filter(|it| it.1 != Some(owner)) {
+                let heir = heir.map(|heir| match self.check_customer(heir) {
+                    Ok(()) => heir,
+                    Err(_) => self.now.exchange.open_account(),
+                });
+                _ = self.manage(owner, id, &Manage::HandOver(heir));
+            }
+        }
     }
 
     /// What an operator's key holds once these rights are `lost`.
@@ -285,11 +326,6 @@ impl Model {
             {
                 let owner = programs[&program].title.owner.expect("it has one");
                 _ = self.manage(owner, program, &Manage::Pause);
-            }
-            Right::Own { program, owner }
-                if programs.get(&program).is_some_and(|it| it.title.owner == Some(owner)) =>
-            {
-                _ = self.manage(owner, program, &Manage::HandOver(None));
             }
             Right::OwnLimits(account) => {
                 let none = Admin::SetAccountLimits { account, limits: <_>::default() };

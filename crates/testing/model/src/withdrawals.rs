@@ -1,26 +1,30 @@
 //! The hold on withdrawals, and those that a restore takes again, as `docs/backups.md` gives them.
 
-use crate::{Model, exchange::Exchange, exchange::need};
+use crate::{Model, debts::Debts, exchange::Exchange, exchange::need};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default)]
 pub struct Withdrawals {
     hold: Option<WithdrawalHold>,
-    owed: BTreeMap<AccountId, i128>,
-    taken_again: i128,
+    pub debts: Debts,
+    pub taken_again: i128,
     pub two_step: bool,
     pub requests: BTreeMap<(AccountId, Reference), WithdrawalRequest>,
     requested_again: i128,
 }
 
 impl Withdrawals {
+    pub fn are_held(&self) -> bool {
+        self.hold.is_some()
+    }
+
     pub fn check(&self, who: AccountId) -> Result<(), Reject> {
-        need(self.hold.is_none() && !self.owed.contains_key(&who), Reject::WithdrawalsHeld)
+        need(self.hold.is_none() && self.owed_by(who) == 0, Reject::WithdrawalsHeld)
     }
 
     pub fn request_again(&mut self, who: AccountId, amount: i128) {
-        *self.owed.entry(who).or_default() += amount;
+        self.debts.owe_venue(who, amount);
         self.requested_again += amount;
     }
 
@@ -29,7 +33,7 @@ impl Withdrawals {
     }
 
     pub fn owed_by(&self, who: AccountId) -> i128 {
-        self.owed.get(&who).copied().unwrap_or(0)
+        self.debts.totals().get(&who).copied().unwrap_or(0)
     }
 
     /// An account that owes may add no risk.
@@ -46,7 +50,7 @@ impl Withdrawals {
                     | Op::Supersede(_)
             ),
         };
-        need(!adds_risk || !self.owed.contains_key(&who), Reject::OwesWithdrawal)
+        need(!adds_risk || self.owed_by(who) == 0, Reject::OwesWithdrawal)
     }
 
     pub fn hold_for_operator(&mut self, held: bool) {
@@ -70,31 +74,22 @@ impl Exchange {
         self.check_status(who, AccountStatus::NoWithdrawals)
     }
 
-    pub fn collect_what_is_owed(&mut self) {
-        for (who, owed) in std::mem::take(&mut self.withdrawals.owed) {
-            let amount = owed.min(self.account_info(who).expect("it exists").withdrawable.0);
-            let reason = if self.withdrawals.two_step {
-                TransferReason::WithdrawalRequested
-            } else {
-                TransferReason::Withdrawal
-            };
-            self.take_out(who, amount, reason);
-            self.withdrawals.taken_again += amount;
-            self.withdrawals.owed.extend((amount < owed).then_some((who, owed - amount)));
-        }
-    }
-
     pub fn withdrawals_info(&self) -> WithdrawalsInfo {
-        let Withdrawals { hold, ref owed, taken_again, two_step, requested_again, .. } =
+        let Withdrawals { hold, ref debts, taken_again, two_step, requested_again, .. } =
             self.withdrawals;
-        let owed =
-            owed.iter().take(PAGE_MAX as usize).map(|(who, it)| (*who, Atoms(*it))).collect();
+        let owed = debts
+            .totals()
+            .iter()
+            .take(PAGE_MAX as usize)
+            .map(|(who, it)| (*who, Atoms(*it)))
+            .collect();
+        let debts = debts.between.iter().map(|(pair, it)| (pair.0, pair.1, Atoms(it.0)));
         let (taken_again, net_deposits) = (Atoms(taken_again), Atoms(self.net_deposits));
         let pending = Atoms(self.withdrawals.pending().map(|it| it.withdrawal.amount.0).sum());
         WithdrawalsInfo {
             hold,
             owed,
-            debts: Vec::new(),
+            debts: debts.take(PAGE_MAX as usize).collect(),
             taken_again,
             net_deposits,
             two_step,
@@ -105,9 +100,8 @@ impl Exchange {
 }
 
 impl Model {
-    /// Says whether that was news.
-    pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) -> bool {
-        let Withdrawals { requests, owed, .. } = &mut self.now.exchange.withdrawals;
+    pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) {
+        let Withdrawals { requests, debts, .. } = &mut self.now.exchange.withdrawals;
         if let Some(request) = requests.get_mut(&(account, reference.clone()))
             && request.withdrawal.amount == amount
             && !matches!(request.state, WithdrawalState::Confirmed(_))
@@ -121,14 +115,14 @@ impl Model {
                     CustodyStepKind::Confirmed { destination: before.destination, under },
                 );
             } else {
-                *owed.entry(account).or_default() += amount.0;
+                debts.owe_venue(account, amount.0);
             }
-            return true;
+            return;
         }
         let is_used = self.moved_under(account, &reference).is_some();
         let exchange = &mut self.now.exchange;
         if exchange.check_account(account).is_err() || is_used {
-            return false;
+            return;
         }
         let funds = if account == AccountId::VENUE {
             exchange.fees -= amount.0;
@@ -136,10 +130,9 @@ impl Model {
             exchange.withdrawals.taken_again += amount.0;
             Funds::WithdrawFees(amount)
         } else {
-            *exchange.withdrawals.owed.entry(account).or_default() += amount.0;
+            exchange.withdrawals.debts.owe_venue(account, amount.0);
             Funds::Withdraw(amount)
         };
         self.note_movement(account, Movement { reference, funds }, account);
-        true
     }
 }

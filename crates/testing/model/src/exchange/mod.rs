@@ -232,7 +232,7 @@ pub fn need(holds: bool, reason: Reject) -> Result<(), Reject> {
     if holds { Ok(()) } else { Err(reason) }
 }
 
-fn check_amount(amount: i128) -> Result<(), Reject> {
+pub fn check_amount(amount: i128) -> Result<(), Reject> {
     need((1..=10i128.pow(24)).contains(&amount), Reject::AmountOutOfRange)
 }
 

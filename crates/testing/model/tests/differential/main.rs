@@ -174,6 +174,11 @@ fn with_amends(seed: u64, rules: Rules) -> Vec<Step> {
             programs.chain([Permission::UnboundActions]).filter(|_| rules.has_permissions());
         let all = all
             .chain(permissions.flat_map(|it| accounts().map(move |who| Right::Permitted(who, it))));
+        let of_programs = accounts().filter(|_| rules.has_owners()).flat_map(|program| {
+            let owners = [1, 2, 30].map(|it| Right::Own { program, owner: AccountId(it) });
+            owners.into_iter().chain([Right::UpgradeSooner { program, delay: Millis(shift << 25) }])
+        });
+        let all = all.chain(of_programs);
         (seed + shift..).zip(all).map(|(n, it)| (it, at(5 + n % 7), n % 3 == 0)).collect()
     };
     let amends = Amends {

@@ -22,9 +22,10 @@ impl World {
     }
 
     pub fn retake(&mut self) {
-        let paid: Vec<_> = (0..self.range(1..4)).map(|_| self.paid_out()).collect();
-        self.log.model.retake(&paid);
-        self.log.steps.push(Step::Retake(paid));
+        let paid = (0..self.range(1..4)).map(|_| self.paid_out()).collect();
+        let retake = Retake { movements: self.known_movements(), paid };
+        self.log.model.retake(&retake);
+        self.log.steps.push(Step::Retake(retake.into()));
     }
 
     fn last_entry(&mut self) -> Restore {
@@ -35,6 +36,11 @@ impl World {
             Right::OwnLimits(self.trader()),
             Right::Unpaused(self.account()),
             Right::Own { program: self.account(), owner: AccountId(1) },
+            Right::Own { program: self.account(), owner: self.anyone() },
+            Right::UpgradeSooner {
+                program: self.account(),
+                delay: Millis(self.pick(&[0, 700, 90_000_000, u64::MAX])),
+            },
             self.rare_right(),
             Right::Holds(self.operators_key(), self.pick(&OperatorRole::ALL)),
         ];
@@ -56,7 +62,7 @@ impl World {
             amends,
             unsure_keys: (0..self.range(0..4)).map(|_| (self.anyone(), self.key())).collect(),
             ops: (0..self.range(0..4)).filter_map(|_| self.tightening()).collect(),
-            movements: (0..self.range(0..6)).filter_map(|_| self.known_movement()).collect(),
+            movements: self.known_movements(),
             paid: (0..self.range(0..5)).map(|_| self.paid_out()).collect(),
             unknown_after: self.chance(50).then_some(at.1.number),
         }
@@ -100,6 +106,22 @@ impl World {
                     SetAccountLimits { .. } | SetTerms { .. } | SetPositionCap { .. }
                 );
         is_listed.then(|| (AccountId::VENUE, Op::Admin(admin.into())))
+    }
+
+    /// Often with transfers that form chains and circles, and that their payers cannot afford.
+    fn known_movements(&mut self) -> Vec<(AccountId, Movement)> {
+        let mut all = Vec::from_iter((0..self.range(0..6)).filter_map(|_| self.known_movement()));
+        let friends = [self.trader(), self.trader(), self.trader(), self.account()];
+        for _ in 0..self.pick(&[0, 0, 2, 8]) {
+            let amount = Atoms(self.amount().0.clamp(1, 1 << 72) * self.pick(&[1, 1, 30]));
+            let (sender, other) = (self.pick(&friends), self.pick(&friends));
+            let funds = match self.chance(75) {
+                true => Funds::Transfer { to: other, amount },
+                false => Funds::SubAccountTransfer { sub_account: other, amount: Atoms(-amount.0) },
+            };
+            all.push((sender, Movement { reference: self.reference(), funds }));
+        }
+        all
     }
 
     /// One whose amount some history could have accepted.

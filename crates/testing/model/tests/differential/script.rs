@@ -23,7 +23,7 @@ pub enum Step {
     Restore(Box<Restore>),
     Amend(Box<Amends>),
     Addendum(Box<Amends>),
-    Retake(Vec<PaidOut>),
+    Retake(Box<Retake>),
 }
 
 impl Step {
