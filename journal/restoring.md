@@ -45,6 +45,26 @@ restore's last entries or because this backup is later than another restore's.
 
 Folders are moved and deleted, so their withdrawals are noted in the store of records. A note has the block of each, and no verdict, since the next restore may keep other blocks.
 
+## Transfers as debts
+
+A restore keeps withdrawals but abandons trades and deposits, so a payer may lack the money that it had sent. Transfers at first waited until they fitted, and [money left twice](bugs/restore-dropped-transfers.md).
+The options below were weighed by argument, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Keep whole transfers waiting for good | The payer withdraws all but the last unit. Transfers in a circle wait for each other |
+| Credit the receiver at once, and let the payer owe the venue | The loser of the abandoned trades has its money back, and the receiver has it too. Both withdraw |
+| Net everything into one balance for each account, and pay claims from one pool | One payer's default would fall on receivers who never dealt with it |
+| **A debt from payer to receiver, paid as money becomes free** | No money appears, and each account's worth is a plain sum of its movements, in any order. So a latecomer needs no rule of its own |
+
+The debt counts in what the account owes, so the order path needed no new check. A circle cancels when the debt that closes it is added. That costs one search of the debts that the receiver leads to, and it
+lets collecting end, since money then only flows one way. The venue's own claim comes first, because that money has already left.
+
+A lasting debt was once rejected, since it locks a payer that passed on a wrong deposit. But one that withdrew such a deposit is locked too, and a transfer is final. The objection holds only between a master and its
+sub-account, so those debts end at the release, unless their receiver owes.
+
+A reversal is taken whole. Taking just what it had recovered would need that amount in the entry, and would credit the rest of a deposit that the operator has called wrong.
+
 ## Numbers
 
 | Option | Why not, or why |

@@ -14,9 +14,6 @@
 
 Two other ways were rejected. Crediting the receiver at once would bring back the wrong deposit that the restore was meant to undo. A lasting debt to the receiver would lock the payer for the operator's mistake.
 
-**Test.** `a_request_that_a_restore_leaves_unfunded_is_not_confirmed` and `a_transfer_waits_for_the_deposit_that_a_restore_took_back_but_not_past_the_release`. On processes, `test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_again`.
+**Test.** `a_request_that_a_restore_leaves_unfunded_is_not_confirmed` and `a_transfer_waits_for_the_deposit_that_a_restore_took_back_even_past_the_release`. On processes, `test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_again`.
 
-## What is left
-
-A transfer runs whole or not at all, and only after its payer has given up what it owes. So one is still abandoned if its money came from trades that the restore took back, or if some of it came back to the payer and was withdrawn.
-Its receiver then owes what it has withdrawn of it. Netting the waiting transfers would mend the second case.
+Waiting transfers were not enough, and [debts have replaced them](restore-dropped-transfers.md).

@@ -193,6 +193,9 @@ fn describe_memo(memo: &Memo) -> String {
         Memo::Viewer { account, viewer, .. } => {
             format!("account {account} removed viewer {viewer}")
         }
+        Memo::AgentEnd { account, until, .. } => {
+            format!("an agent of account {account} now ends at time {}", until.0)
+        }
         Memo::Permit { account, permission, allowed } => {
             let verb = if allowed { "allowed" } else { "denied" };
             format!("account {account} {verb} {}", permission_text(permission))

@@ -92,8 +92,8 @@ impl Machine {
         if new.until.is_some_and(|until| until <= self.head.time) {
             return Err(Reject::TimeOutOfRange);
         }
-        let namesakes = self.agents(account).filter(|it| it.1.name == new.name);
-        let mut keys = Vec::from_iter(namesakes.map(|(key, agent)| (key, agent.key)));
+        let namesakes = Vec::from_iter(self.agents(account).filter(|it| it.1.name == new.name));
+        let mut keys = Vec::from_iter(namesakes.iter().map(|(key, agent)| (*key, agent.key)));
         match new.key.filter(|_| keys.iter().all(|it| it.1 != new.key)) {
             Some(key) => {
                 let id = self.add_key(account, KeyGrant { key, role: Role::Trader })?;
@@ -101,6 +101,13 @@ impl Machine {
                 self.emit(account, Event::KeyAdded(id));
             }
             None => self.emit(account, Event::Done),
+        }
+        if let Some((agent, until)) = new.key.zip(new.until)
+            && namesakes
+                .iter()
+                .any(|(_, it)| it.key == new.key && it.until.is_none_or(|end| until < end))
+        {
+            self.tell_memo(Memo::AgentEnd { account, agent, until });
         }
         for (key, public) in keys {
             // An operation has one result, so the others' `KeyRevoked` waits for the close.
@@ -110,6 +117,13 @@ impl Machine {
                 .set(key, Some(KeyNote::Agent { name: new.name.clone(), until }));
         }
         Ok(())
+    }
+
+    pub(crate) fn set_agents_end(&mut self, key: KeyRef, until: Millis) {
+        let notes = &mut self.customers.key_notes;
+        if let Some(KeyNote::Agent { name, .. }) = notes.rows.get(&(Letter, key)).cloned() {
+            notes.set(key, Some(KeyNote::Agent { name, until: Some(until) }));
+        }
     }
 
     pub(crate) fn end_due_agents(&mut self) {

@@ -41,6 +41,7 @@ impl Known {
                 }
                 Right::Permitted(account, Permission::UnboundActions)
                 | Right::Unrestricted(account, _)
+                | Right::Outlast { account, .. }
                 | Right::Run(account)
                 | Right::OwnLimits(account) => account.0 < self.accounts,
                 Right::Holds(..) => true,
@@ -184,7 +185,7 @@ impl Machine {
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held();
         self.deliver_arrivals();
-        let Amended { reserved, retired, revoked, buried, operators, ops, .. } =
+        let Amended { reserved, retired, revoked, buried, operators, ops, agents_ends, .. } =
             self.roster().amended(amends);
         self.set_aside(reserved.len() as u32);
         let dead = |grant| KeyRow { grant, revoked: true, floor: SessionId(0) };
@@ -204,6 +205,7 @@ impl Machine {
             let id = self.keys.add_unchecked(AccountId::VENUE, grant);
             self.emit(AccountId::VENUE, Event::KeyAdded(id));
         }
+        agents_ends.into_iter().for_each(|(key, until)| self.set_agents_end(key, until));
         for key in revoked {
             let row = self.keys.get(key).expect("only live keys are revoked");
             self.keys.put(key, KeyRow { revoked: true, ..row });

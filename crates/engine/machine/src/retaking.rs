@@ -28,8 +28,16 @@ pub struct LateMoney {
 }
 
 impl LateMoney {
+    /// Removes the movements that are left to the operator, as [withdrawals](PaidState::OutOfReach) can be.
+    pub fn take_out_of_reach(&mut self, machine: &Machine) -> Vec<PastMovement> {
+        let is_out = |(((told_by, _), _), sender, _): &PastMovement| {
+            !machine.retakes_from(*told_by) || machine.known(*sender).is_err()
+        };
+        self.movements.extract_if(.., is_out).collect()
+    }
+
     /// The next entry that a state needs, if any. It forgets what the state has, and gives `out_of_reach` each
-    /// withdrawal that is left to the operator.
+    /// withdrawal that is left to the operator. Call [`Self::take_out_of_reach`] first.
     pub fn next_entry(
         &mut self,
         machine: &Machine,
@@ -43,10 +51,8 @@ impl LateMoney {
             state == PaidState::Lacking
         });
         // One that cannot run is kept, since its request or deposit may yet come.
-        self.movements.retain(|(((told_by, _), _), sender, it)| {
-            machine.retakes_from(*told_by)
-                && machine.movements.get(*sender, &it.reference).is_none()
-        });
+        self.movements
+            .retain(|(_, sender, it)| machine.movements.get(*sender, &it.reference).is_none());
         let (mut offered, mut put_off) = (BTreeSet::new(), BTreeSet::new());
         let mut movements = in_turn(&self.movements);
         // A request comes in one entry with its end, so that custody never sees it pending.

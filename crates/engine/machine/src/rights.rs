@@ -41,6 +41,11 @@ impl From<Right> for RightKey {
                 | PublicKey::Address([a, b, c, d, e, f, g, h, ..])) = key;
                 return Self([8 + role as u8, a, b, c, d, e, f, g, h]);
             }
+            Right::Outlast { account, agent, .. } => {
+                let (PublicKey::Ed25519([a, b, c, d, ..]) | PublicKey::Address([a, b, c, d, ..])) =
+                    agent;
+                (21, account.0, u32::from_be_bytes([a, b, c, d]))
+            }
             Right::Open(market) => (1, market.0.into(), 0),
             Right::Unhalted(market) => (2, market.0.into(), 0),
             Right::Unrestricted(account, status) => (18, account.0, status as u32),

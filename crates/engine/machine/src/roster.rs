@@ -19,6 +19,8 @@ pub struct Roster {
     rights: BTreeSet<Right>,
     /// The delay of each program whose code can change.
     delays: BTreeMap<AccountId, Millis>,
+    /// When each live agent ends.
+    agents: BTreeMap<KeyRef, Option<Millis>>,
     settings: Vec<Admin>,
     /// Those of the live operators' keys.
     roles: BTreeMap<PublicKey, OperatorRoles>,
@@ -45,6 +47,8 @@ pub struct Amended {
     pub revoked: BTreeSet<(AccountId, KeyId)>,
     /// The keys that are listed as revoked, so that they cannot be added. They take the first free numbers.
     pub buried: Vec<(AccountId, PublicKey)>,
+    /// The agents that end sooner, and when.
+    pub agents_ends: BTreeMap<(AccountId, KeyId), Millis>,
     /// The operators that are added.
     pub operators: Vec<PublicKey>,
     /// The accounts that lose their last owner, or their last operator.
@@ -60,6 +64,7 @@ impl Amended {
             && self.retired.is_empty()
             && self.revoked.is_empty()
             && self.buried.is_empty()
+            && self.agents_ends.is_empty()
             && self.operators.is_empty()
             && self.ops.is_empty()
     }
@@ -180,6 +185,10 @@ impl Roster {
         ops.filter(|(_, op)| Rules::needed_for(std::slice::from_ref(op)) <= self.rules).collect()
     }
 
+    fn outlasts(&self, agent: KeyRef, time: Millis) -> bool {
+        self.agents.get(&agent).is_some_and(|end| end.is_none_or(|end| time < end))
+    }
+
     fn upgrades_sooner(&self, program: AccountId, than: Millis) -> bool {
         self.delays.get(&program).is_some_and(|it| *it < than)
     }
@@ -227,6 +236,12 @@ impl Roster {
         {
             amends.note_right(Right::UpgradeSooner { program, delay }, at, false);
         }
+        for (&key @ (account, _), &until) in &later.agents {
+            if let Some(until) = until.filter(|it| self.outlasts(key, *it)) {
+                let agent = later.keys[&key].grant.key;
+                amends.note_right(Right::Outlast { account, agent, until }, at, false);
+            }
+        }
         if later.rules.has_operator_roles() {
             later.roles.iter().for_each(|(key, roles)| amends.note_roles(*key, at, roles));
             // What has always been held is no news.
@@ -270,6 +285,16 @@ impl Roster {
         let is_live = |key: &&KeyRef| self.keys.get(key).is_some_and(|it| it.is_live);
         amended.revoked.extend(amends.revoked.iter().filter(is_live));
         let by_public = self.by_public();
+        // The earliest end of each agent comes first.
+        for &(right, _, holds) in &amends.rights {
+            if let Right::Outlast { account, agent, until } = right
+                && let Some(&(key, _)) = by_public.get(&(account, agent))
+                && !holds
+                && self.outlasts(key, until)
+            {
+                amended.agents_ends.entry(key).or_insert(until);
+            }
+        }
         for barred @ (account, _) in &amends.barred {
             match by_public.get(barred) {
                 Some((key, listed)) => amended.revoked.extend(listed.is_live.then_some(key)),
@@ -346,8 +371,8 @@ fn withdrawal(
         }
         // A key's roles are taken together.
         Right::Holds(..) => return None,
-        // These pass to an heir, or to a longer delay.
-        Right::Own { .. } | Right::UpgradeSooner { .. } => return None,
+        // These give way to an heir, a longer delay or an earlier end.
+        Right::Own { .. } | Right::UpgradeSooner { .. } | Right::Outlast { .. } => return None,
         Right::Unpaused(program) => {
             return Some((owner_of(program, held)?, Manage::Pause.of(program)));
         }
@@ -385,6 +410,8 @@ impl Machine {
         self.slow.paused().for_each(|program| _ = rights.remove(&Right::Run(program)));
         let delay = |it| Some((it, self.slow.ownership(it)?.upgrade_delay?));
         let delays = accounts.iter().filter_map(delay).collect();
+        let agents = accounts.iter().flat_map(|it| self.agents(it));
+        let agents = agents.map(|(key, it)| (key, it.until)).collect();
         Roster {
             rules: self.rules(),
             generation: self.generation(),
@@ -393,6 +420,7 @@ impl Machine {
             keys: self.keys.iter().map(listed).collect(),
             rights,
             delays,
+            agents,
             settings: self.settings(),
             roles: self.operator_keys().map(|it| (it.key, it.roles)).collect(),
             safeguards: self.operators.safeguards(),

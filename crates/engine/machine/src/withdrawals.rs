@@ -142,9 +142,8 @@ impl Machine {
             false => TransferReason::Withdrawal,
         };
         let due = self.owed_to_venue(account);
-        let taken = self.exchange.take_back(account, due, reason, &mut self.outbox.open.raw);
+        let taken = self.exchange.collect(account, due, reason, &mut self.outbox.open.raw);
         if taken > Atoms::ZERO {
-            self.exchange.add_owed(account, -taken);
             self.withdrawals.note_taken(taken);
             self.slow.note_withdrawal(account);
         }

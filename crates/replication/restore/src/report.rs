@@ -100,11 +100,15 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
 }
 
 fn describe_amended(
-    Amended { reserved, revoked, operators, orphans, ops, .. }: &Amended,
+    Amended { reserved, revoked, operators, orphans, ops, agents_ends, .. }: &Amended,
 ) -> Vec<String> {
     let mut lines = Vec::new();
     for (account, KeyId(key)) in revoked {
         lines.push(format!("key {key} of account {account} was revoked later, and stays so"));
+    }
+    for (account, KeyId(key)) in agents_ends.keys() {
+        lines
+            .push(format!("key {key} of account {account} got an earlier end later, and keeps it"));
     }
     if !operators.is_empty() {
         let new = operators.len();

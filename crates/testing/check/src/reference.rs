@@ -49,7 +49,7 @@ impl Reference {
             (Self::Model(model), Entry::Restore(entry)) => model.restore(entry),
             (Self::Model(model), Entry::Amend(amends)) => model.amend(amends),
             (Self::Model(model), Entry::Addendum(amends)) => model.amend_late(amends),
-            (Self::Model(model), Entry::Retake(late)) => model.retake(&late.paid),
+            (Self::Model(model), Entry::Retake(late)) => model.retake(late),
             _ => panic!("no restore logs {entry:?}"),
         }
     }

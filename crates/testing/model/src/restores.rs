@@ -112,6 +112,7 @@ impl Model {
         let Some((history, &Some((known, accounts, markets)))) = abandoning else { return false };
         let was_there = |who| self.now.exchange.account_ids()[..accounts].contains(&who);
         let is_shared = match right {
+            Right::Outlast { account, .. } => was_there(account),
             Right::View { account, viewer } => was_there(account) && was_there(viewer),
             Right::Permitted(_, Permission::UnboundActions) | Right::Unrestricted(..)
                 if self.renumbered.contains(history) =>

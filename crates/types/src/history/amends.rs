@@ -36,6 +36,8 @@ pub enum Right {
     OneStepWithdrawals,
     /// A program's, to be upgraded in less than this delay.
     UpgradeSooner { program: AccountId, delay: Millis },
+    /// An agent's, to stay live past this time.
+    Outlast { account: AccountId, agent: PublicKey, until: Millis },
 }
 
 impl Right {
@@ -45,7 +47,9 @@ impl Right {
             Self::Holds(..) => rules.has_operator_roles(),
             Self::Permitted(..) => rules.has_permissions(),
             Self::Unpaused(_) | Self::Own { .. } | Self::UpgradeSooner { .. } => rules.has_owners(),
-            Self::Unrestricted(..) | Self::OneStepWithdrawals => rules.has_sub_accounts(),
+            Self::Unrestricted(..) | Self::OneStepWithdrawals | Self::Outlast { .. } => {
+                rules.has_sub_accounts()
+            }
             _ => true,
         }
     }
@@ -64,6 +68,8 @@ pub enum Memo {
     Revoked { account: AccountId, key: KeyId, public: PublicKey },
     /// An account's owner has allowed or denied something.
     Permit { account: AccountId, permission: Permission, allowed: bool },
+    /// An agent's end was brought forward.
+    AgentEnd { account: AccountId, agent: PublicKey, until: Millis },
 }
 
 /// What is known to have happened after the place where a history begins, and must not be undone.
@@ -177,6 +183,9 @@ impl Amends {
                 }
                 Memo::Permit { account, permission, allowed } => {
                     self.note_right(Right::Permitted(account, permission), at, allowed);
+                }
+                Memo::AgentEnd { account, agent, until } => {
+                    self.note_right(Right::Outlast { account, agent, until }, at, false);
                 }
                 Memo::Ahead { account, key, until } => self.note_session(account, key, until, now),
                 Memo::Revoked { account, public, .. } => _ = self.barred.insert((account, public)),

@@ -88,7 +88,7 @@ impl Event {
             }
             Self::Memo(ref memo) => match **memo {
                 Memo::Viewer { .. } | Memo::Ahead { .. } | Memo::Revoked { .. } => StandIn::Itself,
-                Memo::Permit { .. } => StandIn::None,
+                Memo::Permit { .. } | Memo::AgentEnd { .. } => StandIn::None,
             },
             Self::ProgramChanged(_) => StandIn::None,
             Self::Moved(ref moved) if moved.movement.funds.needs_reference() => StandIn::None,

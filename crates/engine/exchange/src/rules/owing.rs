@@ -33,6 +33,21 @@ impl Engine {
         self.owed.set((account, ALL_MARKETS), (owed > Atoms::ZERO).then_some(owed));
     }
 
+    /// Takes up to so much of what an account owes, as far as it is withdrawable. Says how much.
+    pub fn collect(
+        &mut self,
+        account: AccountId,
+        most: Atoms,
+        reason: TransferReason,
+        out: &mut Output,
+    ) -> Atoms {
+        let taken = self.take_back(account, self.owed(account).min(most), reason, out);
+        if taken > Atoms::ZERO {
+            self.add_owed(account, -taken);
+        }
+        taken
+    }
+
     /// Pays another account up to so much of what one owes, as far as it is withdrawable. Says how much.
     pub fn pay_debt(&mut self, [from, to]: [AccountId; 2], most: Atoms) -> Atoms {
         let paid = self.can_give_up(from).min(most);

@@ -88,7 +88,8 @@ fn it_is_not_taken_or_locked_away_before_a_close_collects_it() {
     let taken = desk.exchange.debit(DEBTOR, Atoms(1_001), TransferReason::Gas, &mut desk.out);
     assert_eq!(taken, Err(Reject::MarginShort));
     assert_eq!(
-        desk.step(|it, out| _ = it.collect(DEBTOR, TransferReason::Withdrawal, out)),
+        desk.step(|it, out| _ =
+            it.collect(DEBTOR, kestrel_exchange::AMOUNT_MAX, TransferReason::Withdrawal, out)),
         "1 Withdrawal -29000"
     );
     assert!(!desk.exchange.owes(DEBTOR));

@@ -103,6 +103,15 @@ pub fn findings_since(mut venue: Venue, later: impl FnOnce(&mut Venue)) -> Findi
     findings
 }
 
+/// What a later state tells a backup of numbers and rights.
+pub fn findings_in_folder(backup: &Venue, later: &Venue) -> Findings {
+    let [own, theirs] = [backup, later].map(|it| it.machine.roster());
+    let at = (HistoryId::ORIGINAL, later.machine.head().id);
+    let mut findings = own.learn_numbers_from(&theirs, START);
+    findings.merge(own.learn_rights_from((&theirs, at), &findings.amends));
+    findings
+}
+
 pub fn restored_knowing(backup: impl Fn() -> Venue, findings: &Findings) -> Venue {
     let ending = backup().machine.end_restore(None, findings, HISTORY);
     let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };

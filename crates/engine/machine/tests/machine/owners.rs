@@ -1,6 +1,6 @@
 //! What an owner can do to its program in the fast lane, and what it cannot.
 
-use crate::custody::{findings_since, restored_knowing};
+use crate::custody::{findings_in_folder, findings_since, restored_knowing};
 use crate::restores::{HISTORY, restored};
 use crate::venue::*;
 use kestrel_examples::probe::*;
@@ -240,11 +240,7 @@ fn a_later_folder_tells_of_an_heir_its_freeze_and_longer_delays() {
         ALICE,
         [Manage::SetDelay(delay), Manage::HandOver(Some(heir))].map(|it| it.of(program)),
     );
-    let (own, at) =
-        (with_probe().0.machine.roster(), (HistoryId::ORIGINAL, later.machine.head().id));
-    let mut findings = own.learn_numbers_from(&later.machine.roster(), START);
-    findings.merge(own.learn_rights_from((&later.machine.roster(), at), &findings.amends));
-
+    let findings = findings_in_folder(&with_probe().0, &later);
     let mut venue = restored_knowing(|| with_probe().0, &findings);
     let Ownership { owner, upgrade_delay, .. } = venue.ownership(program);
     assert_eq!((owner, upgrade_delay), (Some(heir), Some(delay)));

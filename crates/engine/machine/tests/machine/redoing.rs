@@ -1,6 +1,8 @@
 //! Whatever a restore abandons, and whenever it learns of a movement, no money leaves twice.
 
-use crate::custody::{findings_since, request, restored_after, restored_knowing, two_steps};
+use crate::custody::{
+    findings_in_folder, findings_since, request, restored_after, restored_knowing, two_steps,
+};
 use crate::operators::under;
 use crate::restores::{OPERATOR, release, reloaded, send, withdrawals};
 use crate::venue::*;
@@ -136,6 +138,30 @@ fn a_late_transfer_to_an_account_that_the_history_lacks_does_not_stay_with_its_p
     venue.learns_late(&findings);
     assert_eq!(venue.gain(BOB), -5);
     venue.assert_feed_balances();
+}
+
+#[test]
+fn an_agent_whose_end_was_brought_forward_does_not_outlast_that_after_a_restore() {
+    let approve =
+        |until| Op::ApproveAgent(Agent { name: "bot".into(), key: Some(key(9)), until }.into());
+    let backup = || {
+        let mut venue = backup();
+        venue.send(BOB, [approve(None)]);
+        venue
+    };
+    let shorten = |it: &mut Venue| assert!(it.does(BOB, approve(Some(START + Millis(2_500)))));
+    let (mut later, recorded) = (backup(), findings_since(backup(), shorten));
+    shorten(&mut later);
+    for known in [findings_in_folder(&backup(), &later), recorded.clone(), Findings::default()] {
+        let mut venue = restored_knowing(backup, &known);
+        if known == Findings::default() {
+            venue.apply(Entry::Addendum(recorded.amends.clone().into()));
+        }
+        for is_revoked in [false, true] {
+            venue = reloaded(venue);
+            assert_eq!(venue.events().any(|it| matches!(it, Event::KeyRevoked(_))), is_revoked);
+        }
+    }
 }
 
 /// Trades and moves money at random. Gives the movements that ran.

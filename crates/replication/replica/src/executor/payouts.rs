@@ -6,6 +6,8 @@ use kestrel_types::{HistoryId, PaidOut, decimal::Scale};
 use std::time::Duration;
 
 const PAUSE: Duration = Duration::from_millis(1_500);
+const OUT_OF_REACH: &str =
+    "since this history lacks its account or it was abandoned before rules 5";
 
 #[derive(Default)]
 pub(super) struct Payouts {
@@ -30,11 +32,16 @@ impl Payouts {
             return;
         }
         self.due = world.elapsed() + PAUSE;
+        for (_, sender, it) in self.lacking.take_out_of_reach(machine) {
+            tracing::warn!(
+                %sender, reference = %it.reference, funds = ?it.funds,
+                "an abandoned movement is not made again, {OUT_OF_REACH}"
+            );
+        }
         let offer = self.lacking.next_entry(machine, |PaidOut { account, reference, amount }| {
             tracing::warn!(
                 %account, %reference, amount = Scale::MONEY.format(amount.0),
-                "an abandoned withdrawal is not taken again, since this history lacks its account \
-                 or it was abandoned before rules 5"
+                "an abandoned withdrawal is not taken again, {OUT_OF_REACH}"
             );
         });
         if let Some(offer) = offer {

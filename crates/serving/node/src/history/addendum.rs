@@ -66,7 +66,7 @@ fn read_files(
         // Otherwise the next start reads the files again.
         _ = notes.keep(store).and_then(|()| found.keep_summary(store, last.history));
     }
-    (tells.then_some(found.findings.amends), payouts)
+    (tells.then_some(found.findings.amends), notes)
 }
 
 fn abandoned_by(fork: Fork, before: &[Fork], store: &Store, file: &ClusterConfig) -> Abandoned {

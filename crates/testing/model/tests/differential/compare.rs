@@ -170,8 +170,7 @@ impl Comparison {
             Step::Restore(ref entry) => self.restore(&Entry::Restore(entry.clone())),
             Step::Amend(ref amends) => self.restore(&Entry::Amend(amends.clone())),
             Step::Addendum(ref amends) => self.restore(&Entry::Addendum(amends.clone())),
-            Step::Retake(ref paid) => self
-                .restore(&Entry::Retake(Retake { paid: paid.clone(), ..Retake::default() }.into())),
+            Step::Retake(ref paid) => self.restore(&Entry::Retake(paid.clone())),
             Step::Activate(_) => {
                 self.activates = true;
                 Ok(())

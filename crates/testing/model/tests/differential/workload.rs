@@ -29,9 +29,7 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
             Step::Restore(entry) => log.push(Entry::Restore(entry)),
             Step::Amend(amends) => log.push(Entry::Amend(amends)),
             Step::Addendum(amends) => log.push(Entry::Addendum(amends)),
-            Step::Retake(paid) => {
-                log.push(Entry::Retake(Retake { paid, ..Retake::default() }.into()))
-            }
+            Step::Retake(paid) => log.push(Entry::Retake(paid)),
             Step::Activate(_) => unreachable!("a history is written under one version"),
         }
     }
