@@ -211,15 +211,13 @@ impl Machine {
             self.keys.put(key, KeyRow { revoked: true, ..row });
             self.tell_revoked(key);
         }
-        for (account, mut op) in ops {
-            // The operator can give such an account to an heir whose own this history lacks.
-            if let Op::Manage { action, .. } = &mut op
-                && let Manage::HandOver(heir) = &mut **action
-                && heir.is_some_and(|it| self.check_customer(it).is_err())
-            {
-                *heir = self.exchange.open_account().ok();
+        for (account, op) in ops {
+            match op {
+                Op::Manage { program, action } if let Manage::HandOver(Some(heir)) = *action => {
+                    self.hand_over_again([account, program], heir);
+                }
+                _ => _ = self.run_op(account, &op, None),
             }
-            _ = self.run_op(account, &op, None);
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
@@ -230,6 +228,14 @@ impl Machine {
             }
         }
         self.is_past_head = true;
+    }
+
+    /// No status of the owner's stops it. If this history lacks the heir, the operator can give it the account that stands in.
+    fn hand_over_again(&mut self, [owner, program]: [AccountId; 2], heir: AccountId) {
+        let heir =
+            self.check_customer(heir).map(|()| heir).or_else(|_| self.exchange.open_account());
+        let (action, out) = (Manage::HandOver(heir.ok()), &mut self.outbox.open.raw);
+        _ = self.slow.manage([owner, program], &action, &mut self.exchange, out);
     }
 
     /// Leaves word in the permanent records.

@@ -240,6 +240,7 @@ fn a_later_folder_tells_of_an_heir_its_freeze_and_longer_delays() {
         ALICE,
         [Manage::SetDelay(delay), Manage::HandOver(Some(heir))].map(|it| it.of(program)),
     );
+    later.send(AccountId::VENUE, [admin(Admin::SetAccountStatus { account: ALICE, status })]);
     let findings = findings_in_folder(&with_probe().0, &later);
     let mut venue = restored_knowing(|| with_probe().0, &findings);
     let Ownership { owner, upgrade_delay, .. } = venue.ownership(program);
