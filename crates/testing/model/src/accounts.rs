@@ -80,12 +80,30 @@ impl Model {
         let new =
             agent.key.filter(|_| same.is_none()).map(|key| KeyGrant { key, role: Role::Trader });
         let new = new.map(|grant| self.add_key(who, grant)).transpose()?;
+        let ends_later = |until| {
+            namesakes
+                .iter()
+                .any(|it| Some(it.0) == same && it.1.until.is_none_or(|old| old > until))
+        };
+        let sooner = agent.key.zip(agent.until.filter(|it| ends_later(*it)));
         for (id, old) in namesakes {
             self.agents.insert((who, id), Agent { until: Some(Millis(0)), ..old });
         }
         self.agents.extend(same.or(new).map(|id| ((who, id), agent.clone())));
         self.now.exchange.tell(who, new.map_or(Event::Done, Event::KeyAdded));
+        if let Some((agent, until)) = sooner {
+            let memo = Memo::AgentEnd { account: who, agent, until };
+            self.now.exchange.tell(AccountId::VENUE, Event::Memo(memo.into()));
+        }
         Ok(())
+    }
+
+    /// Takes away an `Outlast` right.
+    pub(crate) fn end_agent_by(&mut self, who: AccountId, key: PublicKey, until: Millis) {
+        for (id, agent) in self.agents_of(who).into_iter().filter(|it| it.1.key == Some(key)) {
+            let until = Some(agent.until.unwrap_or(until).min(until));
+            self.agents.insert((who, id), Agent { until, ..agent });
+        }
     }
 
     fn pass_on(&mut self, master: AccountId, change: Deferred) {

@@ -6,9 +6,15 @@ use std::collections::BTreeSet;
 
 fn count_as_one(one: Right, other: Right) -> bool {
     use Right::*;
+    let start = |key| match key {
+        PublicKey::Ed25519([a, b, c, d, ..]) | PublicKey::Address([a, b, c, d, ..]) => [a, b, c, d],
+    };
     match (one, other) {
         (Own { program, .. }, Own { program: of, .. })
         | (UpgradeSooner { program, .. }, UpgradeSooner { program: of, .. }) => program == of,
+        (Outlast { account, agent, .. }, Outlast { account: of, agent: twin, .. }) => {
+            account == of && start(agent) == start(twin)
+        }
         _ => one == other,
     }
 }
@@ -172,6 +178,11 @@ impl Model {
         }
         added.iter().for_each(|(who, id)| self.keys.use_up_to(*who, *id));
         self.replace_operators(&amends.operators, &lost, &mut revoked);
+        for right in &lost {
+            if let Right::Outlast { account, agent, until } = *right {
+                self.end_agent_by(account, agent, until);
+            }
+        }
         for (who, id) in revoked {
             if self.strike(who, id) {
                 self.now.exchange.tell(venue, self.keys.memo_of_revoking(who, id));
@@ -313,7 +324,7 @@ impl Model {
             }
             Right::Unrestricted(account, status)
                 if self.check_customer(account).is_ok()
-                    && exchange.own_status(account) < status =>
+                    && exchange.own_status(account) < status && !all.iter().any(|it| matches!(*it, Right::Unrestricted(who, other) if who == account && other > status)) =>
             {
                 self.act(Admin::SetAccountStatus { account, status });
             }

@@ -44,6 +44,10 @@ impl World {
             self.rare_right(),
             Right::Holds(self.operators_key(), self.pick(&OperatorRole::ALL)),
         ];
+        let agents = Vec::from_iter((8..16).map(|n| {
+            let until = Millis(self.log.model.head().time.0 + 300 * self.range(0..5));
+            Right::Outlast { account: self.trader(), agent: key(n), until }
+        }));
         let amends = Amends {
             known_to: at,
             accounts: self.range(0..20),
@@ -52,7 +56,7 @@ impl World {
             added: [(self.trader(), KeyId(4))].into(),
             revoked: [(self.trader(), self.key())].into(),
             barred: [(self.account(), key(self.range(3..10)))].into(),
-            rights: rights.into_iter().map(|it| (it, at, self.chance(30))).collect(),
+            rights: rights.into_iter().chain(agents).map(|it| (it, at, self.chance(30))).collect(),
             operators: [key(0), self.operators_key()].into(),
             ..Amends::default()
         };
