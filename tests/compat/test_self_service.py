@@ -82,21 +82,32 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
     assert send(ann.url, opening).status_code == 401
 
 
-def test_a_grant_needs_an_owner_token_or_the_venues_name_and_a_call_does_not(venue: Venue) -> None:
+def test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name(venue: Venue) -> None:
     ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
     read = ann.opened["urls"][0]
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 150_000}
     deposit = call | {"args": {"deposit": {"amount": "9000000", "min_shares": 1}}, "spend": "9"}
     grant = {"type": "kestrelGrant", "program": 11, "until": now() + 3_600_000, "spend": "9"}
-    body = signed(ann.key, grant, now())
-    for url in (read, venue.url):
-        assert "needs an owner token" in send(url, body).text
-    first = send(ann.url, body).json()
-    assert first["status"] == "ok"
-    assert send(read, body).json() == first
-    assert send(bare, bound(ann.key, grant, ann.opened["address"])).json()["status"] == "ok"
-    for unguarded in (deposit, {"type": "kestrelRevoke", "program": 11}):
-        assert send(read, signed(ann.key, unguarded, now())).json()["status"] == "ok"
+    for action in (grant, deposit, call):
+        body = signed(ann.key, action, now())
+        for url in (read, venue.url):
+            assert "needs an owner token" in send(url, body).text
+        first = send(ann.url, body).json()
+        assert first["status"] == "ok"
+        assert send(read, body).json() == first
+        assert send(bare, bound(ann.key, action, ann.opened["address"])).json()["status"] == "ok"
+    agent = ann.sdk.approve_agent()[1]
+    for key, unguarded in ((agent, call), (ann.key, {"type": "kestrelRevoke", "program": 11})):
+        assert send(read, signed(key, unguarded, now())).json()["status"] == "ok"
+
+
+def test_known_read_token_lets_a_call_spend_while_there_is_no_owner_token(venue: Venue) -> None:
+    wallet = Account.create()
+    opening = ("open-account", "--owner", wallet.address, "--deposit", "50", "--gateway", "1")
+    read = command(venue, "admin", *opening)["urls"][0]
+    call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 0}
+    body = signed(wallet.key.hex(), call | {"spend": "9"}, now())
+    assert send(read, body).json()["status"] == "ok"
 
 
 def test_lists_tell_owner_tokens_from_read_tokens(venue: Venue) -> None:

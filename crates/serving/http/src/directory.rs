@@ -89,6 +89,11 @@ impl Venue {
         Ok(found)
     }
 
+    /// An account's live keys.
+    pub async fn keys(&self, account: AccountId) -> Result<Vec<(KeyId, KeyGrant)>> {
+        Ok(ask!(self, Query::Keys(account), Reply::Keys(it) => it)?.1)
+    }
+
     /// An account's status, sub-accounts and agents. Before rules 5 it has none.
     pub async fn profile(&self, account: AccountId) -> Result<AccountProfile> {
         if !self.rules().await?.has_sub_accounts() {

@@ -128,7 +128,9 @@ impl Checked {
         self_service::check_meant_here(sender, signed)?;
         let checked = Self::by_token(api, sender, signed).await?;
         let is_meant_here = signed.vault_address.is_some() || sender.is_owner;
-        if is_meant_here || !checked.batch.ops.iter().any(self_service::is_only_for_owners) {
+        if is_meant_here
+            || !self_service::is_guarded(&api.venue, &checked.signer, &checked.batch.ops).await?
+        {
             return Ok(checked);
         }
         let refusal = ApiError::Invalid(self_service::NEEDS_OWNER_TOKEN.into());

@@ -112,10 +112,19 @@ pub async fn was_redone(
     }
 }
 
-/// Whether no trader's key may send it. Any action with such an operation must be meant for this venue.
-/// A call is like an order in this: an account that wants as much denies unbound actions.
-pub fn is_only_for_owners(op: &Op) -> bool {
-    !matches!(op, Op::Call(_)) && !op.class().senders.include(Some(Role::Trader))
+/// Whether an action must be meant for this venue, as it must if no trader's key may send it.
+///
+/// An owner's call can give away whatever the account holds in a program. But bots send those with
+/// read tokens, so they count only once the account keeps an owner token apart.
+pub async fn is_guarded(venue: &Venue, signer: &Signer, ops: &[Op]) -> Result<bool> {
+    if !matches!(ops, [Op::Call(_), ..]) {
+        return Ok(ops.iter().any(|op| !op.class().senders.include(Some(Role::Trader))));
+    }
+    if signer.key.role != Role::Owner || !venue.rules().await?.has_owners() {
+        return Ok(false);
+    }
+    let keys = Box::pin(venue.keys(signer.key.account)).await?;
+    Ok(keys.iter().any(|(_, it)| Token::is_owners_key(it.key)))
 }
 
 impl OwnersAction {

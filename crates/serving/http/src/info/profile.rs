@@ -15,17 +15,13 @@ async fn profile(caller: &Caller, user: Hex<20>) -> Result<AccountProfile> {
     }
 }
 
-async fn keys(venue: &Venue, account: AccountId) -> Result<Vec<(KeyId, KeyGrant)>> {
-    Ok(ask!(venue, Query::Keys(account), Reply::Keys(it) => it)?.1)
-}
-
 fn wallet(key: PublicKey) -> Option<Hex<20>> {
     if let PublicKey::Address(address) = key { Some(Hex(address)) } else { None }
 }
 
 /// What clients know an account by: its oldest owner's wallet, or else its own address.
 async fn name_of(venue: &Venue, account: AccountId) -> Result<Hex<20>> {
-    let mut owners = keys(venue, account).await?.into_iter().filter(|it| it.1.role == Role::Owner);
+    let mut owners = venue.keys(account).await?.into_iter().filter(|it| it.1.role == Role::Owner);
     Ok(owners.find_map(|it| wallet(it.1.key)).unwrap_or(venue.address_of(account)))
 }
 
@@ -59,7 +55,7 @@ pub async fn sub_accounts(caller: &Caller, user: Hex<20>) -> Result<Answer> {
 pub async fn role(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let (venue, missing) = (&caller.api.venue, json!({"role": "missing"}));
     let Some(account) = caller.account(user).await? else { return Ok(Answer::of(missing)) };
-    let held = match keys(venue, account).await {
+    let held = match venue.keys(account).await {
         Err(error) if error.rejection() == Some(Reject::UnknownAccount) => None,
         keys if venue.account_at(user).is_some() => keys.map(|_| Some(Role::Owner))?,
         keys => keys?.into_iter().find(|it| it.1.key == user.into()).map(|it| it.1.role),
@@ -77,7 +73,7 @@ pub async fn role(caller: &Caller, user: Hex<20>) -> Result<Answer> {
 pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let venue = &caller.api.venue;
     let Some(account) = caller.account(user).await? else { return invalid("Unknown user.") };
-    let (profile, keys) = tokio::try_join!(venue.profile(account), keys(venue, account))?;
+    let (profile, keys) = tokio::try_join!(venue.profile(account), venue.keys(account))?;
     let tokens = keys.iter().filter(|it| it.1.role == Role::Reader);
     let owners = tokens.clone().filter(|it| Token::is_owners_key(it.1.key));
     let owners = Vec::from_iter(owners.map(|it| it.0));
