@@ -1,7 +1,7 @@
 //! What an account holds in funds.
 
 use crate::{Client, ClientError, ReadError};
-use kestrel_types::funds::{NoStanding, Standing, standing_in, standing_query};
+use kestrel_types::funds::{Held, NoStanding, Standing, standing_in, standing_query};
 use kestrel_types::*;
 use std::time::Duration;
 
@@ -11,10 +11,7 @@ const BUSY_WAITS_MAX: u32 = 8;
 
 impl Client {
     /// An account's shares, by fund. Those that are pledged or queued count.
-    pub async fn holdings(
-        &self,
-        account: AccountId,
-    ) -> Result<Vec<(AccountId, i128)>, ClientError> {
+    pub async fn holdings(&self, account: AccountId) -> Result<Vec<Held>, ClientError> {
         let (mut all, mut next) = (Vec::new(), Some(AccountId::VENUE));
         while let Some(from) = next {
             let Reply::Holdings(page) = self.query(Query::Holdings { account, from }).await?.1

@@ -99,6 +99,8 @@ messages! {
         /// `Enforce`, which reverts unless the sender gets this many of the vault's shares. With the grant, that
         /// limits the price of a share.
         EnforceAtLeast { borrower: u32, min_shares: i128 },
+        /// Tells the sender its pool shares and its debt. Unlike `Balance`, it asks the vault nothing.
+        Shares,
     }
 
     /// One page of the loans that can be enforced.

@@ -11,8 +11,8 @@ messages! {
     /// What a call asks for. Every command returns its job's [`Progress`].
     pub enum Command {
         /// Begins a job for the sender, which must have given the program a lasting grant. It buys `lots`, or
-        /// sells if they are negative. The first slice is sent at once. Each costs 0.031, which the call must be
-        /// able to spend. None trades beyond the `limit` price, or the grant's band.
+        /// sells if they are negative. The first slice is sent at once. The call must be able to spend 0.031 for each, and
+        /// 0.003 more. What their gas does not need comes back after the last. None trades beyond the `limit` price, or the grant's band.
         Start { market: u16, lots: i64, slices: u32, interval_ms: u64, limit: Option<u32> },
         /// Ends the sender's job, and returns the cost of the slices that are not yet due.
         Stop,
@@ -20,6 +20,8 @@ messages! {
         Report,
         /// The program itself: trades what is due for an account.
         Slice { account: u32 },
+        /// The program itself: returns what an account prepaid for gas that was not used.
+        Refund { account: u32 },
     }
 
     /// How far a job has come. Sales are negative.

@@ -128,6 +128,7 @@ messages! {
         Transfer { holder: u32, to: u32, shares: i128 },
         /// Manager: makes these the vault's post-only orders in one market, each side best first. Unchanged
         /// levels keep their place, and refused ones are left out. `lots` is the first refusal's number, or 0.
+        /// One that breaks the vault's own limits cancels that market's orders, and `lots` says why.
         Quote { market: u16, bids: Vec<Quote>, asks: Vec<Quote> },
     }
 

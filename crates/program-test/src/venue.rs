@@ -269,7 +269,7 @@ impl Venue {
     pub fn holdings(&mut self, account: AccountId) -> Vec<(AccountId, i128)> {
         let query = Query::Holdings { account, from: AccountId::VENUE };
         let Reply::Holdings(page) = self.query(&query) else { unreachable!() };
-        page.shares
+        page.shares.iter().map(|it| (it.fund, it.shares)).collect()
     }
 
     /// Gives a program a lasting grant, or revokes it. Its `until` is on the clock of [`Venue::time`].

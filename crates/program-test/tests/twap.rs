@@ -52,7 +52,7 @@ fn slices_come_evenly_within_the_band_and_make_up_for_missed_ones_by_degrees() {
     assert_eq!([(); 3].map(|()| world.done_after_a_minute()), [0; 3]);
     world.venue.place(world.maker, MARKET, Side::Buy, 500, 990);
     assert_eq!([(); 7].map(|()| -world.done_after_a_minute()), [30, 60, 70, 80, 90, 100, 100]);
-    assert_eq!(world.venue.woken(world.program).len(), 10);
+    assert_eq!(world.venue.woken(world.program).len(), 10 + 2, "and the refund, put off once");
     assert_eq!(world.venue.account(world.alice).positions[0].lots, NetLots(-100));
 }
 
@@ -65,5 +65,28 @@ fn stopping_returns_the_cost_of_the_slices_to_come_and_nobody_else_can_touch_a_j
     let fee = world.run(world.alice, Command::Stop).fee;
     assert_eq!(world.venue.account(world.alice).collateral - before + fee, Atoms(249 * 31_000));
     world.done_after_a_minute();
-    assert_eq!(world.venue.woken(world.program).len(), 1);
+    assert_eq!(world.venue.woken(world.program).len(), 1 + 1, "and the refund");
+}
+
+#[test]
+fn a_job_costs_little_more_than_its_gas_whether_it_fills_or_not_or_is_stopped() {
+    for (bids, lots, is_stopped) in
+        [(0, 0, false), (1, 500, false), (100, 1, false), (1, 500, true)]
+    {
+        let mut world = World::selling(10);
+        for _ in 0..bids {
+            world.venue.place(world.maker, MARKET, Side::Buy, lots, 1_000);
+        }
+        world.venue.pass_time(Millis(119_000));
+        if is_stopped {
+            output::<Progress>(&world.run(world.alice, Command::Stop));
+        }
+        world.venue.pass_time(Millis(if is_stopped { 10_000 } else { 440_000 }));
+        (0..3).for_each(|_| world.venue.next_boundary());
+        let woken = world.venue.woken(world.program);
+        assert!(woken.iter().all(|it| it.outcome.is_ok()));
+        let gas: i128 = woken.iter().map(|it| it.fee.0).sum();
+        let kept = world.venue.account(world.program).collateral + world.venue.cash(world.program);
+        assert!(kept.0 < gas / 2, "it keeps {kept:?} beside {gas} of gas");
+    }
 }

@@ -6,7 +6,7 @@ pub use kestrel_abi::fund::{Moved, Standing};
 use serde::{Deserialize, Serialize};
 
 /// How many of an account's holdings a list gives the values of. Each takes a dry run.
-pub const VALUED_MAX: usize = 64;
+const VALUED_MAX: usize = 64;
 
 /// What any fund can be asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,9 +28,30 @@ pub enum FundRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldingsPage {
     /// By fund.
-    pub shares: Vec<(AccountId, i128)>,
+    pub shares: Vec<Held>,
     /// The first program that was not looked at.
     pub next: Option<AccountId>,
+}
+
+/// An account's shares in one fund, as that program's storage has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// The program.
+    pub fund: AccountId,
+    /// With those that are pledged or queued.
+    pub shares: i128,
+    /// Whether the account is known to have called or deployed it.
+    pub is_chosen: bool,
+}
+
+impl Held {
+    /// Why a list gives no value for it at this place, if it gives none.
+    pub fn why_unvalued(&self, place: usize) -> Option<&'static str> {
+        match self.is_chosen {
+            true => (place >= VALUED_MAX).then_some("only the first 64 holdings are valued"),
+            false => Some("the venue has no record that this account has called that program"),
+        }
+    }
 }
 
 /// Why a program told no [`Standing`].

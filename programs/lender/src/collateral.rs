@@ -76,7 +76,7 @@ impl Lender<'_> {
         self.terms.collateral.as_ref().unwrap_or_else(|| abort("this pool takes no collateral"))
     }
 
-    /// None if the vault is paused or upgraded, or would refuse to give a price. Its revert cannot be caught.
+    /// None if the vault is paused or distrusted, or would refuse to give a price. Its revert cannot be caught.
     pub fn try_haircut(&self) -> Option<Haircut> {
         let haircut = self.haircut.get().unwrap_or_else(|| self.find_haircut());
         self.haircut.set(Some(haircut));
@@ -85,7 +85,7 @@ impl Lender<'_> {
 
     fn find_haircut(&self) -> Option<Haircut> {
         let Some(terms) = &self.terms.collateral else { return Some(Haircut::default()) };
-        if self.vault_code() == VaultCode::Replaced {
+        if self.distrusts_vault() {
             return None;
         }
         let account = act::appraise(terms.vault).unwrap_or_default();
@@ -106,15 +106,18 @@ impl Lender<'_> {
     /// The most that may be owed against a pledge of this value before anyone may enforce the loan.
     pub fn debt_max(&self, value: Atoms) -> Atoms {
         let cover = self.haircut().cover(value);
-        if self.vault_code() == VaultCode::LoansAreDue { 0 } else { cover }
+        match self.vault_code() {
+            VaultCode::Trusted | VaultCode::Ending => cover,
+            VaultCode::LoansAreDue | VaultCode::Replaced => 0,
+        }
     }
 
     pub fn pledge(&self, holder: AccountId) -> Pledge {
         let Some(terms) = &self.terms.collateral else { return Pledge::default() };
         let borrow_ppm = match self.vault_code() {
             VaultCode::Trusted => terms.borrow_ppm,
-            VaultCode::Ending | VaultCode::LoansAreDue => 0,
-            VaultCode::Replaced => return Pledge::default(),
+            _ if self.distrusts_vault() => return Pledge::default(),
+            _ => 0,
         };
         let vault::Outcome { shares, amount, .. } = self.ask_vault(vault::Command::Lien { holder });
         Pledge { shares, value: amount, lendable: ppm(amount, borrow_ppm, Round::Down) }

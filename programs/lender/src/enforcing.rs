@@ -28,6 +28,8 @@ impl Lender<'_> {
     pub fn act_on(&self, found: &Debt, spend: Atoms) -> Result<Outcome, &'static str> {
         let (debt, _) = self.review_credit(found);
         let (pledge, haircut) = (self.pledge(debt.account), self.haircut());
+        // A loan without a pledge would leave the ladder, and then count in full.
+        require(pledge.shares >= debt.loan.pledged, "the vault denies a part of that pledge");
         let is_uncounted =
             debt.owed > 0 && self.is_on_ladder(&debt) && pledge.shares != debt.loan.pledged;
         if is_uncounted {

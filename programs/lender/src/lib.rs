@@ -74,7 +74,9 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
     let terms = TERMS.get();
     let pool = Pool::accrue(context, &terms);
     load.compute(pool.index() as u64);
-    let (lender, sender) = (Lender::new(context, terms, pool), context.sender);
+    let may_ask_new_code = upgrades::may_ask_new_code(&command);
+    let (lender, sender) =
+        (Lender { may_ask_new_code, ..Lender::new(context, terms, pool) }, context.sender);
     let outcome = match command {
         Command::Supply { amount } => lender.supply(amount),
         Command::Withdraw { shares } => lender.withdraw(shares, 0),
@@ -82,6 +84,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
         Command::Abandon { shares, min_amount } => lender.abandon(shares, min_amount),
         Command::Claim => lender.claim(),
         Command::Balance { account } => lender.balance(account),
+        Command::Shares => lender.shares(),
         Command::Borrow { amount } => lender.borrow(&pool.debt(sender), amount),
         Command::Repay => lender.repay(&pool.debt(sender)),
         Command::BorrowOrRepay { amount } => match pool.debt(sender) {
@@ -105,10 +108,11 @@ struct Lender<'a> {
     pool: Pool,
     /// Found once. With none found, the vault is asked for no price.
     haircut: Cell<Option<Option<Haircut>>>,
+    may_ask_new_code: bool,
 }
 
 impl<'a> Lender<'a> {
     fn new(context: &'a Context, terms: Terms, pool: Pool) -> Self {
-        Self { context, terms, pool, haircut: Cell::new(None) }
+        Self { context, terms, pool, haircut: Cell::new(None), may_ask_new_code: false }
     }
 }

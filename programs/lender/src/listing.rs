@@ -6,11 +6,10 @@
 use crate::Lender;
 use crate::lines::Line;
 use crate::pool::Debt;
-use crate::upgrades::VaultCode;
 use alloc::vec::Vec;
 use kestrel_example_messages::lender::{LISTED_ACCOUNTS, Loans};
 use kestrel_program::math::{Round, mul_div};
-use kestrel_program::{AccountId, act, require};
+use kestrel_program::{AccountId, act};
 
 impl Lender<'_> {
     pub fn list(&self, around: AccountId) -> Loans {
@@ -26,10 +25,6 @@ impl Lender<'_> {
         let accounts = (0..LISTED_ACCOUNTS).map(|place| page * LISTED_ACCOUNTS + place);
         let debts: Vec<Debt> = accounts.filter_map(|it| self.pool.debt_at_boundary(it)).collect();
         let shares: i128 = debts.iter().map(|debt| debt.loan.pledged).sum();
-        require(
-            shares == 0 || self.vault_code() != VaultCode::Replaced,
-            "the vault has been upgraded, so its shares have no price here",
-        );
         let worth = (shares > 0).then(|| self.worth(shares));
         let cover = worth.map_or(0, |worth| self.debt_max(worth));
         let is_past = |Debt { loan, owed, .. }: &Debt| {

@@ -86,6 +86,12 @@ impl Lender<'_> {
         Outcome { shares, amount, debt: 0 }
     }
 
+    pub fn shares(&self) -> Outcome {
+        let account = self.context.sender;
+        let shares = Holding::collect(account).0.shares;
+        Outcome { shares, amount: 0, debt: self.all_owed(&self.pool.debt(account)) }
+    }
+
     pub fn balance(&self, account: AccountId) -> Outcome {
         act::require_sender_sees(self.context, account);
         let pool = self.value();

@@ -1,7 +1,10 @@
 //! What the pool does about an upgrade of its vault. New code could make up any pledge or price, so the pool
-//! trusts only the code that it was deployed with, and gets out before that goes.
+//! lends, and prices its own shares, only on the code that it was deployed with.
+//!
+//! The pledges themselves are in the new code's hands whatever the pool does. So selling them on its word risks nothing more.
 
 use crate::Lender;
+use kestrel_example_messages::lender::Command;
 use kestrel_program::storage::Constant;
 use kestrel_program::{AccountId, read, require};
 
@@ -19,7 +22,7 @@ pub enum VaultCode {
     Ending,
     /// Half the delay has passed, so anyone may enforce any loan on it.
     LoansAreDue,
-    /// It is asked for no pledge and no price any more.
+    /// The loans stay due, but it has no say in what a supplier pays or gets.
     Replaced,
 }
 
@@ -30,7 +33,18 @@ pub fn trust(vault: AccountId) {
     UPGRADES.init(&vault.upgrades);
 }
 
+/// Whether a command may ask new code, since it neither pays out the pool's cash nor issues shares.
+pub fn may_ask_new_code(command: &Command) -> bool {
+    use Command::*;
+    matches!(command, Enforce { .. } | EnforceAtLeast { .. } | Enforceable { .. } | Balance { .. })
+}
+
 impl Lender<'_> {
+    /// Whether this call must do without the vault's pledges and prices.
+    pub fn distrusts_vault(&self) -> bool {
+        !self.may_ask_new_code && self.vault_code() == VaultCode::Replaced
+    }
+
     pub fn vault_code(&self) -> VaultCode {
         let Some(terms) = &self.terms.collateral else { return VaultCode::Trusted };
         match read::program(terms.vault) {

@@ -4,6 +4,8 @@
 //! out of gas would end the job.
 #![no_std]
 
+mod refunds;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use kestrel_example_messages::twap::{Command, Progress, SLICE_GAS, SLICES_MAX};
 use kestrel_program::order::{self, Side};
@@ -63,6 +65,15 @@ fn call(context: &Context, command: Command) -> Progress {
             require(context.sender == context.program, "only a wake-up may send a slice");
             slice(context, account, job_of(account))
         }
+        Command::Refund { account } => {
+            require(context.sender == context.program, "only a wake-up may send a refund");
+            let job = job_of(account);
+            // A job that has begun since has a refund of its own, which must not be replaced.
+            if job.due(context.time) == job.slices {
+                refunds::pay(context, account);
+            }
+            job.progress
+        }
     }
 }
 
@@ -77,13 +88,17 @@ fn start(context: &Context, job: &Job) -> Progress {
         act::try_orders_granted(account, &[]).is_ok(),
         "give this program a lasting grant first",
     );
-    let cost = GAS.escrow() * Atoms::from(job.slices);
+    let cost = GAS.escrow() * Atoms::from(job.slices) + refunds::DEPOSIT;
+    let margin = refunds::margin(context);
     act::take(account, cost);
     act::pay(context.program, cost);
+    let time_of = |slice| job.from + u64::from(slice) * job.interval_ms;
     for slice in 0..job.slices {
-        let at = job.from + u64::from(slice) * job.interval_ms;
-        schedule::wake(name(account, slice), at, &Command::Slice { account }, GAS);
+        schedule::wake(name(account, slice), time_of(slice), &Command::Slice { account }, GAS);
     }
+    refunds::schedule(account, time_of(job.slices - 1) + 1_000);
+    // This includes the escrow of any wake-ups of an earlier job that were replaced.
+    refunds::credit(account, refunds::margin(context) - margin);
     job.progress
 }
 
@@ -92,8 +107,10 @@ fn stop(context: &Context, job: &Job) -> Progress {
     let unsent = job.due(context.time)..job.slices;
     let refund = GAS.escrow() * unsent.len() as Atoms;
     unsent.for_each(|slice| schedule::cancel(name(context.sender, slice)));
-    act::take(context.program, refund);
-    act::pay(context.sender, refund);
+    if refund > 0 {
+        refunds::give_back(context, context.sender, refund);
+        refunds::schedule(context.sender, context.time);
+    }
     job.progress
 }
 
@@ -102,13 +119,16 @@ fn slice(context: &Context, account: AccountId, mut job: Job) -> Progress {
     let (Progress { lots, done }, slices) = (job.progress, u64::from(job.slices).max(1));
     let due = lots.unsigned_abs() * u64::from(job.due(context.time)) / slices;
     let size = (due - done.unsigned_abs()).min(CATCH_UP * lots.unsigned_abs().div_ceil(slices));
+    let mut fills = None;
     if size > 0 {
         let (side, any_price) = if lots > 0 { (Side::Buy, Ticks::MAX) } else { (Side::Sell, 1) };
         let order =
             order::immediate(CLIENT_ID, job.market, side, size, job.limit.unwrap_or(any_price));
         let traded = act::try_orders_granted(account, &[order]).unwrap_or_default();
         job.progress.done += traded.fills.iter().map(|fill| fill.lots).sum::<i64>();
+        fills = Some(traded.fills.len());
         JOBS.set(&account, &job);
     }
+    refunds::count_slice(context, account, fills);
     job.progress
 }

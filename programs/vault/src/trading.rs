@@ -10,7 +10,7 @@ use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
 use kestrel_program::require;
 use kestrel_program::script::{BytesMap, Values};
-use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Ticks};
+use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Refusal, Ticks};
 
 /// The prices and signed sizes of the fills of each market's last rebalance.
 const LAST_FILLS: BytesMap = BytesMap::new(b'f');
@@ -57,25 +57,29 @@ impl<'a> Manager<'a> {
     fn checked(&self, order: &vault::Order, mark: Ticks) -> Order {
         let vault::Order { client_id, market, sell, lots, price, immediate } = *order;
         require(client_id < OWN_IDS, "a client id must be below 2^63");
-        self.check_band(sell, price, mark);
+        require(self.is_in_band(sell, price, mark), "a price is outside the band");
         let build = if immediate { order::immediate } else { order::limit };
         build(client_id, market, side(sell), lots, price)
     }
 
-    fn check_band(&self, sell: bool, price: Ticks, mark: Ticks) {
+    fn is_in_band(&self, sell: bool, price: Ticks, mark: Ticks) -> bool {
         let edge = through(mark, side(sell), self.band_ppm);
-        require(if sell { price >= edge } else { price <= edge }, "a price is outside the band");
+        if sell { price >= edge } else { price <= edge }
     }
 
     pub fn quote(self, market: MarketId, bids: &[Quote], asks: &[Quote], load: Load) -> ! {
         let mark = read::market(market).mark;
-        for (sell, best) in [(false, bids.first()), (true, asks.first())] {
-            best.inspect(|best| self.check_band(sell, best.price, mark));
-        }
+        let fits = |sell, side: &[Quote]| {
+            side.first().is_none_or(|best| self.is_in_band(sell, best.price, mark))
+        };
+        let is_in_band = fits(false, bids) && fits(true, asks);
+        // The mark may have moved since it was sent, and then the old quotes are worse still.
+        let (bids, asks) = if is_in_band { (bids, asks) } else { Default::default() };
         finish(load, &|| {
-            let quoted =
+            let reason =
                 LEDGER.update(|ledger| self.fund.quote(&mut ledger.fund, market, bids, asks));
-            Outcome { lots: quoted.refusal, ..Outcome::ZERO }
+            let lots = if is_in_band { reason } else { (Refusal::PriceOutOfRange as u32).into() };
+            Outcome { lots, ..Outcome::ZERO }
         })
     }
 

@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0xe71e6323a4d15cd0d4001480031b70c0;
+    const OPEN: u128 = 0x47b018554f1303ab7e49cbd2ec7fa824;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

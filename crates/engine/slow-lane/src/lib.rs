@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_types, clippy::float_arithmetic))]
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::iter_over_hash_type))]
 
+mod account_lists;
 mod actions;
 mod agenda;
 mod block;

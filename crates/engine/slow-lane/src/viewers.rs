@@ -3,91 +3,14 @@
 //! Viewers change in fast blocks and count at once. So a planner guesses that they are as at the boundary,
 //! which settling confirms. A wrong guess must not leave the matching thread much to compute.
 
+use crate::account_lists::{AccountLists, ListRow};
 use crate::{host::Host, snapshot::Snapshot, trace::Response};
-use kestrel_types::{
-    table::{Edits, Row},
-    *,
-};
+use kestrel_types::*;
 use kestrel_vm::{Appraisal, HostCall, Meter, OpResult, Reply, Run, gas};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use std::collections::BTreeMap;
 
-/// The most viewers of one account.
-const VIEWERS_MAX: usize = 64;
-
-/// An account's viewers, in rising order. An account with none has no row.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ViewersRow(SmallVec<[AccountId; 4]>);
-
-impl Row for ViewersRow {
-    const TABLE: u8 = 0x88;
-    type Key = AccountId;
-}
-
-impl ViewersRow {
-    fn stored(&self) -> Option<Self> {
-        (!self.0.is_empty()).then(|| self.clone())
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Viewers {
-    /// By slot, as far as any account has had a viewer.
-    rows: Vec<(AccountId, ViewersRow)>,
-    /// What the changed ones were at the last boundary.
-    before: BTreeMap<AccountId, Option<ViewersRow>>,
-}
-
-impl Viewers {
-    pub fn of(&self, account: AccountId) -> &[AccountId] {
-        self.rows.get(account.slot()).filter(|it| it.0 == account).map_or(&[], |(_, row)| &row.0)
-    }
-
-    fn at_boundary(&self, account: AccountId) -> &[AccountId] {
-        match self.before.get(&account) {
-            Some(row) => row.as_ref().map_or(&[], |row| &row.0),
-            None => self.of(account),
-        }
-    }
-
-    pub fn set(&mut self, account: AccountId, viewer: AccountId, sees: bool) -> Result<(), Reject> {
-        let old = ViewersRow(self.of(account).into());
-        let mut new = old.clone();
-        match (old.0.binary_search(&viewer), sees) {
-            (Err(_), true) if old.0.len() >= VIEWERS_MAX => return Err(Reject::TableFull),
-            (Err(at), true) => new.0.insert(at, viewer),
-            (Ok(at), false) => _ = new.0.remove(at),
-            (Ok(_), true) | (Err(_), false) => return Ok(()),
-        }
-        self.before.entry(account).or_insert_with(|| old.stored());
-        self.load(account, new);
-        Ok(())
-    }
-
-    /// Sets a row without noting the change.
-    pub fn load(&mut self, account: AccountId, row: ViewersRow) {
-        let at = account.slot();
-        self.rows.resize_with(self.rows.len().max(at + 1), Default::default);
-        self.rows[at] = (account, row);
-    }
-
-    pub fn take_edits(&mut self) -> Edits<ViewersRow> {
-        let mut edits = Edits::default();
-        for (account, old) in std::mem::take(&mut self.before) {
-            edits.note(account, old, self.rows[account.slot()].1.stored());
-        }
-        edits
-    }
-
-    pub fn all(&self) -> Edits<ViewersRow> {
-        self.rows.iter().filter_map(|(id, row)| Some((*id, row.stored()?))).collect()
-    }
-
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.rows[..])
-    }
-}
+/// Each account has at most 64.
+pub(crate) type Viewers = AccountLists<0x88, 64>;
+pub(crate) type ViewersRow = ListRow<0x88>;
 
 impl Snapshot {
     /// Whether a running program needs more than the call itself to see an account.
@@ -107,7 +30,7 @@ impl Snapshot {
 
     /// Whether the boundary has an account, and its viewers are as they were then.
     pub fn has_same_viewers(&self, account: AccountId) -> bool {
-        self.accounts.has(account) && !self.viewers.read().before.contains_key(&account)
+        self.accounts.has(account) && !self.viewers.read().has_changed(account)
     }
 
     fn is_open_by(

@@ -4,7 +4,7 @@ use super::{Plain, account_or_own, accounts::parse_positive, fees::parse_percent
 use crate::output::{facts, money, or_dash, table};
 use anyhow::{Context, Result, anyhow, bail};
 use kestrel_client::Client;
-use kestrel_types::funds::{FundRequest, Moved, Standing, VALUED_MAX};
+use kestrel_types::funds::{FundRequest, Held, Moved, Standing};
 use kestrel_types::{decimal::Scale, *};
 use serde::Serialize;
 
@@ -190,12 +190,12 @@ pub async fn holdings(client: &Client, account: AccountId) -> Result<Vec<Holding
         held => held?,
     };
     let mut all = Vec::new();
-    for (vault, shares) in held {
-        let standing = match all.len() < VALUED_MAX {
-            true => {
+    for held @ Held { fund: vault, shares, .. } in held {
+        let standing = match held.why_unvalued(all.len()) {
+            None => {
                 client.standing(vault, account).await.map_err(Into::into).and_then(|it| Ok(it?))
             }
-            false => Err(anyhow!("see `kestrel vault show {vault}`")),
+            Some(why) => Err(anyhow!("{why}; see `kestrel vault show {vault}`")),
         };
         all.push(Holding::new(vault, shares, standing));
     }

@@ -43,12 +43,8 @@ async fn an_upgrade_and_each_slice_of_a_twap_run_once_through_a_leaders_death() 
     tokio::join!(owner.run(vec![announcement.of(program)]), async {
         venue.cluster.kill(NodeName::Replica(leader))
     });
-    let receipts = until("every slice", async || {
-        let mut events = events_of(&owner, robot).await;
-        events.retain(|it| matches!(it, Event::Receipt(_)));
-        (events.len() >= 5).then_some(events.len())
-    })
-    .await;
+    until("every wake-up", async || (venue.totals().await.escrow == Atoms::ZERO).then_some(()))
+        .await;
     until("the upgrade", async || {
         buyer.client.ownership(program).await.ok().filter(|it| it.upgrades == 1)
     })
@@ -59,7 +55,17 @@ async fn an_upgrade_and_each_slice_of_a_twap_run_once_through_a_leaders_death() 
         venue.operator.query(Query::Storage { program, key: "migrations".into() }).await.1;
     assert_eq!(migrations, Reply::Storage(Some(1_i128.to_le_bytes().to_vec().into())));
     let bought = buyer.client.account(buyer.account).await.unwrap().positions[0].lots;
-    assert_eq!((receipts, bought, venue.totals().await.escrow), (5, NetLots(500), Atoms::ZERO));
+    let slices = until("every slice", async || {
+        let mut events = events_of(&owner, robot).await;
+        // Each returns most of its escrow, which is far more than the job's refund has.
+        events.retain(|it| {
+            matches!(it, Event::Transfer { reason: TransferReason::Gas, amount }
+            if **amount > Atoms(10_000))
+        });
+        (events.len() >= 5).then_some(events.len())
+    })
+    .await;
+    assert_eq!((slices, bought, venue.totals().await.escrow), (5, NetLots(500), Atoms::ZERO));
     let mut hashes = std::collections::BTreeMap::new();
     for (boundary, hash) in venue.cluster.statuses().await.into_iter().flat_map(|it| it.hashes) {
         assert_eq!(*hashes.entry(boundary).or_insert(hash), hash);

@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use kestrel_examples::lender::Command;
-use kestrel_examples::probe;
+use kestrel_examples::{probe, vault};
 use kestrel_program_test::*;
 
 const NO_NEW_LOANS: &str = "the vault has announced or had an upgrade, so nothing is lent on it";
@@ -46,16 +46,50 @@ fn a_sound_loan_falls_due_at_half_the_delay_and_gives_a_discount_only_by_auction
 }
 
 #[test]
-fn new_code_is_asked_for_no_price_and_keeps_no_supplier_from_the_cash() {
+fn new_code_that_answers_nothing_keeps_no_supplier_from_the_cash() {
     let mut world = announced();
     assert!(world.venue.finish_upgrade(world.vault).outcome.is_ok());
     assert_eq!(world.abort_message(world.alice, Command::Borrow { amount: 900_000 }), NO_NEW_LOANS);
-    assert!(
-        world
-            .abort_message(world.maker, Command::Enforce { borrower: world.alice.0 })
-            .contains("has been upgraded")
-    );
-    assert_about(world.withdraw_all(world.supplier), 960_000);
+    let enforce = Command::Enforce { borrower: world.alice.0 };
+    assert!(world.try_run(world.maker, enforce).outcome.is_err());
+    let shares = world.run(world.supplier, Command::Shares).shares;
+    assert_about(world.run(world.supplier, Command::Withdraw { shares }).amount, 960_000);
     let repaid = world.run(world.alice, Command::Repay).amount;
-    assert_about(world.withdraw_all(world.supplier), repaid);
+    assert_about(world.run(world.supplier, Command::Claim).amount, repaid);
+}
+
+fn upgraded_with_a_loan_left() -> World {
+    let mut world = World::borrowed(40_000);
+    let other_code = [vault::WASM, &[0, 2, 0, 1]].concat();
+    world.venue.announce(world.alice, world.vault, &other_code, &());
+    assert!(world.venue.finish_upgrade(world.vault).outcome.is_ok());
+    world
+}
+
+#[test]
+fn a_loan_that_outlasts_the_upgrade_counts_and_is_enforced_for_leavers_too() {
+    let mut world = upgraded_with_a_loan_left();
+    let debt = world.balance(world.alice).debt;
+    assert_about(world.value(world.supplier), 960_000 + debt);
+    assert_eq!(world.abort_message(world.alice, Command::Borrow { amount: 1 }), NO_NEW_LOANS);
+    // The new code's price moves no money between suppliers.
+    assert_eq!(world.abort_message(world.maker, Command::Supply { amount: 1_000 }), UNPRICED);
+    assert_about(world.withdraw_all(world.supplier), 960_000);
+    let sell_stake = Command::WithdrawAtLeast { shares: 0, min_amount: 1_000 };
+    assert_eq!(world.abort_message(world.supplier, sell_stake), "the shares are worth too little");
+
+    let (outcome, gain) = world.enforce(world.maker, world.alice);
+    assert_eq!(outcome.debt, 0);
+    assert_about(gain, 0);
+    assert_about(world.withdraw_all(world.supplier), debt);
+    world.run(world.alice, Command::Release);
+    assert_about(world.holding(world.alice), 100_000 - debt);
+}
+
+#[test]
+fn a_loan_that_falls_short_after_the_upgrade_is_auctioned() {
+    let mut world = upgraded_with_a_loan_left();
+    world.move_mark(650);
+    assert_about(world.enforce(world.maker, world.alice).0.amount, 30_000);
+    assert_about(world.withdraw_all(world.supplier), 990_000);
 }

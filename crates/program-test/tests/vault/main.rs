@@ -8,6 +8,7 @@ mod fee_histories;
 mod fees;
 mod funding;
 mod gas;
+mod holdings;
 mod keys;
 mod large_lots;
 mod leaving;

@@ -60,8 +60,6 @@ fn a_ladder_is_held_to_the_limits_and_an_empty_one_always_passes() {
     let mut world = quoting();
     let manager = world.manager;
     world.refused(world.bob, ladder(&[], &[]), "only the manager may trade");
-    world.refused(manager, ladder(&[(999, 16 * LOTS)], &[]), "the leverage would pass its cap");
-    world.refused(manager, ladder(&[(1_051, LOTS)], &[]), "a price is outside the band");
     let unsorted = "a ladder's sides go best first, and its prices neither repeat nor cross";
     world.refused(manager, ladder(&[(999, LOTS), (2_000, LOTS)], &[]), unsorted);
 
@@ -73,4 +71,39 @@ fn a_ladder_is_held_to_the_limits_and_an_empty_one_always_passes() {
     world.venue.admin(Admin::SetStatus { market: world.market, status: MarketStatus::Halted });
     world.run(manager, ladder(&[], &[]));
     assert_eq!(prices(&mut world), [0; 0]);
+}
+
+#[test]
+fn a_ladder_that_breaks_a_limit_takes_its_markets_quotes_down() {
+    let in_doubt = |world: &mut World| {
+        world.take(1, 100_000);
+        world.venue.admin(Admin::SetStatus { market: MarketId(1), status: MarketStatus::Halted });
+    };
+    let as_it_is: fn(&mut World) = |_| ();
+    for (prepare, bid, reason) in [
+        (as_it_is, (1_051, LOTS), 7),
+        (in_doubt, (999, LOTS), 101),
+        (as_it_is, (999, 16 * LOTS), 107),
+    ] {
+        let mut world = quoting();
+        world.run(world.manager, trade(1, LOTS as i64, 990, false));
+        prepare(&mut world);
+        let elsewhere = Vec::from_iter(prices(&mut world).into_iter().filter(|it| *it == 990));
+        assert_eq!(world.run(world.manager, ladder(&[bid], &[])).lots, reason);
+        assert_eq!(prices(&mut world), elsewhere);
+    }
+}
+
+#[test]
+fn a_frozen_ladder_does_not_pass_for_resting_beside_orders_in_another_market() {
+    let mut world = quoting();
+    world.run(world.manager, trade(1, LOTS as i64, 990, false));
+    let protection =
+        Protection { window: Millis(1_000), size: Some(Atoms(1)), net: None, freeze: None };
+    let protect =
+        Manage::Protect { market: Some(world.market), protection: Some(protection.into()) };
+    world.venue.manage(world.manager, world.vault, protect);
+    world.venue.place(world.bob, world.market, Side::Sell, LOTS, 999);
+    assert_eq!(world.run(world.manager, ladder(&[(999, LOTS)], &[])).lots, 12);
+    assert_eq!(prices(&mut world), [990]);
 }

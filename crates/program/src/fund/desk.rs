@@ -4,11 +4,12 @@ use super::{Fund, MARKETS, State, is_set};
 use crate::math::Round;
 use crate::order::{self, Side};
 use crate::risk::{self, Figures, Traded};
-use crate::script::{self, Bool, Num, either, require, when};
+use crate::script::{self, Bool, Bytes, Num, Values, either, require, when};
 use crate::{Atoms, Lots, MarketId, Order, Refusal, Ticks};
 use alloc::{string::ToString, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_abi::kind;
+use kestrel_abi::{Op, kind};
+use zerocopy::IntoBytes;
 
 const IN_DOUBT: &str = "a mark is in doubt";
 const SPENT: &str = "the loss budget is used up";
@@ -18,6 +19,8 @@ const NOT_ITS_MARKET: &str = "the fund may not trade in that market";
 const LEVELS_MAX: usize = 500;
 /// The client id of a quote has these bits, its market from bit 32, and a number below 500.
 const QUOTE_IDS: u64 = 3 << 62;
+/// The number that a ladder answers for the first of the limits on new risk. No [`Refusal`] is so high.
+const FIRST_LIMIT: u32 = 101;
 
 /// One level of a ladder.
 #[derive(
@@ -61,16 +64,6 @@ pub struct Trade {
     pub after: Figures,
 }
 
-/// What a ladder did.
-#[derive(Clone, Copy)]
-pub struct Quoted {
-    /// As for any batch.
-    pub trade: Trade,
-    /// 0, or the number of the first [`Refusal`] of a level. Without one it is `CannotFill` if the fund has
-    /// fewer orders than the ladder had levels, as under its owner's pause.
-    pub refusal: Num,
-}
-
 impl Fund<'_> {
     /// Does the part of a trade that never makes gas late, so call it before the call's ending.
     /// Aborts if a market is not the fund's.
@@ -100,16 +93,17 @@ impl Fund<'_> {
     /// Makes these the fund's post-only orders in one market, each side best first. A level that is
     /// unchanged, or only smaller, keeps its place in the queue.
     ///
-    /// A level that is refused, as one that would cross is, is left out, and the rest goes on. Then
-    /// [`Quoted::refusal`] has the first reason. It aborts if what rests breaks a limit, which no empty ladder
-    /// does. The caller checks who sent it.
+    /// It gives 0 if all of them rest. A level that is refused, as one that would cross is, is left out, and it
+    /// gives the number of the first [`Refusal`]. If what rests would break one of the fund's limits, it cancels
+    /// the market's orders and gives a number from 101 on. Only a malformed ladder aborts, which leaves the old
+    /// quotes up. The caller checks who sent it.
     pub fn quote(
         &self,
         state: &mut State,
         market: MarketId,
         bids: &[Quote],
         asks: &[Quote],
-    ) -> Quoted {
+    ) -> Num {
         let levels = bids.len() + asks.len();
         require(is_set(&MARKETS.get(), market).into(), NOT_ITS_MARKET);
         require((levels <= LEVELS_MAX).into(), "a ladder has at most 500 levels");
@@ -127,29 +121,34 @@ impl Fund<'_> {
                 quotes.iter().map(|it| order::post_only(0, market, side, it.lots, it.price)),
             );
         }
-        let traded = risk::try_trade(&orders, 0);
+        let refusal = self.send_ladder(&orders);
+        let (now, room) = self.count_trade(state, Num::ZERO, false.into());
+        let limits = self.limits_on_new_risk(state, now, room).into_iter().enumerate();
+        let broken = limits.rfold(Num::ZERO, |later, (place, (is_kept, _))| {
+            (is_kept | (levels == 0)).select(later, FIRST_LIMIT + place as u32)
+        });
         // These can refuse a ladder as a whole, before it has cancelled anything.
-        let is = |refusal: Refusal| traded.refusal().equals(refusal as u32);
-        when(is(Refusal::RateLimit) | is(Refusal::OpenOrderLimit), || risk::cancel(Some(market)));
-        let trade = self.hold_to_limits(state, traded, levels > 0);
-        // What the owner's pause or protection keeps out is no refusal to the venue.
-        let is_skipped = traded.refusal().equals(0) & trade.after.orders().below(levels as u32);
-        Quoted { trade, refusal: is_skipped.select(Refusal::CannotFill as u32, traded.refusal()) }
+        let is = |reason: Refusal| refusal.equals(reason as u32);
+        let is_refused = is(Refusal::RateLimit) | is(Refusal::OpenOrderLimit);
+        when(is_refused | broken.above(0), || risk::cancel(Some(market)));
+        broken.above(0).select(broken, refusal)
+    }
+
+    /// Gives the ladder's status. Totals would not show that the owner's pause or protection kept it out.
+    fn send_ladder(&self, orders: &[Order]) -> Num {
+        // Post-only orders have no fills, so their statuses follow the head.
+        let head = size_of::<kestrel_abi::Traded>();
+        let reply = Bytes::zeroed(head + orders.len());
+        let (account, orders) =
+            ([self.context.program.into()].into(), Bytes::known(orders.as_bytes()));
+        script::try_ask(Op::Orders, account, orders, reply);
+        reply.unsigned_at(head, 1)
     }
 
     fn hold_to_limits(&self, state: &mut State, traded: Traded, adds_risk: bool) -> Trade {
         require(traded.doubted().equals(0), IN_DOUBT);
-
-        let now = risk::measure_anyway();
-        let budget = &mut state.budget;
-        budget.counted += traded.lost();
-        self.count_losses(budget, now, now.assets());
-        let (value, opens) = (now.worst() + now.cash(), traded.opened().above(0));
-        let closing_loss = opens.select(0, traded.lost());
-        budget.opening.add(traded.lost() - closing_loss, value);
-        budget.closing.add(closing_loss, value);
-        require(closing_loss.equals(0) | budget.closing.total.at_most(self.allowance), SPENT);
-        let room = self.limit_losses(budget, value);
+        let opens = traded.opened().above(0);
+        let (now, room) = self.count_trade(state, traded.lost(), opens);
         // A position that has shrunk no longer offsets the orders on its other side.
         let shrunk =
             || when(!self.is_within_cap(now.exposure(), now.equity()), || risk::cancel(None));
@@ -158,20 +157,39 @@ impl Fund<'_> {
         Trade { traded, after: now }
     }
 
+    /// Counts what a trade lost. Gives the account afterwards, and what its resting orders may still lose.
+    fn count_trade(&self, state: &mut State, lost: Num, opens: Bool) -> (Figures, Num) {
+        let now = risk::measure_anyway();
+        let budget = &mut state.budget;
+        budget.counted += lost;
+        self.count_losses(budget, now, now.assets());
+        let (value, closing_loss) = (now.worst() + now.cash(), opens.select(0, lost));
+        budget.opening.add(lost - closing_loss, value);
+        budget.closing.add(closing_loss, value);
+        require(closing_loss.equals(0) | budget.closing.total.at_most(self.allowance), SPENT);
+        (now, self.limit_losses(budget, value))
+    }
+
     fn check_new_risk(&self, state: &State, now: Figures, room: Num) {
+        for (is_kept, message) in self.limits_on_new_risk(state, now, room) {
+            require(is_kept, message);
+        }
+    }
+
+    /// Whether each is kept. `docs/vault.md` numbers them in this order.
+    fn limits_on_new_risk(&self, state: &State, now: Figures, room: Num) -> [(Bool, &str); 8] {
         let (limits, time) = (&self.limits, self.context.time);
-        require(now.is_sure(), IN_DOUBT);
-        require(state.paused_until.at_most(time), "redemptions are waiting for the books");
-        require(state.budget.opening.total.at_most(self.allowance), SPENT);
-        require(now.funding_due().at_most(room), "funding would pass the loss budget");
-        require(now.markets().at_most(limits.markets_held_max), "the fund is in too many markets");
-        require(now.orders().at_most(limits.orders_max), "the fund has too many resting orders");
-        require(
-            self.is_within_cap(now.exposure(), now.equity()),
-            "the leverage would pass its cap",
-        );
-        // Doubt is judged against the equity alone.
-        require(now.cash().at_most(now.equity()), "at most half of the fund may be cash");
+        [
+            (now.is_sure(), IN_DOUBT),
+            (state.paused_until.at_most(time), "redemptions are waiting for the books"),
+            (state.budget.opening.total.at_most(self.allowance), SPENT),
+            (now.funding_due().at_most(room), "funding would pass the loss budget"),
+            (now.markets().at_most(limits.markets_held_max), "the fund is in too many markets"),
+            (now.orders().at_most(limits.orders_max), "the fund has too many resting orders"),
+            (self.is_within_cap(now.exposure(), now.equity()), "the leverage would pass its cap"),
+            // Doubt is judged against the equity alone.
+            (now.cash().at_most(now.equity()), "at most half of the fund may be cash"),
+        ]
     }
 
     /// Cash is no part of `equity` here, as it does not keep the account from being liquidated.

@@ -20,7 +20,7 @@ mod limits;
 mod standard;
 mod supply;
 
-pub use desk::{Batch, Plan, Quote, Quoted, Trade};
+pub use desk::{Batch, Plan, Quote, Trade};
 pub use fees::Fees;
 pub use limits::Limits;
 pub use standard::{Moved, Request, intercept};

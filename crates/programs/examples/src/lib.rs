@@ -220,6 +220,7 @@ pub mod lender {
             | Command::WithdrawAtLeast { .. }
             | Command::Abandon { .. }
             | Command::Claim
+            | Command::Shares
             | Command::Balance { .. } => (gas::LATE_MAX.0, 0),
             // For load tests, so with gas for a loan on credit only. An earlier loan may have been
             // larger, and has grown by its interest.
@@ -273,8 +274,13 @@ pub mod twap {
 
     /// Runs a command, and grants what the longest job costs.
     pub fn call(program: AccountId, what: Command) -> Call {
-        let call =
-            command(program, (), Load::default(), gas::LATE_MAX.0, 31_000 * i128::from(SLICES_MAX));
+        let call = command(
+            program,
+            (),
+            Load::default(),
+            gas::LATE_MAX.0,
+            31_000 * i128::from(SLICES_MAX) + 3_000,
+        );
         Call { input: encode(&what), ..call }
     }
 }

@@ -38,7 +38,7 @@ pub enum Command {
     /// Anyone: closes positions at the mark, if margin is short. Returns the lots.
     Cut,
     /// Makes these the vault's quotes in a market, each side best first. Returns 0, or the number
-    /// of the reason why a level was left out.
+    /// of the reason why a level, or all of them, was left out.
     Quote { market: MarketId, bids: Vec<Quote>, asks: Vec<Quote> },
 }
 
@@ -76,7 +76,7 @@ fn call(context: &Context, command: Command) {
         Command::Quote { market, bids, asks } => {
             require(context.sender == fund.manager(), "only the manager may trade");
             let quote = |state: &mut State| fund.quote(state, market, &bids, &asks);
-            finish(|| STATE.update(quote).refusal)
+            finish(|| STATE.update(quote))
         }
     }
 }

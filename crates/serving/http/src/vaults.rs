@@ -6,7 +6,7 @@ use crate::shapes::money;
 use crate::venue::{Venue, ask};
 use crate::{Caller, Hex};
 use kestrel_client::{ClientError, Doubt};
-use kestrel_types::funds::{FundRequest, Standing, VALUED_MAX, standing_in, standing_query};
+use kestrel_types::funds::{FundRequest, Held, Standing, standing_in, standing_query};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -40,10 +40,10 @@ pub async fn equities(caller: &Caller, user: Hex<20>) -> Result<Value> {
     let (mut rows, mut next) = (Vec::new(), Some(AccountId::VENUE));
     while let Some(from) = next {
         let (_, page) = ask!(venue, Query::Holdings { account, from }, Reply::Holdings(it) => it)?;
-        for (fund, shares) in page.shares {
-            let told = match rows.len() < VALUED_MAX {
-                true => standing(venue, fund, Some(account)).await,
-                false => invalid("Ask vaultDetails for its value."),
+        for held @ Held { fund, shares, .. } in page.shares {
+            let told = match held.why_unvalued(rows.len()) {
+                None => standing(venue, fund, Some(account)).await,
+                Some(why) => invalid(format!("Ask vaultDetails for its value: {why}.")),
             };
             let (told, note) = match told {
                 Err(ApiError::Invalid(why)) => (None, Some(why)),

@@ -1,21 +1,38 @@
 //! Finds the funds in which an account has shares, by the rows that the library's `Fund` keeps.
+//!
+//! Any program can write such rows, so only those count that the account has chosen to deal with.
 
 use super::SlowLane;
+use crate::account_lists::{AccountLists, ListRow};
 use kestrel_abi::fund::{ASIDE_TAG, BALANCES_TAG, CHARTER_TAG};
-use kestrel_types::{AccountId, PAGE_MAX, funds::HoldingsPage};
+use kestrel_types::{
+    AccountId, PAGE_MAX,
+    funds::{Held, HoldingsPage},
+};
+
+/// The first programs to which each account has had a call queued, from rules 5 on.
+pub(super) type Called = AccountLists<0x96, 256>;
+pub(super) type CalledRow = ListRow<0x96>;
 
 impl SlowLane {
     /// An account's shares in the first [`PAGE_MAX`] programs from this one on.
     pub fn holdings(&self, holder: AccountId, from: AccountId) -> HoldingsPage {
         let [a, b, c, d] = holder.0.to_le_bytes();
+        let (programs, owners) = (self.snapshot.programs.read(), self.snapshot.owners.read());
         let shares_in = |fund| {
+            let is_chosen =
+                self.called.of(holder).contains(&fund) || programs.deployer(fund) == Some(holder);
+            let may_be_unrecorded = self.called.is_full(holder) || !owners.rows.contains_key(&fund);
             let row = |tag| self.storage(fund, &[tag, a, b, c, d])?[..].try_into().ok();
             let count = |tag| row(tag).map_or(0, i128::from_le_bytes);
             self.storage(fund, &[CHARTER_TAG])?;
             let shares = count(BALANCES_TAG).saturating_add(count(ASIDE_TAG));
-            (shares > 0).then_some((fund, shares))
+            (shares > 0 && (is_chosen || may_be_unrecorded)).then_some(Held {
+                fund,
+                shares,
+                is_chosen,
+            })
         };
-        let programs = self.snapshot.programs.read();
         let mut ids = programs.ids_from(from);
         let shares = ids.by_ref().take(PAGE_MAX as usize).filter_map(shares_in).collect();
         HoldingsPage { shares, next: ids.next() }

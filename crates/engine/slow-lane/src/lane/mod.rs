@@ -31,6 +31,7 @@ pub struct SlowLane {
     stays: stays::Stays,
     traders: traders::TradersCalls,
     woken: waking::Woken,
+    called: holdings::Called,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -76,6 +77,7 @@ impl SlowLane {
             stays: <_>::default(),
             traders: <_>::default(),
             woken: <_>::default(),
+            called: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(
@@ -147,6 +149,7 @@ impl SlowLane {
     pub fn expect(&self, sender: AccountId, call: &Call, exchange: &Exchange) {
         prefetch(call);
         self.queue.prefetch(sender);
+        self.called.prefetch(sender);
         exchange.prefetch_account(sender);
     }
 
@@ -167,6 +170,9 @@ impl SlowLane {
         let result = Event::Queued { call: queued.id, ahead: self.queued_calls() };
         out.events.insert(result_at, (sender, result));
         self.row.last_call = queued.id;
+        if let Some(program) = queued.program().filter(|_| self.row.rules.has_owners()) {
+            _ = self.called.set(sender, program, true);
+        }
         self.queue.push(Arc::new(queued));
         Ok(())
     }
@@ -351,7 +357,7 @@ impl SlowLane {
     /// The size of its state in memory.
     pub fn state_bytes(&self) -> u64 {
         self.queue.bytes()
-            + self.snapshot.viewers.read().bytes() as u64
+            + (self.snapshot.viewers.read().bytes() + self.called.bytes()) as u64
             + self.snapshot.wake_ups.read().bytes as u64
             + (self.snapshot.owners.read().bytes() + self.snapshot.grants.read().bytes()) as u64
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64

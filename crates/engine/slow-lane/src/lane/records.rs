@@ -1,6 +1,6 @@
 //! The slow lane's state as records: listing them, and loading them.
 
-use super::{SlowLane, overrun::OverrunRow, stays::*, traders::TraderRow};
+use super::{SlowLane, holdings::CalledRow, overrun::OverrunRow, stays::*, traders::TraderRow};
 use crate::{
     Plan, block::Block, grants::GrantRow, memory::MemoryRow, owners::*, programs::*, queue::*,
     storage::StorageRow, viewers::ViewersRow, wake_ups::WakeRow,
@@ -47,6 +47,7 @@ pub struct Changes {
     owners: OwnerEdits,
     wake_ups: Edits<WakeRow>,
     grants: Edits<GrantRow>,
+    called: Edits<CalledRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -68,6 +69,7 @@ impl Changes {
         self.owners.net(sink);
         self.wake_ups.net(sink);
         self.grants.net(sink);
+        self.called.net(sink);
     }
 }
 
@@ -87,6 +89,7 @@ impl SlowLane {
             owners: self.snapshot.owners.write().take_edits(),
             wake_ups: self.snapshot.wake_ups.write().rows.take_edits(),
             grants: self.snapshot.grants.write().take_edits(),
+            called: self.called.take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
@@ -109,6 +112,7 @@ impl SlowLane {
             owners: self.snapshot.owners.read().all(),
             wake_ups: self.snapshot.wake_ups.read().rows.all(),
             grants: self.snapshot.grants.read().all(),
+            called: self.called.all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
@@ -154,6 +158,10 @@ impl SlowLane {
             }
             WakeRow::TABLE => self.snapshot.wake_ups.write().load(key, value)?,
             GrantRow::TABLE => self.snapshot.grants.write().load(key, value)?,
+            CalledRow::TABLE => {
+                let (account, row) = CalledRow::decode(key, value)?;
+                self.called.load(account, row?);
+            }
             MemoryRow::TABLE => {
                 let (deployer, row) = MemoryRow::decode(key, value)?;
                 self.snapshot.memory.write().load(deployer, row);

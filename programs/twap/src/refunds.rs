@@ -1,0 +1,54 @@
+//! Returns the gas money that a job's slices did not use.
+//!
+//! The venue gives it back to the program's margin, mixed with other jobs', after the slice's slow block. A program
+//! cannot see its gas, so each slice is charged by a price list that is a little above its real fee.
+
+use crate::{GAS, name};
+use kestrel_example_messages::twap::Command;
+use kestrel_program::schedule::{self, GasLimits};
+use kestrel_program::{AccountId, Atoms, Context, act, storage::Map};
+
+/// What each account is owed, and the boundary of its last slice.
+const OWED: Map<AccountId, (Atoms, u64)> = Map::new(b'o');
+const REFUND_GAS: GasLimits = GasLimits { all: 25_000, late: 12_000 };
+const SLICE_FEE: Atoms = 900;
+const ORDER_FEE: Atoms = 300;
+const FILL_FEE: Atoms = 100;
+
+/// What a job prepays for its refund, which may have to be put off once.
+pub const DEPOSIT: Atoms = 2 * REFUND_GAS.escrow();
+
+pub fn margin(context: &Context) -> Atoms {
+    act::current_account(context.program).withdrawable
+}
+
+pub fn credit(account: AccountId, amount: Atoms) {
+    OWED.update(&account, |(owed, _)| *owed += amount);
+}
+
+/// `fills` is None if it sent no order.
+pub fn count_slice(context: &Context, account: AccountId, fills: Option<usize>) {
+    let trading = fills.map_or(0, |fills| ORDER_FEE + FILL_FEE * fills as Atoms);
+    let unused = (GAS.escrow() - SLICE_FEE - trading).max(0);
+    OWED.update(&account, |it| *it = (it.0 + unused, context.boundary));
+}
+
+/// It runs after every slice that is due by then.
+pub fn schedule(account: AccountId, at: u64) {
+    schedule::wake(name(account, u32::MAX), at, &Command::Refund { account }, REFUND_GAS);
+}
+
+pub fn pay(context: &Context, account: AccountId) {
+    let (owed, last_slice) = OWED.get(&account).unwrap_or_default();
+    if last_slice == context.boundary {
+        credit(account, -REFUND_GAS.escrow());
+        return schedule(account, context.time);
+    }
+    OWED.remove(&account);
+    give_back(context, account, owed.clamp(0, margin(context)));
+}
+
+pub fn give_back(context: &Context, account: AccountId, amount: Atoms) {
+    act::take(context.program, amount);
+    act::pay(account, amount);
+}
