@@ -1,5 +1,5 @@
 # Example Prometheus rules. Scrape /metrics on every gateway as the job `kestrel`.
-# docs/monitoring.md says what to do about each alert.
+# docs/operators/runbook.md says what to do about each alert.
 groups:
   - name: kestrel
     rules:

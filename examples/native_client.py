@@ -1,4 +1,4 @@
-"""A small client of the native protocol, whose bytes are in docs/messages.md.
+"""A small client of the native protocol, whose bytes are in docs/traders/messages.md.
 
 It logs on, places an order and prints its fills. With `kestrel up` running:
 
@@ -6,7 +6,8 @@ It logs on, places an order and prints its fills. With `kestrel up` running:
     python examples/native_client.py kestrel-data/cluster.toml kestrel-data/keys/account-1.key \\
         buy --market 0 --lots 1000 --price 660000
 
-It does not reconnect. If its connection ends, the order is in doubt: see docs/protocol.md.
+It does not reconnect. If its connection ends, the order is in doubt: see
+docs/traders/native-api.md.
 """
 
 import argparse

@@ -94,7 +94,7 @@ where the replica has not restarted since it was rebuilt.
 
 More troubles thin out each one, and the product now has two defences where it had one. The planted "damage cuts the archive" was
 caught by about 1 seed in 1,000, since peers refill what one replica drops. So the simulator now checks the rule itself: after a start, an
-archive holds every block that it held before and that no fault touched. [Testing](../docs/testing.md#planted-bugs) has the rates.
+archive holds every block that it held before and that no fault touched. [Testing](../docs/contributors/testing.md#planted-bugs) has the rates.
 
 ## Two more
 

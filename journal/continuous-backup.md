@@ -23,7 +23,7 @@ The first version read only the newest history's end. But an earlier history's l
 ## The lag
 
 Peak load logs 8 MB/s. A round sends pieces, reads the head and writes it, so it takes three round trips plus one piece's transfer. An entry can just miss a round, so the longest lag is two rounds.
-At 300 ms and 2 MB/s, with a piece that compresses to about 1.4 MB, that is 2 × (0.9 + 0.7) = 3.2 s. We measured 3.5 s, and [the manual](../docs/continuous-backup.md#size-and-distance) has the other figures.
+At 300 ms and 2 MB/s, with a piece that compresses to about 1.4 MB, that is 2 × (0.9 + 0.7) = 3.2 s. We measured 3.5 s, and [the manual](../docs/operators/backups.md#size-and-distance) has the other figures.
 Overlapping the rounds could halve it, but 5 s is met without that.
 
 The first version sent one piece of up to 15 MiB at a time. That cannot keep up over a connection that is slower than the log, and TCP with a window of 1 MiB carries 7 MB/s at 150 ms.

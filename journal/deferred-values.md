@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [script](../docs/programs.md#scripts) has no loops, and is built before any of its values are known. A vault's usual
+A [script](../docs/programs/reference.md#scripts) has no loops, and is built before any of its values are known. A vault's usual
 paths fit that, and its rare ones do not: a queue with holes, a round of eight turns, a vault short of margin. Both
 use the same rules, which must not be written twice.
 

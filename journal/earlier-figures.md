@@ -30,7 +30,7 @@ took turns. 0.2.0 is `32cfd56`, which adds only `vault_value` to its load genera
 | | | Operations refused, of 9.8 million | 901,865, 476,801, 554,413 | 185,180, 0, 0 |
 | | | Call p99, s; liquidation p99, s | 19 to 22; 17 | 18 to 25; 17 to 19 |
 
-`08fd15a` spent its whole window on a backlog of calls. Later commits [cede some of it to orders](../docs/cross-lane.md#the-seal), and `hot-programs` was not run on those.
+`08fd15a` spent its whole window on a backlog of calls. Later commits [cede some of it to orders](../docs/programs/reference.md#the-seal), and `hot-programs` was not run on those.
 
 On 18 separate machines, `726867c` gave `peak` an order p99 of 166 and 145 ms, against 158 and 179 for 0.2.0, and settled in 46 and 43 ms, against 65 and 66. One run of
 `panic` there gave 1,695 ms, and refused 19% of its operations and 51% of its calls.
@@ -103,7 +103,7 @@ One run of `soak` on A acknowledged 540 million operations with a p99 of 107 ms 
 ## Separate machines †
 
 Five replicas of 8 cores, with eight gateways and eight load machines of 4. Their network is tunnelled through their own
-cores. [Benchmarks](../docs/benchmarks.md#several-machines) gives the commands.
+cores. [Benchmarks](../docs/contributors/benchmarks.md#several-machines) gives the commands.
 
 | Load | Order p99, ms | Other |
 |---|---|---|
@@ -204,7 +204,7 @@ So on a calm day the order p99 is 17 to 38 ms above that of 0.3.0's one undistur
 
 ### Held takers
 
-A new market [holds takers](../docs/makers.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
+A new market [holds takers](../docs/traders/rules.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
 That overloads the venue in `panic`, which is its worst day:
 
 | Measure | `peak` | `panic` |

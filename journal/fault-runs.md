@@ -168,14 +168,14 @@ operation or call unanswered.**
 | Median wait of a call | 14.1 s | 1.7 s |
 | Calls refused because the queue was full | 653,000 | 0 |
 
-The one machine is a 32-core AMD EPYC that also ran other work, with [`beside.py`](../docs/checking.md#both-protocols-at-peak-load). The separate ones
+The one machine is a 32-core AMD EPYC that also ran other work, with [`beside.py`](../docs/contributors/testing.md#both-protocols-at-peak-load). The separate ones
 are virtual: five replicas of 8 cores with `--archive-mib 3072`, and five gateways and four load machines of 4.
 They ran the scenario's first 610 s with `--no-replica-faults`, under a fault drawn at random about every 14 s.
 Those were power losses that drop unsynced writes, partitions one way and both, pauses and gateway crashes.
 
 On one machine the queue of calls never emptied. A backlog [may shrink by only a sixteenth](call-backlog.md) of what
 arrives, and faults came faster than that. The two actions left in doubt never ran. They were resent
-[after 128 other nonces](../docs/http-api.md#answers), when the archive no longer reached their account's first update.
+[after 128 other nonces](../docs/traders/http-api.md#answers), when the archive no longer reached their account's first update.
 
 **Limits.** These runs are too large to replay through the model, so a call's reads and a fill's queue place are
 checked only at lighter loads. On separate machines, the rule about majorities was applied only to the HTTP

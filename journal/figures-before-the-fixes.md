@@ -64,7 +64,7 @@ Three more runs of `panic` at `126701a8`, on another shared machine and with the
 
 ## Held takers
 
-A new market [holds takers](../docs/makers.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
+A new market [holds takers](../docs/traders/rules.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
 Both settings took turns at `126701a8`, on the machine that ran `hot-programs`.
 
 | Scenario | Measure | Log order | Held |
@@ -98,7 +98,7 @@ These were made on commits leading up to this build, on one 32-core EPYC. In the
 
 | Case | Measured | Goal |
 |---|---|---|
-| `peak` against [the null venue](../docs/benchmarks.md#the-null-venue) | p99 100.5 ms, p99.9 103.1 | |
+| `peak` against [the null venue](../docs/contributors/benchmarks.md#the-null-venue) | p99 100.5 ms, p99.9 103.1 | |
 | [`overload`](gateway-admission.md#half-a-second-of-queue) | 1.4 to 2.6 million operations a second, falling; p99 1,147 ms | Within a tenth of its best: **missed** |
 | [`crowd`](gateway-admission.md#crowds-where-the-goals-are-missed), for 9 s | p99 462 ms, or 380 with four threads a gateway | 125: **missed** |
 | `stampede`, before the gateways' queue was halved | Bystanders' p99 4,503 ms; 2.2 of 9.3 million refused | 300: **missed** |
@@ -117,7 +117,7 @@ These were made on commits leading up to this build, on one 32-core EPYC. In the
 ## The engine alone
 
 At `24ea6de`, in thread CPU time on a 32-core machine of family 26 that was busy with other work, so trust the ratios. Each figure is one run.
-[Benchmarks](../docs/benchmarks.md#one-thread-at-a-time) gives the commands.
+[Benchmarks](../docs/contributors/benchmarks.md#one-thread-at-a-time) gives the commands.
 
 | Measure | This build | `83984e2` | Goal |
 |---|---|---|---|
@@ -185,7 +185,7 @@ So a calm day is a little slower, and in a crash orders wait about a quarter as 
 
 ## Held takers
 
-A new market [holds takers](../docs/makers.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
+A new market [holds takers](../docs/traders/rules.md#cancels-and-quotes-go-first) to the block's close, but the scenarios do so only with `hold_takers = true` at their top.
 That overloads the venue in `panic`, which is its worst day:
 
 | Measure | `panic`, with takers held |

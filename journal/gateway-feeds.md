@@ -38,7 +38,7 @@ milliseconds after the tenth block's close:
 
 The default is two: one slow follower then costs nothing, and a frozen one no gap. The price is
 twice the feed's bytes. A feed that lacks a block for 80 ms after another replica has it is replaced;
-[separate machines](separate-machines.md#which-replicas-give-feeds) refined that rule.
+[separate machines](separate-machines.md) refined that rule.
 
 The guess that the leader should always be one of the two, since its settling is bounded by the window,
 was not borne out (`X_LEADER` in dd6b581). Alternating runs of `peak.toml` on a busy machine gave

@@ -11,7 +11,7 @@ Rules 4 held a whole request if any order in it would trade, and then its sessio
 
 ## The rule
 
-Only an order's matching waits ([the manual](../docs/makers.md#cancels-and-quotes-go-first) has the rule). The order is stored as any live order is, in a level that no
+Only an order's matching waits ([the manual](../docs/traders/rules.md#cancels-and-quotes-go-first) has the rule). The order is stored as any live order is, in a level that no
 book shows. So cancel-alls, liquidations, dooms and margin needed no code of their own, and requests need no names.
 
 The rule is also meant for an engine that accepts orders by account before it looks at a book. Whether a good-till-cancel order crosses changes nothing

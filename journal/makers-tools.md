@@ -1,6 +1,6 @@
 # Makers' tools
 
-[The manual](../docs/makers.md) has the rules. This is why they are so.
+[The manual](../docs/traders/rules.md#making-markets) has the rules. This is why they are so.
 
 ## Holding takers
 

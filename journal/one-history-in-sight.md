@@ -49,7 +49,7 @@ The stored form keeps its bytes: its first field was an `Option`, and gained a t
 ## Pages among millions
 
 A page decoded all of a subject's rows in a file. It now passes over row groups by their blocks, and stops when it is full. In the archive
-it reads runs of blocks that grow fourfold. `docs/records.md` has the times.
+it reads runs of blocks that grow fourfold. `docs/operators/records.md` has the times.
 
 ## The `parquet` crate's own reader and writer
 

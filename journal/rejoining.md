@@ -67,7 +67,7 @@ the state and none of the fills could then vote, and counted as a whole disk in 
 The target is fixed once, since a moving one may never be met by a replica that is a little slow. Two
 deadlocks were found on paper. With two of four voters lost, the other two are no majority. And the
 replica with the longest log is the only possible candidate, so it cannot wait for blocks that its peers
-will execute only under a leader. Hence the exceptions in `docs/rejoining.md`.
+will execute only under a leader. Hence the exceptions in `docs/contributors/replication.md`.
 
 ## What it costs
 

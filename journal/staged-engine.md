@@ -1,7 +1,7 @@
 # Driving the engine's stages
 
 This is the machine's part: the pool, sessions, the order of the output, and encoding. The exchange's parts are in
-[sharding the state](sharding-the-state.md) and [accepting by shard](accepting-by-shard.md). [The manual](../docs/architecture.md#the-engines-stages) lists the stages.
+[sharding the state](sharding-the-state.md) and [accepting by shard](accepting-by-shard.md). [The manual](../docs/contributors/architecture.md#the-engines-stages) lists the stages.
 
 ## The problem
 

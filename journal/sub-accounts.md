@@ -2,7 +2,7 @@
 
 ## The problem
 
-Only the operator could open an account or move money between two, and it could not stop one customer without halting a market. [The manual](../docs/accounts.md) has the rules.
+Only the operator could open an account or move money between two, and it could not stop one customer without halting a market. [The manual](../docs/traders/rules.md#accounts-and-sub-accounts) has the rules.
 None of it may push a maker off the [staged path](staged-engine.md), where a shard runs each account's requests by itself.
 
 ## One request, two accounts

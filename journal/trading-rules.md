@@ -1,6 +1,6 @@
 # Trading rules that had a real alternative
 
-`docs/trading.md` has the rules. These are the choices behind them. They were settled by cases and
+`docs/traders/rules.md` has the rules. These are the choices behind them. They were settled by cases and
 argument, not by measurement.
 
 **Both parties are checked at each fill.** A check on entry values an order at the mark. Two accounts

@@ -44,7 +44,7 @@ time could therefore run expired requests before its next close, so an overdue c
 | Step back on an operator's command | The operator would only confirm what a majority of clocks says, with the venue locked meanwhile. |
 | Step back by itself | Built, and [later replaced](#no-step-by-itself). It changes what a close gives, so it needs rules 2. |
 
-Each stored time needed its own answer; `docs/time.md` has the table. Two were not obvious.
+Each stored time needed its own answer; `docs/contributors/replication.md` has the table. Two were not obvious.
 
 - **Programs.** The example lender charges interest since its last stored time. With the time simply set back it
   would charge the same 8 h again, and deployed programs cannot be mended. So programs' time waits at the

@@ -9,7 +9,7 @@
 **Fix.** Under rules 4, `Appraise` of an account that is neither a program's nor the sender's costs 50 for each listed market, as it already did for a closed one, [up to 256](many-markets-locked-a-lender.md).
 The lender could not pad its own gas: the reply does not say how many stakes were paid for.
 
-Gas still follows the lender's own branches, which the [manual](../../docs/lender.md#credit-lines) says.
+Gas still follows the lender's own branches, which the [manual](../../docs/programs/examples.md#credit-lines) says.
 
 **Test.** `gas_does_not_tell_in_how_many_markets_a_credit_borrower_is`.
 

@@ -3,7 +3,8 @@
     kestrel check run.history --told told.json
     python tests/compat/chaos_permanent.py replica-1.records told.json
 
-The rows that are expected follow from `docs/records.md`, and from no code of the venue. The store
+The rows that are expected follow from `docs/operators/records.md`, and from no code of the
+venue. The store
 must reach from the venue's first block to the last that a client saw, with no restore between.
 """
 

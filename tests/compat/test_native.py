@@ -15,7 +15,7 @@ BUY, IMMEDIATE = 0, 1
 
 
 def test_it_sends_and_reads_the_bytes_of_the_manuals_example() -> None:
-    example = (ROOT / "docs/messages.md").read_text().split("```")[1].removeprefix("text\n")
+    example = (ROOT / "docs/traders/messages.md").read_text().split("```")[1].removeprefix("text\n")
     said = {"client": b"", "gateway": b""}
     for frame in example.split("\n\n"):
         digits = re.findall(r"^ ((?: [0-9a-f]{2})+)", frame, re.MULTILINE)

@@ -102,7 +102,9 @@ def test_every_folder_has_what_clients_were_told_through_faults(tmp_path: Path) 
             eventually(lambda: has_block([str(it) for it in folder.rglob("*")], last), 60)  # noqa: B023
             assert_same(folder, fills, transfers)
 
-        (manual,) = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/records.md").read_text(), re.S)
+        (manual,) = re.findall(
+            r"```sql\n(.*?)```", (ROOT / "docs/operators/records.md").read_text(), re.S
+        )
         records = duckdb.connect(config={"autoinstall_known_extensions": False})
         volumes = records.execute(manual.replace("kestrel-data", str(venue.dir))).fetchall()
         assert [it[:4] for it in volumes] == [("BTC", 1, 2, 1690), ("BTC", 2, 1, 1690)]

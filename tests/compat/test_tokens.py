@@ -1,4 +1,4 @@
-"""Remote bots on a venue that is deployed as docs/deployment.md says, with TLS."""
+"""Remote bots on a venue that is deployed as docs/operators/deployment.md says, with TLS."""
 
 import asyncio
 import json

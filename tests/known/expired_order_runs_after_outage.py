@@ -4,7 +4,7 @@ Trigger: three followers freeze. Straight after, a bid is sent that expires in 2
 and return 8 s later.
 This is tried up to four times, since the leader logs nothing while it waits at a boundary.
 
-Right, by docs/time.md and docs/protocol.md: the bid is refused or expires, and never rests.
+Right, by docs/contributors/replication.md and docs/traders/native-api.md: the bid is refused or expires, and never rests.
 With CONTROL=1 it is sent 1.5 s into the outage.
 """
 

@@ -1,7 +1,7 @@
 //! A lending pool: suppliers earn the interest on loans that are paid into borrowers' margin.
 //!
 //! A loan is backed by vault shares that the borrower has pledged to the pool, which anyone can
-//! buy by paying a debt that has grown too large, or by a credit line, which can only be written off. `docs/lender.md` says what a
+//! buy by paying a debt that has grown too large, or by a credit line, which can only be written off. `docs/programs/examples.md` says what a
 //! supplier may rely on.
 
 use alloc::vec::Vec;

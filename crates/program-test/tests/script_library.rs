@@ -151,7 +151,7 @@ fn a_refused_take_is_an_answer_to_whoever_tries() {
 fn the_guides_maker_rests_its_quotes_hedges_their_fills_and_survives_refusals() {
     let source = include_str!("../../../programs/hedger/src/lib.rs");
     let shown = &source[source.find("use alloc").unwrap()..];
-    assert!(include_str!("../../../docs/program-guide.md").contains(shown));
+    assert!(include_str!("../../../docs/programs/guide.md").contains(shown));
 
     for crossed in [25, 0, -25i64] {
         let mut venue = Venue::new();

@@ -1,10 +1,10 @@
 #!/bin/sh
-# Follows docs/program-guide.md as a new author would: runs its shell blocks in an empty folder,
+# Follows docs/programs/guide.md as a new author would: runs its shell blocks in an empty folder,
 # against a fresh venue. Needs the WebAssembly target.
 #
 # usage: check-guide.sh PATH_TO_KESTREL
 set -eu
-guide=$(cd "$(dirname "$0")/../../../docs" && pwd)/program-guide.md
+guide=$(cd "$(dirname "$0")/../../../docs" && pwd)/programs/guide.md
 PATH=$(cd "$(dirname "$1")" && pwd):$PATH
 folder=$(mktemp -d)
 cd "$folder"

@@ -1,5 +1,5 @@
 //! The one table of what each action asks of an operator's key. It has no wildcard, so a new action
-//! cannot be forgotten. `docs/operators.md` has it in words.
+//! cannot be forgotten. `docs/operators/customers.md` has it in words.
 
 use crate::{OperatorRole::*, *};
 use {Gravity::*, Needs::*};

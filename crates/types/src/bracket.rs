@@ -1,4 +1,4 @@
-//! Entries with stops and take-profits of their own. See `docs/brackets.md`.
+//! Entries with stops and take-profits of their own. See `docs/traders/rules.md`.
 
 use crate::{ClientOrderId, Lots, MarketId, Side};
 use serde::{Deserialize, Serialize};

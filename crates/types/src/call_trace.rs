@@ -1,4 +1,4 @@
-//! What a dry run did, as far as its reader may know. `docs/traces.md` says how far that is.
+//! What a dry run did, as far as its reader may know. `docs/programs/guide.md` says how far that is.
 
 use crate::{AccountId, Gas, Receipt, Reject};
 use serde::{Deserialize, Serialize};

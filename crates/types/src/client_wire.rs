@@ -1,4 +1,4 @@
-//! The native protocol between a client and a gateway. `docs/protocol.md` is its manual.
+//! The native protocol between a client and a gateway. `docs/traders/native-api.md` is its manual.
 //!
 //! Each [`crate::frame`] holds one message. The gateway opens with
 //! [`FromGateway::Hello`], whose first field is the version in every version.

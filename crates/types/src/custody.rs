@@ -1,4 +1,4 @@
-//! Withdrawals in two steps, and reversed deposits. See `docs/custody.md`.
+//! Withdrawals in two steps, and reversed deposits. See `docs/operators/customers.md`.
 
 use crate::{movement::*, units::*};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Fee tiers. See `docs/fees.md`.
+//! Fee tiers. See `docs/traders/rules.md`.
 
 use crate::{FeeTier, MarketTerms, Ppm};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The standard requests to a fund, as calls. See `docs/vault.md`.
+//! The standard requests to a fund, as calls. See `docs/programs/examples.md`.
 
 use crate::{AccountId, Atoms, Call, Gas, Grant, Query, Receipt, Revert, Target};
 use kestrel_abi::fund::{MAGIC, Request, kind};

@@ -46,7 +46,7 @@ pub struct KeyGrant {
     pub role: Role,
 }
 
-/// Something that an account's owner can allow or deny. See `docs/requests.md`.
+/// Something that an account's owner can allow or deny. See `docs/traders/native-api.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Permission {

@@ -1,4 +1,4 @@
-//! Tools for market makers. See `docs/makers.md`.
+//! Tools for market makers. See `docs/traders/rules.md`.
 //!
 //! An account's *quotes* are its resting orders that are not reduce-only.
 

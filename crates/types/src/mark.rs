@@ -1,4 +1,4 @@
-//! How far a mark price can be trusted, and the settings that guard it. See `docs/marks.md`.
+//! How far a mark price can be trusted, and the settings that guard it. See `docs/traders/rules.md`.
 
 use crate::units::*;
 use serde::{Deserialize, Serialize};

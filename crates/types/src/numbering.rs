@@ -1,4 +1,4 @@
-//! Account and key numbers, which jump at a restore. See `docs/backups.md`.
+//! Account and key numbers, which jump at a restore. See `docs/operators/backups.md`.
 //!
 //! Accounts lie side by side in memory, in the order of their opening. An account's number is that
 //! place, its *slot*, plus a multiple of 2^25 that tells the [`Generation`] in which it was opened.

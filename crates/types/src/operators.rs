@@ -1,4 +1,4 @@
-//! Operators' roles, safeguards and proposals. See `docs/operators.md`.
+//! Operators' roles, safeguards and proposals. See `docs/operators/customers.md`.
 
 use crate::{Op, PublicKey, units::*};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! An account's status, sub-accounts and agents. See `docs/accounts.md`.
+//! An account's status, sub-accounts and agents. See `docs/traders/rules.md`.
 
 use crate::{SomeAccountLimits, keys::PublicKey, op::Order, units::*};
 use serde::{Deserialize, Serialize};

@@ -83,7 +83,7 @@ pub enum Query {
     /// From the permanent records: a page of them. Gives [`Reply::Records`].
     Records(Box<crate::RecordsQuery>),
     /// A key, even if it is revoked, in the account that has the best claim to it: see
-    /// `docs/requests.md`. A gateway asks this for its HTTP clients. Gives [`Reply::Key`].
+    /// `docs/traders/native-api.md`. A gateway asks this for its HTTP clients. Gives [`Reply::Key`].
     Holder { key: PublicKey, among: Among },
     /// When live orders took their places, for [`PAGE_MAX`] at most. Gives [`Reply::OrderTimes`].
     OrderTimes { account: AccountId, orders: Vec<ClientOrderId> },

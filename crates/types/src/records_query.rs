@@ -1,4 +1,4 @@
-//! Questions to the permanent records. `docs/records.md` says what those hold.
+//! Questions to the permanent records. `docs/operators/records.md` says what those hold.
 
 use crate::{event::*, feed::BlockId, op::OrderRef, units::*};
 use serde::{Deserialize, Serialize};

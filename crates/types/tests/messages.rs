@@ -1,4 +1,4 @@
-//! `docs/messages.md` is true, and `docs/message-vectors.jsonl` follows from it.
+//! `docs/traders/messages.md` is true, and `docs/message-vectors.jsonl` follows from it.
 //!
 //! The vectors are encoded here from the page's tables alone. The real types must decode each to the
 //! same variants, fields and values. After a change to the page, `KESTREL_WRITE_VECTORS=1` rewrites them.
@@ -8,7 +8,7 @@ use kestrel_types::codec::decode;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
-const PAGE: &str = include_str!("../../../docs/messages.md");
+const PAGE: &str = include_str!("../../../docs/traders/messages.md");
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/message-vectors.jsonl");
 
 /// A record has one of these, and a choice one for each variant, with its number and name.

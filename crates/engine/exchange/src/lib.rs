@@ -1,4 +1,4 @@
-//! The fast lane: accounts, margin, matching, funding and liquidation, as `docs/trading.md`
+//! The fast lane: accounts, margin, matching, funding and liquidation, as `docs/traders/rules.md`
 //! defines them.
 //!
 //! - `state` holds the data, and the few primitives that change it. They write the journal and

@@ -1,4 +1,4 @@
-//! Adds and revokes keys, and keeps what is known of some beyond their role. See `docs/accounts.md`.
+//! Adds and revokes keys, and keeps what is known of some beyond their role. See `docs/traders/rules.md`.
 
 use crate::Machine;
 use crate::keys::{KeyRef, KeyRow};

@@ -1,4 +1,4 @@
-//! What a restore does to accounts, keys, rights and sessions. See `docs/backups.md`.
+//! What a restore does to accounts, keys, rights and sessions. See `docs/operators/backups.md`.
 
 use crate::forks::CutoffRow;
 use crate::keys::{KeyRef, KeyRow, Keys};

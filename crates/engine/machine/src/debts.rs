@@ -1,4 +1,4 @@
-//! What accounts owe each other for the transfers that a restore makes again. See `docs/custody.md`.
+//! What accounts owe each other for the transfers that a restore makes again. See `docs/operators/customers.md`.
 //!
 //! A receiver gets only what its payer gives up, so no money appears. The exchange knows only the sum that each
 //! account owes, and keeps it from spending that. The debts never form a circle, in which each would wait for the next.

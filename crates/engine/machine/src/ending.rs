@@ -1,5 +1,5 @@
 //! Works out the entries that end a restore, from the restored state and what is known of the abandoned
-//! blocks. No replica needs this to execute them. See `docs/backups.md`.
+//! blocks. No replica needs this to execute them. See `docs/operators/backups.md`.
 
 use crate::keys::KeyRef;
 use crate::redoing::in_turn;

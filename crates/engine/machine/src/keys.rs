@@ -1,4 +1,4 @@
-//! Who may act for each account, and what each role may do. See `docs/requests.md`.
+//! Who may act for each account, and what each role may do. See `docs/traders/native-api.md`.
 //!
 //! Keys are never removed: a revoked one keeps its number and its sessions.
 //!

@@ -1,4 +1,4 @@
-//! Cancel on disconnect. See `docs/makers.md`.
+//! Cancel on disconnect. See `docs/traders/rules.md`.
 //!
 //! A gateway says when a connection ends. A gateway can die too, so the wish is a lease, which
 //! also ends unless its session renews it. One that has run out is remembered, as requests that

@@ -1,4 +1,4 @@
-//! The references under which money has moved. See `docs/requests.md`.
+//! The references under which money has moved. See `docs/traders/native-api.md`.
 //!
 //! None is ever forgotten, since only its sender knows when it will not be sent again. What bounds
 //! them is money: past a first allowance, an account earns room for one with each [`ROOM_PRICE`]

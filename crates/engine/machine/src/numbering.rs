@@ -1,4 +1,4 @@
-//! Gives the venue's ids to the orders of an address that ask for them. See `docs/requests.md`.
+//! Gives the venue's ids to the orders of an address that ask for them. See `docs/traders/native-api.md`.
 
 use kestrel_types::*;
 

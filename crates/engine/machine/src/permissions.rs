@@ -1,4 +1,4 @@
-//! What each account's owner allows. See `docs/requests.md`.
+//! What each account's owner allows. See `docs/traders/native-api.md`.
 
 use crate::Machine;
 use kestrel_types::table::{Edits, Row};

@@ -1,4 +1,4 @@
-//! The movements of abandoned blocks, which a new history makes again. See `docs/custody.md`.
+//! The movements of abandoned blocks, which a new history makes again. See `docs/operators/customers.md`.
 //!
 //! None depends on what an account can afford, so it matters little when each comes to light.
 

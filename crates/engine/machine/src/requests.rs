@@ -1,4 +1,4 @@
-//! Runs a fast block's requests. See `docs/requests.md`.
+//! Runs a fast block's requests. See `docs/traders/native-api.md`.
 
 use crate::{
     Machine,

@@ -1,4 +1,4 @@
-//! The operator's control of an account. See `docs/accounts.md`.
+//! The operator's control of an account. See `docs/traders/rules.md`.
 
 use crate::Machine;
 use kestrel_types::*;

@@ -1,4 +1,4 @@
-//! Withdrawals and other movements that come to light after a restore has ended. See `docs/backups.md`.
+//! Withdrawals and other movements that come to light after a restore has ended. See `docs/operators/backups.md`.
 
 use crate::{Machine, redoing::in_turn};
 use kestrel_types::*;

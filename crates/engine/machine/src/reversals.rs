@@ -1,4 +1,4 @@
-//! Takes a wrong deposit back. See `docs/custody.md`.
+//! Takes a wrong deposit back. See `docs/operators/customers.md`.
 
 use crate::Machine;
 use crate::movements::Run;

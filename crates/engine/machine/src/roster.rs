@@ -1,4 +1,4 @@
-//! Works out what [`Amends`] change in a state. See `docs/backups.md`.
+//! Works out what [`Amends`] change in a state. See `docs/operators/backups.md`.
 
 use crate::Machine;
 use crate::amends::UNKNOWN_KEY;

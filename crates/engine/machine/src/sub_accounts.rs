@@ -1,4 +1,4 @@
-//! Sub-accounts and transfers. See `docs/accounts.md`.
+//! Sub-accounts and transfers. See `docs/traders/rules.md`.
 //!
 //! Whatever a request gives to another account arrives at the close. So shards can still accept a piece's
 //! requests side by side, and no client can tell, since it is acknowledged only after that close.

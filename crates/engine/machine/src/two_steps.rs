@@ -1,4 +1,4 @@
-//! Withdrawals that custody confirms or voids. See `docs/custody.md`.
+//! Withdrawals that custody confirms or voids. See `docs/operators/customers.md`.
 //!
 //! To the exchange a request is a withdrawal, and a void undoes that. So no rule of margin or debt
 //! has to know of pending money.

@@ -1,4 +1,4 @@
-//! The updates that wait for held orders' turns. See `docs/makers.md`.
+//! The updates that wait for held orders' turns. See `docs/traders/rules.md`.
 //!
 //! An answer has its number from the start, and its account's stream has no gaps. So from an account's
 //! first held order to the close, all its updates wait here. Nothing here outlives a block.

@@ -1,7 +1,7 @@
 //! Whether money may leave the venue, and the withdrawals that a restore takes again.
 //!
 //! Taking one again never makes an account fail. What is not free at once is owed, and each close
-//! collects what has become free. See `docs/backups.md`.
+//! collects what has become free. See `docs/operators/backups.md`.
 
 use crate::Machine;
 use kestrel_types::{

@@ -1,4 +1,4 @@
-//! Makes a trace of a dry run's recording, with only what its reader may know. See `docs/traces.md`.
+//! Makes a trace of a dry run's recording, with only what its reader may know. See `docs/programs/guide.md`.
 //!
 //! A program may act on a secret first and check the sender's right to it afterwards, since a revert
 //! undoes everything. So a call that reverts discloses less than one that commits.

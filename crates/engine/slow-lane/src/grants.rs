@@ -1,4 +1,4 @@
-//! What accounts let programs do between their own calls. See `docs/schedules.md`.
+//! What accounts let programs do between their own calls. See `docs/programs/reference.md`.
 
 use crate::{check, host::Host, snapshot::Snapshot};
 use kestrel_exchange::Exchange;

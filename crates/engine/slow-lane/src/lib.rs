@@ -1,6 +1,6 @@
 //! The slow lane: the call queue, programs' state, and the planning and settling of slow blocks.
 //!
-//! `docs/cross-lane.md` has the rules. Settling alone decides every result: it answers each host
+//! `docs/programs/reference.md` has the rules. Settling alone decides every result: it answers each host
 //! call from the real state. A [`Plan`] only saves it the computing between those host calls, and
 //! is used only as far as the answers that it assumed turn out to be the real ones.
 

@@ -1,4 +1,4 @@
-//! Who owns each program, and the upgrades that are under way. See `docs/owners.md`.
+//! Who owns each program, and the upgrades that are under way. See `docs/programs/reference.md`.
 //!
 //! Fast blocks change these rows, and programs read them as of the boundary. So no owner can spoil a plan.
 

@@ -1,4 +1,4 @@
-//! Who may see an account's margin and positions. See `docs/privacy.md`.
+//! Who may see an account's margin and positions. See `docs/operators/security.md`.
 //!
 //! Viewers change in fast blocks and count at once. So a planner guesses that they are as at the boundary,
 //! which settling confirms. A wrong guess must not leave the matching thread much to compute.

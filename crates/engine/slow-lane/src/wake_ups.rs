@@ -1,4 +1,4 @@
-//! The calls that programs have scheduled to themselves. See `docs/schedules.md`.
+//! The calls that programs have scheduled to themselves. See `docs/programs/reference.md`.
 
 use crate::{check, host::Host, queue::Queued, tracked::Tracked};
 use kestrel_types::{table::Row, *};

@@ -7,7 +7,7 @@ use kestrel_types::{Revert, Rules};
 use std::fmt;
 use wasmi::TrapCode;
 
-/// The numbers are those of `docs/programs.md`, and never change.
+/// The numbers are those of `docs/programs/reference.md`, and never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Invalid = 1,

@@ -5,7 +5,7 @@
 //! thread. Equal code, input and replies give equal stops and equal gas.
 //!
 //! The run itself enforces gas, late gas, grants, size limits, call depth and the ban on re-entry.
-//! The driver only answers, and undoes its changes after a revert. `docs/programs.md` gives the
+//! The driver only answers, and undoes its changes after a revert. `docs/programs/reference.md` gives the
 //! rules.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_types, clippy::float_arithmetic))]

@@ -1,4 +1,4 @@
-//! Shows and sets fee tiers. See `docs/fees.md`.
+//! Shows and sets fee tiers. See `docs/traders/rules.md`.
 
 use super::*;
 use crate::actions::percent;

@@ -1,4 +1,4 @@
-//! Commands for operators' roles, safeguards and approvals. See `docs/operators.md`.
+//! Commands for operators' roles, safeguards and approvals. See `docs/operators/customers.md`.
 
 use super::key::{change_keys, operators_after, parse_public_key, public_text};
 use super::*;

@@ -1,4 +1,4 @@
-//! An operator's day with a customer's money, as `docs/custody.md` and `docs/accounts.md` tell it.
+//! An operator's day with a customer's money, as `docs/operators/customers.md` and `docs/traders/rules.md` tell it.
 
 use crate::Up;
 

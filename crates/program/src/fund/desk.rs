@@ -176,7 +176,7 @@ impl Fund<'_> {
         }
     }
 
-    /// Whether each is kept. `docs/vault.md` numbers them in this order.
+    /// Whether each is kept. `docs/programs/examples.md` numbers them in this order.
     fn limits_on_new_risk(&self, state: &State, now: Figures, room: Num) -> [(Bool, &str); 8] {
         let (limits, time) = (&self.limits, self.context.time);
         [

@@ -9,7 +9,7 @@
 //! Call them within [`crate::script::finish`], after [`Fund::open`] and [`Fund::plan`].
 //!
 //! The program decides who may trade, and stores the [`State`]. Storage tags from 240 up are this
-//! module's. `docs/vault.md` states what a depositor may rely on.
+//! module's. `docs/programs/examples.md` states what a depositor may rely on.
 
 mod budget;
 mod closing;

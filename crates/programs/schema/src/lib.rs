@@ -1,7 +1,7 @@
 //! A program's schema, by which JSON becomes its Borsh input, and its output and events become JSON.
 //!
 //! Anybody can deploy a schema, so its size and depth are bounded, and so is the work of using it.
-//! `docs/schemas.md` has the format.
+//! `docs/programs/reference.md` has the format.
 
 mod decode;
 mod encode;

@@ -1,4 +1,4 @@
-//! Whose account data a caller may see. `docs/privacy.md` has the same in words.
+//! Whose account data a caller may see. `docs/operators/security.md` has the same in words.
 
 use crate::error::{ApiError, Result};
 use crate::{Api, Hex, exchange::Scope, shares::Party, tokens, venue::ask};

@@ -1,7 +1,7 @@
 //! The perpetuals subset of Hyperliquid's API, and JSON requests for what is Kestrel's alone.
 //!
 //! This crate only translates. Every request goes through the gateway's [`Handle`], under the same
-//! admission, resend and routing logic as a native client's. `docs/http-api.md` is its manual.
+//! admission, resend and routing logic as a native client's. `docs/traders/http-api.md` is its manual.
 
 mod access;
 mod calls;

@@ -1,4 +1,4 @@
-//! Hyperliquid's vault requests, as the standard requests to a fund. See `docs/http-api.md`.
+//! Hyperliquid's vault requests, as the standard requests to a fund. See `docs/traders/http-api.md`.
 
 use crate::error::{ApiError, Result, invalid};
 use crate::past::page_of;

@@ -1,4 +1,4 @@
-//! The records' columns, and how an event becomes a row and comes back. See `docs/records.md`.
+//! The records' columns, and how an event becomes a row and comes back. See `docs/operators/records.md`.
 
 use crate::table::{Damaged, Group, Rows, Type::*, columns};
 use anyhow::Result;

@@ -1,5 +1,5 @@
 //! `kestrel bench`: offers a scenario's load to a cluster, causes its faults, checks what the
-//! clients saw against every promise, and reports the waits. `docs/benchmarks.md` is its manual.
+//! clients saw against every promise, and reports the waits. `docs/contributors/benchmarks.md` is its manual.
 //!
 //! The command's own process is the *lead*. It starts the cluster, sets the venue up, plays the
 //! oracle and causes the faults. *Load processes*, which are this command again, hold the makers'

@@ -1,4 +1,4 @@
-//! The operator's control of accounts, sub-accounts and agents, as `docs/accounts.md` gives them.
+//! The operator's control of accounts, sub-accounts and agents, as `docs/traders/rules.md` gives them.
 
 use crate::{Model, exchange::need};
 use kestrel_types::*;

@@ -1,4 +1,4 @@
-//! Withdrawals in two steps and reversals, as `docs/custody.md` gives them, and transfers.
+//! Withdrawals in two steps and reversals, as `docs/operators/customers.md` gives them, and transfers.
 
 use crate::{Model, accounts::Deferred, exchange::check_amount, exchange::need};
 use kestrel_types::{AccountStatus::NoWithdrawals, *};

@@ -1,4 +1,4 @@
-//! What held orders' turns add to answers, as `docs/makers.md` gives it.
+//! What held orders' turns add to answers, as `docs/traders/rules.md` gives it.
 
 use crate::Model;
 use kestrel_types::*;

@@ -1,4 +1,4 @@
-//! Keys, their rights and their sessions, as `docs/requests.md` gives them.
+//! Keys, their rights and their sessions, as `docs/traders/native-api.md` gives them.
 
 use crate::exchange::need;
 use kestrel_types::*;

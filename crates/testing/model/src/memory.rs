@@ -1,4 +1,4 @@
-//! What programs keep and who pays a deposit for it, as `docs/programs.md` gives it.
+//! What programs keep and who pays a deposit for it, as `docs/programs/reference.md` gives it.
 
 use crate::{exchange::need, slow_lane::Lanes};
 use kestrel_types::*;

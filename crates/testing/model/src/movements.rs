@@ -1,4 +1,4 @@
-//! Money that moves under a reference, as `docs/requests.md` gives it.
+//! Money that moves under a reference, as `docs/traders/native-api.md` gives it.
 
 use crate::{Model, exchange::need};
 use kestrel_types::*;

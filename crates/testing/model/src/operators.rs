@@ -1,4 +1,4 @@
-//! Operators' roles, safeguards and proposals, as `docs/operators.md` gives them.
+//! Operators' roles, safeguards and proposals, as `docs/operators/customers.md` gives them.
 
 use crate::{Model, exchange::need};
 use kestrel_types::{OperatorRole::*, *};

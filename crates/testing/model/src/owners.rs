@@ -1,4 +1,4 @@
-//! Programs' owners and upgrades, as `docs/owners.md` gives them.
+//! Programs' owners and upgrades, as `docs/programs/reference.md` gives them.
 
 use crate::Model;
 use crate::exchange::need;

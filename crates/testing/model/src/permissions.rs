@@ -1,4 +1,4 @@
-//! What owners allow, as `docs/requests.md` gives it.
+//! What owners allow, as `docs/traders/native-api.md` gives it.
 
 use crate::{Model, exchange::need};
 use kestrel_types::*;

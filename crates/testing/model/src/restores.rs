@@ -1,4 +1,4 @@
-//! What a restore does to sessions, keys and accounts, as `docs/backups.md` gives it.
+//! What a restore does to sessions, keys and accounts, as `docs/operators/backups.md` gives it.
 
 use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;

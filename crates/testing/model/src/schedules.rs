@@ -1,4 +1,4 @@
-//! Wake-ups and lasting grants, as `docs/schedules.md` gives them.
+//! Wake-ups and lasting grants, as `docs/programs/reference.md` gives them.
 
 use crate::exchange::need;
 use crate::slow_lane::{Lanes, Queued, SlowLane};

@@ -1,4 +1,4 @@
-//! The call queue, fees and slow blocks, as `docs/cross-lane.md` gives them.
+//! The call queue, fees and slow blocks, as `docs/programs/reference.md` gives them.
 
 use crate::exchange::{Exchange, ceil, need};
 use crate::host::{Host, LateWrites};

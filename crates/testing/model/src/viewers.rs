@@ -1,4 +1,4 @@
-//! Who may see an account, as `docs/privacy.md` gives it.
+//! Who may see an account, as `docs/operators/security.md` gives it.
 
 use crate::{exchange::need, slow_lane::Lanes};
 use kestrel_types::*;

@@ -1,4 +1,4 @@
-//! The hold on withdrawals, and those that a restore takes again, as `docs/backups.md` gives them.
+//! The hold on withdrawals, and those that a restore takes again, as `docs/operators/backups.md` gives them.
 
 use crate::{Model, debts::Debts, exchange::Exchange, exchange::need};
 use kestrel_types::*;

@@ -3,7 +3,7 @@
 use crate::*;
 use serde::{Deserialize, Serialize};
 
-/// All that a new history does about the ones that it abandons, in this order. See `docs/backups.md`.
+/// All that a new history does about the ones that it abandons, in this order. See `docs/operators/backups.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
     /// How many accounts to open, empty and without a key, for customers who had their numbers.

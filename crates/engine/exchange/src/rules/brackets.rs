@@ -1,4 +1,4 @@
-//! Exits that close only what their entry has opened. See `docs/brackets.md`.
+//! Exits that close only what their entry has opened. See `docs/traders/rules.md`.
 
 use crate::limits::check;
 use crate::state::{LiveBracket, StakeKey};

@@ -1,4 +1,4 @@
-//! The operator's control of an account, and transfers between accounts. See `docs/accounts.md`.
+//! The operator's control of an account, and transfers between accounts. See `docs/traders/rules.md`.
 
 use crate::limits::check_amount;
 use crate::state::{Controls, Pool};

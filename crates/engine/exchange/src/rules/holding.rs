@@ -1,4 +1,4 @@
-//! Holding a taker until the close. See `docs/makers.md`.
+//! Holding a taker until the close. See `docs/traders/rules.md`.
 
 use super::entry::Incoming;
 use crate::limits::check;

@@ -1,4 +1,4 @@
-//! What each operation and each block's close does. `docs/trading.md` states the same in words.
+//! What each operation and each block's close does. `docs/traders/rules.md` states the same in words.
 //!
 //! Every check comes before the first change, so a rejected operation leaves no trace.
 

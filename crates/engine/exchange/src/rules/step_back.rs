@@ -1,4 +1,4 @@
-//! Brings back a venue whose time has run ahead. See `docs/time.md`.
+//! Brings back a venue whose time has run ahead. See `docs/contributors/replication.md`.
 
 use crate::Engine;
 use crate::state::{AccountRow, Guard};

@@ -1,4 +1,4 @@
-//! The turns of held orders at the close. See `docs/makers.md`.
+//! The turns of held orders at the close. See `docs/traders/rules.md`.
 
 use super::booking::place_fills;
 use super::entry::Incoming;

@@ -1,4 +1,4 @@
-//! Each stake's brackets, and what their entries have opened. See `docs/brackets.md`.
+//! Each stake's brackets, and what their entries have opened. See `docs/traders/rules.md`.
 
 use super::{AccountShard, Party, Position, StakeKey};
 use crate::export::Versioned;

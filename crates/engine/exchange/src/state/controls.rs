@@ -1,4 +1,4 @@
-//! Each account's status, ceilings and master. See `docs/accounts.md`.
+//! Each account's status, ceilings and master. See `docs/traders/rules.md`.
 
 use super::{ALL_MARKETS, Table, VenueTable};
 use kestrel_types::*;

@@ -1,6 +1,6 @@
 //! How the oracle keys' prices become one market's mark: a median, and then a guard on jumps.
 //!
-//! Pure functions of one market's state. See `docs/marks.md`.
+//! Pure functions of one market's state. See `docs/traders/rules.md`.
 
 use crate::math::MILLION;
 use kestrel_types::*;

@@ -1,4 +1,4 @@
-//! The table of fee tiers, and each account's tier. See `docs/fees.md`.
+//! The table of fee tiers, and each account's tier. See `docs/traders/rules.md`.
 //!
 //! A tier never raises a fee above zero or the market's. So whatever sets money aside for the market's fees
 //! needs to know of no tier, and only a fill looks one up.

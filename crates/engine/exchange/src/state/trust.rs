@@ -2,7 +2,7 @@
 //!
 //! Margin is kept at the last marks. A position on a doubted mark has a [`Doubt`] besides, which
 //! grows with its size. Money leaves a pool, and risk enters it, as if the worst were true; it is
-//! liquidated only if no price that was really seen would save it. See `docs/marks.md`.
+//! liquidated only if no price that was really seen would save it. See `docs/traders/rules.md`.
 
 use super::{AccountShard, Common, Reads, Shard, ShardMut};
 use super::{Engine, Market, Pool, Position, Stake, StakeId, Standing, Venue};

@@ -1,4 +1,4 @@
-//! The rules of `docs/brackets.md`, and superseding an order.
+//! The rules of `docs/traders/rules.md`, and superseding an order.
 
 use crate::desk::*;
 use kestrel_exchange::Exchange;

@@ -1,4 +1,4 @@
-//! The rules of `docs/fees.md`.
+//! The rules of `docs/traders/rules.md`.
 
 use crate::desk::*;
 use crate::histories::{Dice, Store, dump};

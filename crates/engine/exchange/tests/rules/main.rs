@@ -1,4 +1,4 @@
-//! The rules of `docs/trading.md`, case by case and on random histories.
+//! The rules of `docs/traders/rules.md`, case by case and on random histories.
 
 mod bankruptcy;
 mod bounds;

@@ -1,4 +1,4 @@
-//! Mass quotes and maker protection: `docs/makers.md`.
+//! Mass quotes and maker protection: `docs/traders/rules.md`.
 
 use crate::desk::*;
 use kestrel_types::*;

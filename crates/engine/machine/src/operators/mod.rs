@@ -1,4 +1,4 @@
-//! Decides whether an operator's key may run an operation, and whether alone. See `docs/operators.md`.
+//! Decides whether an operator's key may run an operation, and whether alone. See `docs/operators/customers.md`.
 
 mod tables;
 

@@ -1,4 +1,4 @@
-//! How far back the answers of a key's forgotten sessions can lie. See `docs/requests.md`.
+//! How far back the answers of a key's forgotten sessions can lie. See `docs/traders/native-api.md`.
 //!
 //! Without it, a resend under a forgotten id would have to be looked for from its account's first
 //! update, and would stay in doubt once the archive had dropped that.

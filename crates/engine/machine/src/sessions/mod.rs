@@ -1,4 +1,4 @@
-//! The resend state of one shard of accounts: what makes a request run at most once. See `docs/requests.md`.
+//! The resend state of one shard of accounts: what makes a request run at most once. See `docs/traders/native-api.md`.
 //!
 //! Every request passes through here, so each account remembers the key that it used last, and each key
 //! its last session. These hints are not replicated state, and no result depends on them.

@@ -1,4 +1,4 @@
-//! The rules of `docs/cross-lane.md`, one at a time.
+//! The rules of `docs/programs/reference.md`, one at a time.
 
 use crate::venue::*;
 use kestrel_examples::{

@@ -1,4 +1,4 @@
-//! Orders that are held to the close: `docs/makers.md`.
+//! Orders that are held to the close: `docs/traders/rules.md`.
 
 use crate::venue::*;
 use kestrel_examples::probe;

@@ -1,4 +1,4 @@
-//! Rules 4's held requests, leases and programs' ladders: `docs/makers.md`.
+//! Rules 4's held requests, leases and programs' ladders: `docs/traders/rules.md`.
 
 use crate::venue::*;
 use kestrel_examples::probe;

@@ -1,4 +1,4 @@
-//! Programs' memory needs a deposit, which comes back: `docs/programs.md`.
+//! Programs' memory needs a deposit, which comes back: `docs/programs/reference.md`.
 
 use crate::venue::*;
 use kestrel_examples::probe;

@@ -1,4 +1,4 @@
-//! Which sessions a key forgets: `docs/requests.md`.
+//! Which sessions a key forgets: `docs/traders/native-api.md`.
 
 use crate::venue::*;
 use kestrel_types::*;

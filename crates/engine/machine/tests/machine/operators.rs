@@ -1,4 +1,4 @@
-//! Every set of roles against every action, as `docs/operators.md` lists them.
+//! Every set of roles against every action, as `docs/operators/customers.md` lists them.
 
 use crate::venue::*;
 use OperatorRole::Custody;

@@ -1,4 +1,4 @@
-//! What an owner allows, and who counts as an owner: `docs/requests.md`.
+//! What an owner allows, and who counts as an owner: `docs/traders/native-api.md`.
 
 use crate::venue::*;
 use kestrel_examples::{hedger, lender, probe, vault};

@@ -1,4 +1,4 @@
-//! Who sees an account, through programs and queries: `docs/privacy.md`.
+//! Who sees an account, through programs and queries: `docs/operators/security.md`.
 
 use crate::venue::*;
 use kestrel_examples::probe::{self, Step};

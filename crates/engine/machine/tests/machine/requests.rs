@@ -1,4 +1,4 @@
-//! Sessions, keys and updates: `docs/requests.md`.
+//! Sessions, keys and updates: `docs/traders/native-api.md`.
 
 use crate::venue::*;
 use kestrel_types::{codec::Packer, *};

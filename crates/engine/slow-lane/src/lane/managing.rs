@@ -1,4 +1,4 @@
-//! What an owner does to its program in a fast block. See `docs/owners.md`.
+//! What an owner does to its program in a fast block. See `docs/programs/reference.md`.
 
 use super::SlowLane;
 use crate::{check, owners::*};

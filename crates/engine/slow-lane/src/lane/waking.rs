@@ -1,4 +1,4 @@
-//! Which wake-ups enter the queue at a boundary. See `docs/schedules.md`.
+//! Which wake-ups enter the queue at a boundary. See `docs/programs/reference.md`.
 
 use super::SlowLane;
 use crate::{queue::Queued, wake_ups::WakeRow};

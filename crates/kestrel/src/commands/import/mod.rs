@@ -1,4 +1,4 @@
-//! Lists markets and opens accounts from a file. See `docs/deployment.md`.
+//! Lists markets and opens accounts from a file. See `docs/operators/deployment.md`.
 //!
 //! Every row is checked against the venue before anything is sent. A market is known by its name and
 //! an account by its reference, so a second run finds what the first has done, and keeps no notes.

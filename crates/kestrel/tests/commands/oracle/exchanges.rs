@@ -1,4 +1,4 @@
-//! The flags that `docs/oracle.md` gives for five exchanges, on messages in their public shapes.
+//! The flags that `docs/operators/deployment.md` gives for five exchanges, on messages in their public shapes.
 
 use super::{Feeder, Mock, mark};
 use crate::Up;
@@ -78,7 +78,7 @@ const SHAPES: [(&str, &[&str]); 10] = [
 ];
 
 fn documented_flags(name: &str) -> String {
-    let page = include_str!("../../../../../docs/oracle.md");
+    let page = include_str!("../../../../../docs/operators/deployment.md");
     let row = page.lines().find(|row| row.starts_with(&format!("| {name} |"))).unwrap();
     row.rsplit('`').nth(1).unwrap().into()
 }

@@ -1,4 +1,4 @@
-//! The files of a continuous backup, and their names. `docs/storage.md` lists them.
+//! The files of a continuous backup, and their names. `docs/contributors/replication.md` lists them.
 
 use anyhow::{Context, Result, ensure};
 use kestrel_archive::Blocks;

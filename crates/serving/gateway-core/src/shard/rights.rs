@@ -1,4 +1,4 @@
-//! What a connection may read. `docs/privacy.md` has the same in words.
+//! What a connection may read. `docs/operators/security.md` has the same in words.
 
 use super::{connection::Connection, owning::owners_secret_of};
 use kestrel_types::{client_wire::*, *};

@@ -1,4 +1,4 @@
-//! The makers' tools, which `docs/makers.md` describes, as a wallet signs them and hears of them.
+//! The makers' tools, which `docs/traders/rules.md` describes, as a wallet signs them and hears of them.
 
 use super::action::{lots_of, on_tick};
 use super::{ITEMS_MAX, Ids, statuses::rejection};

@@ -1,4 +1,4 @@
-//! The actions with which an owner's wallet moves money or grants a right. See `docs/http-api.md`.
+//! The actions with which an owner's wallet moves money or grants a right. See `docs/traders/http-api.md`.
 //!
 //! The engine checks that the wallet is an owner. What only a gateway can check is that it meant this venue.
 

@@ -1,4 +1,4 @@
-//! The report of a run, as it is written to JSON. `docs/benchmarks.md` explains each key.
+//! The report of a run, as it is written to JSON. `docs/contributors/benchmarks.md` explains each key.
 
 use super::{CallCounts, OpCounts, Second, Tally, Waits};
 use crate::scenario::{Action, Scenario};

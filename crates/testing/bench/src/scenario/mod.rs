@@ -22,7 +22,7 @@ const OPS_PER_CALL: f64 = 6.0;
 /// The checker compares observers' blocks for over twice as long.
 const CHECKED_WINDOW_S: f64 = 120.0;
 
-/// A load to offer, and the faults to cause meanwhile. `docs/benchmarks.md` explains each key.
+/// A load to offer, and the faults to cause meanwhile. `docs/contributors/benchmarks.md` explains each key.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {

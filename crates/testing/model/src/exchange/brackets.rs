@@ -1,4 +1,4 @@
-//! Entries with exits of their own, as `docs/brackets.md` gives them.
+//! Entries with exits of their own, as `docs/traders/rules.md` gives them.
 
 use super::*;
 

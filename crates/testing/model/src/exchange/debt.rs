@@ -1,4 +1,4 @@
-//! The share of the venue's debt that a withdrawal leaves behind, as `docs/trading.md` gives it.
+//! The share of the venue's debt that a withdrawal leaves behind, as `docs/traders/rules.md` gives it.
 
 use super::*;
 use num_bigint::BigInt;

@@ -1,4 +1,4 @@
-//! Orders whose matching waits for their block's close, as `docs/makers.md` gives them.
+//! Orders whose matching waits for their block's close, as `docs/traders/rules.md` gives them.
 
 use super::margin::signed;
 use super::orders::{Source, is_immediate};

@@ -1,4 +1,4 @@
-//! Marks, funding payments and daily balances, as `docs/trading.md` gives them.
+//! Marks, funding payments and daily balances, as `docs/traders/rules.md` gives them.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Mass quotes, maker protection and leases, as `docs/makers.md` gives them.
+//! Mass quotes, maker protection and leases, as `docs/traders/rules.md` gives them.
 
 use super::margin::signed;
 use super::matching::Deal;

@@ -1,4 +1,4 @@
-//! The fast lane, as `docs/trading.md` gives it.
+//! The fast lane, as `docs/traders/rules.md` gives it.
 //!
 //! Nothing is cached or indexed beyond the order of each book. Margin is computed afresh whenever
 //! it is needed, and work that may have to be taken back is done after saving a whole copy.

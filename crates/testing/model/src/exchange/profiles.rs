@@ -1,4 +1,4 @@
-//! Accounts' statuses, ceilings and masters, as `docs/accounts.md` gives them.
+//! Accounts' statuses, ceilings and masters, as `docs/traders/rules.md` gives them.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Fee tiers, as `docs/fees.md` gives them.
+//! Fee tiers, as `docs/traders/rules.md` gives them.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Marks, as `docs/marks.md` gives them: votes, jumps, and what doubt does to a pool.
+//! Marks, as `docs/traders/rules.md` gives them: votes, jumps, and what doubt does to a pool.
 
 use super::*;
 use crate::inherit::Reader;
