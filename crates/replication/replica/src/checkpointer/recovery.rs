@@ -376,7 +376,7 @@ impl Checkpointer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, board::Board};
+    use crate::{Config, board::Board, checkpointer::ToCheckpointer};
     use kestrel_types::{Genesis, Millis, NodeId};
     use std::sync::Arc;
 
@@ -384,20 +384,41 @@ mod tests {
         last_block(Boundary(boundary)).next()
     }
 
+    fn empty(board: &Board) -> Checkpointer {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let disk = Arc::new(kestrel_disk::SimDisk::new(0));
+        let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
+        Checkpointer::open(&Arc::new(config), board, disk, log).unwrap()
+    }
+
+    #[test]
+    fn a_fetched_checkpoint_is_installed_only_once_the_archivist_has_synced() {
+        let mut checkpointer = empty(&Board::default());
+        let mut peer = empty(&Board::default());
+        peer.store
+            .add_run(Stamp { boundary: Boundary(1), ..<_>::default() }, &<_>::default())
+            .unwrap();
+        peer.store.commit(Boundary(1)).unwrap();
+        let manifest = Manifest::read(&*peer.disk).unwrap().unwrap();
+        let mut state = Recovering { fetch: Some(Fetch::Fetched(manifest)), ..<_>::default() };
+        checkpointer.sync_archive(Boundary(1), &mut Idle);
+        assert!(matches!(checkpointer.next_move(&mut state, 0, Duration::ZERO), Move::Wait));
+        checkpointer.handle(ToCheckpointer::Archived(Boundary(1)), &mut Idle).unwrap();
+        assert!(matches!(checkpointer.next_move(&mut state, 0, Duration::ZERO), Move::Install(_)));
+    }
+
     /// The moves of replica 1 of 5, whose log is whole, when this many peers are 100 boundaries ahead and
     /// have aged the first ten out. At each second it keeps the blocks from some boundary on.
     fn moves<const N: usize>(peers: u64, steps: [(u64, u64); N]) -> [Move; N] {
-        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
-        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
-        let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
+        let board = Board::default();
         board.ordering.take_pen().post(|it| {
             (it.membership.voters, it.committed) =
                 ((1..=5).map(NodeId).collect(), Boundary(100).block());
         });
         let (archive, checkpoint) = ([after(10)..after(100)].into(), Boundary(100));
         let note = Note { archive, archive_start: after(10), checkpoint, ..Note::default() };
-        let log = kestrel_log::Log::inspect(disk.clone()).unwrap().1;
-        let mut checkpointer = Checkpointer::open(&Arc::new(config), &board, disk, log).unwrap();
+        let mut checkpointer = empty(&board);
         let (notes, archiving) = (board.notes.take_pen(), board.archiving.take_pen());
         steps.map(|(second, from)| {
             let now = Duration::from_secs(second);
