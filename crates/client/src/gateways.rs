@@ -1,19 +1,31 @@
 //! The gateways that a client may use, which follow its cluster file.
 
+use crate::{GREETING_WITHIN, Sites};
 use anyhow::{Result, ensure};
 use kestrel_net::{tokio_rustls::TlsConnector, *};
-use std::{io, pin::Pin, time::Duration};
-use tokio::io::{AsyncRead, AsyncWrite};
+use std::{io, pin::Pin, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) const CLOSED: &str = "the gateway closed the connection";
+pub(crate) const SILENT: &str = "the gateway does not answer";
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for S {}
 
-pub(crate) type Dial =
-    Pin<Box<dyn Future<Output = io::Result<(Box<dyn Socket>, Reached)>> + Send + Sync>>;
+/// Ends with the number of the gateway that was dialled.
+pub(crate) type Dial = Pin<Box<dyn Future<Output = (usize, io::Result<Greeted>)> + Send + Sync>>;
+
+/// A connection on which the gateway has spoken. The kernel of a frozen one still accepts.
+pub(crate) struct Greeted {
+    pub socket: Box<dyn Socket>,
+    pub reached: Reached,
+    pub first_bytes: Vec<u8>,
+    pub took: Duration,
+}
 
 /// The other end of a connection.
 pub(crate) struct Reached {
@@ -24,6 +36,7 @@ pub(crate) struct Reached {
 
 struct Known {
     list: Vec<GatewayConfig>,
+    sites: Arc<Sites>,
     tls: TlsConnector,
     trust: Trust,
 }
@@ -32,7 +45,8 @@ impl Known {
     fn new(trust: Trust, only: Option<u32>) -> Result<Self> {
         let mut list = trust.config.gateways.clone();
         list.retain(|gateway| only.is_none_or(|id| id == gateway.id));
-        Ok(Self { list, tls: client_tls(&trust.config)?.into(), trust })
+        let sites = Arc::new(Sites::of(&list));
+        Ok(Self { list, sites, tls: client_tls(&trust.config)?.into(), trust })
     }
 }
 
@@ -63,9 +77,8 @@ impl Gateways {
         self.0.borrow().trust.config.id
     }
 
-    /// How many attempts make a round.
-    pub fn count(&self) -> usize {
-        self.0.borrow().list.len().max(1)
+    pub fn sites(&self) -> Arc<Sites> {
+        self.0.borrow().sites.clone()
     }
 
     /// Whether the file has changed since the last call.
@@ -83,19 +96,28 @@ impl Gateways {
         certificate.iter().try_for_each(|it| known.trust.check(name, it)).map_err(io::Error::other)
     }
 
-    /// Connects, after a pause, to the gateway whose turn it is then.
-    pub fn dial(&self, turn: usize, pause: Duration) -> Dial {
+    /// Connects to a gateway, and waits for its greeting.
+    pub fn dial(&self, turn: usize) -> Dial {
         let gateways = self.clone();
-        Box::pin(async move {
-            sleep(pause).await;
-            let (gateway, tls) = gateways.choose(turn)?;
-            let address = gateway.address.clone();
-            let connect = async { timeout(DIAL_TIMEOUT, connect(gateway, tls)).await? };
-            let (socket, reached) =
-                connect.await.map_err(|error| io::Error::other(format!("{address}: {error}")))?;
-            // The file may have changed meanwhile.
-            gateways.check(&reached).map(|()| (socket, reached))
-        })
+        Box::pin(async move { (turn, gateways.reach(turn).await) })
+    }
+
+    async fn reach(&self, turn: usize) -> io::Result<Greeted> {
+        let (gateway, tls) = self.choose(turn)?;
+        let (address, began) = (gateway.address.clone(), Instant::now());
+        let greet = async {
+            let (mut socket, reached) = timeout(DIAL_TIMEOUT, connect(gateway, tls)).await??;
+            let mut first_bytes = Vec::new();
+            match socket.read_buf(&mut first_bytes).await? {
+                0 => Err(io::Error::other(CLOSED)),
+                _ => Ok(Greeted { socket, reached, first_bytes, took: began.elapsed() }),
+            }
+        };
+        let greeted = (timeout(GREETING_WITHIN, greet).await)
+            .unwrap_or_else(|_| Err(io::Error::other(SILENT)))
+            .map_err(|error| io::Error::other(format!("{address}: {error}")))?;
+        // The file may have changed meanwhile.
+        self.check(&greeted.reached).map(|()| greeted)
     }
 
     fn choose(&self, turn: usize) -> io::Result<(GatewayConfig, TlsConnector)> {

@@ -19,6 +19,7 @@
 
 mod args;
 mod client;
+mod connection;
 mod controls;
 mod customers;
 mod driver;
@@ -27,6 +28,7 @@ mod funds;
 mod gateways;
 mod itinerary;
 mod link;
+mod pulse;
 mod renewal;
 mod schemas;
 mod scout;
@@ -40,9 +42,10 @@ pub use client::{Ack, Client, Options, Pending, new_session_id};
 pub use controls::sign_control;
 pub use ed25519_dalek::SigningKey;
 pub use error::ClientError;
-pub use itinerary::{Itinerary, RETURN_WITHIN};
+pub use itinerary::{GREETING_WITHIN, Itinerary, RETURN_WITHIN, STAGGER, Sites};
 pub use kestrel_schema::Schema;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};
+pub use pulse::Pulse;
 pub use schemas::{Decoded, SchemaRead};
 pub use scout::Scout;
 pub use session::{Identity, Notice, Session, SessionError};

@@ -1,54 +1,21 @@
 //! Keeps a [`Session`] connected to some gateway that serves.
 //!
-//! It moves on to the next gateway when the connection fails, stays silent after a ping, says
-//! that it has no leader, or is no longer vouched for by the cluster file. It goes back
+//! It moves on when the connection fails, the gateway says that it has no leader, or the cluster file
+//! no longer vouches for it. It leaves a silent gateway as soon as another greets it. It goes back
 //! to its first gateway when that serves again.
 
-use crate::gateways::{Dial, Gateways, Reached, Socket};
-use crate::{Itinerary, Notice, Scout, Session, SessionError, new_session_id};
+use crate::connection::{Connection, Failure};
+use crate::gateways::{Dial, Gateways, Greeted, SILENT};
+use crate::{Itinerary, Notice, Pulse, Scout, Session, SessionError, new_session_id};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use kestrel_types::{KeyInfo, Role, SessionId, client_wire::*};
-use std::{collections::VecDeque, io, pin::Pin, time::Duration};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use std::{collections::VecDeque, io, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout};
 
-const PING_EVERY: Duration = Duration::from_millis(500);
-/// Pings that a connection may leave in silence. Counted, not timed, so that a caller who stops
-/// polling for a while does not blame the gateway.
-const SILENT_PINGS_MAX: u32 = 6;
-/// The mean pause after every gateway has failed.
-const RETRY_MS: u64 = 100;
 /// A quarter of a second's ids, so that clients which go above one floor do not draw the same.
 const FLOOR_SPREAD: u64 = 1 << 28;
 const RETIRED_MAX: usize = 16;
-const READ_BYTES: usize = 32 << 10;
-
-struct Connection {
-    reached: Reached,
-    reader: ReadHalf<Box<dyn Socket>>,
-    writer: WriteHalf<Box<dyn Socket>>,
-    buffer: Vec<u8>,
-    unflushed: bool,
-    /// Set once a write fails. Reading goes on, since the gateway's last words may say why.
-    is_mute: bool,
-    ping_at: Instant,
-    silent_pings: u32,
-    /// Tells whether the home gateway serves.
-    scout: Option<Pin<Box<dyn Future<Output = bool> + Send + Sync>>>,
-}
-
-enum State {
-    Dialling(Dial),
-    Connected(Box<Connection>),
-}
-
-/// Why a connection was given up.
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Session(#[from] SessionError),
-}
 
 pub(crate) struct Link<T> {
     pub session: Session<T>,
@@ -60,30 +27,35 @@ pub(crate) struct Link<T> {
     pub connected_at: Instant,
     gateways: Gateways,
     itinerary: Itinerary,
-    state: State,
+    connection: Option<Connection>,
+    dials: FuturesUnordered<Dial>,
+    pulse: Pulse,
     /// Set while a move would lose the answer to a control, or end a lease that is being taken.
     pub must_stay: bool,
     /// The time between renewals of the session's lease, which the end of a connection would end.
     renews_every: Option<Duration>,
     /// Connections that were given up. They are not used, but closing one before the session's
     /// lease is renewed elsewhere would end that.
-    retired: VecDeque<State>,
+    retired: VecDeque<Connection>,
     /// Whether a gateway has said, since the last logon, that it has no leader.
     leaderless: bool,
 }
 
 impl<T> Link<T> {
     pub fn new(gateways: Gateways, session: Session<T>) -> Self {
-        let home = session.account().map(|it| kestrel_types::home_of(it, gateways.count()));
-        let current = home.unwrap_or_else(|| rand::random_range(0..gateways.count()));
+        let count = gateways.sites().gateway_count();
+        let home = session.account().map(|it| kestrel_types::home_of(it, count));
+        let home = home.unwrap_or_else(|| rand::random_range(0..count));
         Self {
             session,
             notices: VecDeque::new(),
             last_failure: "no gateway has answered".into(),
             connected_at: Instant::now(),
-            state: State::Dialling(gateways.dial(current, Duration::ZERO)),
             gateways,
-            itinerary: Itinerary::new(current),
+            itinerary: Itinerary::new(home, now()),
+            connection: None,
+            dials: FuturesUnordered::new(),
+            pulse: Pulse::default(),
             must_stay: false,
             renews_every: None,
             retired: VecDeque::new(),
@@ -93,50 +65,13 @@ impl<T> Link<T> {
 
     /// Whether every gateway was just tried in vain, and one said that there is no majority.
     pub fn lacks_majority(&self) -> bool {
-        self.leaderless && self.itinerary.failures() >= self.gateways.count()
+        self.leaderless && self.itinerary.has_tried_all(&self.gateways.sites())
     }
 
     /// Makes one step of progress. It may be cancelled. An error is final.
     pub async fn step(&mut self) -> Result<(), SessionError> {
         let was_ready = self.session.is_ready();
-        let result = match &mut self.state {
-            State::Dialling(dial) => match dial.await {
-                Ok((socket, reached)) => {
-                    self.state = State::Connected(Box::new(Connection::new(socket, reached)));
-                    self.connected_at = Instant::now();
-                    Ok(())
-                }
-                Err(error) => Err(error.into()),
-            },
-            State::Connected(connection) if self.gateways.take_change() => {
-                self.gateways.check(&connection.reached).map_err(Failure::from)
-            }
-            State::Connected(connection) => {
-                if self.itinerary.scout_at().is_some_and(|at| at <= now()) {
-                    self.itinerary.scouted(now());
-                    let (gateways, home) = (self.gateways.clone(), self.itinerary.home());
-                    let dial = move || gateways.dial(home, Duration::ZERO);
-                    // Nothing is renewed on the way home, so the way must be known to be short.
-                    let (scout, patience) = match self.renews_every {
-                        Some(gap) => {
-                            (Scout::for_lease(&self.session, gap), gap.min(Scout::PATIENCE))
-                        }
-                        None => (Scout::new(&self.session), Scout::PATIENCE),
-                    };
-                    connection.scout = Some(Box::pin(serves(dial, scout, patience)));
-                }
-                let wake_at = self.itinerary.scout_at().map(Instant::from_std);
-                match connection.exchange(&mut self.session, &mut self.notices, wake_at).await {
-                    Ok(true) if !self.must_stay => {
-                        self.itinerary.go_home(now());
-                        self.retire_connection();
-                        self.dial(Duration::ZERO);
-                        Ok(())
-                    }
-                    other => other.map(drop),
-                }
-            }
-        };
+        let result = self.advance().await;
         if self.session.is_ready() && !was_ready {
             // All oracles have one account, and a gateway that hangs must not silence them all.
             for notice in &self.notices {
@@ -144,22 +79,16 @@ impl<T> Link<T> {
                     self.itinerary.set_home(id.0 as usize);
                 }
             }
-            self.itinerary.arrive(self.gateways.count(), now());
+            self.itinerary.arrive(&self.gateways.sites(), now());
+            self.dials.clear();
             self.leaderless = false;
         }
         let Err(failure) = result else { return Ok(()) };
-        match &self.state {
-            State::Connected(it) => {
-                self.last_failure = format!("{}: {failure}", it.reached.gateway.address)
-            }
-            // That another gateway is down would hide the real cause.
-            State::Dialling(_) if self.leaderless => {}
-            State::Dialling(_) => self.last_failure = failure.to_string(),
-        }
+        self.note_failure(&failure);
         if let Failure::Session(SessionError::Bye(Goodbye::Version(version))) = failure
             && self.session.fall_back_to(version)
         {
-            self.dial(Duration::ZERO);
+            self.dial_again();
             return Ok(());
         }
         if was_ready {
@@ -176,9 +105,101 @@ impl<T> Link<T> {
         }
     }
 
+    /// Waits for the connection, a dial or a timer. An error ends the connection.
+    async fn advance(&mut self) -> Result<(), Failure> {
+        if let Some(connection) = &self.connection
+            && self.gateways.take_change()
+        {
+            self.gateways.check(&connection.reached)?;
+        }
+        let wake_at = self.keep_time(now());
+        let Self { connection, session, notices, pulse, .. } = self;
+        let exchange = async { Some(connection.as_mut()?.exchange(session, notices, pulse).await) };
+        tokio::select! {
+            // A gateway that speaks again keeps its client.
+            biased;
+            Some(home_serves) = exchange => {
+                if home_serves? && !self.must_stay {
+                    self.itinerary.go_home(now());
+                    self.retire_connection();
+                    self.dial_again();
+                }
+            }
+            Some((gateway, result)) = self.dials.next(), if self.itinerary.is_seeking() => {
+                self.dialled(gateway, result)?;
+            }
+            Some(()) = async { sleep_until(wake_at?.into()).await; Some(()) } => {}
+        }
+        Ok(())
+    }
+
+    /// Starts the dials and the scout that are due, and says when to look again.
+    fn keep_time(&mut self, now: std::time::Instant) -> Option<std::time::Instant> {
+        let silent_at = self.pulse.silent_at().filter(|_| !self.must_stay);
+        if self.session.is_ready() && silent_at.is_some_and(|at| at <= now) {
+            self.itinerary.look_around(now);
+        } else if self.session.is_ready() && self.itinerary.is_seeking() {
+            self.itinerary.stay();
+            self.dials.clear();
+        }
+        if self.itinerary.is_seeking()
+            && let Some(gateway) = self.itinerary.next_dial(&self.gateways.sites(), now)
+        {
+            self.dials.push(self.gateways.dial(gateway));
+        }
+        if let Some(connection) = &mut self.connection
+            && self.itinerary.scout_at().is_some_and(|at| at <= now)
+        {
+            self.itinerary.scouted(now);
+            let (gateways, home) = (self.gateways.clone(), self.itinerary.home());
+            // Nothing is renewed on the way home, so the way must be known to be short.
+            let (scout, patience) = match self.renews_every {
+                Some(gap) => (Scout::for_lease(&self.session, gap), gap.min(Scout::PATIENCE)),
+                None => (Scout::new(&self.session), Scout::PATIENCE),
+            };
+            connection.scout = Some(Box::pin(serves(move || gateways.dial(home), scout, patience)));
+        }
+        let silent_at = silent_at.filter(|at| *at > now);
+        [silent_at, self.itinerary.dial_at(), self.itinerary.scout_at()].into_iter().flatten().min()
+    }
+
+    fn dialled(&mut self, gateway: usize, result: io::Result<Greeted>) -> Result<(), SessionError> {
+        if result.is_ok() {
+            self.note_failure(&SILENT);
+            self.retire_connection();
+        }
+        // Only the gateway that asked for an older version is offered it, and only once.
+        if self.connection.is_none() && (result.is_err() || gateway != self.itinerary.current()) {
+            self.session.disconnected();
+        }
+        match result {
+            Ok(Greeted { socket, reached, first_bytes, took }) => {
+                self.itinerary.greeted(gateway, now());
+                self.pulse.greeted(took, now());
+                self.connection = Some(Connection::new(socket, reached));
+                self.connected_at = Instant::now();
+                self.session.receive(&first_bytes, |notice| self.notices.push_back(notice))
+            }
+            Err(error) => {
+                self.itinerary.missed(gateway, now());
+                // That another gateway is down would hide the real cause.
+                if !self.leaderless {
+                    self.last_failure = error.to_string();
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn note_failure(&mut self, why: &dyn std::fmt::Display) {
+        if let Some(connection) = &self.connection {
+            self.last_failure = format!("{}: {why}", connection.reached.gateway.address);
+        }
+    }
+
     /// Tries another gateway, if there is one, although this one says that it serves.
     pub fn leave(&mut self) {
-        if self.session.is_ready() && !self.must_stay && self.gateways.count() > 1 {
+        if self.session.is_ready() && !self.must_stay && self.gateways.sites().gateway_count() > 1 {
             self.retire_connection();
             self.reconnect(false);
         }
@@ -187,7 +208,7 @@ impl<T> Link<T> {
     /// Notes that the session has taken a lease, or given it up.
     pub fn set_lease(&mut self, renews_every: Option<Duration>) {
         let before = std::mem::replace(&mut self.renews_every, renews_every);
-        if let State::Connected(connection) = &mut self.state
+        if let Some(connection) = &mut self.connection
             && before != renews_every
         {
             connection.scout = None;
@@ -195,9 +216,8 @@ impl<T> Link<T> {
     }
 
     fn retire_connection(&mut self) {
-        if self.renews_every.is_some() {
-            let nowhere = State::Dialling(Box::pin(std::future::pending()));
-            self.retired.push_front(std::mem::replace(&mut self.state, nowhere));
+        if let Some(connection) = self.connection.take().filter(|_| self.renews_every.is_some()) {
+            self.retired.push_front(connection);
             self.retired.truncate(RETIRED_MAX);
         }
     }
@@ -211,21 +231,22 @@ impl<T> Link<T> {
     pub fn renew_above(&mut self, floor: SessionId) {
         let above = SessionId(floor.0.saturating_add(rand::random_range(1..FLOOR_SPREAD)));
         self.session.renew(new_session_id().max(above));
-        self.dial(Duration::ZERO);
+        self.dial_again();
     }
 
     /// Drops the connection, and tries the next gateway.
     fn reconnect(&mut self, is_stopping: bool) {
-        let count = self.gateways.count();
-        self.itinerary.move_on(count, is_stopping, now());
-        let rested = self.itinerary.failures().is_multiple_of(count);
-        let pause = if rested { rand::random_range(0..2 * RETRY_MS) } else { 0 };
-        self.dial(Duration::from_millis(pause));
+        self.connection = None;
+        self.session.disconnected();
+        self.itinerary.move_on(is_stopping, now());
     }
 
-    fn dial(&mut self, pause: Duration) {
+    /// Drops the connection, and tries the same gateway.
+    fn dial_again(&mut self) {
+        self.connection = None;
         self.session.disconnected();
-        self.state = State::Dialling(self.gateways.dial(self.itinerary.current(), pause));
+        self.dials.clear();
+        self.itinerary.dial_again(now());
     }
 }
 
@@ -235,92 +256,22 @@ fn now() -> std::time::Instant {
 
 async fn serves(dial: impl Fn() -> Dial, mut scout: Scout, patience: Duration) -> bool {
     let ask = async {
-        let (mut socket, _) = dial().await.ok()?;
+        let greeted = async || dial().await.1.ok().map(|it| (it.socket, it.first_bytes));
+        let (mut socket, mut bytes) = greeted().await?;
         loop {
-            let mut bytes = Vec::new();
-            socket.read_buf(&mut bytes).await.ok().filter(|count| *count > 0)?;
-            match scout.receive(&bytes) {
-                Some(_) if scout.asks_again() => socket = dial().await.ok()?.0,
+            match scout.receive(&std::mem::take(&mut bytes)) {
+                Some(_) if scout.asks_again() => {
+                    (socket, bytes) = greeted().await?;
+                    continue;
+                }
                 Some(verdict) => return Some(verdict),
                 None => {}
             }
             socket.write_all(scout.session.output()).await.ok()?;
             socket.flush().await.ok()?;
             scout.session.wrote(scout.session.output().len());
+            socket.read_buf(&mut bytes).await.ok().filter(|count| *count > 0)?;
         }
     };
     timeout(patience, ask).await == Ok(Some(true))
-}
-
-impl Connection {
-    fn new(socket: Box<dyn Socket>, reached: Reached) -> Self {
-        let (reader, writer) = tokio::io::split(socket);
-        let (buffer, ping_at) = (Vec::with_capacity(READ_BYTES), Instant::now() + PING_EVERY);
-        Self {
-            reached,
-            reader,
-            writer,
-            buffer,
-            unflushed: false,
-            is_mute: false,
-            ping_at,
-            silent_pings: 0,
-            scout: None,
-        }
-    }
-
-    /// Returns by `wake_at`, and says whether a scout has just found the home gateway serving.
-    async fn exchange<T>(
-        &mut self,
-        session: &mut Session<T>,
-        notices: &mut VecDeque<Notice<T>>,
-        wake_at: Option<Instant>,
-    ) -> Result<bool, Failure> {
-        self.buffer.clear();
-        let (output, writer) = (session.output(), &mut self.writer);
-        let write = async {
-            if output.is_empty() {
-                writer.flush().await.map(|()| 0)
-            } else {
-                writer.write(output).await
-            }
-        };
-        let scout = self.scout.as_mut();
-        tokio::select! {
-            Some(serves) = async { Some(scout?.await) } => {
-                self.scout = None;
-                return Ok(serves);
-            }
-            () = sleep_until(wake_at.unwrap_or(self.ping_at)), if wake_at.is_some() => {}
-            count = self.reader.read_buf(&mut self.buffer) => {
-                if count? == 0 {
-                    return Err(io::Error::other("the gateway closed the connection").into());
-                }
-                self.silent_pings = 0;
-                let mut serving = true;
-                session.receive(&self.buffer, |notice| match notice {
-                    Notice::Pong { serving: says } => serving = says,
-                    notice => notices.push_back(notice),
-                })?;
-                if !serving {
-                    return Err(SessionError::Bye(Goodbye::NoMajority).into());
-                }
-            }
-            count = write, if !self.is_mute && (!output.is_empty() || self.unflushed) => {
-                self.is_mute = count.is_err();
-                let count = count.unwrap_or(0);
-                self.unflushed = count > 0;
-                session.wrote(count);
-            }
-            () = sleep_until(self.ping_at) => {
-                self.silent_pings += 1;
-                if self.silent_pings > SILENT_PINGS_MAX {
-                    return Err(io::Error::other("the gateway does not answer").into());
-                }
-                self.ping_at = Instant::now() + PING_EVERY;
-                session.send(&ToGateway::Ping);
-            }
-        }
-        Ok(false)
-    }
 }

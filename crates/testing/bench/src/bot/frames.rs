@@ -72,13 +72,13 @@ impl Reader {
     }
 }
 
-pub fn put_opening(host: &str, path: &str, out: &mut Vec<u8>) {
+pub fn opening(host: &str, path: &str) -> Vec<u8> {
     let key = tungstenite::handshake::client::generate_key();
     let request = format!(
         "GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
          Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n"
     );
-    out.extend(request.as_bytes());
+    request.into_bytes()
 }
 
 pub fn put_text(text: String, out: &mut Vec<u8>) {

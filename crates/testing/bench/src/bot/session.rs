@@ -121,8 +121,9 @@ impl<T> BotSession<T> {
         self.connection.output.drain(..count);
     }
 
-    pub fn dialled(&mut self, host: &str) {
-        frames::put_opening(host, &format!("/t/{}/ws", self.token), &mut self.connection.output);
+    /// What a new connection to that host must write first.
+    pub fn opening(&self, host: &str) -> Vec<u8> {
+        frames::opening(host, &format!("/t/{}/ws", self.token))
     }
 
     pub fn disconnected(&mut self) {

@@ -7,6 +7,7 @@
 //! Clients with something to say take turns at [`Swarm::flush`], and each writes all that it has.
 //! A thread that falls behind therefore needs fewer writes, and is at most one round late.
 
+mod dials;
 mod inbox;
 mod scouts;
 mod socket;
@@ -23,18 +24,14 @@ use anyhow::Result;
 use inbox::{Arrival, Inbox, Need};
 use kestrel_client::{Goodbye, Itinerary, Notice, Session};
 use kestrel_types::SessionId;
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// Connections that no gateway has greeted yet. More would overflow its accept queue.
-const DIALS_MAX: usize = 64;
-/// The pause after a failure. A planned move has none.
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// A gateway that owes an answer is pinged after one such silence, and left after a second.
+/// A connection that owes an answer is pinged after one such silence, and left after a second.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A gateway that owes nothing is pinged after this many.
+/// One that owes nothing is pinged after this many.
 const IDLE_SILENCES: u8 = 4;
 /// Sockets read in one poll, which bounds how long a poll can delay sending.
 const READS_PER_POLL: usize = 128;
@@ -66,18 +63,23 @@ pub enum Heard<T> {
     Broken(String),
 }
 
+/// Takes what happened, with the client's number and session.
+trait Hear<T>: FnMut(usize, SessionId, Heard<T>) {}
+impl<T, F: FnMut(usize, SessionId, Heard<T>)> Hear<T> for F {}
+
 #[derive(Debug)]
 struct Client<T> {
     session: Talk<T>,
     socket: Option<Socket>,
     itinerary: Itinerary,
+    /// The numbers of those under way.
+    dials: Vec<usize>,
     /// Whether its connection is ending because it goes home.
     is_homeward: bool,
     /// Counts connections, so that nothing from an old one is taken for the current one's.
     epoch: u32,
     wanted: bool,
     reads: bool,
-    greeted: bool,
     failed: bool,
     dirty: bool,
     /// When each of the requests that wait for its turn to write fell due.
@@ -104,8 +106,7 @@ pub struct Swarm<T> {
     poll: Poll,
     events: Events,
     dirty: VecDeque<usize>,
-    to_dial: VecDeque<(Instant, usize, u32)>,
-    dialling: usize,
+    dials: dials::Dials,
     scouts: scouts::Scouts,
     scratch: Vec<u8>,
     inbox: Inbox,
@@ -120,13 +121,12 @@ impl<T> Swarm<T> {
     pub fn new(gateways: Vec<Gateway>) -> Result<Self> {
         anyhow::ensure!(!gateways.is_empty(), "the cluster has no gateway");
         Ok(Self {
+            dials: dials::Dials::new(&gateways),
             gateways,
             clients: Vec::new(),
             poll: Poll::new()?,
             events: Events::with_capacity(READS_PER_POLL),
             dirty: VecDeque::new(),
-            to_dial: VecDeque::new(),
-            dialling: 0,
             scouts: Default::default(),
             scratch: vec![0; 64 << 10],
             inbox: Inbox::default(),
@@ -156,12 +156,12 @@ impl<T> Swarm<T> {
         self.clients.push(Client {
             session,
             socket: None,
-            itinerary: Itinerary::new(spread % self.gateways.len()),
+            itinerary: Itinerary::new(spread % self.gateways.len(), Instant::now()),
+            dials: Vec::new(),
             is_homeward: false,
             epoch: 0,
             wanted: false,
             reads: true,
-            greeted: false,
             failed: false,
             dirty: false,
             dues: SmallVec::new(),
@@ -176,9 +176,8 @@ impl<T> Swarm<T> {
     pub fn clear(&mut self) {
         self.clients.clear();
         self.dirty.clear();
-        self.to_dial.clear();
         self.inbox.clear();
-        self.dialling = 0;
+        self.dials = dials::Dials::new(&self.gateways);
         self.scouts = Default::default();
     }
 
@@ -214,12 +213,14 @@ impl<T> Swarm<T> {
     /// Drops a client's connection until [`Swarm::connect`].
     pub fn disconnect(&mut self, client: usize) {
         self.clients[client].wanted = false;
+        self.clients[client].itinerary.stay();
+        self.drop_dials(client);
         self.hang_up(client);
     }
 
     pub fn connect(&mut self, client: usize) {
         if !std::mem::replace(&mut self.clients[client].wanted, true) {
-            self.to_dial.push_back((Instant::now(), client, self.clients[client].epoch));
+            self.dial_again(client);
         }
     }
 
@@ -258,6 +259,7 @@ impl<T> Swarm<T> {
     /// The wait is rounded up to a millisecond, so requests that fall due in one share a wake-up.
     pub fn poll(&mut self, patience: Duration) -> Result<()> {
         let now = Instant::now();
+        self.feel_pulses(now);
         self.dial(now);
         self.send_scouts(now);
         self.patrol(now);
@@ -293,6 +295,10 @@ impl<T> Swarm<T> {
                 self.hear_scout(number, closing);
                 continue;
             }
+            if let Some(id) = number.checked_sub(dials::FIRST_TOKEN) {
+                self.hear_dial(id, closing);
+                continue;
+            }
             if event.is_readable() || closing {
                 self.read(number, closing);
             }
@@ -308,6 +314,7 @@ impl<T> Swarm<T> {
 
     /// Decodes some of what was read.
     pub fn deliver(&mut self, mut hear: impl FnMut(usize, SessionId, Heard<T>)) {
+        self.take_greetings(&mut hear);
         let mut budget = match self.inbox.need(Instant::now()) {
             Need::NotYet => return,
             Need::Due => DELIVERY_BYTES,
@@ -331,11 +338,12 @@ impl<T> Swarm<T> {
                 })
             });
             if let Err(trouble) = received {
-                self.end_connection(number, trouble, |heard| hear(number, id, heard));
+                self.end_connection(number, trouble, &mut hear);
                 continue;
             }
             if client.session.is_ready() && !was_ready {
-                client.itinerary.arrive(self.gateways.len(), at);
+                client.itinerary.arrive(&self.dials.sites, at);
+                self.drop_dials(number);
                 self.plan_scout(number);
             }
             if !self.clients[number].session.output().is_empty() {
@@ -345,43 +353,48 @@ impl<T> Swarm<T> {
         self.inbox.tidy();
     }
 
-    fn end_connection(&mut self, number: usize, trouble: Trouble, mut hear: impl FnMut(Heard<T>)) {
+    fn tell_of_resends(&self, number: usize, hear: &mut impl Hear<T>) {
         if let Talk::Native(session) = &self.clients[number].session
             && session.is_ready()
         {
-            session.unanswered().for_each(|(seq, _)| hear(Heard::Resent(seq)));
+            session
+                .unanswered()
+                .for_each(|(seq, _)| hear(number, session.id(), Heard::Resent(seq)));
         }
-        match trouble {
+    }
+
+    fn end_connection(&mut self, number: usize, trouble: Trouble, hear: &mut impl Hear<T>) {
+        self.tell_of_resends(number, hear);
+        let heard = match trouble {
             Trouble::Passing(why) => {
                 self.redial(number, false);
-                hear(Heard::Dropped(why));
+                Heard::Dropped(why)
             }
             Trouble::Stopping => {
                 self.redial(number, true);
-                hear(Heard::Dropped(Goodbye::Stopping.to_string()));
+                Heard::Dropped(Goodbye::Stopping.to_string())
             }
-            Trouble::OlderVersion => {
-                self.hang_up(number);
-                self.to_dial.push_front((Instant::now(), number, self.clients[number].epoch));
-            }
+            Trouble::OlderVersion => return self.dial_again(number),
             Trouble::Lasting(why) => {
                 self.disconnect(number);
-                hear(Heard::Broken(why));
+                Heard::Broken(why)
             }
-        }
+        };
+        hear(number, self.clients[number].session.id(), heard);
     }
 
     fn read(&mut self, number: usize, closing: bool) {
         let client = &mut self.clients[number];
-        let listens = !client.failed && (client.reads || !client.greeted);
+        let listens = !client.failed && client.reads;
         let Some(socket) = client.socket.as_mut().filter(|_| listens) else { return };
         let start = self.inbox.bytes.len();
         let result = socket.read(&mut self.scratch, &mut self.inbox.bytes, closing);
         if let count @ 1.. = self.inbox.bytes.len() - start {
-            self.dialling -= usize::from(!std::mem::replace(&mut client.greeted, true));
             let (epoch, at, what) = (client.epoch, Instant::now(), Ok(count));
             self.inbox
                 .push(Arrival { client: number, epoch, at, what }, !client.session.is_ready());
+            let gateway = client.itinerary.current();
+            self.heard_from(gateway, at);
         }
         if let Err(error) = result {
             self.fail(number, error.kind().to_string());
@@ -398,52 +411,31 @@ impl<T> Swarm<T> {
 
     fn hang_up(&mut self, number: usize) {
         let client = &mut self.clients[number];
-        self.dialling -= usize::from(client.socket.take().is_some() && !client.greeted);
+        client.socket = None;
         client.session.disconnected();
         (client.epoch, client.is_homeward) = (client.epoch + 1, false);
-        (client.greeted, client.failed, client.silences) = (false, false, 0);
+        (client.failed, client.silences) = (false, 0);
     }
 
     fn redial(&mut self, number: usize, is_stopping: bool) {
-        let (client, now) = (&mut self.clients[number], Instant::now());
-        let at = if client.is_homeward || is_stopping { now } else { now + REDIAL_AFTER };
+        let client = &mut self.clients[number];
         if client.is_homeward {
-            client.itinerary.go_home(now);
-        } else {
-            client.itinerary.move_on(self.gateways.len(), is_stopping, now);
+            client.itinerary.go_home(Instant::now());
+            return self.dial_again(number);
         }
+        client.itinerary.move_on(is_stopping, Instant::now());
         self.hang_up(number);
-        let place = self.to_dial.partition_point(|other| other.0 <= at);
-        self.to_dial.insert(place, (at, number, self.clients[number].epoch));
+        self.plan_dial(number);
     }
 
-    fn dial(&mut self, now: Instant) {
-        while self.dialling < DIALS_MAX
-            && let Some((_, number, epoch)) = self.to_dial.pop_front_if(|next| next.0 <= now)
-        {
-            let client = &mut self.clients[number];
-            if epoch != client.epoch {
-                continue;
-            }
-            let gateway = &self.gateways[client.itinerary.current()];
-            let listener = match (&mut client.session, &gateway.http) {
-                (Talk::Bot(bot), Some(http)) => {
-                    bot.dialled(&http.address.to_string());
-                    http
-                }
-                _ => &gateway.native,
-            };
-            match Socket::open(listener, self.poll.registry(), Token(number)) {
-                Ok(socket) => {
-                    client.socket = Some(socket);
-                    self.dialling += 1;
-                }
-                Err(error) => self.fail(number, error.to_string()),
-            }
-        }
+    fn dial_again(&mut self, number: usize) {
+        self.hang_up(number);
+        self.drop_dials(number);
+        self.clients[number].itinerary.dial_again(Instant::now());
+        self.plan_dial(number);
     }
 
-    /// Visits each client once per [`SILENCE`], to notice gateways that vanished without a word.
+    /// Visits each client once per [`SILENCE`], to notice single connections that died without a word.
     fn patrol(&mut self, now: Instant) {
         let step = SILENCE / self.clients.len().max(1) as u32;
         // Time in which this thread did not run says nothing about the gateways.
@@ -456,7 +448,7 @@ impl<T> Swarm<T> {
             let listens = client.socket.is_some() && client.reads && !client.failed;
             client.silences = if listens { client.silences + 1 } else { 0 };
             if std::mem::take(&mut client.pinged) && client.silences > 1 {
-                self.fail(number, "the gateway went silent".into());
+                self.fail(number, dials::SILENT.into());
             } else if client.silences > if waits { 1 } else { IDLE_SILENCES } {
                 client.pinged = true;
                 self.touch(number).ping();

@@ -11,6 +11,7 @@ use std::sync::Arc;
 /// One gateway's two listeners.
 #[derive(Clone, Debug)]
 pub struct Gateway {
+    pub config: GatewayConfig,
     pub native: Listener,
     /// None unless bots need it.
     pub http: Option<Listener>,
@@ -27,7 +28,8 @@ impl Gateway {
     /// Every gateway of a cluster.
     pub fn all(config: &ClusterConfig, has_bots: bool) -> Result<Vec<Self>> {
         let tls = client_tls(config)?;
-        let gateways = config.gateways.iter().map(|GatewayConfig { id, address, http, .. }| {
+        let gateways = config.gateways.iter().map(|gateway| {
+            let GatewayConfig { id, address, http, .. } = gateway;
             let listener = |address: &Address| {
                 anyhow::Ok(Listener {
                     address: address.resolve().with_context(|| format!("cannot find {address}"))?,
@@ -38,7 +40,8 @@ impl Gateway {
                 !has_bots || address.is_loopback() || !http.is_loopback(),
                 "gateway {id} serves HTTP only on its own loopback; for `web_share`, give it an `http` address that others can reach"
             );
-            Ok(Self { native: listener(address)?, http: has_bots.then(|| listener(http)).transpose()? })
+            let http = has_bots.then(|| listener(http)).transpose()?;
+            Ok(Self { config: gateway.clone(), native: listener(address)?, http })
         });
         gateways.collect()
     }
@@ -56,6 +59,11 @@ impl Socket {
         let mut socket = Self::dial(gateway)?;
         registry.register(&mut socket.tcp, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(socket)
+    }
+
+    /// Has the poll report it under another token from now on.
+    pub fn report_as(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut self.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     fn dial(gateway: &Listener) -> io::Result<Self> {
