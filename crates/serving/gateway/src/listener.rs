@@ -43,6 +43,7 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
 pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<impl FnOnce()> {
     let socket = Socket::from(listener.try_clone()?);
     let accept = move || {
+        kestrel_net::priority::Priority::Relay.take();
         let mut warned: Option<Instant> = None;
         for (stream, shard) in listener.incoming().zip(shards.iter().cycle()) {
             match stream.and_then(|stream| stream.set_nonblocking(true).map(|()| stream)) {
