@@ -153,6 +153,11 @@ impl Admission {
         }
     }
 
+    /// Whether it has lately refused anything.
+    pub fn is_refusing(&self, now: Duration) -> bool {
+        now < self.strain_end[0]
+    }
+
     pub fn admits(&mut self, settings: &Settings, now: Duration, load: Load) -> bool {
         // In a flood, there is no stall for cancels to ride out either.
         let is_strained =

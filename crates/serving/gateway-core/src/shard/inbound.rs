@@ -66,6 +66,9 @@ impl Shard {
     }
 
     fn message(&mut self, conn: ConnId, body: &[u8]) -> Result<(), Goodbye> {
+        if self.refuse_unread(conn, body) {
+            return Ok(());
+        }
         match decode(body).map_err(malformed)? {
             ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
             ToGateway::Request { seq, resend, ops, .. } => {

@@ -11,6 +11,8 @@ use std::time::Duration;
 const SECOND_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A leader without lag has executed a request, and closed its block, this long after it came.
 const EXECUTED_AFTER: Duration = Duration::from_millis(2 * BLOCK_MS);
+/// The position of [`ToGateway::Request`] in its enum.
+const REQUEST_TAG: u32 = 1;
 
 /// A decoded [`ToGateway::Request`].
 pub(super) struct Incoming<'a> {
@@ -99,6 +101,37 @@ impl Shard {
             self.doubt(conn, seq, Doubt::NoMajority);
         }
         Ok(())
+    }
+
+    /// Refuses a message if its start shows it to be a batch for which there is no room. In a flood
+    /// most are, and decoding them would cost more than serving the others.
+    pub(super) fn refuse_unread(&mut self, conn: ConnId, message: &[u8]) -> bool {
+        if !self.admission.is_refusing(self.now) || self.route.leadership == Leadership::NoMajority
+        {
+            return false;
+        }
+        let Ok(((REQUEST_TAG, seq, resend, _expires, count @ 2..=REQUEST_OPS_MAX), mut rest)) =
+            codec::decode_prefix::<(u32, u64, bool, Option<Millis>, usize)>(message)
+        else {
+            return false;
+        };
+        let mut ops = (0..count).map_while(|_| {
+            let op: Op;
+            (op, rest) = codec::decode_prefix(rest).ok()?;
+            Some(op)
+        });
+        let connection = &self.connections.all[conn];
+        let is_excess = !resend
+            && connection.is_sender
+            && seq > connection.last_seq
+            && ops.any(|op| !op.class().purpose.is_urgent())
+            && !self.has_room(false, connection.ops_in_flight + count as u64);
+        if is_excess {
+            self.connections.all[conn].last_seq = seq;
+            self.admission.offered(count);
+            self.refuse(conn, seq, Refusal::Overloaded);
+        }
+        is_excess
     }
 
     /// The second half of the room is shared out equally, so that no client can take it from the others.

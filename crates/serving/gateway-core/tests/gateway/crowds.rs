@@ -106,3 +106,33 @@ fn a_flood_does_not_choke_a_venue_that_is_slow_whatever_its_load() {
     assert!(flood.iter().all(|ran| *ran >= 2_000));
     assert_eq!(after[2..], [1_000; 6]);
 }
+
+#[test]
+fn an_excess_batch_is_decoded_only_as_far_as_its_first_order() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let user = rig.log_on(1, 0, Updates::AnswersOnly);
+    rig.capacity = 0;
+    for _ in 0..40 {
+        (0..10).for_each(|_| _ = rig.submit(user, order()));
+        rig.run_ms(10);
+    }
+    let mut ops = vec![Op::cancel(ClientOrderId(1)); 20];
+    let cancels = rig.users[user].session.submit(&ops, None, ());
+    ops[2] = order();
+    let User { session, conn, .. } = &mut rig.users[user];
+    let mixed = session.submit(&ops, None, ());
+    // A gateway that came to these bytes would end the connection.
+    let mut bytes = session.output().to_vec();
+    bytes.iter_mut().rev().take(20).for_each(|byte| *byte = 0xff);
+    // A resend may have run, so it is never refused.
+    let (resent, ops) = (session.submit(&ops, None, ()), ops.into());
+    frame::put(&ToGateway::Request { seq: resent, resend: true, expires: None, ops }, &mut bytes);
+    session.wrote(session.output().len());
+    rig.gateway.shard.receive(rig.now, conn.unwrap(), &bytes);
+
+    rig.capacity = usize::MAX;
+    rig.run_ms(500);
+    let fates = rig.users[user].fates();
+    assert_eq!(fates.get(&mixed), Some(&Fate::Refused(Refusal::Overloaded)));
+    assert!([cancels, resent].iter().all(|seq| matches!(fates[seq], Fate::Acknowledged(..))));
+}
