@@ -214,3 +214,32 @@ That overloads the venue in `panic`, which is its worst day:
 | Call p99, s | 9.3*, 5.4, 5.5 | 22*, 19, 21 |
 | Calls refused | None | 7.0*, 2.4, 2.6% |
 | Longest from a price to its last liquidation, s | | 1.8*, 1.8, 1.6 |
+
+## Sizes and the backup's lag, while 0.5.0 was made
+
+Cores at work in 10 s of `peak`: a replica 3.1 (1.8 GB), a gateway with 10,000 connections 1.0 (0.3 GB).
+
+The continuous backup sends up to 16 pieces of 2 MiB at once, so no single connection has to be fast. These are its lags at 300,000 operations a second:
+
+| Round trip | Each connection | Median lag | Longest |
+|---|---|---|---|
+| 2 ms | 100 MB/s | 0.3 s | 0.6 s |
+| 150 ms | 5 MB/s | 1.2 s | 1.8 s |
+| 300 ms | 2 MB/s | 2.4 s | 3.5 s |
+
+They are from `python tests/compat/backup_lag.py scenarios/busy-log.toml`, with a debug build and MinIO behind a delaying relay, on one busy 32-core AMD EPYC.
+That scenario has no calls, and its log compresses to 2 MB/s.
+
+## The cost of records, while 0.5.0 was made
+
+On 32 cores of an AMD EPYC that other work overloaded, so times are on the high side:
+
+| | Figure | Command |
+|---|---|---|
+| A store's growth at peak load | 16 bytes a record, 2 MB a second, 175 GB a day | `kestrel bench scenarios/peak.toml --keep DIR` |
+| The same when idle | 7 MB a day | `kestrel up` |
+| Making the files at peak load | 0.2 cores at low priority; 0.5 for all five replicas | `cargo run --release -p kestrel-records --example records_cost -- DIR/replica-1` |
+| A page of 2,000 fills from a month of small files, in memory | 20 to 50 ms at ten fills a file; 220 ms if they are spread over the month | `TMPDIR=/dev/shm cargo test --release -p kestrel-records a_month -- --ignored --nocapture` |
+| Summing up candles at 65,000 trades a second, without the rest of their blocks; their files after 14 months in which 250 markets traded every minute; a request for 5,000 | 0.01 cores; 500 MB, and then 15 MB more a year; 2 to 8 ms | `cargo test -p kestrel-records the_cost_of_candles -- --ignored --nocapture` |
+| Listing that month, at a start. Until then a replica reads no records | 1.6 s | The same |
+| A page among 12 million records of one account in one file; among 120 million | 8 to 57 ms, and 31 to 150 while they are in the archive; 70 to 500, and 420 to 1,900 | `RECORDS=12000000 cargo test --release -p kestrel-records among_any -- --ignored --nocapture` |

@@ -137,7 +137,7 @@ fn welcome(sandbox: &Sandbox, url: &str) -> String {
     format!(
         "The venue is up ({state}): markets BTC, ETH and SOL, accounts 1 to 8, and vault {vault}.
 
-  Console                      {url}/
+  Console                      {url}
   Hyperliquid API              {url}
   Wallets for bots             {dir}/accounts.json
   Process ids                  {pids}

@@ -1,4 +1,4 @@
-//! What accounts owe after a restore, as "Movements that are made again" in `docs/operators/customers.md` gives it.
+//! What accounts owe after a restore. "Money" in `docs/operators/backups.md` has the outline.
 
 use crate::exchange::Exchange;
 use kestrel_types::*;
