@@ -27,5 +27,5 @@ reversal can be run again. It also takes from sub-accounts, or moving the money 
 
 A restore takes a withdrawal in one step again by its amount alone. The new movements depend on each other, so the `Restore` entry carries them as they were sent.
 
-What [comes to light later](../docs/operators/backups.md#withdrawals-that-come-to-light-later) meets a venue that has moved on. Only a confirmation stands for money that has left, so only that is
+What [comes to light later](../docs/operators/backups.md#replicas-that-join-late) meets a venue that has moved on. Only a confirmation stands for money that has left, so only that is
 done again, and it travels as an ordinary paid withdrawal. That needed no new format. If the new history has voided the request meanwhile, the account owes the amount.

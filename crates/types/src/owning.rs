@@ -1,4 +1,4 @@
-//! Programs' owners, upgrades, wake-ups and lasting grants. See `docs/programs/reference.md` and `docs/programs/reference.md`.
+//! Programs' owners, upgrades, wake-ups and lasting grants. See `docs/programs/reference.md`.
 
 use crate::{making::Protection, op::*, units::*};
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! What a wallet signs for a program that it owns or trusts. See `docs/programs/reference.md` and `docs/programs/reference.md`.
+//! What a wallet signs for a program that it owns or trusts. See `docs/programs/reference.md`.
 
 use super::action::{OrderName, lots_of};
 use super::making::{CancelAllWire, ProtectWire};
