@@ -448,6 +448,7 @@ fn under_rules_3_a_change_of_settings_asks_for_an_activation() {
     Up::start(dir.path()).play(
         "admin guards --band 0.3 !> kestrel cluster activate
          admin terms BTC --leverage-max 5 !> kestrel cluster activate
+         admin limits --account 1 --ops-per-block 0 !> cannot be below the venue's
          admin limits --open-orders 500 !> kestrel cluster activate",
     );
 }

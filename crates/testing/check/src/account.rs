@@ -3,8 +3,8 @@
 use crate::socket::{OnSocket, Socket};
 use crate::verdict::{Rule, Verdict, require};
 use crate::{
-    Summary, cursor::Cursor, orders::Orders, payouts::Payouts, references::References,
-    requests::Requests,
+    Summary, cursor::Cursor, orders::Orders, payouts::Payouts, proposals::Proposals,
+    references::References, requests::Requests,
 };
 use kestrel_types::*;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +17,7 @@ pub(crate) struct Account {
     pub orders: Orders,
     references: References,
     payouts: Payouts,
+    proposals: Proposals,
     socket: Option<Box<Socket>>,
     /// Cross and isolated collateral. Unknown until read, if the stream was joined midway; so
     /// are the markets that `positions` lacks.
@@ -24,6 +25,8 @@ pub(crate) struct Account {
     positions: BTreeMap<MarketId, Position>,
     /// Calls that were queued and have no receipt yet, oldest first.
     calls: VecDeque<CallId>,
+    /// Those that it has announced. It gets the receipt of each, but is not told when that is queued.
+    upgrades: u32,
     /// A receipt for a call below this may be for one queued before the stream was joined.
     first_call: Option<CallId>,
     /// Whether it is the venue's account, and followed from its first update.
@@ -68,10 +71,12 @@ impl Account {
             orders: if after == 0 { Orders::none() } else { Orders::default() },
             references: References::default(),
             payouts: Payouts::default(),
+            proposals: Proposals::default(),
             socket: None,
             balance: (after == 0).then_some(0),
             positions: BTreeMap::new(),
             calls: VecDeque::new(),
+            upgrades: 0,
             first_call: (after == 0).then_some(CallId(0)),
             tells_all_settings: id == AccountId::VENUE && after == 0,
         }
@@ -99,13 +104,15 @@ impl Account {
         }
         for event in &update.events {
             self.payouts.told(event, update.head.answer.is_some(), &mut all.verdict);
+            self.proposals.told(head, event, &mut all.verdict);
+            self.requests.brackets.told(self.id, event, &mut all.verdict);
             self.orders.apply(self.id, event, &mut all.verdict);
             if self.tells_all_settings {
                 all.overtaking.follow_venue(block.id.number, event);
             }
             match event {
                 Event::Filled(fill) => {
-                    self.fill(fill, block.id, head, &mut all.verdict);
+                    self.fill(fill, block.id, head, all);
                     all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
                 }
                 Event::Transfer { amount, .. } => self.credit(amount.0),
@@ -118,15 +125,16 @@ impl Account {
                     let place = (block.id.number, ordinal.unwrap_or(u32::MAX));
                     all.calls.queued(*call, place, may_be_held, &mut all.verdict);
                 }
-                // An upgrade's call is its owner's, and is queued by no request.
-                Event::ProgramChanged(it)
-                    if let ProgramChange::Queued(call) = it.change
-                        && it.by == self.id =>
-                {
-                    self.first_call.get_or_insert(call);
-                    self.calls.push_back(call);
-                    all.calls.queued(call, (block.id.number, u32::MAX), false, &mut all.verdict);
-                }
+                Event::ProgramChanged(it) => match it.change {
+                    ProgramChange::Announced(_) if head.answer.is_some() => self.upgrades += 1,
+                    ProgramChange::CalledOff if head.answer.is_some() => {
+                        self.upgrades = self.upgrades.saturating_sub(1)
+                    }
+                    ProgramChange::Queued(call) if self.id == AccountId::VENUE => {
+                        all.calls.queued(call, (block.id.number, u32::MAX), false, &mut all.verdict)
+                    }
+                    _ => {}
+                },
                 Event::Receipt(receipt) => {
                     self.receipt(receipt.call, &mut all.verdict);
                     all.receipt(block, receipt);
@@ -161,15 +169,18 @@ impl Account {
         self.balance = self.balance.map(|balance| balance.saturating_add(amount));
     }
 
-    fn fill(&mut self, fill: &Fill, block: BlockId, update: UpdateHead, verdict: &mut Verdict) {
+    fn fill(&mut self, fill: &Fill, block: BlockId, update: UpdateHead, all: &mut Summary) {
         let signed = i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 };
         let after = i128::from(fill.position.0);
         let unseen = if self.balance.is_some() { 0 } else { after - signed };
         let position = self.positions.entry(fill.market);
         let position = position.or_insert(Position { lots: unseen, ..Position::default() });
         let account = self.id;
+        if fill.trade < position.last_taken.0 {
+            all.overtaking.see_earlier_trade(block.number);
+        }
         require!(
-            verdict,
+            all.verdict,
             Durable,
             position.follow_trade(fill, block, update) && position.lots + signed == after,
             "account {account}: {fill:?} cannot follow {position:?}"
@@ -183,6 +194,10 @@ impl Account {
             return;
         }
         let (account, due) = (self.id, self.calls.front().copied());
+        if self.upgrades > 0 && due.is_none_or(|due| call < due) {
+            self.upgrades -= 1;
+            return;
+        }
         require!(
             verdict,
             CallOrder,

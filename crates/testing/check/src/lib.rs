@@ -20,12 +20,14 @@
 //! ```
 
 mod account;
+mod brackets;
 mod checker;
 mod command;
 mod cursor;
 mod history;
 mod orders;
 mod payouts;
+mod proposals;
 mod record;
 mod reference;
 mod references;

@@ -12,7 +12,11 @@ impl References {
     /// Takes an answer of the account's stream.
     pub fn answered(&mut self, update: &Update, verdict: &mut Verdict) {
         for events in update.per_op() {
-            let Some(Event::Moved(moved)) = events.last() else { continue };
+            let ([.., Event::Moved(moved)] | [.., Event::Moved(moved), Event::Approved(_)]) =
+                events
+            else {
+                continue;
+            };
             let as_first = Moved { repeat: false, ..(**moved).clone() };
             let earlier = self.0.insert(moved.movement.reference.clone(), as_first.clone());
             let is_once = match earlier {

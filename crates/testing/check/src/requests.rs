@@ -3,6 +3,7 @@
 //! Only unanswered requests are kept whole. A refused one is simply forgotten, because any answer
 //! in a recorded session that matches no waiting request is a violation.
 
+use crate::brackets::Brackets;
 use crate::verdict::{Verdict, require};
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
@@ -20,6 +21,7 @@ pub(crate) struct Requests {
     sessions: BTreeMap<(SessionId, KeyId), Session>,
     /// Digests of recent answers, indexed by whether the request was resent.
     answers: [VecDeque<(RequestId, u64)>; 2],
+    pub brackets: Brackets,
 }
 
 #[derive(Debug)]
@@ -134,6 +136,7 @@ impl Requests {
             are_results_of(update.per_op(), &waiting.ops),
             "account {account}: the results of {id:?} are not those of the operations sent"
         );
+        self.brackets.answered(&waiting.ops, update);
         Some(waiting.first_sent)
     }
 
@@ -222,7 +225,21 @@ pub(crate) fn are_results_of<'a>(
     mut results: impl Iterator<Item = &'a [Event]>,
     ops: &[Op],
 ) -> bool {
-    ops.iter().all(|op| results.next().is_some_and(|events| answers(&events[0], op)))
+    // A rejected bracket takes the rest of its request with it.
+    let mut doom = None;
+    let mut fits = |op: &Op, events: &[Event]| match (op, events) {
+        (_, [first, ..]) if doom.is_some() => {
+            matches!(first, Event::Rejected { reason, .. } if Some(*reason) == doom)
+        }
+        (Op::Bracket(_), [Event::Rejected { reason, .. }, ..]) => doom.replace(*reason).is_none(),
+        (_, [result, .., Event::Approved(it)]) => {
+            *op == Op::Admin(Admin::Approve(it.id).into())
+                && answers(result, &it.op)
+                && !matches!(result, Event::Rejected { .. } | Event::Proposed(_))
+        }
+        _ => answers(&events[0], op),
+    };
+    ops.iter().all(|op| results.next().is_some_and(|events| fits(op, events)))
         && results.next().is_none()
 }
 
@@ -235,8 +252,8 @@ fn answers(result: &Event, op: &Op) -> bool {
         (Op::Admin(_) | Op::Move(_) | Op::AddKey(_) | Op::RevokeKey(_), Event::Proposed(it)) => {
             it.op == *op
         }
-        // Its result is that of the proposal's operation.
-        (Op::Admin(it), _) if matches!(**it, Admin::Approve(_)) => true,
+        // One that runs ends with its proposal.
+        (Op::Admin(it), _) if matches!(**it, Admin::Approve(_)) => false,
         (Op::Admin(it), Event::KeyAdded(_)) => matches!(**it, Admin::SetOperator { .. }),
         // The venue may shrink a reduce-only order to the position.
         (Op::Place { order: sent, .. }, Event::Placed { order, .. }) => {
@@ -253,12 +270,28 @@ fn answers(result: &Event, op: &Op) -> bool {
             Op::Replace { order, price, lots },
             Event::Replaced { client_id, price: p, lots: l, .. },
         ) => names(order, *client_id) && p == price && l <= lots,
-        (Op::Modify(modify), Event::Replaced { client_id, price, lots, .. }) => {
+        (
+            Op::Modify(modify) | Op::Supersede(modify),
+            Event::Replaced { client_id, price, lots, .. },
+        ) => {
             names(&modify.name, *client_id)
                 && (*price, *lots) == (modify.order.price, modify.order.lots)
         }
+        // The new order has the old one's time in force.
+        (Op::Supersede(it), Event::Placed { order, extras, .. }) => {
+            let extras = extras.as_deref().copied().unwrap_or_default();
+            it.fits(order, &extras)
+                && answers(result, &Op::place(Order { tif: order.tif, ..it.order }))
+        }
         (_, Event::Gone(gone)) => op.target() == Some(gone),
-        (Op::Place { .. } | Op::Cancel(_) | Op::Replace { .. } | Op::Modify(_), _) => false,
+        (
+            Op::Place { .. }
+            | Op::Cancel(_)
+            | Op::Replace { .. }
+            | Op::Modify(_)
+            | Op::Supersede(_),
+            _,
+        ) => false,
         (Op::Quote(ladder), Event::Quoted { kept, .. }) => usize::from(*kept) <= ladder.levels(),
         (Op::Quote(_), _) => false,
         (Op::Call(_), result) => matches!(result, Event::Queued { .. }),

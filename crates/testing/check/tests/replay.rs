@@ -36,8 +36,12 @@ impl Venue {
 
     /// Runs a block of one request.
     fn send(&mut self, account: u32, ops: Vec<Op>) {
+        self.send_with(KeyId(0), account, ops);
+    }
+
+    fn send_with(&mut self, key: KeyId, account: u32, ops: Vec<Op>) {
         let seq = self.reference.head().id.number.0 + 1;
-        let id = RequestId { key: KeyId(0), session: SessionId(1), seq };
+        let id = RequestId { key, session: SessionId(1), seq };
         let request = Request { account: AccountId(account), id, expires: None, ops: ops.into() };
         self.reference.request(&request);
         self.records.push(Record::Sent(request));
@@ -180,4 +184,106 @@ fn a_call_that_slipped_pays_only_for_an_overrun_that_it_could_have_had() {
     assert!(accepts_overrun(u32::MAX, 20_000_000));
     assert!(!accepts_overrun(10, 20_000_000), "it was light at both boundaries");
     assert!(!accepts_overrun(u32::MAX, 5_000_000), "no trial gives up so early");
+}
+
+/// Whether the checker alone finds a violation, once these events of a right history are changed.
+fn is_caught(venue: &Venue, change: impl Fn(&mut Event)) -> bool {
+    assert_eq!(check(venue.records.clone()).unwrap().violations, []);
+    let mut checker = Checker::default();
+    for mut record in venue.records.clone() {
+        if let Record::Update { update, .. } = &mut record {
+            update.events.iter_mut().for_each(&change);
+        }
+        checker.observe(Millis(0), record);
+    }
+    !checker.finish().violations.is_empty()
+}
+
+fn movement(reference: &str, funds: Funds) -> Op {
+    Op::Move(Movement { reference: reference.parse().unwrap(), funds }.into())
+}
+
+#[test]
+fn each_of_custodys_steps_has_one_result() {
+    let mut venue = two_offers(Rules::NEWEST);
+    let deposit = movement("in", Funds::Deposit { account: AccountId(3), amount: Atoms(5) });
+    let reversal = movement("back", Funds::ReverseDeposit("in".parse().unwrap()));
+    venue.send(0, vec![deposit, reversal.clone(), reversal]);
+    assert_eq!(check(venue.records).unwrap().violations, []);
+}
+
+#[test]
+fn an_approval_must_run_what_was_proposed_and_a_customer_proposes_nothing() {
+    let (mut venue, second) = (two_offers(Rules::NEWEST), PublicKey::Ed25519([1; 32]));
+    let add = |key, role| Op::AddKey(KeyGrant { key, role }.into());
+    let safeguards = Op::Admin(Admin::SetSafeguards(Some(Safeguards::default())).into());
+    let oracle = add(PublicKey::Ed25519([2; 32]), Role::Oracle);
+    venue.send(1, vec![add(second, Role::Trader), Op::RevokeKey(KeyId(1))]);
+    venue.send(0, vec![add(second, Role::Operator), safeguards, oracle]);
+    venue.send_with(KeyId(1), 0, vec![Op::Admin(Admin::Approve(ProposalId(1)).into())]);
+
+    let (id, key, op) = (ProposalId(9), KeyId(0), Op::RevokeKey(KeyId(1)));
+    let proposed = Event::Proposed(Proposal { id, key, op, expires: Millis(0) }.into());
+    for (right, wrong) in
+        [(Event::KeyAdded(KeyId(2)), Event::Done), (Event::KeyRevoked(KeyId(1)), proposed)]
+    {
+        assert!(is_caught(&venue, |it| if *it == right {
+            *it = wrong.clone()
+        }));
+    }
+    assert!(is_caught(&venue, |event| if let Event::Approved(it) = event {
+        it.op = add(KEY, Role::Oracle)
+    }));
+}
+
+#[test]
+fn an_exit_must_wait_for_its_entry_and_a_moved_stop_has_its_new_trigger() {
+    let mut venue = two_offers(Rules::NEWEST);
+    let Op::Place { order, .. } = place(Side::Buy)[0] else { panic!() };
+    let [entry, exit, other, moved] = [1, 2, 3, 4].map(ClientOrderId);
+    let stop = |client_id| Order { client_id, side: Side::Sell, reduce_only: true, ..order };
+    let at = |level| OrderExtras { tag: None, trigger: Some(Trigger::Stop(Ticks(level))) };
+    let (market, side, name) = (order.market, order.side, OrderRef::Id(other));
+    let ops = vec![
+        Op::Bracket(Bracket { market, side, entry, exit, other_exit: Some(other) }.into()),
+        Op::place(Order { price: Ticks(99), ..order }),
+        Op::Place { order: stop(exit), extras: Some(at(90).into()) },
+        Op::Place { order: stop(other), extras: Some(at(80).into()) },
+        Op::Supersede(Modify { name, order: stop(moved), extras: at(85) }.into()),
+    ];
+    venue.send(3, ops);
+    assert!(is_caught(&venue, |event| match event {
+        Event::Placed { order, extras, .. } if order.client_id == moved =>
+            *extras = Some(at(80).into()),
+        _ => {}
+    }));
+    assert!(is_caught(&venue, |event| if let Event::Removed { .. } = event {
+        *event = Event::Triggered { client_id: exit, market, order_id: OrderId(9) }
+    }));
+    // Its orders are placed although the bracket is rejected.
+    assert!(is_caught(&venue, |event| if *event == Event::Done {
+        *event = Event::Rejected { client_id: None, reason: Reject::OpenOrderLimit }
+    }));
+}
+
+#[test]
+fn a_takers_fills_may_be_out_of_order_only_under_rules_that_hold_single_orders() {
+    for rules in Rules::supported() {
+        let mut venue = two_offers(rules);
+        venue.send(3, place(Side::Buy));
+        let is_taken = |it: &&Record| matches!(it, Record::Update { update, .. } if update.head.answer.is_some());
+        let mut again = venue.records.iter().rfind(is_taken).unwrap().clone();
+        let mut checker = Checker::default();
+        checker.observe(Millis(0), Record::Rules { since: Boundary(0), rules });
+        for (seq, trade) in [(1, 2), (2, 1)] {
+            let Record::Update { block, update } = &mut again else { panic!() };
+            let id = RequestId { seq, ..update.head.answer.unwrap().id };
+            (block.count, update.head.seq) = (2, UpdateSeq(seq));
+            update.head.answer = Some(Answer { id, ordinal: seq as u32 - 1 });
+            let Event::Filled(fill) = &mut update.events[1] else { panic!() };
+            (fill.trade, fill.position) = (TradeSeq(trade), NetLots(seq as i64));
+            checker.observe(Millis(0), again.clone());
+        }
+        assert_eq!(checker.finish().broke(Rule::Durable), !rules.holds_orders(), "{rules:?}");
+    }
 }

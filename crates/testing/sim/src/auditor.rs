@@ -359,7 +359,9 @@ impl Watch {
         }
         let is_ready = |it: &ReplicaStatus| it.pulse.serves && it.waiting_for.is_none();
         let turns_ready = is_ready(&status) && !self.status.as_ref().is_some_and(is_ready);
-        if turns_ready && env.weather.has(Trouble::Ageing) && host.harm != Harm::Lasting {
+        let is_cut = env.restore.as_ref().is_some_and(|it| it.archive_from.is_some());
+        if turns_ready && (is_cut || env.weather.has(Trouble::Ageing)) && host.harm != Harm::Lasting
+        {
             env.count("disks searched for the records of a ready replica");
             if let Some(block) = host.unrecorded(env) {
                 env.violation(format!(

@@ -1,6 +1,7 @@
 //! A client around the shipped session: it reconnects, resends, and records all that it sees.
 
 use crate::{
+    business,
     env::{Env, Event, Place, Wire, ms},
     gateway::GATEWAYS,
     ledger,
@@ -17,6 +18,8 @@ use kestrel_types::{
 /// How far a client has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
+    /// Its sub-account is not open, as far as it knows.
+    Unopened,
     Opening,
     /// So many batches of deposits have been acknowledged.
     Depositing(u32),
@@ -31,6 +34,8 @@ enum Progress {
 pub(crate) struct Client {
     number: usize,
     part: Part,
+    /// The number of its key, as of its last logon.
+    key: KeyId,
     session: Session<Request>,
     /// The block that acknowledged its first request.
     pub opened_in: Option<BlockId>,
@@ -48,8 +53,12 @@ pub(crate) struct Client {
 }
 
 /// A session that goes on after what `history` has of its streams.
-fn session(number: usize, id: u64, history: &[(Millis, Record)]) -> Session<Request> {
-    let (part, reader) = (PARTS[number], number as u32);
+fn session(
+    (number, part): (usize, Part),
+    id: u64,
+    history: &[(Millis, Record)],
+) -> Session<Request> {
+    let reader = number as u32;
     let (mut update, mut trade, mut book) = Default::default();
     for (_, record) in history {
         match record {
@@ -74,13 +83,16 @@ fn session(number: usize, id: u64, history: &[(Millis, Record)]) -> Session<Requ
 
 impl Client {
     pub fn new(number: usize) -> Self {
+        let part = PARTS[number];
+        let is_late = matches!(part, Part::SubAccount(_));
         Self {
             number,
-            part: PARTS[number],
-            session: session(number, 1 + number as u64, &[]),
-            opened_in: None,
+            part,
+            key: KeyId(0),
+            session: session((number, part), 1 + number as u64, &[]),
+            opened_in: is_late.then(BlockId::default),
             wire: None,
-            progress: Progress::Opening,
+            progress: if is_late { Progress::Unopened } else { Progress::Opening },
             awaited: None,
             submitted: Vec::new(),
             asked: Vec::new(),
@@ -96,7 +108,7 @@ impl Client {
         }
         self.hang_up(env);
         let id = SessionId::at(env.wall().max(history.time()) + Millis(1), self.number as u64);
-        self.session = session(self.number, id.0, &env.history);
+        self.session = session((self.number, self.part), id.0, &env.history);
         let mut updates = env.history.iter().filter_map(|(_, record)| match record {
             Record::Update { block, update } if update.head.account == self.part.account() => {
                 Some((update.head.seq.0, block.id))
@@ -105,6 +117,19 @@ impl Client {
         });
         self.updated = updates.next_back().unwrap_or_default();
         (self.progress, self.awaited, self.submitted) = (Progress::Trading, None, Vec::new());
+        if let Part::SubAccount(_) = self.part {
+            self.progress = Progress::Unopened;
+        }
+    }
+
+    fn enter_sub_account(&mut self, env: &Env) {
+        if let Some(account) = env.sub_account() {
+            if std::mem::replace(&mut self.part, Part::SubAccount(account)) != self.part {
+                self.updated = Default::default();
+            }
+            self.session = session((self.number, self.part), self.session.id().0, &env.history);
+            self.progress = Progress::Trading;
+        }
     }
 
     pub fn give_up(&mut self, why: &str, env: &mut Env) {
@@ -124,8 +149,9 @@ impl Client {
     }
 
     /// What it still needs of the venue.
-    pub fn waits_for(&self) -> Option<String> {
-        if self.progress == Progress::Lost {
+    pub fn waits_for(&self, env: &Env) -> Option<String> {
+        let has_no_account = self.progress == Progress::Unopened && env.sub_account().is_none();
+        if self.progress == Progress::Lost || has_no_account {
             return None;
         }
         let (unanswered, ready) = (self.session.unanswered().len(), self.session.is_ready());
@@ -152,7 +178,9 @@ impl Client {
                 let slowness = if env.now < env.lull_until { 5 } else { 1 };
                 let think = env.up_to(env.weather.think * slowness);
                 env.after(think, place, Event::Tick);
-                if self.wire.is_none() {
+                if self.progress == Progress::Unopened {
+                    self.enter_sub_account(env);
+                } else if self.wire.is_none() {
                     let gateway = env.draw(0..GATEWAYS);
                     self.wire = env.dial(place, Place::Gateway(gateway));
                 } else if self.session.is_ready() {
@@ -181,7 +209,9 @@ impl Client {
         }
         match self.progress {
             _ if self.awaited.is_some() => {}
-            Progress::Opening => self.awaited = self.submit(self.part.opening(), None, env),
+            Progress::Opening => {
+                self.awaited = self.submit(self.part.opening(&env.weather), None, env)
+            }
             Progress::Depositing(done)
                 if self.part == Part::Operator && done < env.weather.deposit_batches =>
             {
@@ -194,7 +224,7 @@ impl Client {
                 let ops = self.part.routine(&mut self.orders, env);
                 self.submit(ops, expires, env);
                 if env.chance(0.15) {
-                    let (id, at_least) = (self.asked.len() as u64, self.session.seen());
+                    let at_least = self.session.seen();
                     let (account, query) = (self.part.account(), query(self.part.account(), env));
                     let query = match self.part.follows() && env.chance(0.2) {
                         true => Query::Records(
@@ -202,19 +232,37 @@ impl Client {
                         ),
                         false => query,
                     };
-                    self.asked.push((query.clone(), at_least));
-                    self.session.send(&ToGateway::Query { id, at_least, query: query.into() });
+                    self.ask(query);
+                }
+                if env.does_business() {
+                    let ops = business::request(self.part, &mut self.orders, env);
+                    self.submit(ops, expires, env);
+                    if self.part.follows() && env.chance(0.3) {
+                        self.ask(business::query(self.part.account(), env));
+                    }
                 }
             }
-            Progress::Done | Progress::Lost => {}
+            Progress::Done => {
+                _ = self.submit(Vec::from_iter(business::cure(self.part, env)), None, env)
+            }
+            Progress::Unopened | Progress::Lost => {}
         }
+    }
+
+    fn ask(&mut self, query: Query) {
+        let (id, at_least) = (self.asked.len() as u64, self.session.seen());
+        self.asked.push((query.clone(), at_least));
+        self.session.send(&ToGateway::Query { id, at_least, query: query.into() });
     }
 
     fn submit(&mut self, ops: Vec<Op>, expires: Option<Millis>, env: &mut Env) -> Option<u64> {
         ops.first()?;
         self.submitted.push(env.wall());
-        let key = KeyId((self.part == Part::Oracle).into());
-        let id = RequestId { key, session: self.session.id(), seq: self.submitted.len() as u64 };
+        let id = RequestId {
+            key: self.key,
+            session: self.session.id(),
+            seq: self.submitted.len() as u64,
+        };
         let request = Request { account: self.part.account(), id, expires, ops: ops.into() };
         env.record(Record::Sent(request.clone()));
         Some(self.session.submit(&request.ops.clone(), expires, request))
@@ -246,7 +294,8 @@ impl Client {
     fn note(&mut self, notice: Notice<Request>, env: &mut Env) {
         let reader = self.number as u32;
         match notice {
-            Notice::Ready(_) => {
+            Notice::Ready(key) => {
+                self.key = key.expect("it has logged on with one").id;
                 let resent = self.session.unanswered();
                 resent.for_each(|(_, request)| env.record(Record::Sent(request.clone())));
             }

@@ -34,14 +34,18 @@ const PASSING_ALARMS: [&str; 7] = [
 pub(crate) struct Closing {
     /// Readings must be from here on: a whole boundary after the last request was answered.
     from: Option<BlockId>,
-    /// The probe's account, as the readings so far have asked for it.
-    probe: AccountId,
+    /// The accounts that the readings so far have asked for.
+    accounts: Vec<AccountId>,
     histories: Histories,
     earlier: Option<(BlockNumber, Vec<Reply>)>,
 }
 
-fn readings(probe: AccountId) -> impl Iterator<Item = Query> {
-    let accounts = (0..PROBE.0).map(AccountId).chain([probe]).flat_map(|account| {
+fn accounts(env: &Env) -> Vec<AccountId> {
+    (0..PROBE.0).map(AccountId).chain([env.probe]).chain(env.sub_account()).collect()
+}
+
+fn readings(env: &Env) -> impl Iterator<Item = Query> + use<> {
+    let accounts = accounts(env).into_iter().flat_map(|account| {
         let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
         [Query::Account(account), orders, Query::StreamEnd(Stream::Account(account))]
     });
@@ -58,7 +62,7 @@ impl Closing {
         env: &mut Env,
     ) -> Result<(), String> {
         let leader = auditor.leader().ok_or("no replica leads")?;
-        let waiting = clients.iter().find_map(Client::waits_for);
+        let waiting = clients.iter().find_map(|it| it.waits_for(env));
         waiting.filter(|_| !env.has_lost_its_opening).map_or(Ok(()), Err)?;
         let status = auditor.watches[&leader].status.as_ref().ok_or("the leader has no status")?;
         let members: Vec<_> = status.voters.iter().chain(&status.observers).copied().collect();
@@ -68,7 +72,7 @@ impl Closing {
         if env.has_lost_its_opening {
             return members.iter().try_for_each(|id| check_level(*id, from, auditor, env));
         }
-        if std::mem::replace(&mut self.probe, env.probe) != env.probe {
+        if std::mem::replace(&mut self.accounts, accounts(env)) != self.accounts {
             auditor.watches.values_mut().for_each(|watch| watch.replies.clear());
         }
         let all: Vec<_> = members.iter().map(|id| read(*id, from, auditor, env)).collect();
@@ -90,16 +94,16 @@ impl Closing {
                 "liquidations go on"
             }
             // Time alone makes some updates. One that the reading should have counted is a violation.
-            _ if any_client((clients, env.probe), blocks, first, |seen, end| {
+            _ if any_client((clients, env), blocks, first, |seen, end| {
                 seen.0 > end.0 && seen.1 > end.1
             }) =>
             {
                 "the readings are out of date"
             }
             [Reply::Venue(_), ..] => {
-                let ends = stream_ends(env.probe, first);
+                let ends = stream_ends(env, first);
                 let mut short = members.clone();
-                short.retain(|id| !self.histories.read(*id, from, &ends, auditor, env));
+                short.retain(|id| !self.histories.read(&hosts[id], from, &ends, auditor, env));
                 let mut unread = members.clone();
                 unread.retain(|id| !read_records(*id, from, auditor, env));
                 if !short.is_empty() {
@@ -108,14 +112,17 @@ impl Closing {
                 if !unread.is_empty() {
                     return Err(format!("replicas {unread:?} do not give their records"));
                 }
-                if any_client((clients, env.probe), blocks, first, |seen, end| seen.0 < end.0) {
+                if any_client((clients, env), blocks, first, |seen, end| seen.0 < end.0) {
                     return Err("a client's streams are behind".to_owned());
                 }
                 continuous::check_at_end(from, auditor, env)?;
                 for id in &members {
                     stores::read(&hosts[id].disk, &format!("replica {id}"), env)?;
                 }
+                self.histories.record(Stream::Trades(MARKET), env);
                 if !env.has_lost_a_client {
+                    // Nobody follows the program's account.
+                    self.histories.record(Stream::Account(env.probe), env);
                     record(blocks, first, env);
                 }
                 return Ok(());
@@ -172,12 +179,9 @@ fn read(
 ) -> Result<(Vec<BlockHead>, Vec<Reply>), String> {
     check_level(node, from, auditor, env)?;
     let watch = &auditor.watches[&node];
-    let have: Vec<_> = (0..)
-        .zip(readings(env.probe))
-        .map(|(id, _)| watch.replies.get(&id).cloned()?.ok())
-        .collect();
-    for ((id, query), _) in
-        (0..).zip(readings(env.probe)).zip(&have).filter(|(_, reply)| reply.is_none())
+    let have: Vec<_> =
+        (0..).zip(readings(env)).map(|(id, _)| watch.replies.get(&id).cloned()?.ok()).collect();
+    for ((id, query), _) in (0..).zip(readings(env)).zip(&have).filter(|(_, reply)| reply.is_none())
     {
         auditor.query(node, id, from, query, env);
     }
@@ -188,19 +192,19 @@ fn read(
 
 /// Whether `test` holds for some client's last item and the end that was read, each with its block.
 fn any_client(
-    (clients, probe): (&[Client], AccountId),
+    (clients, env): (&[Client], &Env),
     blocks: &[BlockHead],
     replies: &[Reply],
     test: fn((u64, BlockId), (u64, BlockId)) -> bool,
 ) -> bool {
-    readings(probe).zip(replies).zip(blocks).any(|(pair, block)| {
+    readings(env).zip(replies).zip(blocks).any(|(pair, block)| {
         let (Query::StreamEnd(stream), Reply::StreamEnd(end)) = pair else { return false };
         clients.iter().filter_map(|it| it.place_in(stream)).any(|seen| test(seen, (*end, block.id)))
     })
 }
 
-fn stream_ends(probe: AccountId, replies: &[Reply]) -> Vec<(Stream, u64)> {
-    let ends = readings(probe).zip(replies).filter_map(|pair| match pair {
+fn stream_ends(env: &Env, replies: &[Reply]) -> Vec<(Stream, u64)> {
+    let ends = readings(env).zip(replies).filter_map(|pair| match pair {
         (Query::StreamEnd(stream), Reply::StreamEnd(last)) => Some((stream, *last)),
         _ => None,
     });
@@ -213,7 +217,7 @@ fn record(blocks: &[BlockHead], replies: &[Reply], env: &mut Env) {
         let since_opening = venue.net_deposits.0 - FIRST_DEPOSITS.iter().sum::<i128>();
         env.add("atoms deposited", since_opening.max(0) as u64);
     }
-    for (pair, &block) in readings(env.probe).zip(replies.iter().cloned()).zip(blocks) {
+    for (pair, &block) in readings(env).zip(replies.iter().cloned()).zip(blocks) {
         env.record(match pair {
             (_, Reply::Venue(venue)) => Record::ClosingVenue(venue),
             (_, Reply::Fund(fund)) => Record::ClosingFund(fund),

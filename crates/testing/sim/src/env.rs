@@ -1,6 +1,6 @@
 //! What all parts of a run share: true time, chance, the events to come and the findings.
 
-use crate::{Outcome, beginning::Beginning, faults::Fault, ledger::Ledger, marks};
+use crate::{Outcome, beginning::Beginning, business, faults::Fault, ledger::Ledger, marks};
 use crate::{network::Network, restores::Restore, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
 use kestrel_replica::{PeerMessage, StageId};
@@ -260,6 +260,9 @@ impl Env {
             }
             if let Record::Update { block, update } = &record {
                 self.ledger.tell(*block, update);
+                let outcomes =
+                    update.events.iter().filter_map(|it| business::outcome(update.head, it));
+                outcomes.for_each(|it| self.count(it));
             }
             replay.observe(record.clone());
             checker.observe(time, record);

@@ -1,19 +1,21 @@
 //! Reads every stream from every member's own archive, at the end of a run.
 
-use crate::{auditor::Auditor, env::Env};
+use crate::{Trouble, auditor::Auditor, budget, env::Env, host::Host};
 use kestrel_check::Record;
 use kestrel_types::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The id of the query for the first stream. The closing readings have lower ones.
 const FIRST_ID: u64 = 1_000;
 
 #[derive(Default)]
 pub(crate) struct Histories {
-    /// Each stream as the first sound replica gave it.
-    items: BTreeMap<Stream, Vec<(BlockHead, StreamItem)>>,
-    /// How many items each member has given, and the last one's number.
-    given: BTreeMap<(NodeId, Stream), (usize, u64)>,
+    /// Each item by its place, as the first sound replica gave it.
+    items: BTreeMap<(Stream, u64), (BlockHead, StreamItem)>,
+    /// The number of the last item that each member has given, or may lack.
+    given: BTreeMap<(NodeId, Stream), u64>,
+    /// The streams whose beginning a member lacks.
+    aged: BTreeSet<(NodeId, Stream)>,
 }
 
 impl Histories {
@@ -21,25 +23,27 @@ impl Histories {
     /// number, and the streams always in the same order. Returns whether it has given them all.
     pub fn read(
         &mut self,
-        node: NodeId,
+        host: &Host,
         from: BlockId,
         ends: &[(Stream, u64)],
         auditor: &mut Auditor,
         env: &mut Env,
     ) -> bool {
-        let mut is_whole = true;
+        let (node, mut is_whole, mut firsts) = (host.id, true, None);
         for (id, &(stream, end)) in (FIRST_ID..).zip(ends) {
             let reply = auditor.watches.get_mut(&node).and_then(|watch| watch.replies.remove(&id));
-            // Its records must have what is too old.
-            let has_aged = env.weather.has(crate::Trouble::Ageing)
-                || env.restore.as_ref().is_some_and(|it| it.cuts_archive);
-            if reply == Some(Err(QueryError::TooOld)) && has_aged {
-                self.given.entry((node, stream)).or_default().1 = u64::MAX;
+            // Its records must have what is too old, and its archive all the rest.
+            if reply == Some(Err(QueryError::TooOld))
+                && let Some(firsts) = firsts.get_or_insert_with(|| first_kept(host, env))
+            {
+                let given = self.given.entry((node, stream)).or_default();
+                *given = firsts.get(&stream).map_or(end, |first| first - 1).max(*given);
+                self.aged.insert((node, stream));
             }
             if let Some(Ok((_, Reply::History(page)))) = reply {
                 page.into_iter().for_each(|item| self.take(node, item, env));
             }
-            let (_, after) = self.given.get(&(node, stream)).copied().unwrap_or_default();
+            let after = self.given.get(&(node, stream)).copied().unwrap_or_default();
             if after < end {
                 is_whole = false;
                 auditor.query(
@@ -56,26 +60,60 @@ impl Histories {
 
     fn take(&mut self, node: NodeId, item: (BlockHead, StreamItem), env: &mut Env) {
         let (stream, number) = item.1.place();
-        let (given, known) =
-            (self.given.entry((node, stream)).or_default(), self.items.entry(stream).or_default());
-        if given.1 == u64::MAX || !follows(given.1, number) {
+        let given = self.given.entry((node, stream)).or_default();
+        if !follows(*given, number) {
             return;
         }
         // One that was made to err is asked again, until it has been put right.
-        let may_err = env.weather.has(crate::Trouble::WrongResult) && node == env.weather.erring;
-        match known.get(given.0) {
-            Some(first) if *first == item => env.count("archived items compared between replicas"),
+        let may_err = env.weather.has(Trouble::WrongResult) && node == env.weather.erring;
+        match self.items.range((stream, number)..=(stream, u64::MAX)).next() {
+            Some((_, first)) if *first == item => {
+                env.count("archived items compared between replicas")
+            }
+            // The others no longer have it.
+            Some(((_, later), _)) if may_err && *later > number => {}
             _ if may_err => return,
-            Some(first) => {
+            Some(((_, same), first)) if *same == number => {
                 env.violation(format!("replica {node} archived {item:?}, not {first:?}"))
             }
-            None => {
-                if let (block, StreamItem::Trade(trade)) = item.clone() {
-                    env.record(Record::Trade { reader: 100, block, trade });
-                }
-                known.push(item);
+            _ => _ = self.items.insert((stream, number), item),
+        }
+        *given = number;
+    }
+
+    /// Has the checker and the model judge a stream, if some archive gave it whole.
+    pub fn record(&self, stream: Stream, env: &mut Env) {
+        let items = self.items.range((stream, 0)..=(stream, u64::MAX));
+        if self.given.keys().all(|it| it.1 != stream || self.aged.contains(it)) {
+            return;
+        }
+        for (block, item) in items.map(|(_, item)| item.clone()) {
+            env.record(match item {
+                StreamItem::Update(update) => Record::Update { block, update },
+                StreamItem::Trade(trade) => Record::Trade { reader: 100, block, trade },
+                StreamItem::Book(delta) => Record::Book { reader: 100, block, delta },
+            });
+        }
+    }
+}
+
+/// The first number of each stream in the blocks that an archive must have, unless it must have all.
+fn first_kept(host: &Host, env: &Env) -> Option<BTreeMap<Stream, u64>> {
+    let archive = budget::open_archive(&host.disk.copy());
+    let since = match env.weather.has(Trouble::Ageing) {
+        true => archive.held().last()?.start,
+        false => env.restore.as_ref()?.archive_from?,
+    };
+    let mut firsts = BTreeMap::new();
+    for id in budget::each(since..archive.next()?) {
+        for chunk in archive.blocks(id, 0).ok()?.pop()? {
+            let items = (chunk.updates.iter().flatten().map(StreamItem::Update))
+                .chain(chunk.trades.iter().flatten().map(StreamItem::Trade))
+                .chain(chunk.books.iter().flatten().map(StreamItem::Book));
+            for (stream, number) in items.map(|item| item.place()) {
+                firsts.entry(stream).or_insert(number);
             }
         }
-        *given = (given.0 + 1, number);
     }
+    Some(firsts)
 }

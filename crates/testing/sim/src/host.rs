@@ -187,7 +187,8 @@ impl Host {
         let is_edited = !self.founds && env.chance(0.5);
         let peers = if is_edited { env.roster.voters.clone() } else { env.roster.founders.clone() };
         let is_listed = peers.contains(&id);
-        let mut consensus = kestrel_consensus::Config::new(id, seed, peers, workload::genesis());
+        let mut consensus =
+            kestrel_consensus::Config::new(id, seed, peers, workload::genesis(&env.weather));
         // Operators leave the flag on, too.
         if self.founds || (is_listed && env.chance(0.2)) {
             consensus.start = Start::Create;

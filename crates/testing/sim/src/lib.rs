@@ -11,6 +11,7 @@
 mod auditor;
 mod beginning;
 mod budget;
+mod business;
 mod client;
 mod clocks;
 mod closing;
@@ -59,12 +60,15 @@ pub struct Outcome {
 /// # Panics
 /// If the code under test does.
 pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
-    simulation::Simulation::new(env::Env::new(seed, |weather| weather.without(without))).run()
+    simulation::Simulation::new(env::Env::new(seed, |weather| {
+        weather.without(without).with_business(seed)
+    }))
+    .run()
 }
 
 /// Runs a seed whose only faults are a script's.
 pub fn run_script(seed: u64, script: Script) -> Outcome {
-    let mut env = env::Env::new(seed, |weather| weather.for_script(script));
+    let mut env = env::Env::new(seed, |weather| weather.with_business(seed).for_script(script));
     let plot = script.plot(&mut env);
     let mut simulation = simulation::Simulation::new(env);
     simulation.hatch(plot, env::ms(0));

@@ -160,7 +160,10 @@ impl Host {
                 startup.take_findings(place, findings);
             }
             Next::ReadRecords(place) => {
-                startup.take_findings(place.clone(), stores::findings(&self.disk, place, now.wall));
+                startup.take_findings(
+                    place.clone(),
+                    stores::findings(&self.disk, place, now.wall, env),
+                );
             }
             Next::ReachRecords => startup.take_records_as_reached(),
             Next::Finish => {}

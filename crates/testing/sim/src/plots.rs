@@ -8,7 +8,7 @@ use crate::{
     host::Death,
     roster::machines,
     weather::Trouble,
-    workload::PARTS,
+    workload::parts,
 };
 use kestrel_replica::Kind;
 use kestrel_types::{NodeId, node_wire};
@@ -126,7 +126,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         }
         Trouble::Gateway if env.chance(0.5) => Fault::KillGateway(gateway, lasts),
         Trouble::Gateway => {
-            let client = Place::Client(env.draw(0..PARTS.len()));
+            let client = Place::Client(env.draw(0..parts(&env.weather).len()));
             Fault::BreakConnection(env.pick(&[client, Place::Gateway(gateway)]))
         }
         Trouble::Handover => Fault::HandOver(env.chance(0.5).then_some(victim)),

@@ -35,8 +35,8 @@ pub(crate) struct Restore {
     pub without: Vec<NodeId>,
     /// Whether it may lose acknowledged requests.
     pub abandons: bool,
-    /// Whether it is from a continuous backup that has the oldest blocks only as records.
-    pub cuts_archive: bool,
+    /// Where its archive begins, if it is from a continuous backup that has older blocks only as records.
+    pub archive_from: Option<BlockId>,
     /// The founders that have begun the history, and the tickets that they began it with.
     pub joined: Ids,
     pub tickets: Vec<Ticket>,
@@ -47,7 +47,7 @@ pub(crate) struct Restore {
 impl Restore {
     pub fn new(backup: Option<SimDisk>, voters: Ids, without: Vec<NodeId>, abandons: bool) -> Self {
         let (joined, tickets, drawn) = Default::default();
-        Self { backup, voters, without, abandons, cuts_archive: false, joined, tickets, drawn }
+        Self { backup, voters, without, abandons, archive_from: None, joined, tickets, drawn }
     }
 
     pub fn is_trust(&self) -> bool {
@@ -84,11 +84,12 @@ impl Simulation {
         }
         let shipped = continuous::restore(env).filter(|it| {
             let has_opened = opened.is_some_and(|at| at <= it.2.last.0.block());
-            may_abandon && has_opened && (env.weather.always_ships || env.chance(0.6))
+            may_abandon && has_opened && env.weather.always_ships
         });
         let (abandons, is_shipped) = (until.is_some() || shipped.is_some(), shipped.is_some());
         let (backup, copied, verified) = shipped.unwrap_or(copy);
-        let cuts_archive = is_shipped && copied.archive_from > BlockId::FIRST;
+        let archive_from =
+            Some(copied.archive_from).filter(|it| is_shipped && *it > BlockId::FIRST);
         // Amends end the sessions, and with them the clients' openings.
         let cursor = verified.end.cursor;
         if cursor.block.0 == 0 || (opened.is_none() && cursor.rules.amends_restores()) {
@@ -104,7 +105,7 @@ impl Simulation {
         let absent = env.pick(&Vec::from_iter(voters.iter().copied()));
         let without = Vec::from_iter((voters.len() > 2 && env.chance(0.4)).then_some(absent));
         env.restore =
-            Some(Restore { cuts_archive, ..Restore::new(Some(backup), voters, without, abandons) });
+            Some(Restore { archive_from, ..Restore::new(Some(backup), voters, without, abandons) });
         env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
         self.restore_all();
         self.env.cue("done: restored");
@@ -144,7 +145,7 @@ impl Simulation {
             let mut sequel = Sequel::of_restore(&mut origin, &log);
             let (place, rules) =
                 ((verified.lineage.clone(), origin.block()), verified.end.cursor.rules);
-            let findings = stores::findings(&folder, place, host.wall(env));
+            let findings = stores::findings(&folder, place, host.wall(env), env);
             // The model cannot follow the requests that end a restore under earlier rules.
             if rules.holds_withdrawals() {
                 *sequel.findings = findings;

@@ -31,6 +31,8 @@ pub enum Script {
     /// Three sites are 70 ms apart, with the gateways in the first. The leader's, which is the second,
     /// goes dark for two seconds.
     LostSite,
+    /// The same, where clients may outrun the log.
+    LostSiteWithAnyLog,
     /// In the same sites, the operator puts the lead far from the gateways. Ten seconds later that
     /// leader's links become slow.
     SlowLeader,
@@ -55,7 +57,7 @@ impl Script {
     pub(crate) fn storm(self) -> std::time::Duration {
         ms(match self {
             Self::LongWayBehind => 80_000,
-            Self::LostSite | Self::SlowLeader => 35_000,
+            Self::LostSite | Self::LostSiteWithAnyLog | Self::SlowLeader => 35_000,
             Self::Shipped => 15_000,
             Self::HastyCheckpoint => 9_000,
             _ => 8_000,
@@ -108,7 +110,7 @@ impl Script {
                 let again = [first, second].map(|id| (5_400, Fault::Away(id, down(false, 500))));
                 all.map(|fault| (4_900, fault)).chain(again).collect()
             }
-            Self::LostSite => vec![
+            Self::LostSite | Self::LostSiteWithAnyLog => vec![
                 (2_000, Fault::HandOver(Some(NodeId(4)))),
                 (4_000, Fault::DarkSite(1, ms(2_000))),
             ],

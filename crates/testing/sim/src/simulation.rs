@@ -12,7 +12,7 @@ use crate::{
     marks,
     plots::{self, Aim, Plot},
     roster::machines,
-    workload::{self, PARTS},
+    workload,
 };
 use kestrel_check::Record;
 use kestrel_types::{
@@ -44,13 +44,14 @@ pub(crate) struct Simulation {
 
 impl Simulation {
     pub fn new(mut env: Env) -> Self {
-        env.record(Record::Genesis(workload::genesis()));
+        let clients = workload::parts(&env.weather).len();
+        env.record(Record::Genesis(workload::genesis(&env.weather)));
         let mut hosts: BTreeMap<_, _> =
             machines().map(|id| (id, Host::new(id, &mut env))).collect();
         for host in hosts.values_mut().filter(|host| host.founds) {
             host.start_after(env.millis(0..30), &mut env);
         }
-        let others = (0..GATEWAYS).map(Place::Gateway).chain((0..PARTS.len()).map(Place::Client));
+        let others = (0..GATEWAYS).map(Place::Gateway).chain((0..clients).map(Place::Client));
         others.chain([Place::Auditor]).for_each(|place| env.after(ms(30), place, Event::Tick));
         let first_fault = env.pick(&[0, 1_000, 1_000, 2_000]);
         env.after(ms(first_fault), Place::Fate, Event::Tick);
@@ -61,7 +62,7 @@ impl Simulation {
             env,
             hosts,
             gateways: (0..GATEWAYS).map(GatewayHost::new).collect(),
-            clients: (0..PARTS.len()).map(Client::new).collect(),
+            clients: (0..clients).map(Client::new).collect(),
             auditor: Auditor::default(),
             paused: BTreeMap::new(),
             aimed_at: BTreeMap::new(),

@@ -1,6 +1,6 @@
 //! Looks at the records on a replica's disk, as an operator with that folder would.
 
-use crate::{budget::open_archive, env::Env, host::Host, ledger, marks, workload::Part};
+use crate::{budget::open_archive, env::Env, host::Host, ledger, marks, workload};
 use kestrel_archive::Blocks;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_records::{Abandoned, Records, Store};
@@ -51,10 +51,13 @@ pub(crate) fn findings(
     disk: &SimDisk,
     (lineage, after): (Lineage, BlockId),
     now: Millis,
+    env: &Env,
 ) -> Findings {
     let mut found = Abandoned::new(lineage, after, now);
     marks::unheard(|| found.read(&store(&disk.copy()))).expect("a copy works");
-    found.findings.amends.operators.insert(Part::Operator.public_key());
+    let keys = workload::genesis(&env.weather).keys;
+    let operators = keys.iter().filter(|it| it.role == Role::Operator);
+    found.findings.amends.operators.extend(operators.map(|it| it.key));
     found.into_findings()
 }
 

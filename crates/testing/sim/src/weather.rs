@@ -146,6 +146,8 @@ pub(crate) struct Weather {
     pub wild_clocks: u64,
     /// The longest time between one client's requests.
     pub think: Duration,
+    /// How likely each is to be followed by one that needs rules 5.
+    pub business: f64,
     /// The operator's requests of 500 deposits, each sent until it is acknowledged.
     pub deposit_batches: u32,
 }
@@ -204,9 +206,10 @@ impl Weather {
             think: ms(one_of(random, &[60, 200, 400])),
             erring: NodeId(random.random_range(1..=3)),
             wild_clocks: one_of(random, &[1, 1, 1, 1, 1, 1, 1, 2]),
+            business: 0.0,
             deposit_batches: 0,
             starts_min: 0,
-            always_ships: random.random_bool(0.1),
+            always_ships: random.random_bool(0.125),
         }
         .with_a_moment_to_restore()
         .with_right_clocks_in_the_majority()
@@ -265,6 +268,11 @@ impl Weather {
         self
     }
 
+    /// A third of the seeds keep the light traffic, under which blocks are often empty.
+    pub fn with_business(self, seed: u64) -> Self {
+        Self { business: [0.0, 0.25, 0.6][seed as usize % 3], ..self }
+    }
+
     pub fn for_deposits(self) -> Self {
         let troubles = Trouble::MidwayDeath.bit() | Trouble::FailingDisk.bit();
         let (storm, fault_gap) = (ms(8_000), ms(500));
@@ -287,7 +295,7 @@ impl Weather {
             (self.has_narrow_log, self.delay, self.think) = (true, ms(30), ms(100));
             (self.sync, self.step) = (ms(20), ms(8));
         }
-        if matches!(script, Script::LostSite | Script::SlowLeader) {
+        if matches!(script, Script::LostSite | Script::LostSiteWithAnyLog | Script::SlowLeader) {
             (self.is_far_apart, self.ways, self.second_gateway_site) =
                 (true, [[ms(35); SITES]; SITES], 0);
             // These count the moves of the lead, and clocks that are a quarter off can add one.
@@ -295,6 +303,9 @@ impl Weather {
         }
         self.bars_narrow_log = matches!(script, Script::LostSite);
         self.always_ships = matches!(script, Script::Shipped);
+        if !matches!(script, Script::Shipped) {
+            self.business = 0.0;
+        }
         Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
     }
 

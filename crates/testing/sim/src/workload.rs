@@ -1,17 +1,17 @@
 //! What clients ask for: a few accounts crowd a few prices, so that most orders meet, queue
 //! places matter, and calls act on books that have moved since the boundary that they read.
 
-use crate::env::Env;
+use crate::{Trouble, business, env::Env, weather::Weather};
 use ed25519_dalek::SigningKey;
 use kestrel_examples::probe;
 use kestrel_types::*;
 use std::sync::LazyLock;
 
 pub(crate) const MARKET: MarketId = MarketId(0);
-const TRADERS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
+pub(crate) const TRADERS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
 /// The account that the first trader's deployment opens, unless a restore comes first.
 pub(crate) const PROBE: AccountId = AccountId(4);
-const MARK: u32 = 1_000;
+pub(crate) const MARK: u32 = 1_000;
 /// The last trader is thin enough to be liquidated.
 pub(crate) const FIRST_DEPOSITS: [i128; 3] = [1 << 50, 1 << 50, 1 << 30];
 
@@ -23,39 +23,59 @@ pub(crate) enum Part {
     Custody,
     Oracle,
     Trader(AccountId),
+    /// A second operator, who approves proposals.
+    Approver,
+    /// It trades with its master's key, and learns its account once that is open.
+    SubAccount(AccountId),
 }
 
-pub(crate) const PARTS: [Part; 6] = [
+pub(crate) const PARTS: [Part; 8] = [
     Part::Operator,
     Part::Custody,
     Part::Oracle,
     Part::Trader(TRADERS[0]),
     Part::Trader(TRADERS[1]),
     Part::Trader(TRADERS[2]),
+    Part::Approver,
+    Part::SubAccount(AccountId(u32::MAX)),
 ];
+
+/// The last two are there only for [`business`].
+pub(crate) fn parts(weather: &Weather) -> &'static [Part] {
+    if weather.business > 0.0 { &PARTS } else { &PARTS[..PARTS.len() - 2] }
+}
 
 static KEYS: LazyLock<[SigningKey; PARTS.len()]> =
     LazyLock::new(|| std::array::from_fn(|number| SigningKey::from_bytes(&[number as u8; 32])));
 
-pub(crate) fn genesis() -> Genesis {
+pub(crate) fn genesis(weather: &Weather) -> Genesis {
     let grant = |part: Part, role| KeyGrant { key: part.public_key(), role };
-    let keys = vec![grant(Part::Operator, Role::Operator), grant(Part::Oracle, Role::Oracle)];
+    let mut keys = vec![grant(Part::Operator, Role::Operator), grant(Part::Oracle, Role::Oracle)];
+    keys.extend((weather.business > 0.0).then(|| grant(Part::Approver, Role::Operator)));
     // The first leader puts its own time in, and the first block has a later one.
     Genesis { keys, time: Millis(0) }
 }
 
 impl Part {
     pub fn account(self) -> AccountId {
-        if let Self::Trader(account) = self { account } else { AccountId::VENUE }
+        if let Self::Trader(account) | Self::SubAccount(account) = self {
+            account
+        } else {
+            AccountId::VENUE
+        }
     }
 
     /// Whether it follows its account. Of those that share the venue's, the operator does.
     pub fn follows(self) -> bool {
-        !matches!(self, Self::Custody | Self::Oracle)
+        !matches!(self, Self::Custody | Self::Oracle | Self::Approver)
     }
 
     pub fn key(self) -> &'static SigningKey {
-        let holder = if self == Self::Custody { Self::Operator } else { self };
+        let holder = match self {
+            Self::Custody => Self::Operator,
+            Self::SubAccount(_) => Self::Trader(business::MASTER),
+            _ => self,
+        };
         &KEYS[PARTS.iter().position(|part| *part == holder).expect("it is one of them")]
     }
 
@@ -64,7 +84,9 @@ impl Part {
     }
 
     /// The request that must run, once, before any other of this client's.
-    pub fn opening(self) -> Vec<Op> {
+    pub fn opening(self, weather: &Weather) -> Vec<Op> {
+        let has_business = weather.business > 0.0 && !weather.has(Trouble::Upgrade);
+        let delay = has_business.then_some(business::UPGRADE_DELAY);
         match self {
             Self::Operator => {
                 let terms = MarketTerms::default();
@@ -76,23 +98,29 @@ impl Part {
                     owners: vec![Self::Trader(account).public_key()],
                     deposit: Atoms(deposit),
                 });
-                [list].into_iter().chain(open).map(|admin| Op::Admin(admin.into())).collect()
+                let settings =
+                    delay.map(|it| [Admin::SetUpgradeDelay(it), business::fee_tiers(-50)]);
+                let all = [list].into_iter().chain(open).chain(settings.into_iter().flatten());
+                all.map(|admin| Op::Admin(admin.into())).collect()
             }
             Self::Trader(account) if account == TRADERS[0] => {
-                vec![Op::Call(probe::deploy(&[]).into())]
+                let call = probe::deploy(&[]);
+                vec![Op::Call(
+                    Call { target: call.target.clone().with_delay(delay), ..call }.into(),
+                )]
             }
-            Self::Custody | Self::Oracle | Self::Trader(_) => self.parting(),
+            _ => self.parting(),
         }
     }
 
     /// The request that shows the venue to work again after the storm.
     pub fn parting(self) -> Vec<Op> {
         match self {
-            Self::Operator | Self::Custody => {
+            Self::Operator | Self::Custody | Self::Approver => {
                 vec![Op::Admin(Admin::SetLimits(Limits::default()).into())]
             }
             Self::Oracle => vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])],
-            Self::Trader(_) => vec![Op::cancel(ClientOrderId(0))],
+            Self::Trader(_) | Self::SubAccount(_) => vec![Op::cancel(ClientOrderId(0))],
         }
     }
 
@@ -111,12 +139,14 @@ impl Part {
                 let swing = env.pick(&[2, 2, 2, 80]);
                 vec![Op::SetPrices(vec![(MARKET, Ticks(env.draw(MARK - swing..=MARK + swing)))])]
             }
-            Self::Operator | Self::Custody | Self::Oracle => Vec::new(),
+            Self::Operator | Self::Custody | Self::Oracle | Self::Approver => Vec::new(),
             Self::Trader(_) if env.weather.deposit_batches == 0 && env.chance(0.05) => {
                 vec![movement(Funds::Withdraw, env)]
             }
             Self::Trader(account) if env.chance(0.25) => vec![call(account, orders, env)],
-            Self::Trader(_) => (0..env.draw(1..=3)).map(|_| trade(orders, env)).collect(),
+            Self::Trader(_) | Self::SubAccount(_) => {
+                (0..env.draw(1..=3)).map(|_| trade(orders, env)).collect()
+            }
         }
     }
 }
@@ -149,27 +179,32 @@ pub(crate) fn query(account: AccountId, env: &mut Env) -> Query {
 }
 
 fn trade(orders: &mut u64, env: &mut Env) -> Op {
-    use TimeInForce::*;
-    let recent = ClientOrderId(orders.saturating_sub(env.draw(0..6)));
-    let (price, lots) = (Ticks(env.draw(MARK - 1..=MARK + 1)), Lots(env.draw(1..=6)));
+    let (recent, (price, lots)) = (recent_order(*orders, env), price_and_size(env));
     match env.draw(0..10) {
         0 => Op::cancel(recent),
         1 => Op::Replace { order: OrderRef::Id(recent), price, lots },
-        _ => {
-            *orders += 1;
-            let (client_id, side) = (ClientOrderId(*orders), env.pick(&[Side::Buy, Side::Sell]));
-            let tif = env.pick(&[GoodTillCancel, GoodTillCancel, PostOnly, ImmediateOrCancel]);
-            Op::place(Order {
-                client_id,
-                market: MARKET,
-                side,
-                price,
-                lots,
-                tif,
-                reduce_only: false,
-            })
-        }
+        _ => Op::place(order_of((price, lots), orders, env)),
     }
+}
+
+pub(crate) fn recent_order(orders: u64, env: &mut Env) -> ClientOrderId {
+    ClientOrderId(orders.saturating_sub(env.draw(0..6)))
+}
+
+pub(crate) fn new_order(orders: &mut u64, env: &mut Env) -> Order {
+    order_of(price_and_size(env), orders, env)
+}
+
+fn price_and_size(env: &mut Env) -> (Ticks, Lots) {
+    (Ticks(env.draw(MARK - 1..=MARK + 1)), Lots(env.draw(1..=6)))
+}
+
+fn order_of((price, lots): (Ticks, Lots), orders: &mut u64, env: &mut Env) -> Order {
+    use TimeInForce::*;
+    *orders += 1;
+    let (client_id, side) = (ClientOrderId(*orders), env.pick(&[Side::Buy, Side::Sell]));
+    let tif = env.pick(&[GoodTillCancel, GoodTillCancel, PostOnly, ImmediateOrCancel]);
+    Order { client_id, market: MARKET, side, price, lots, tif, reduce_only: false }
 }
 
 /// A call whose receipt shows all that it read, and whose later steps depend on that.

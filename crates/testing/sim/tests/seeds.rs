@@ -16,7 +16,7 @@ use std::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A default run takes this many seeds at a time, until it has reached all that is expected.
-const BATCH: u64 = 400;
+const BATCH: u64 = 460;
 /// Any change reshuffles all seeds, so the rarest path must be all but certain within this many.
 const BATCHES_MAX: u64 = 8;
 /// One run in so many may be cut short or lose a client. About one in 400 does.
@@ -202,6 +202,11 @@ fn a_lost_site_refuses_nothing_and_the_lead_then_moves_to_the_gateways_once() {
         moves += count(MOVED_NEARER);
     }
     assert!(moves > 0, "the third site never won");
+}
+
+#[test]
+fn a_lost_site_breaks_no_promise_however_narrow_the_log() {
+    assert_eq!(run_script(Script::LostSiteWithAnyLog, 8, "fault: lost site"), 8);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 //! A request runs after a later one only under rules that hold whole requests, while a market holds takers.
+//! Likewise, a stream tells of a trade after a later one only while single orders are held.
 
 use crate::verdict::{Rule, Verdict};
 use kestrel_types::*;
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Overtaking {
     /// The blocks in which a request that may have been held was overtaken, and what that would break.
     seen: BTreeSet<(BlockNumber, Rule)>,
+    /// The blocks in which a stream told of a trade after a later one.
+    earlier_trades: BTreeSet<BlockNumber>,
     /// By the boundary after which they were in force.
     pub rules: BTreeMap<Boundary, Rules>,
     /// Each listing and `HoldTakers` in order, if the venue's account is followed from its start.
@@ -18,6 +21,10 @@ pub(crate) struct Overtaking {
 impl Overtaking {
     pub fn see(&mut self, block: BlockNumber, rule: Rule) {
         self.seen.insert((block, rule));
+    }
+
+    pub fn see_earlier_trade(&mut self, block: BlockNumber) {
+        self.earlier_trades.insert(block);
     }
 
     /// Takes the next event of the venue's whole stream.
@@ -33,12 +40,20 @@ impl Overtaking {
 
     pub fn merge(&mut self, other: Self) {
         self.seen.extend(other.seen);
+        self.earlier_trades.extend(other.earlier_trades);
         self.rules.extend(other.rules);
         self.switches.extend(other.switches);
         self.switches.sort_by_key(|switch| switch.0);
     }
 
     pub fn finish(&self, verdict: &mut Verdict) {
+        for &block in &self.earlier_trades {
+            if !(self.rules_of(block).holds_orders() && self.may_hold_takers(block)) {
+                let detail =
+                    format_args!("block {block} held no order, but told fills out of order");
+                verdict.flag(Rule::Durable, detail);
+            }
+        }
         for &(block, rule) in &self.seen {
             let rules = self.rules_of(block);
             if !(rules.serves_makers() && !rules.holds_orders() && self.may_hold_takers(block)) {

@@ -1,0 +1,26 @@
+//! Only the venue's account has proposals. Each keeps its operation, and runs at most once, for another key.
+
+use crate::verdict::{Verdict, require};
+use kestrel_types::*;
+use std::collections::BTreeMap;
+
+/// Those that one stream has told of. One that has run is `None`.
+#[derive(Debug, Default)]
+pub(crate) struct Proposals(BTreeMap<ProposalId, Option<Proposal>>);
+
+impl Proposals {
+    /// Takes the next event of an account's stream.
+    pub fn told(&mut self, head: UpdateHead, event: &Event, verdict: &mut Verdict) {
+        let (proposal, waits) = match event {
+            Event::Proposed(it) => (&**it, true),
+            Event::Approved(it) => (&**it, false),
+            _ => return,
+        };
+        // It may have been made before the stream was joined.
+        let earlier = self.0.insert(proposal.id, waits.then(|| proposal.clone()));
+        let fits = head.account == AccountId::VENUE
+            && head.answer.is_some_and(|it| (it.id.key == proposal.key) == waits)
+            && earlier.as_ref().is_none_or(|it| it.as_ref() == Some(proposal));
+        require!(verdict, AtMostOnce, fits, "{head:?}: {event:?} cannot follow {earlier:?}");
+    }
+}

@@ -1,0 +1,30 @@
+# Did the tests get looser after 0.4.0?
+
+A model that wrote none of them read the changes since `5452e1cc` to the simulator, the checker, the scenarios, the fault tests and CI. For `e45d26d1..c59e15a3` it followed up the findings of an earlier such review.
+It did not read the reference model, the tests of single rules and programs, or the test files that were deleted. No limit, timeout or range of seeds had been relaxed.
+
+## What had got looser
+
+| Check | How | Now |
+|---|---|---|
+| Archives at the end of a run | After a continuous restore, one `TooOld` excused a replica's whole stream. Ageing had always done that | The replica must give every item from the block at which the restored archive begins, or with ageing from its last unbroken run of blocks. A ready replica's records are searched in both cases |
+| The mix of storms | A tenth of the seeds had lost changes of members, upgrades and trusted disks, and continuous restores took the place of up to 60% of the ordinary ones | An eighth of the seeds restore from the continuous backup, and no others do. A batch has 460 seeds, so about 400 have the old mix |
+| `Approve` and `Proposed` | Any event passed as an approval's result, and a customer's operation could be answered with a proposal | The result must fit the proposed operation, which runs once and for another key. Only the venue's account has proposals |
+| The order of a taker's fills | A block could tell them out of order in any history | Only under rules 5, while a market holds takers |
+| The script of a lost site | It no longer drew the narrowest window for the log, which clients can outrun | A second script draws any window, and must break no promise. The slow leader's script already had its small pieces back |
+| `--ops-per-block 0` | Its refusal before rules 5 had lost its test | It is tested under rules 3 |
+
+## What stays
+
+- A replay lets order ids run ahead of the model's under rules 5, since resends use ids up and no history shows them. The differential tests compare them exactly.
+- The simulated operator mends a founder whose tickets differ from those of the running history (`392a21ab`). That is still a violation unless some founder drew twice, and a second draw is one unless a fault caused it.
+- Tests in which a restore refused a backup's last entries now assert that those entries grant no right. The written rule changed, and they still show that no stranger gets in.
+- The rolling upgrade with 0.4.0's clients holds no takers, since that checker does not know rules 5. A second run, with this build's clients, holds them.
+
+## The larger gap
+
+The storms sent none of the operations of rules 5. Their first 64 seeds with those found [unreadable checkpoints](bugs/unsorted-tables-spoilt-every-checkpoint.md) and
+[mismatched results](bugs/custody-steps-counted-as-results.md). Later ones found that the checker expected an upgrade's call in its owner's stream, and that the model told of three statuses where a restore sets only the strictest.
+
+The new requests come on top of the old ones, so they thin nothing. A third of the seeds have none, because empty blocks and small states reach other paths.
+Each feature has a line in `expected.txt` for an effect that the default run must see, so a workload that is only ever rejected fails the test.
