@@ -12,6 +12,8 @@ It did not read the reference model, the tests of single rules and programs, or 
 | `Approve` and `Proposed` | Any event passed as an approval's result, and a customer's operation could be answered with a proposal | The result must fit the proposed operation, which runs once and for another key. Only the venue's account has proposals |
 | The order of a taker's fills | A block could tell them out of order in any history | Only under rules 5, while a market holds takers |
 | The script of a lost site | It no longer drew the narrowest window for the log, which clients can outrun | A second script draws any window, and must break no promise. The slow leader's script already had its small pieces back |
+| The script of five damaged logs | It missed its planted bug, since a checkpoint covered much of the damage | It also runs with no checkpoint, and 9 of 50 such seeds catch that bug |
+| Three planted bugs | They named only a line's number, so they applied anywhere, and one no longer compiled | Each has a line of context |
 | `--ops-per-block 0` | Its refusal before rules 5 had lost its test | It is tested under rules 3 |
 
 ## What stays

@@ -28,6 +28,8 @@ pub enum Script {
     LostBranch,
     /// All are killed, and a bit flips in every log. Two are then started alone, and stopped again.
     DamagedLogs,
+    /// The same, where no checkpoint covers the damage. So most runs have no sound majority.
+    DamagedLogsAndNoCheckpoint,
     /// Three sites are 70 ms apart, with the gateways in the first. The leader's, which is the second,
     /// goes dark for two seconds.
     LostSite,
@@ -103,6 +105,11 @@ impl Script {
                 (4_100, Fault::FlipBit(first, "log/000000000002")),
                 (4_100, Fault::Away(first, down(false, 10))),
             ],
+            Self::DamagedLogsAndNoCheckpoint => {
+                let stall =
+                    Fault::Stall((1..=5).map(NodeId).collect(), Kind::Checkpointer, ms(4_400));
+                return [(ms(600), stall)].into_iter().chain(Self::DamagedLogs.plot(env)).collect();
+            }
             Self::DamagedLogs => {
                 let away =
                     |id: NodeId| Fault::Away(id, down(false, if id.0 > 2 { 1_500 } else { 10 }));

@@ -169,7 +169,9 @@ fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
 
 #[test]
 fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
-    assert!(run_script(Script::DamagedLogs, 50, "path: mended its damaged log from its peers") > 0);
+    let mended = "path: mended its damaged log from its peers";
+    assert!(run_script(Script::DamagedLogsAndNoCheckpoint, 20, mended) > 0);
+    assert!(run_script(Script::DamagedLogs, 50, mended) > 0);
 }
 
 #[test]
