@@ -25,24 +25,8 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Welcomes {
     /// Connections whose keys have been found, and since when.
     waiting: VecDeque<(Duration, ConnId, QueryResult)>,
-    /// How many have been welcomed since none was waiting.
-    let_in: u32,
     credit: i64,
     credited_at: Duration,
-}
-
-impl Welcomes {
-    fn next(&mut self, now: Duration) -> Option<(ConnId, QueryResult)> {
-        // A crowd that the credit cannot cover comes in evenly, and not all at once when its time is up.
-        let crowd = self.let_in.saturating_add(self.waiting.len() as u32);
-        let wait = (WAIT_MAX * self.let_in.saturating_add(1)).checked_div(crowd)?;
-        let (_, conn, result) =
-            self.waiting.pop_front_if(|(since, ..)| self.credit > 0 || now >= *since + wait)?;
-        self.let_in = if self.waiting.is_empty() { 0 } else { self.let_in.saturating_add(1) };
-        // One that is overdue adds no debt, which those who come later would have to wait out.
-        self.credit -= WELCOME_OPS * i64::from(self.credit > 0);
-        Some((conn, result))
-    }
 }
 
 /// What a connection has brought.
@@ -69,7 +53,11 @@ impl Shard {
             return;
         }
         self.add_credit();
-        while let Some((conn, result)) = self.welcomes.next(self.now) {
+        while let Some((_, conn, result)) = (self.welcomes.waiting)
+            .pop_front_if(|(since, ..)| self.welcomes.credit > 0 || self.now >= *since + WAIT_MAX)
+        {
+            // One that is overdue adds no debt, which those who come later would have to wait out.
+            self.welcomes.credit -= WELCOME_OPS * i64::from(self.welcomes.credit > 0);
             self.welcome(conn, result);
         }
     }
