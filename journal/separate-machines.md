@@ -52,4 +52,4 @@ The wait of 36 s is a fault. These causes are from reading the code, and none is
 - The load generator has at most 64 connections under way on each thread, and dark ones hold those places for 4 to 6 s. That keeps its other clients from trying at all.
 - Gateways pace their welcomes to a crowd, which holds the same places. That may be why it took 16 s more after the site was back.
 
-A client should try another site first, and begin its next try without waiting for the last to fail.
+A client should try another site first, and begin its next try without waiting for the last to fail. [It now does](dark-sites.md).
