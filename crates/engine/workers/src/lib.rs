@@ -5,6 +5,8 @@
 //! task to start, because there may be only one thread.
 
 mod pool;
+#[cfg(target_os = "linux")]
+mod seats;
 
 use std::cell::RefCell;
 use std::io;

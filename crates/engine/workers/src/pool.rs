@@ -11,9 +11,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, Thread};
 
-/// Before it sleeps, the lead looks so often for the last tasks to end, and any other thread for the next. That takes
-/// about 0.1 ms, as waking it would.
-const LOOKS: usize = 4_096;
+/// Before it sleeps, the lead looks so often for the last tasks to end. That takes about 0.1 ms, as waking it would.
+const LEAD_LOOKS: usize = 4_096;
+/// Any other thread looks so often for the next task. On a busy host, that is time which others need.
+const WORKER_LOOKS: usize = 512;
 
 thread_local! {
     /// Whether this thread is inside [`Pool::serve`].
@@ -29,6 +30,8 @@ pub(crate) struct Pool {
     /// Whether any are due, for a look without the lock.
     has_calls: AtomicBool,
     called: Condvar,
+    #[cfg(target_os = "linux")]
+    seats: crate::seats::Seats,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +67,8 @@ impl Pool {
             calls: Mutex::default(),
             has_calls: false.into(),
             called: Condvar::new(),
+            #[cfg(target_os = "linux")]
+            seats: <_>::default(),
         })
     }
 
@@ -104,6 +109,8 @@ impl Pool {
 
     fn serve(&self) {
         IS_SERVING.set(true);
+        #[cfg(target_os = "linux")]
+        self.seats.join(self.own_place());
         while self.await_call() {
             while rayon_core::yield_now() == Some(Yield::Executed) {
                 while let Some(running) = COUNTED_IN.with_borrow_mut(Vec::pop) {
@@ -118,7 +125,7 @@ impl Pool {
 
     /// False once the lead has ended.
     fn await_call(&self) -> bool {
-        (0..LOOKS)
+        (0..WORKER_LOOKS)
             .take_while(|_| !self.has_calls.load(Ordering::Relaxed))
             .for_each(|_| std::hint::spin_loop());
         let mut calls = self.calls();
@@ -128,21 +135,29 @@ impl Pool {
         calls.asleep -= 1;
         calls.due = calls.due.saturating_sub(1);
         self.has_calls.store(calls.due > 0, Ordering::Relaxed);
-        !calls.is_over
+        let (others, goes_on) = (calls.due.min(calls.asleep), !calls.is_over);
+        drop(calls);
+        (0..others).for_each(|_| self.called.notify_one());
+        goes_on
     }
 
+    /// A wake-up takes its caller several microseconds. So it wakes only the first thread, which wakes the others.
     fn call(&self) {
         let mut calls = self.calls();
-        let has_sleeper = calls.asleep > calls.due;
+        let must_wake = calls.asleep > 0 && calls.due == 0;
         calls.due = (calls.due + 1).min(self.size());
         self.has_calls.store(true, Ordering::Relaxed);
         drop(calls);
-        if has_sleeper {
+        if must_wake {
             self.called.notify_one();
         }
     }
 
     pub fn scope<'env, R>(&self, lead: impl FnOnce(PoolScope<'_, 'env>) -> R) -> R {
+        #[cfg(target_os = "linux")]
+        if self.threads.current_thread_index() == Some(0) {
+            self.seats.make_way(self.size());
+        }
         let running = Arc::new(Running { tasks: AtomicUsize::new(0), lead: thread::current() });
         self.threads.in_place_scope(|scope| {
             let result = lead(PoolScope { pool: self, scope, running: &running });
@@ -150,7 +165,7 @@ impl Pool {
             if !IS_SERVING.get() {
                 while self.threads.yield_local() == Some(Yield::Executed) {}
                 for look in (0..).take_while(|_| running.tasks.load(Ordering::Acquire) > 0) {
-                    if look < LOOKS { std::hint::spin_loop() } else { thread::park() }
+                    if look < LEAD_LOOKS { std::hint::spin_loop() } else { thread::park() }
                 }
             }
             result

@@ -74,7 +74,7 @@ pub struct ReplicaArgs {
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
     /// Threads that accept, match and book orders. Replicas may differ in this [default: half the
-    /// cores, from 1 to 4]
+    /// cores, from 1 to 6]
     #[arg(long, overrides_with = "engine_threads")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=16))]
     engine_threads: Option<u8>,
@@ -132,9 +132,10 @@ impl ReplicaArgs {
 
     /// The executor's and the keeper's.
     fn pools(&self) -> std::io::Result<[Workers; 2]> {
-        let threads = self.engine_threads.map_or((cores() / 2).min(4), usize::from);
-        let threads = NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN);
-        let hashers = Workers::named_pool(["keeper", "hasher"], threads, || Priority::Bulk.take())?;
+        let count = |most| self.engine_threads.map_or((cores() / 2).min(most), usize::from);
+        let [threads, hashers] =
+            [6, 4].map(|it| NonZeroUsize::new(count(it)).unwrap_or(NonZeroUsize::MIN));
+        let hashers = Workers::named_pool(["keeper", "hasher"], hashers, || Priority::Bulk.take())?;
         Ok([Workers::pool(threads, || Priority::Work.take())?, hashers])
     }
 
