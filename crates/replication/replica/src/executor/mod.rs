@@ -33,6 +33,8 @@ const UNSAVED_BOUNDARIES_MAX: u64 = 8;
 const UNARCHIVED_BLOCKS_MAX: u64 = 80;
 /// For so long after a close, a piece that nothing waits behind is in no hurry.
 const CALM: Duration = Duration::from_millis(70);
+/// Unless it has this size. It was then cut for being full, and the rest of a burst is on its way.
+const BURST_BYTES: usize = 240 << 10;
 /// A close that it reaches any longer after the last one is taken to have waited.
 const CLOSES_APART_MAX: Duration = Duration::from_millis(BLOCK_MS + 5);
 const PAUSE: Duration = Duration::from_millis(2);
@@ -193,7 +195,9 @@ impl Executor {
         let job = match requests {
             Some(requests) => {
                 let follows_seal = running.machine.head().id.lane == Lane::Slow;
-                let is_calm = !follows_seal && started < running.closed_at + CALM;
+                let is_burst =
+                    matches!(entry, Entry::Requests(it) if it.bytes().len() >= BURST_BYTES);
+                let is_calm = !follows_seal && !is_burst && started < running.closed_at + CALM;
                 match is_calm && running.intake.is_empty() {
                     true => running.machine.run_alone(requests)?,
                     false => running.machine.run(requests)?,
