@@ -1,12 +1,12 @@
 //! A table with a short list of other accounts for each account.
 
+use foldhash::HashMap;
 use kestrel_types::{
     table::{Edits, Row},
     *,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 
 /// One account's list, in rising order. An account with none has no row.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub(crate) struct AccountLists<const TABLE: u8, const MAX: usize> {
     /// By slot, as far as any account has had a list.
     rows: Vec<(AccountId, ListRow<TABLE>)>,
     /// What the changed ones were at the last boundary.
-    before: BTreeMap<AccountId, Option<ListRow<TABLE>>>,
+    before: HashMap<AccountId, Option<ListRow<TABLE>>>,
 }
 
 impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
@@ -85,7 +85,12 @@ impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
 
     pub fn take_edits(&mut self) -> Edits<ListRow<TABLE>> {
         let mut edits = Edits::default();
-        for (account, old) in std::mem::take(&mut self.before) {
+        #[allow(
+            clippy::disallowed_methods,
+            clippy::iter_over_hash_type,
+            reason = "edits are sorted when they are netted"
+        )]
+        for (account, old) in self.before.drain() {
             edits.note(account, old, self.rows[account.slot()].1.stored());
         }
         edits
