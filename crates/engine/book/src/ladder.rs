@@ -1,8 +1,8 @@
 //! The prices in use on each side of each book, in order.
 //!
 //! A side is a tree of *lines*, each a bitmap of 512 prices. The tree changes only when a line fills
-//! or empties, and is seldom searched: a level remembers its line, and each line has a *home* that
-//! follows from its prices. Only one whose home is taken is stored elsewhere.
+//! or empties, and is seldom searched: a level remembers its line, and a new level finds it in the side's
+//! *directory*, at a place that follows from its price. Of the lines that share a place, that has the last one used.
 
 use crate::Arena;
 use crate::levels::Key;
@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 
 const LINE_BITS: u32 = 9;
 const WORDS: usize = 8;
-/// For each side. Lines clash only if they are a multiple of 16,384 ticks apart.
-const HOMES: usize = 32;
-const VACANT: u32 = u32::MAX;
+/// The places in a side's directory. Lines share one only if they are a multiple of 131,072 ticks apart.
+const PLACES: usize = 256;
+const VACANT: (u32, LineId) = (u32::MAX, LineId(0));
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -43,25 +43,14 @@ fn line_number(key: Key) -> u32 {
     key.0 as u32 >> LINE_BITS
 }
 
+#[inline(always)]
+fn place_of(key: Key) -> usize {
+    key.ladder() * PLACES + line_number(key) as usize % PLACES
+}
+
 /// Where a line is stored.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct LineId(u32);
-
-impl LineId {
-    /// Marks those that are not at home.
-    const AWAY: u32 = 1 << 31;
-
-    #[inline]
-    pub fn home_of(key: Key) -> Self {
-        Self((key.ladder() * HOMES + line_number(key) as usize % HOMES) as u32)
-    }
-
-    /// Its arena, and its place there.
-    #[inline(always)]
-    fn place(self) -> (usize, usize) {
-        ((self.0 / Self::AWAY) as usize, (self.0 % Self::AWAY) as usize)
-    }
-}
 
 /// A price in use, and the line that has it.
 #[derive(Clone, Copy)]
@@ -76,25 +65,32 @@ impl Rung {
 }
 
 pub(crate) struct Ladders {
-    /// The homes, and the others.
-    lines: [Arena<Line>; 2],
-    /// The number of the line in each home.
-    tenants: Vec<u32>,
+    lines: Arena<Line>,
+    /// Those of all sides, with each line's number.
+    directories: Arena<(u32, LineId)>,
     free: Vec<LineId>,
     /// By side.
     trees: Vec<BTreeMap<u32, LineId>>,
     best: Vec<Rung>,
+    #[cfg(test)]
+    searches: usize,
 }
 
 impl Ladders {
     pub fn new() -> Self {
-        let (tenants, free, trees, best) = Default::default();
-        Self { lines: [1 << 14, 1 << 16].map(Arena::new), tenants, free, trees, best }
+        Self {
+            lines: Arena::new(1 << 20),
+            directories: Arena::new(1 << 17),
+            free: Vec::new(),
+            trees: Vec::new(),
+            best: Vec::new(),
+            #[cfg(test)]
+            searches: 0,
+        }
     }
 
     pub fn add_side(&mut self) {
-        (0..HOMES).for_each(|_| self.lines[0].push(Line::default()));
-        self.tenants.extend([VACANT; HOMES]);
+        (0..PLACES).for_each(|_| self.directories.push(VACANT));
         self.trees.push(BTreeMap::new());
         self.best.push(Rung::NONE);
     }
@@ -113,35 +109,35 @@ impl Ladders {
 
     #[inline(always)]
     fn line(&self, id: LineId) -> &Line {
-        &self.lines[id.place().0][id.place().1]
+        &self.lines[id.0 as usize]
     }
 
     #[inline(always)]
     fn line_mut(&mut self, id: LineId) -> &mut Line {
-        &mut self.lines[id.place().0][id.place().1]
+        &mut self.lines[id.0 as usize]
     }
 
-    /// Finds a line that is not at home, or makes it.
+    /// Finds a line that its directory lacks, or makes it.
     #[inline(never)]
-    fn house(&mut self, key: Key) -> LineId {
-        *self.trees[key.ladder()].entry(line_number(key)).or_insert_with(|| {
-            let home = LineId::home_of(key);
-            if self.tenants[home.0 as usize] == VACANT {
-                self.tenants[home.0 as usize] = line_number(key);
-                return home;
-            }
+    fn search(&mut self, key: Key) -> LineId {
+        #[cfg(test)]
+        {
+            self.searches += 1;
+        }
+        let line = *self.trees[key.ladder()].entry(line_number(key)).or_insert_with(|| {
             self.free.pop().unwrap_or_else(|| {
-                self.lines[1].push(Line::default());
-                LineId(LineId::AWAY + self.lines[1].len() as u32 - 1)
+                self.lines.push(Line::default());
+                LineId(self.lines.len() as u32 - 1)
             })
-        })
+        });
+        self.directories[place_of(key)] = (line_number(key), line);
+        line
     }
 
     #[inline]
     pub fn insert(&mut self, key: Key) -> LineId {
-        let home = LineId::home_of(key);
-        let is_home = self.tenants[home.0 as usize] == line_number(key);
-        let line = if is_home { home } else { self.house(key) };
+        let (number, listed) = self.directories[place_of(key)];
+        let line = if number == line_number(key) { listed } else { self.search(key) };
         self.line_mut(line).0[word_of(key)] |= 1 << (key.0 % 64);
         let best = &mut self.best[key.ladder()];
         if key < best.key {
@@ -155,9 +151,9 @@ impl Ladders {
         words[word_of(key)] &= !(1 << (key.0 % 64));
         if words[word_of(key)] == 0 && *words == [0; WORDS] {
             self.trees[key.ladder()].remove(&line_number(key));
-            match line.place() {
-                (0, home) => self.tenants[home] = VACANT,
-                _ => self.free.push(line),
+            self.free.push(line);
+            if self.directories[place_of(key)].0 == line_number(key) {
+                self.directories[place_of(key)] = VACANT;
             }
         }
         if self.best[key.ladder()].key == key {
@@ -202,20 +198,25 @@ impl Ladders {
 
     #[inline(always)]
     pub fn prefetch(&self, line: LineId) {
-        self.lines[line.place().0].prefetch_at(line.place().1, 0);
+        self.lines.prefetch_at(line.0 as usize, 0);
     }
 
-    /// Starts to load what a new level needs. Any home is allowed.
+    /// The first step of loading what a level needs when it fills or empties. Any key is allowed.
     #[inline(always)]
-    pub fn prefetch_home(&self, home: LineId) {
-        self.lines[0].prefetch_at(home.0 as usize, 0);
-        crate::prefetch_line(self.tenants.as_ptr().wrapping_add(home.0 as usize).cast());
+    pub fn expect_place(&self, key: Key) {
+        self.directories.prefetch_at(place_of(key), 0);
+    }
+
+    /// The second.
+    #[inline(always)]
+    pub fn expect_line(&self, key: Key) {
+        self.prefetch(self.directories.get(place_of(key)).unwrap_or(&VACANT).1);
     }
 
     /// The memory in use, taking tree nodes as half full.
     pub fn bytes(&self) -> usize {
-        (self.lines[0].len() + self.lines[1].len())
-            * (size_of::<Line>() + 2 * size_of::<(u32, LineId)>())
+        self.lines.len() * (size_of::<Line>() + 2 * size_of::<(u32, LineId)>())
+            + self.directories.bytes()
     }
 }
 
@@ -224,6 +225,18 @@ mod tests {
     use super::*;
     use kestrel_types::*;
     use rand::prelude::*;
+
+    #[test]
+    fn a_book_that_a_crash_has_spread_out_searches_its_tree_once_for_each_line() {
+        let mut ladders = Ladders::new();
+        (0..2).for_each(|_| ladders.add_side());
+        let mut prices = Vec::from_iter((51_200..153_600).step_by(50));
+        prices.shuffle(&mut SmallRng::seed_from_u64(1));
+        for price in prices {
+            ladders.insert(Key::new(MarketId(0), Side::Sell, Ticks(price)));
+        }
+        assert_eq!(ladders.searches, 200);
+    }
 
     #[test]
     fn it_keeps_prices_in_order_at_the_ends_of_lines_and_of_the_range() {

@@ -4,7 +4,7 @@
 //! takes each kind through its steps in batches, so that no step branches on what an operation is.
 
 use crate::Engine;
-use crate::state::{AccountShard, StakeId, stake_key};
+use crate::state::{AccountShard, ShardMut, StakeId, stake_key};
 use kestrel_book::{Arrival, BookGroup, Books, Hash, LevelKey, Likely, Slot, place_in_shard};
 use kestrel_types::*;
 
@@ -197,12 +197,12 @@ impl Engine {
 impl LookAhead<'_> {
     /// The same for operations that run within one shard.
     #[inline(always)]
-    pub(crate) fn advance_in(&mut self, mut shard: &AccountShard) {
+    pub(crate) fn advance_in(&mut self, mut shard: &ShardMut) {
         shard.advance(self);
     }
 }
 
-impl Loads for &AccountShard {
+impl Loads for &ShardMut<'_> {
     #[inline(always)]
     fn shard_of(&self, _: AccountId) -> &AccountShard {
         self
@@ -214,7 +214,9 @@ impl Loads for &AccountShard {
     }
 
     #[inline(always)]
-    fn expect_market(&self, _: MarketId) {}
+    fn expect_market(&self, market: MarketId) {
+        self.common.prefetch_market(market);
+    }
 
     #[inline(always)]
     fn expect_takers(&mut self, _: &Lane<Insert>, _: usize, _: &Kept<(Likely, u32)>, _: bool) {}

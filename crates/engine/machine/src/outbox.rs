@@ -85,22 +85,30 @@ impl Outbox {
     /// Makes an update of each new event but one account's.
     #[inline]
     pub fn number_all_but(&mut self, answered: Option<AccountId>, streams: &mut Streams) {
-        self.number_unless(|_, event| Some(event.0) == answered, streams);
+        let wait = |waiting: &mut Waiting, seq, (account, event)| {
+            waiting.push(UpdateHead { account, seq, answer: None }, 0, once(event));
+        };
+        self.number_unless(|_, event| Some(event.0) == answered, wait, streams);
     }
 
     /// Makes an update of each event of a turn, from `first` on, unless it belongs in the turn's answer.
     #[inline]
     pub fn number_turn(
         &mut self,
-        first: usize,
+        (first, market): (usize, MarketId),
         is_answer: impl Fn(usize, &Told) -> bool,
         streams: &mut Streams,
     ) {
         self.numbered = first;
-        self.number_unless(is_answer, streams);
+        self.number_unless(is_answer, |it, seq, told| it.push_last(seq, told, market), streams);
     }
 
-    fn number_unless(&mut self, is_answer: impl Fn(usize, &Told) -> bool, streams: &mut Streams) {
+    fn number_unless(
+        &mut self,
+        is_answer: impl Fn(usize, &Told) -> bool,
+        wait: impl Fn(&mut Waiting, UpdateSeq, Told),
+        streams: &mut Streams,
+    ) {
         let Piece { raw, numbers, .. } = &mut self.open;
         // Those that wait leave the piece, and the others close up.
         let mut kept = self.numbered;
@@ -112,7 +120,7 @@ impl Outbox {
                 let seq = streams[account].advance(account);
                 if self.waiting.has(account) {
                     let event = std::mem::replace(&mut raw.events[at].1, Event::Done);
-                    self.waiting.push(UpdateHead { account, seq, answer: None }, 0, once(event));
+                    wait(&mut self.waiting, seq, (account, event));
                     continue;
                 }
                 numbers.push(seq);
@@ -168,6 +176,12 @@ impl Outbox {
     pub fn put_out_waiting(&mut self, head: UpdateHead, start: usize) {
         self.has_waited = true;
         self.put_out(head, start);
+    }
+
+    /// Puts out the updates that the turns have made, once all earlier ones are out.
+    pub fn put_out_last(&mut self) {
+        self.waiting.put_out_last(&mut self.open);
+        (self.has_waited, self.numbered) = (true, self.open.raw.events.len());
     }
 
     #[inline(always)]

@@ -36,6 +36,11 @@ impl Machine {
         self.exchange.turns_left() + self.held.ops()
     }
 
+    /// How often joining has read a fill. For tests.
+    pub fn fills_read_in_joining(&self) -> u64 {
+        self.outbox.waiting.rebooking.fills_read
+    }
+
     fn run_slice(&mut self) -> bool {
         if self.outbox.waiting.queue.updates().is_empty() {
             return self.run_held_requests();
@@ -75,6 +80,9 @@ impl Join<'_> {
             let update = self.outbox.waiting.queue.pop();
             parts += update.parts as usize;
             self.complete(update);
+            if self.outbox.waiting.queue.updates().is_empty() {
+                self.outbox.put_out_last();
+            }
         }
     }
 
@@ -100,7 +108,13 @@ impl Join<'_> {
             let has_turn = update.turns > 0 && self.turns.is_next_turn(&event);
             self.outbox.open.raw.events.push((account, event));
             if has_turn {
-                self.take_turn(head, left == 0);
+                let (market, trades) =
+                    (self.turns.next_market(), self.outbox.open.raw.trades.len());
+                self.take_turn(head, market, left == 0);
+                let has_traded = self.outbox.open.raw.trades.len() > trades;
+                if !(has_traded && self.outbox.waiting.rebooking.has_waited((account, market))) {
+                    continue;
+                }
             }
             for (whose, event) in &mut self.outbox.open.raw.events[first..] {
                 if let (true, Event::Filled(fill)) = (*whose == account, event) {
@@ -112,10 +126,15 @@ impl Join<'_> {
     }
 
     /// Adds the turn of the held order whose result has just been put out, perhaps as the last of its answer.
-    fn take_turn(&mut self, UpdateHead { account, seq, .. }: UpdateHead, ends_answer: bool) {
+    fn take_turn(
+        &mut self,
+        UpdateHead { account, seq, .. }: UpdateHead,
+        market: MarketId,
+        ends_answer: bool,
+    ) {
         let Outbox { open, waiting, .. } = &mut *self.outbox;
         let first = open.raw.events.len();
-        self.turns.look_ahead(|it| self.streams[it].prefetch(it));
+        self.turns.look_ahead(&waiting.rebooking, |it| self.streams[it].prefetch(it));
         let own_end = self.turns.take_turn(&mut waiting.rebooking, &mut open.raw);
         let is_other_removal = |at, event: &Event| match event {
             Event::Removed { .. } => Some(at) != own_end,
@@ -129,6 +148,6 @@ impl Join<'_> {
         let is_answer = |at, (whose, event): &Told| {
             *whose == account && (is_latest || !is_other_removal(at, event))
         };
-        self.outbox.number_turn(first, is_answer, self.streams);
+        self.outbox.number_turn((first, market), is_answer, self.streams);
     }
 }

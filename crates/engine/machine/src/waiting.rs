@@ -3,8 +3,10 @@
 //! An answer has its number from the start, and its account's stream has no gaps. So from an account's
 //! first held order to the close, all its updates wait here. Nothing here outlives a block.
 
+use crate::outbox::Told;
+use crate::piece::Piece;
 use crate::queue::{Part, UpdateQueue};
-use kestrel_exchange::Rebooking;
+use kestrel_exchange::{HINT_DISTANCE, Rebooking, claim_appends, prefetch_all_of};
 use kestrel_types::*;
 
 #[derive(Default)]
@@ -14,9 +16,20 @@ pub(crate) struct Waiting {
     /// Whether every account's do.
     pub has_all: bool,
     pub queue: UpdateQueue,
+    last: LastUpdates,
     pub rebooking: Rebooking,
     /// Resends whose first answer may be among these.
     pub not_run: Vec<NotRun>,
+}
+
+/// The updates that the turns themselves make. They follow all in the queue, and are one event each, so they go
+/// out together.
+#[derive(Default)]
+struct LastUpdates {
+    events: Vec<Told>,
+    numbers: Vec<UpdateSeq>,
+    /// The places of the fills that an answer may pass. The others lie in other cores' caches, and are never read.
+    passed: Vec<usize>,
 }
 
 impl Waiting {
@@ -45,9 +58,45 @@ impl Waiting {
         self.queue.end_update(head, turns as u32);
     }
 
+    /// Adds an update that a turn in this market has made.
+    #[inline(always)]
+    pub fn push_last(&mut self, seq: UpdateSeq, told: Told, market: MarketId) {
+        let LastUpdates { events, numbers, passed } = &mut self.last;
+        if let (account, Event::Filled(fill)) = &told {
+            debug_assert_eq!(fill.market, market);
+            if !self.rebooking.is_in_order((*account, market)) {
+                self.rebooking.note_waiting(*account, fill);
+                passed.push(events.len());
+            }
+        }
+        events.push(told);
+        numbers.push(seq);
+        claim_appends(events, 1);
+    }
+
+    /// Puts those out, once the queue is empty.
+    pub fn put_out_last(&mut self, piece: &mut Piece) {
+        let LastUpdates { events, numbers, passed } = &mut self.last;
+        for group in passed.chunks(HINT_DISTANCE) {
+            for &at in group {
+                if let Event::Filled(fill) = &events[at].1 {
+                    prefetch_all_of(&**fill);
+                }
+            }
+            for &at in group {
+                if let (account, Event::Filled(fill)) = &mut events[at] {
+                    self.rebooking.tell(*account, fill);
+                }
+            }
+        }
+        passed.clear();
+        piece.raw.events.append(events);
+        piece.numbers.append(numbers);
+    }
+
     /// Lets updates go out at once again. Gives the resends that have waited.
     pub fn finish(&mut self) -> impl Iterator<Item = NotRun> {
-        debug_assert!(self.queue.updates().is_empty());
+        debug_assert!(self.queue.updates().is_empty() && self.last.events.is_empty());
         self.accounts.clear();
         self.not_run.drain(..)
     }

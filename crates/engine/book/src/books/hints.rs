@@ -4,7 +4,6 @@
 //! arrived by now, and starts to load the next. A stale or wrong guess only wastes a load.
 
 use super::{BookGroup, Books};
-use crate::ladder::LineId;
 use crate::levels::{Key, LevelId};
 use crate::nodes::QUEUE;
 use crate::order::*;
@@ -43,12 +42,13 @@ impl BookGroup {
     #[inline(always)]
     pub fn expect_key(&self, key: Key) {
         self.levels.prefetch_entry(self.levels.hash(key));
-        self.levels.ladders.prefetch_home(LineId::home_of(key));
+        self.levels.ladders.expect_place(key);
     }
 
     /// The second.
     #[inline(always)]
     pub fn expect_level(&self, key: Key) -> Likely {
+        self.levels.ladders.expect_line(key);
         Likely(self.levels.prefetch_likely(self.levels.hash(key)))
     }
 

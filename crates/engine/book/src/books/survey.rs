@@ -90,7 +90,8 @@ impl BookGroup {
                     *next = self.levels.ladders.after(rung);
                 }
             }
-            keys.iter().for_each(|&(_, key)| _ = self.expect_level(key));
+            keys.iter()
+                .for_each(|&(_, key)| _ = self.levels.prefetch_likely(self.levels.hash(key)));
             for (front, key) in keys.drain(..) {
                 walks.extend(self.list_level(key, &mut fronts[front].1));
             }

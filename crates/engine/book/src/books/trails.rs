@@ -105,11 +105,16 @@ impl Trail {
         self.loaded = self.loaded.saturating_sub(1);
     }
 
+    /// How many of the next few orders so many lots are likely to reach.
+    #[inline(always)]
+    fn reach(&self, lots: Lots) -> usize {
+        (lots.0 >> self.mean_log).saturating_add(ORDERS_SPARE).min(LEAD as u64) as usize
+    }
+
     /// Names the owners of the next few orders, as far as so many lots are likely to reach.
     #[inline(always)]
     fn load(&mut self, lots: Lots, met: impl Fn(AccountId)) {
-        let likely =
-            (lots.0 >> self.mean_log).saturating_add(ORDERS_SPARE).min(LEAD as u64) as usize;
+        let likely = self.reach(lots);
         while let Some(stop) = self.stops.get(self.loaded).filter(|_| self.loaded < likely) {
             crate::prefetch_line(std::ptr::from_ref(stop).wrapping_add(LEAD).cast());
             met(stop.account);
@@ -280,14 +285,14 @@ impl Books {
         self.trail(Key::worst(market, incoming.opposite())).inspect(|it| crate::claim(*it));
     }
 
-    /// The second.
+    /// The second, for a taker of so many lots.
     #[inline(always)]
-    pub fn expect_trail(&self, (market, incoming): (MarketId, Side)) {
+    pub fn expect_trail(&self, (market, incoming): (MarketId, Side), lots: Lots) {
         if let Some(trail) = self.trail(Key::worst(market, incoming.opposite())) {
             trail
                 .stops
                 .iter()
-                .take(LEAD)
+                .take(trail.reach(lots) + 1)
                 .for_each(|stop| crate::prefetch_line(std::ptr::from_ref(stop).cast()));
             let end = trail.taken.as_ptr_range().end;
             [0, 2].into_iter().for_each(|at| crate::prefetch_to_write(end.wrapping_add(at).cast()));
@@ -329,7 +334,10 @@ impl BookGroup {
         for at in 0..all.len().div_ceil(BATCH) + 2 {
             let batch = |steps| all.chunks(BATCH).nth(at.wrapping_sub(steps)).unwrap_or_default();
             batch(0).iter().for_each(|it| self.expect_place(it.key, it.level, it.slot));
-            batch(1).iter().for_each(|it| self.nodes.expect_around(QUEUE, it.slot));
+            for filled in batch(1).iter().filter(|it| it.left == Lots::ZERO) {
+                self.nodes.expect_around(QUEUE, filled.slot);
+                self.levels.ladders.expect_line(filled.key);
+            }
             for &Taken { key, slot, lots, left, .. } in batch(2) {
                 match left {
                     Lots::ZERO => _ = self.unfile(slot, key, lots),

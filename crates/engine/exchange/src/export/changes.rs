@@ -3,7 +3,7 @@
 use super::records::{Key, Value, Versioned, stored};
 use crate::Engine;
 use crate::state::{SealedJournal, ShardJournal, SmallTables, Stage, StakeKey};
-use kestrel_book::{Resting, ShardId, prefetch};
+use kestrel_book::{Resting, ShardId, prefetch_all_of};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
 use std::sync::Arc;
@@ -101,9 +101,13 @@ fn by_key<'a, T: 'a>(
     let mut sorted = Vec::with_capacity(logs.clone().map(<[T]>::len).sum());
     logs.for_each(|log| sorted.extend(log.iter().map(|entry| (key(entry), entry))));
     radsort::sort_by_key(&mut sorted, |&(key, _)| key);
-    let mut ahead = sorted.iter().skip(LOOK_AHEAD);
-    for run in sorted.chunk_by(|a, b| a.0 == b.0) {
-        ahead.by_ref().take(run.len()).for_each(|&(_, entry)| prefetch(entry));
+    let runs = sorted.chunk_by(|a, b| a.0 == b.0);
+    let mut ahead = runs.clone().skip(LOOK_AHEAD);
+    for run in runs {
+        if let Some([first, rest @ ..]) = ahead.next() {
+            prefetch_all_of(first.1);
+            rest.last().inspect(|last| prefetch_all_of(last.1));
+        }
         each(run[0].1, run[run.len() - 1].1);
     }
 }

@@ -8,13 +8,13 @@ use super::queries::market_info;
 use super::{Changes, Mirror};
 use crate::Engine;
 use crate::state::*;
-use kestrel_book::{Sharded, place_in_shard};
+use kestrel_book::{Sharded, place_in_shard, prefetch_all_of};
 use kestrel_types::*;
 use std::sync::Arc;
 
 /// Levels a side in a [`View`].
 pub const VIEW_DEPTH: usize = 32;
-const LOOK_AHEAD: usize = 16;
+const LOOK_AHEAD: usize = 12;
 
 /// A boundary of one exchange as programs read it. The default is the state before that
 /// exchange's first [`Changes`].
@@ -178,6 +178,18 @@ impl ViewShard {
         }
     }
 
+    /// Starts to load the stakes of some later changes. Gives the one that has had the last step.
+    #[inline(always)]
+    fn look_ahead<T>(&self, left: &[T], stake: impl Fn(&T) -> StakeId) -> Option<StakeId> {
+        left.get(3 * LOOK_AHEAD).inspect(|it| prefetch_all_of(*it));
+        left.get(2 * LOOK_AHEAD).inspect(|it| self.stakes.prefetch(stake(it)));
+        let near = stake(left.get(LOOK_AHEAD)?);
+        if self.stakes.orders_if_listed(near).is_none() {
+            self.stakes_of[place_in_shard(self.stakes.key(near).0)].expect_listing();
+        }
+        Some(near)
+    }
+
     fn advance(&mut self, journal: &ShardJournal) {
         for &(account, _, row) in journal.accounts.iter() {
             match self.rows.get_mut(place_in_shard(account)) {
@@ -196,21 +208,19 @@ impl ViewShard {
                 self.stakes.add(account, market);
             }
         }
-        for group in journal.positions.chunks(LOOK_AHEAD) {
-            self.stakes.prefetch_all(group.iter().map(|change| change.id));
-            for change in group {
-                self.stakes.set_position(change.id, change.new);
-                self.refile(change.id);
+        for (at, change) in journal.positions.iter().enumerate() {
+            if let Some(near) = self.look_ahead(&journal.positions[at..], |it| it.id) {
+                self.stakes.prefetch_position(near);
             }
+            self.stakes.set_position(change.id, change.new);
+            self.refile(change.id);
         }
         for &(stake, side, lots) in &journal.discounts {
             self.stakes.add_open(stake, side, lots);
             self.refile(stake);
         }
         for (at, change) in journal.orders.iter().enumerate() {
-            if let Some(later) = journal.orders.get(at + LOOK_AHEAD) {
-                self.stakes.prefetch(StakeId(later.get().order.group));
-            }
+            self.look_ahead(&journal.orders[at..], |it| StakeId(it.get().order.group));
             let change = change.get();
             let ((lots, orders), order) = (change.open_delta(), &change.order);
             self.stakes.add_open(StakeId(order.group), order.side, lots);

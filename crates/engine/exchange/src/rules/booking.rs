@@ -7,6 +7,7 @@ use crate::state::*;
 use crate::{Engine, Output};
 use kestrel_book::{
     BOOK_GROUPS, InShard, Resting, SHARDS, ShardId, Sharded, Slot, claim, claim_appends,
+    prefetch_all_of,
 };
 use kestrel_types::*;
 use smallvec::SmallVec;
@@ -253,7 +254,7 @@ impl ShardMut<'_> {
         for at in 0..list.len().div_ceil(BATCH) + 3 {
             let batch =
                 |steps| list.chunks(BATCH).nth(at.wrapping_sub(steps)).unwrap_or_default().iter();
-            batch(0).for_each(crate::prefetch);
+            batch(0).for_each(prefetch_all_of);
             batch(1).flatten().for_each(|booking| self.expect_booking(booking, bookings));
             batch(2).flatten().for_each(|booking| self.expect_in_booking(booking, bookings));
             batch(3).flatten().for_each(|booking| self.book(booking, bookings, done));
@@ -267,10 +268,8 @@ impl ShardMut<'_> {
         self.expect_stake_list(booking.account);
         self.stakes.prefetch(booking.stake);
         match booking.step {
-            Step::Release { slot, .. } | Step::Rest { slot, .. } => self.orders.expect_slot(slot),
-            Step::Make { slot, ref leg, .. } => {
-                self.orders.expect_slot(slot);
-                self.expect_ranking(leg.deal.market);
+            Step::Release { slot, .. } | Step::Rest { slot, .. } | Step::Make { slot, .. } => {
+                self.orders.expect_slot(slot)
             }
             Step::Take(at) => all.takers.prefetch_whole(at),
         }
@@ -280,10 +279,15 @@ impl ShardMut<'_> {
     #[inline(always)]
     fn expect_in_booking(&self, booking: &Booking, all: &Bookings) {
         self.stakes.prefetch_position(booking.stake);
-        self.expect_in_ranking(booking.stake);
+        self.common.prefetch_for_fill(self.stakes.key(booking.stake).1);
         match booking.step {
-            Step::Release { slot, .. } | Step::Rest { slot, .. } | Step::Make { slot, .. } => {
+            Step::Make { ref leg, .. } if leg.lots_left > Lots::ZERO => {}
+            Step::Make { slot, .. } => _ = self.orders.expect_removal(slot),
+            Step::Release { slot, .. } if !self.orders.get(slot).flags.is_nameless() => {
                 _ = self.orders.expect_removal(slot)
+            }
+            Step::Release { slot, .. } | Step::Rest { slot, .. } => {
+                _ = self.orders.expect_out_of_group(slot)
             }
             Step::Take(at) => {
                 let [first, end] = all.takers[at].1;

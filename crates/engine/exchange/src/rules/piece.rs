@@ -146,10 +146,7 @@ impl Engine {
     /// Files all that is left, and makes the first stage's events final.
     pub fn file_piece(&mut self, outs: &mut Sharded<Output>) {
         self.file_before(At { place: At::END, last_id: self.piece.end }, outs);
-        let Piece { shards: accepted, commands, groups, end, .. } = &mut *self.piece;
-        for id in accepted.iter_mut().flat_map(|it| it.swept_nameless.drain(..)) {
-            self.held.note_removed(id, RemoveReason::CancelAll);
-        }
+        let Piece { commands, groups, end, .. } = &mut *self.piece;
         commands.iter_mut().flat_map(|it| &mut it.0).for_each(Vec::clear);
         groups.iter_mut().for_each(|it| it.done = None);
         self.common.venue.last_order = *end;

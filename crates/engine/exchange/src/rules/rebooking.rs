@@ -41,6 +41,8 @@ pub struct Rebooking {
     stakes: HashMap<StakeKey, Stake>,
     /// Known once the turns begin.
     takers: Option<TakingStakes>,
+    /// How often it has read a fill, which another core has written. For tests.
+    pub fills_read: u64,
 }
 
 /// The stakes that have a held order, and a few others. Only their fills can be told out of order.
@@ -70,17 +72,25 @@ impl Rebooking {
         self.takers = Some(takers);
     }
 
+    /// Whether a stake's fills are surely told in the order of their trades. They then need no noting or telling.
     #[inline(always)]
-    fn is_in_order(&self, account: AccountId, fill: &Fill) -> bool {
+    pub fn is_in_order(&self, stake: (AccountId, MarketId)) -> bool {
         self.takers.as_ref().is_some_and(|takers| {
-            let (word, bit) = takers.place((account, fill.market));
+            let (word, bit) = takers.place(stake);
             takers.0[word] & bit == 0
         })
     }
 
+    /// Whether any of a stake's fills has waited. Until then, its turns' fills need no telling.
+    #[inline(always)]
+    pub fn has_waited(&self, stake: (AccountId, MarketId)) -> bool {
+        self.stakes.contains_key(&stake)
+    }
+
     /// Notes a fill that will be told later.
     pub fn note_waiting(&mut self, account: AccountId, fill: &Fill) {
-        if self.is_in_order(account, fill) {
+        self.fills_read += 1;
+        if self.is_in_order((account, fill.market)) {
             return;
         }
         let stake =
@@ -107,7 +117,8 @@ impl Rebooking {
 
     /// Makes a fill follow from the one that its account was told last.
     pub fn tell(&mut self, account: AccountId, fill: &mut Fill) {
-        if self.is_in_order(account, fill) {
+        self.fills_read += 1;
+        if self.is_in_order((account, fill.market)) {
             return;
         }
         match self.stakes.get_mut(&(account, fill.market)) {

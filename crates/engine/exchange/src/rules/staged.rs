@@ -429,9 +429,8 @@ impl Acceptor<'_, Staged<'_>> {
         while let Some(slot) = self.shard.stakes.orders(stake).first() {
             scout.advance(&self.shard, None);
             let order = &self.shard.orders.get(slot);
-            match order.flags.is_nameless() {
-                true => self.books.accepted.swept_nameless.push(order.id),
-                false => out.removed_live(order, RemoveReason::CancelAll),
+            if !order.flags.is_nameless() {
+                out.removed_live(order, RemoveReason::CancelAll);
             }
             self.books.accepted.swept += 1;
             self.remove((slot, order));

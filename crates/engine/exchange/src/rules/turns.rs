@@ -64,9 +64,14 @@ impl Turns {
             if self.turns.front().is_some_and(|it| it.held_as == *order_id))
     }
 
+    /// The market of the next turn, and so of all its fills.
+    pub fn next_market(&self) -> MarketId {
+        self.turns[0].stake.1
+    }
+
     /// Call it before each turn is taken. Now and then it loads a batch of later ones, and names their makers.
     #[inline(always)]
-    pub fn look_ahead(&self, expect: impl Fn(AccountId)) {
+    pub fn look_ahead(&self, rebooking: &Rebooking, expect: impl Fn(AccountId)) {
         if !self.left().is_multiple_of(BATCH) {
             return;
         }
@@ -75,10 +80,17 @@ impl Turns {
         };
         self.turns.iter().skip(4 * BATCH).take(BATCH).for_each(prefetch);
         self.out.events[end(2)..end(3)].iter().for_each(claim);
-        for (account, event) in &self.out.events[end(1)..end(2)] {
-            if let Event::Filled(fill) = event {
-                prefetch(&fill.market);
-                expect(*account);
+        let mut start = end(1);
+        for &Turn { stake: (taker, market), ends: [end, _], .. } in
+            self.turns.iter().skip(BATCH + 1).take(BATCH)
+        {
+            for (account, event) in &self.out.events[std::mem::replace(&mut start, end)..end] {
+                if let (Event::Filled(fill), false) = (event, *account == taker) {
+                    expect(*account);
+                    if !rebooking.is_in_order((*account, market)) {
+                        prefetch_all_of(&**fill);
+                    }
+                }
             }
         }
     }
@@ -202,7 +214,7 @@ impl Engine {
                 self.books.expect_in_queue(slot);
             }
             self.shard(account).claim_bounds(account);
-            self.books.expect_trail((order.market, order.side));
+            self.books.expect_trail((order.market, order.side), order.lots);
         }
         let levels = |steps| {
             let may_rest = batch(steps).iter().filter(|it| !it.order.tif.is_immediate());
@@ -256,7 +268,7 @@ impl Engine {
                 out.filled_so_far(account, order, filled, Some(reason));
             }
         } else {
-            end = self.held.take_removal(id).map(|reason| removal(order, reason));
+            end = self.held.take_removal(held).map(|reason| removal(order, reason));
         }
         // Moving an event waits for every earlier store, even if there is none.
         let told =

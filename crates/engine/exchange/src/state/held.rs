@@ -33,7 +33,8 @@ pub struct HeldOrders {
     orders: Vec<HeldOrder>,
     /// How many of those have had their turn.
     done: usize,
-    /// Why immediate ones have been removed, which only their answers tell.
+    /// Why immediate ones have been removed, which only their answers tell. Most are swept by a cancel-all,
+    /// and those have no entry.
     removed: HashMap<OrderId, RemoveReason>,
     /// The places of the first `indexed` that are not reduce-only. Most blocks never need them.
     entries: BTreeSet<((AccountId, MarketId, Side), usize)>,
@@ -95,11 +96,45 @@ impl HeldOrders {
     }
 
     pub fn note_removed(&mut self, id: OrderId, reason: RemoveReason) {
-        self.removed.insert(id, reason);
+        if reason != RemoveReason::CancelAll {
+            self.removed.insert(id, reason);
+        }
     }
 
     /// Call it at the turn of each order that has left its slot.
-    pub fn take_removal(&mut self, id: OrderId) -> Option<RemoveReason> {
-        self.removed.remove(&id)
+    pub fn take_removal(&mut self, held: &HeldOrder) -> Option<RemoveReason> {
+        let reason = || self.removed.remove(&held.id).unwrap_or(RemoveReason::CancelAll);
+        held.order.tif.is_immediate().then(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Exchange, Output};
+    use kestrel_types::*;
+
+    #[test]
+    fn takers_that_a_cancel_all_sweeps_need_no_entry() {
+        let (mut exchange, out) = (Exchange::new(Millis(0)), &mut Output::default());
+        let spec = MarketSpec {
+            name: "A".into(),
+            tick_value: 1_000_000,
+            lot_decimals: 0,
+            terms: <_>::default(),
+        };
+        let listing = Admin::ListMarket { spec, mark: Ticks(100) };
+        exchange.apply(AccountId::VENUE, &Op::Admin(listing.into()), out);
+        let account = exchange.open_account().unwrap();
+        exchange.credit(account, Atoms(1 << 40), TransferReason::Deposit, out).unwrap();
+        let (client_id, market, side) = (ClientOrderId(1), MarketId(0), Side::Buy);
+        let (price, lots, tif) = (Ticks(100), Lots(1), TimeInForce::ImmediateOrCancel);
+        let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+        for op in [Op::place(order), Op::CancelAll { market: None }] {
+            exchange.apply_in_full(account, &op, out);
+        }
+        assert_eq!(
+            (exchange.turns_left(), exchange.order_count, exchange.held.removed.len()),
+            (1, 0, 0)
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! The steps of loading accounts and stakes ahead of their use.
 
-use super::{AccountShard, Engine, Phase, Reads, Shard, StakeId};
+use super::{AccountShard, Common, Engine, Phase, Reads, Shard, StakeId};
 use crate::limits::ORDER_STEPS;
 use kestrel_book::{
     Arrival, BookGroup, Books, Hash, Scouts, place_in_shard, prefetch, prefetch_line,
@@ -41,16 +41,6 @@ impl Engine {
     #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
         self.shards[account].prefetch_account(account);
-    }
-
-    /// Starts to load what an order's checks read of a market. Any number is allowed.
-    #[inline(always)]
-    pub(crate) fn prefetch_market(&self, market: MarketId) {
-        if let Some(row) = self.common.markets.get(usize::from(market.0)) {
-            prefetch_line(std::ptr::from_ref(&row.spec.terms).cast());
-            prefetch_line(std::ptr::from_ref(&row.mark).cast());
-            prefetch_line(std::ptr::from_ref(&row.risk.position_cap).cast());
-        }
     }
 
     /// Starts to load all that the standings of a few accounts read.
@@ -110,10 +100,29 @@ impl Engine {
             let group = shard.orders.expect_removal(slot);
             shard.prefetch_account(account);
             shard.stakes.prefetch(StakeId(group));
-            shard.expect_ranking(self.books.get(slot).market);
             shard.expect_stake_list(account);
             stakes.push(StakeId(group));
         });
+    }
+}
+
+impl Common {
+    /// Starts to load what an order's checks read of a market. Any number is allowed.
+    #[inline(always)]
+    pub(crate) fn prefetch_market(&self, market: MarketId) {
+        if let Some(row) = self.markets.get(usize::from(market.0)) {
+            prefetch_line(std::ptr::from_ref(&row.spec.terms).cast());
+            prefetch_line(std::ptr::from_ref(&row.mark).cast());
+            prefetch_line(std::ptr::from_ref(&row.risk.position_cap).cast());
+        }
+    }
+
+    /// The same for what booking a fill reads of a known one.
+    #[inline(always)]
+    pub(crate) fn prefetch_for_fill(&self, market: MarketId) {
+        let row = self.market_row(market);
+        prefetch_line(std::ptr::from_ref(&row.spec.terms).cast());
+        prefetch_line(std::ptr::from_ref(&row.funding_index).cast());
     }
 }
 
@@ -172,22 +181,15 @@ impl AccountShard {
     pub(crate) fn expect_in_stake(&self, account: AccountId, stake: u32) {
         match self.stakes.orders_if_listed(StakeId(stake)).filter(|_| stake != 0) {
             Some(orders) => self.orders.expect_in_group(orders),
-            None => self.expect_listing(account),
+            None => {
+                _ = self.stakes_of.get(place_in_shard(account)).inspect(|it| it.expect_listing())
+            }
         }
     }
 
     #[inline(always)]
     pub(crate) fn expect_stake_list(&self, account: AccountId) {
         prefetch_line(self.stakes_of.as_ptr().wrapping_add(place_in_shard(account)).cast());
-    }
-
-    #[inline(never)]
-    fn expect_listing(&self, account: AccountId) {
-        const PER_LINE: usize = 8;
-        let list =
-            self.stakes_of.get(place_in_shard(account)).map_or(&[][..], |list| list.entries());
-        let lines = (0..list.len() + PER_LINE).step_by(PER_LINE).take(32);
-        lines.for_each(|at| prefetch_line(list.as_ptr().wrapping_add(at).cast()));
     }
 }
 

@@ -51,9 +51,8 @@ pub struct Accepted {
     pub crossed: Vec<Slot>,
     pub more_orders: isize,
     pub held: Vec<HeldOrder>,
-    /// How many orders cancel-alls have removed, and the nameless ones among those.
+    /// How many orders cancel-alls have removed.
     pub swept: u32,
-    pub swept_nameless: Vec<OrderId>,
     /// The orders that have come to wait for a trigger, or have ceased to.
     pub triggers: Vec<(Resting, Trigger, Option<Slot>)>,
     /// The accounts with *unconfirmed* orders, which their books may yet refuse.

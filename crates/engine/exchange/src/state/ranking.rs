@@ -8,7 +8,7 @@
 use super::{AccountShard, ShardMut};
 use super::{Engine, Position, StakeId};
 use crate::math;
-use kestrel_book::{HINT_DISTANCE, ShardId, prefetch, prefetch_line};
+use kestrel_book::{HINT_DISTANCE, ShardId, prefetch};
 use kestrel_types::*;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -19,6 +19,9 @@ const CHANGES_MIN: usize = 64;
 
 /// Ranking so many takes about as long as one operation.
 const POSITIONS_PER_OPERATION: usize = 4;
+
+/// A market's ranking is seldom in the cache, so a shard's rankings take in so many changes at a time.
+const UNRANKED_MAX: usize = 1_024;
 
 type Entry = Reverse<(u64, AccountId, u32)>;
 type Entries = SmallVec<[Entry; 4]>;
@@ -32,6 +35,21 @@ pub struct Ranking {
     changes_left: usize,
     /// The stakes that have changed since the heaps were last needed.
     changed: Vec<StakeId>,
+}
+
+/// The changes of a shard's positions that its rankings have yet to take in.
+#[derive(Default)]
+pub struct Unranked {
+    changes: Vec<Change>,
+    /// Until then, only new holders matter.
+    has_had_heaps: bool,
+}
+
+struct Change {
+    stake: StakeId,
+    market: MarketId,
+    /// Whether it is not among the market's holders yet.
+    is_new: bool,
 }
 
 impl Ranking {
@@ -66,11 +84,25 @@ fn rank(position: &Position, rules: Rules) -> Option<(Side, u64)> {
 impl Engine {
     /// Every stake with a position in a market, and some without, in no fixed order.
     pub(crate) fn holders(&self, market: MarketId) -> impl Iterator<Item = &[StakeId]> {
-        self.shards.iter().map(move |it| &it.rankings[usize::from(market.0)].holders[..])
+        self.shards.iter().flat_map(move |shard| {
+            let new =
+                shard.unranked.changes.iter().filter(move |it| it.is_new && it.market == market);
+            std::iter::once(&shard.rankings[usize::from(market.0)].holders[..])
+                .chain(new.map(|it| std::slice::from_ref(&it.stake)))
+        })
+    }
+
+    fn deal_to_rankings(&mut self) {
+        for id in ShardId::all() {
+            if !self.shards[id].unranked.changes.is_empty() {
+                self.shards[id].deal_to_rankings();
+            }
+        }
     }
 
     /// Gets the rankings of some markets ready, side by side.
     pub(crate) fn update_rankings(&mut self, markets: &[MarketId]) {
+        self.deal_to_rankings();
         let behind = |shard: &AccountShard| -> usize {
             markets.iter().map(|it| shard.rankings[usize::from(it.0)].behind_by()).sum()
         };
@@ -84,6 +116,7 @@ impl Engine {
     /// The first-ranked position that was opened by this side.
     pub(crate) fn first_ranked(&mut self, market: MarketId, side: Side) -> Option<StakeId> {
         let at = usize::from(market.0);
+        self.deal_to_rankings();
         loop {
             let (mut first, mut second) = (None, None);
             for id in ShardId::all() {
@@ -133,44 +166,39 @@ impl Engine {
 }
 
 impl AccountShard {
-    /// The first step of loading what a changed position touches here.
+    /// Notes that a stake's position has changed.
     #[inline(always)]
-    pub(crate) fn expect_ranking(&self, market: MarketId) {
-        prefetch(&self.rankings[usize::from(market.0)]);
+    pub(super) fn rerank(&mut self, stake: StakeId) {
+        let is_new = !self.stakes.set_holder(stake, true);
+        if is_new || self.unranked.has_had_heaps {
+            let market = self.stakes.key(stake).1;
+            self.unranked.changes.push(Change { stake, market, is_new });
+            if self.unranked.changes.len() == UNRANKED_MAX {
+                self.deal_to_rankings();
+            }
+        }
     }
 
-    /// The second.
-    #[inline(always)]
-    pub(crate) fn expect_in_ranking(&self, id: StakeId) {
-        let ranking = &self.rankings[usize::from(self.stakes.key(id).1.0)];
-        if !self.stakes.has_position(id) {
-            prefetch_line(ranking.holders.as_ptr_range().end.cast());
-        }
-        if ranking.changes_left > 0 {
-            prefetch_line(ranking.changed.as_ptr_range().end.cast());
+    #[inline(never)]
+    fn deal_to_rankings(&mut self) {
+        let (changes, rankings) = (&mut self.unranked.changes, &mut self.rankings);
+        changes.iter().for_each(|it| prefetch(&rankings[usize::from(it.market.0)]));
+        for Change { stake, market, is_new } in changes.drain(..) {
+            let ranking = &mut rankings[usize::from(market.0)];
+            ranking.holders.extend(is_new.then_some(stake));
+            match ranking.changes_left {
+                0 => {}
+                1 => ranking.forget_order(),
+                _ => {
+                    ranking.changes_left -= 1;
+                    ranking.changed.push(stake);
+                }
+            }
         }
     }
 }
 
 impl ShardMut<'_> {
-    /// Notes that a stake's position has changed.
-    #[inline(always)]
-    pub(super) fn rerank(&mut self, id: StakeId) {
-        let market = usize::from(self.stakes.key(id).1.0);
-        if !self.stakes.set_holder(id, true) {
-            self.rankings[market].holders.push(id);
-        }
-        let ranking = &mut self.rankings[market];
-        match ranking.changes_left {
-            0 => {}
-            1 => ranking.forget_order(),
-            _ => {
-                ranking.changes_left -= 1;
-                ranking.changed.push(id);
-            }
-        }
-    }
-
     /// Brings a market's heaps up to its positions.
     fn update_ranking(&mut self, market: MarketId) {
         let (ranking, stakes) =
@@ -178,6 +206,7 @@ impl ShardMut<'_> {
         if ranking.behind_by() == 0 {
             return;
         }
+        self.own.unranked.has_had_heaps = true;
         let is_new = ranking.changes_left == 0;
         let mut unfiled =
             std::mem::take(if is_new { &mut ranking.holders } else { &mut ranking.changed });

@@ -8,7 +8,7 @@ use super::journal::ShardJournal;
 use super::moves::Users;
 use super::orders::ReducingKey;
 use super::payers::PayerChanges;
-use super::ranking::Ranking;
+use super::ranking::{Ranking, Unranked};
 use super::watch::Watch;
 use super::*;
 use derive_more::{Deref, DerefMut};
@@ -78,6 +78,7 @@ pub struct AccountShard {
     pub(super) users: Vec<Users>,
     /// The stakes that have yet to join `users`.
     pub(super) new_users: Vec<(MarketId, StakeId)>,
+    pub(super) unranked: Unranked,
     pub(super) held_stakes: u64,
 
     pub journal: ShardJournal,
@@ -115,6 +116,7 @@ impl AccountShard {
             rankings: Vec::new(),
             users: Vec::new(),
             new_users: Vec::new(),
+            unranked: Unranked::default(),
             held_stakes: 0,
             journal: ShardJournal::default(),
         }

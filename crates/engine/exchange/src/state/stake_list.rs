@@ -4,6 +4,7 @@
 //! state, so only they can be charged for, and the others must cost next to no time.
 
 use super::{StakeId, Stakes};
+use kestrel_book::prefetch_line;
 use kestrel_types::MarketId;
 
 /// An account's held stakes and a few that were, in market order.
@@ -21,6 +22,14 @@ impl StakeList {
 
     pub fn held(&self) -> usize {
         self.held
+    }
+
+    /// Starts to load what listing one more stake touches.
+    #[inline(never)]
+    pub fn expect_listing(&self) {
+        const PER_LINE: usize = 8;
+        let lines = (0..self.entries.len() + PER_LINE).step_by(PER_LINE).take(32);
+        lines.for_each(|at| prefetch_line(self.entries.as_ptr().wrapping_add(at).cast()));
     }
 
     /// Notes that one of the account's stakes has come to be held, or has ceased to be.

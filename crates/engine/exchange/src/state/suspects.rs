@@ -143,12 +143,8 @@ impl Engine {
         batch(4).for_each(|it| self.shards[it.account].expect_standing(it.account));
         stakes(3).for_each(prefetch);
         closes(3).for_each(|it| self.books.expect_side(it.0));
-        for &(market, id) in stakes(2) {
-            self.shards[id].stakes.prefetch(id);
-            self.shards[id].expect_ranking(market);
-            prefetch(&self.shards[id].users[usize::from(market.0)]);
-        }
-        closes(2).for_each(|it| self.books.expect_trail(it.0));
+        stakes(2).for_each(|it| self.shards[it.1].stakes.prefetch(it.1));
+        closes(2).for_each(|(side, lots)| self.books.expect_trail(side, lots));
         stakes(1).for_each(|it| self.shards[it.1].stakes.prefetch_position(it.1));
         closes(1).for_each(|(side, lots)| self.begin_trail(side, lots));
     }

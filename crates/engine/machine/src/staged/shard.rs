@@ -81,6 +81,7 @@ impl ShardRun<'_> {
         let lead = 2 * PREFETCH_AHEAD[0];
         for far in 0..list.requests.len() + lead {
             let later = |distance: usize| list.requests.get((far + distance).wrapping_sub(lead));
+            prefetch_line(list.requests.as_ptr().wrapping_add(far + lead).cast());
             self.prefetch(later);
             if let Some(&(account, start)) = later(0) {
                 let outcome = if self.answers.parked_accounts.contains(&account) {

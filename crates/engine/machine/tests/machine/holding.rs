@@ -57,6 +57,27 @@ fn told_bob_since(venue: &Venue, seen: usize) -> Vec<String> {
 }
 
 #[test]
+fn joining_reads_only_the_fills_that_an_answer_may_pass() {
+    let mut venue = venue();
+    let spec = MarketSpec {
+        name: "OTHER".into(),
+        tick_value: 1_000,
+        lot_decimals: 0,
+        terms: <_>::default(),
+    };
+    venue.send(AccountId::VENUE, [admin(Admin::ListMarket { spec, mark: Ticks(1_000) })]);
+    let [elsewhere, here] = [MarketId(1), MARKET].map(|market| {
+        let Op::Place { order, .. } = immediate(Side::Buy, 990, 1) else { unreachable!() };
+        log(&mut venue, ALICE, &[Op::place(Order { market, ..order })]);
+        (0..5).for_each(|_| log(&mut venue, BOB, &[immediate(Side::Buy, 1_001, 1)]));
+        assert_eq!(venue.machine.held_ops(), 6);
+        venue.close();
+        venue.machine.fills_read_in_joining()
+    });
+    assert_eq!((venue.feed.trades.len(), elsewhere, here), (10, 0, 2 * 5));
+}
+
+#[test]
 fn only_takers_are_held_however_many_quotes_go_with_them_or_after_them() {
     let held = [Rules(4), Rules::NEWEST].map(|rules| {
         let mut venue = with_offer(rules);
