@@ -65,6 +65,24 @@ sub-account, so those debts end at the release, unless their receiver owes.
 
 A reversal is taken whole. Taking just what it had recovered would need that amount in the entry, and would credit the rest of a deposit that the operator has called wrong.
 
+### Searching for circles
+
+The first search followed every debt that the receiver led to, once for each transfer, in the replicated table. All transfers are debts until the last is added, so even solvent payers made that slow.
+Now accounts stand in a line with payers first, and a search stays between the two ends of a debt that points backward. It runs on plain arrays, and keeps its path and dead ends after each circle.
+The debts that are left are the same. A stand-alone copy of both searches took this much processor time for 100,000 random transfers:
+
+| Accounts | First search: transfers done in 4 s | Now: all of them |
+|---|---|---|
+| 1,000 | 38,400 | 0.3 s |
+| 10,000 | 23,600 | 2.0 s |
+| 30,000 | 42,800 | 5.9 s |
+| 100,000 | All, in 0.1 s | 2.3 s |
+| 10,000, each dealing with ten hubs | 21,800 | 0.7 s |
+| 100,000, each dealing with ten hubs | 19,500 | 3.9 s |
+
+The first search slows down as debts gather, and was not run to its end. Where debts hardly connect, moving accounts along the line costs more than it saves. The changes were not timed apart.
+Cancelling all circles in one pass at the end should be quicker still, but leaves other debts where circles overlap, and was not built.
+
 ## Numbers
 
 | Option | Why not, or why |

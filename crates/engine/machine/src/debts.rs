@@ -4,19 +4,19 @@
 //! account owes, and keeps it from spending that. The debts never form a circle, in which each would wait for the next.
 
 use crate::Machine;
+use crate::circles::Netting;
 use crate::side_table::{Letter, SIDE_TABLES, SideTable};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 /// A payer, and its receiver.
-type Pair = (AccountId, AccountId);
+pub(crate) type Pair = (AccountId, AccountId);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DebtRow {
-    amount: Atoms,
+    pub amount: Atoms,
     /// Whether it comes only of transfers between a master and its sub-account.
-    is_internal: bool,
+    pub is_internal: bool,
 }
 
 impl Row for DebtRow {
@@ -37,18 +37,6 @@ impl SideTable<DebtRow> {
         self.set((Letter, pair), (row.amount > Atoms::ZERO).then_some(row));
     }
 
-    /// The first chain of debts from one account to another.
-    fn chain(&self, start: AccountId, end: AccountId) -> Option<Vec<Pair>> {
-        let (mut path, mut seen) = (vec![(start, self.of(start))], BTreeSet::new());
-        while path.last()?.0 != end {
-            match path.last_mut()?.1.find(|it| seen.insert(it.0)) {
-                Some((next, _)) => path.push((next, self.of(next))),
-                None => _ = path.pop(),
-            }
-        }
-        Some(path.windows(2).map(|it| (it[0].0, it[1].0)).collect())
-    }
-
     pub fn page(&self) -> Vec<(AccountId, AccountId, Atoms)> {
         let all = self.iter().map(|(&(_, (payer, receiver)), row)| (payer, receiver, row.amount));
         all.take(PAGE_MAX as usize).collect()
@@ -56,32 +44,19 @@ impl SideTable<DebtRow> {
 }
 
 impl Machine {
-    /// Makes a transfer again, whatever its payer has. The venue stands in for a receiver that this history lacks.
-    pub(crate) fn add_debt(
-        &mut self,
-        pair @ (payer, receiver): Pair,
-        mut amount: Atoms,
-        is_internal: bool,
-    ) {
-        if self.known(receiver).is_err() {
-            return self.exchange.add_owed(payer, amount);
+    /// Makes transfers again, whatever their payers have. The venue stands in for a receiver that this history lacks.
+    pub(crate) fn add_debts(&mut self, transfers: Vec<(Pair, DebtRow)>) {
+        let (new, to_venue): (Vec<_>, Vec<_>) =
+            transfers.into_iter().partition(|((_, receiver), _)| self.known(*receiver).is_ok());
+        for ((payer, _), row) in to_venue {
+            self.exchange.add_owed(payer, row.amount);
         }
-        while let Some(chain) = self.customers.debts.chain(receiver, payer) {
-            let amounts = chain.iter().map(|it| self.customers.debts[&(Letter, *it)].amount);
-            let least = amounts.fold(amount, Ord::min);
-            chain.into_iter().for_each(|it| self.cancel_debt(it, least));
-            amount -= least;
-            if amount == Atoms::ZERO {
-                return;
-            }
+        let old = Vec::from_iter(self.customers.debts.iter().map(|(key, row)| (key.1, *row)));
+        old.iter().for_each(|(pair, row)| self.cancel_debt(*pair, row.amount));
+        for (pair, row) in Netting::of(&old, &new).left() {
+            self.exchange.add_owed(pair.0, row.amount);
+            self.customers.debts.set((Letter, pair), Some(row));
         }
-        self.exchange.add_owed(payer, amount);
-        let mut row = DebtRow { amount, is_internal };
-        if let Some(earlier) = self.customers.debts.get(&(Letter, pair)) {
-            row.amount += earlier.amount;
-            row.is_internal &= earlier.is_internal;
-        }
-        self.customers.debts.set((Letter, pair), Some(row));
     }
 
     fn cancel_debt(&mut self, pair: Pair, amount: Atoms) {

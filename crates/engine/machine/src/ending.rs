@@ -3,6 +3,7 @@
 
 use crate::keys::KeyRef;
 use crate::redoing::in_turn;
+use crate::stand_ins::is_stand_in;
 use crate::{Amended, Machine, Redone, Roster};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -321,7 +322,8 @@ impl Machine {
     fn try_booking(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
         let mut movements = in_turn(&findings.movements);
         movements.retain(|it| !self.has_made(it));
-        let paid = Vec::from_iter(findings.paid().filter(|it| !self.has_paid(it)));
+        let is_due = |it: &PaidOut| !self.has_paid(it) && !is_stand_in(&it.reference);
+        let paid = Vec::from_iter(findings.paid().filter(is_due));
         let short = self.book_again(&movements, &paid);
         let cleared = self.free_what_orders_hold(short);
         self.collect_owed();

@@ -3,7 +3,9 @@
 //! None depends on what an account can afford, so it matters little when each comes to light.
 
 use crate::Machine;
+use crate::debts::{DebtRow, Pair};
 use crate::movements::Run;
+use crate::stand_ins::is_stand_in;
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,9 @@ pub(crate) fn in_turn<'a>(
     all: impl IntoIterator<Item = &'a PastMovement>,
 ) -> Vec<(AccountId, Movement)> {
     let mut seen = BTreeSet::new();
-    let distinct = all.into_iter().filter(|(_, sender, it)| seen.insert((sender, it)));
+    let distinct = all
+        .into_iter()
+        .filter(|(_, sender, it)| !is_stand_in(&it.reference) && seen.insert((sender, it)));
     let mut all = Vec::from_iter(distinct.map(|(_, sender, it)| (*sender, it.clone())));
     all.sort_by_key(|(_, it)| match it.funds {
         Funds::Deposit { .. } | Funds::RequestWithdrawal { .. } => 0,
@@ -35,7 +39,10 @@ pub(crate) fn in_turn<'a>(
 }
 
 /// A transfer's payer and receiver, and its amount.
-fn as_transfer(sender: AccountId, funds: &Funds) -> Option<((AccountId, AccountId), Atoms)> {
+pub(crate) fn as_transfer(
+    sender: AccountId,
+    funds: &Funds,
+) -> Option<((AccountId, AccountId), Atoms)> {
     match *funds {
         Funds::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
             Some(((sub_account, sender), Atoms(amount.0.saturating_abs())))
@@ -58,10 +65,11 @@ impl Machine {
         // A reversal took only what its account had not spent.
         let (reversals, others): (Vec<_>, Vec<_>) =
             movements.iter().partition(|it| matches!(it.1.funds, Funds::ReverseDeposit(_)));
-        others.into_iter().for_each(|(sender, it)| self.run_again(*sender, it));
+        let debts = others.into_iter().filter_map(|it| self.run_again(it.0, &it.1)).collect();
+        self.add_debts(debts);
         paid.iter().for_each(|it| self.take_again(it));
         self.collect_owed();
-        reversals.into_iter().for_each(|(sender, it)| self.run_again(*sender, it));
+        reversals.into_iter().for_each(|(sender, it)| _ = self.run_again(*sender, it));
         let short =
             self.exchange.owing().filter(|(account, owed)| Some(owed) > before.get(account));
         short.map(|it| it.0).collect()
@@ -94,19 +102,20 @@ impl Machine {
         }
     }
 
-    fn run_again(&mut self, sender: AccountId, sent: &Movement) {
-        if self.check_again(sender, sent).is_err() {
-            return;
-        }
+    /// Gives the debt of a transfer, for the caller to add.
+    fn run_again(&mut self, sender: AccountId, sent: &Movement) -> Option<(Pair, DebtRow)> {
+        self.check_again(sender, sent).ok()?;
         if let Funds::Deposit { account, amount } = sent.funds {
             self.note_movement(sender, sent.clone(), account);
             self.add_recovered(&sent.reference, amount);
         } else if let Some((pair, amount)) = as_transfer(sender, &sent.funds) {
-            self.add_debt(pair, amount, matches!(sent.funds, Funds::SubAccountTransfer { .. }));
             self.note_movement(sender, sent.clone(), sender);
+            let is_internal = matches!(sent.funds, Funds::SubAccountTransfer { .. });
+            return Some((pair, DebtRow { amount, is_internal }));
         } else {
             _ = self.run_referenced(sender, sent, Run::Again);
         }
+        None
     }
 
     pub(crate) fn has_made(&self, (sender, sent): &(AccountId, Movement)) -> bool {

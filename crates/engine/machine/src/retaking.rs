@@ -1,6 +1,7 @@
 //! Withdrawals and other movements that come to light after a restore has ended. See `docs/operators/backups.md`.
 
-use crate::{Machine, redoing::in_turn};
+use crate::redoing::{as_transfer, in_turn};
+use crate::{Machine, stand_ins::is_stand_in};
 use kestrel_types::*;
 use std::collections::BTreeSet;
 
@@ -36,6 +37,28 @@ impl LateMoney {
         self.movements.extract_if(.., is_out).collect()
     }
 
+    /// Forgets the movements that a state has, and gives the others. It looks at no more transfers than fill an
+    /// offer, since orders wait meanwhile.
+    fn lacking_movements(&mut self, machine: &Machine) -> Vec<PastMovement> {
+        let (mut lacking, mut transfers) = (Vec::new(), 0);
+        // One that cannot run is kept, since its request or deposit may yet come.
+        self.movements.retain(|past @ &(_, sender, ref it)| {
+            let is_transfer = as_transfer(sender, &it.funds).is_some();
+            if is_transfer && transfers == OFFER_MAX {
+                return true;
+            }
+            let has_run =
+                machine.movements.get(sender, &machine.late_reference(sender, it)).is_some();
+            if has_run || is_stand_in(&it.reference) {
+                return false;
+            }
+            transfers += usize::from(is_transfer && machine.check_again(sender, it).is_ok());
+            lacking.push(past.clone());
+            true
+        });
+        lacking
+    }
+
     /// The next entry that a state needs, if any. It forgets what the state has, and gives `out_of_reach` each
     /// withdrawal that is left to the operator. Call [`Self::take_out_of_reach`] first.
     pub fn next_entry(
@@ -43,20 +66,25 @@ impl LateMoney {
         machine: &Machine,
         mut out_of_reach: impl FnMut(&PaidOut),
     ) -> Option<Box<Retake>> {
+        let as_offered = |it: &PaidOut| PaidOut {
+            reference: machine.late_reference(it.account, &it.movement()),
+            ..*it
+        };
         self.paid.retain(|(told_by, paid)| {
-            let state = machine.paid_state(*told_by, paid);
+            if is_stand_in(&paid.reference) {
+                return false;
+            }
+            let state = machine.paid_state(*told_by, &as_offered(paid));
             if state == PaidState::OutOfReach {
                 out_of_reach(paid);
             }
             state == PaidState::Lacking
         });
-        // One that cannot run is kept, since its request or deposit may yet come.
-        self.movements
-            .retain(|(_, sender, it)| machine.movements.get(*sender, &it.reference).is_none());
         let (mut offered, mut put_off) = (BTreeSet::new(), BTreeSet::new());
-        let mut movements = in_turn(&self.movements);
+        let mut movements = in_turn(&self.lacking_movements(machine));
         // A request comes in one entry with its end, so that custody never sees it pending.
-        movements.retain(|(sender, it)| {
+        movements.retain_mut(|(sender, it)| {
+            it.reference = machine.late_reference(*sender, it);
             let ends_one = match &it.funds {
                 Funds::ConfirmWithdrawal(it) | Funds::VoidWithdrawal(it) => {
                     offered.contains(&(it.account, it.reference.clone()))
@@ -71,7 +99,7 @@ impl LateMoney {
             if fits { &mut offered } else { &mut put_off }.insert((*sender, it.reference.clone()));
             fits
         });
-        let paid = self.paid.iter().map(|it| it.1.clone());
+        let paid = self.paid.iter().map(|it| as_offered(&it.1));
         let paid = paid.filter(|it| !put_off.contains(&(it.account, it.reference.clone())));
         let entry = Retake { movements, paid: paid.take(OFFER_MAX).collect() };
         (entry != Retake::default()).then(|| entry.into())

@@ -22,7 +22,7 @@ pub fn confirm(own: &str, reference: &str, amount: i128) -> Op {
     under(own, Funds::ConfirmWithdrawal(named(reference, amount)))
 }
 
-fn void(own: &str, reference: &str, amount: i128) -> Op {
+pub fn void(own: &str, reference: &str, amount: i128) -> Op {
     under(own, Funds::VoidWithdrawal(named(reference, amount)))
 }
 

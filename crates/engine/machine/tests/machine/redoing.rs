@@ -1,7 +1,8 @@
 //! Whatever a restore abandons, and whenever it learns of a movement, no money leaves twice.
 
 use crate::custody::{
-    findings_in_folder, findings_since, request, restored_after, restored_knowing, two_steps,
+    confirm, findings_in_folder, findings_since, request, restored_after, restored_knowing,
+    two_steps, void,
 };
 use crate::operators::under;
 use crate::restores::{OPERATOR, release, reloaded, send, withdrawals};
@@ -54,13 +55,22 @@ impl Venue {
 
     /// Does what a replica that joins late does, with a leader that logs each entry twice.
     fn learns_late(&mut self, findings: &Findings) {
-        let mut late = LateMoney { movements: findings.movements.clone(), paid: Vec::new() };
-        if let Some(entry) = late.next_entry(&self.machine, |_| {}) {
-            (0..2).for_each(|_| self.apply(Entry::Retake(entry.clone())));
-        }
-        assert_eq!(late.next_entry(&self.machine, |_| {}), None);
+        let mut late = late_money(findings);
+        self.takes_offer(&mut late);
+        assert!(!self.takes_offer(&mut late));
         self.close();
     }
+
+    /// Says whether there was one.
+    fn takes_offer(&mut self, late: &mut LateMoney) -> bool {
+        let entry = late.next_entry(&self.machine, |_| {});
+        entry.map(|it| (0..2).for_each(|_| self.apply(Entry::Retake(it.clone())))).is_some()
+    }
+}
+
+fn late_money(findings: &Findings) -> LateMoney {
+    let paid = findings.paid().map(|it| (HistoryId::ORIGINAL, it)).collect();
+    LateMoney { movements: findings.movements.clone(), paid }
 }
 
 #[test]
@@ -138,6 +148,65 @@ fn a_late_transfer_to_an_account_that_the_history_lacks_does_not_stay_with_its_p
     venue.learns_late(&findings);
     assert_eq!(venue.gain(BOB), -5);
     venue.assert_feed_balances();
+}
+
+#[test]
+fn using_a_reference_up_during_the_hold_keeps_no_money_that_a_latecomer_knows_to_have_left() {
+    let within =
+        |it| under(it, Funds::SubAccountTransfer { sub_account: SUB_ACCOUNT, amount: Atoms(1) });
+    let mut findings = findings_since(backup(), |it| it.accepts(ALICE, pay("bill", BOB, 500)));
+    findings.note_paid(PaidOut {
+        account: ALICE,
+        reference: "out".parse().unwrap(),
+        amount: Atoms(70),
+    });
+    let later = findings_since(restored_after(backup, |_| {}), |venue| {
+        assert!(["out", "bill"].iter().all(|it| venue.does(ALICE, within(it))));
+        for _ in 0..2 {
+            venue.learns_late(&findings);
+            assert_eq!([ALICE, BOB].map(|it| venue.gain(it)), [-572, 500]);
+        }
+        for event in venue.events() {
+            if let Event::Moved(it) = event
+                && let Movement { reference, funds: Funds::Withdraw(amount) } = it.movement.clone()
+            {
+                findings.note_paid(PaidOut { account: it.account, reference, amount });
+            }
+        }
+    });
+
+    // Whoever knows of both histories takes each once.
+    findings.merge(later);
+    for known in [&findings, &Findings::default()] {
+        let mut venue = restored_knowing(backup, known);
+        while venue.takes_offer(&mut late_money(&findings)) {}
+        assert_eq!([ALICE, BOB].map(|it| venue.gain(it)), [-572, 500]);
+    }
+}
+
+#[test]
+fn thousands_of_late_movements_all_run_and_no_ended_request_shows_as_pending_meanwhile() {
+    let mut gains = [0; 2];
+    let findings = findings_since(backup(), |it| {
+        for number in 1..=1_200 {
+            let (name, amount) = (|kind| format!("{kind}-{number}"), 10_000_000 + number);
+            it.accepts(ALICE, request(&name("out"), amount));
+            it.accepts(
+                OPERATOR,
+                [confirm, void][number as usize % 2](&name("end"), &name("out"), amount),
+            );
+            it.accepts(BOB, pay(&name("bill"), ALICE, number));
+        }
+        gains = [ALICE, BOB].map(|account| it.gain(account));
+    });
+    let (mut venue, mut late, mut offers) =
+        (restored_after(backup, |_| {}), late_money(&findings), 0);
+    while venue.takes_offer(&mut late) {
+        offers += 1;
+        assert_eq!(withdrawals(&mut venue).pending, Atoms::ZERO);
+    }
+    assert_eq!((offers, [ALICE, BOB].map(|it| venue.gain(it))), (3, gains));
+    reloaded(venue).assert_feed_balances();
 }
 
 #[test]
