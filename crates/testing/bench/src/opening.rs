@@ -1,6 +1,6 @@
 //! What the operator gives a run to begin with.
 
-use crate::roster::{AMPLE, flaky_floor, flaky_swing};
+use crate::roster::{AMPLE, Roster, flaky_floor, flaky_swing};
 use crate::workload::{START_PRICE, TICK_VALUE, Workload};
 use kestrel_types::*;
 
@@ -28,6 +28,23 @@ impl Workload {
         let order = move |market| Admin::HoldTakers { market: MarketId(market), holds };
         let orders = (0..self.scenario.markets).map(order).filter(move |_| rules.serves_makers());
         listings.chain([Admin::SetLimits(limits)]).chain(caps).chain(orders)
+    }
+
+    /// With `own_terms`: eight fee tiers, half with a rebate, and ceilings just under the venue's.
+    pub fn own_terms(&self, roster: &Roster) -> Vec<Admin> {
+        if !self.scenario.own_terms {
+            return Vec::new();
+        }
+        let rates = |tier| FeeRates { maker: Ppm(100 - 25 * tier), taker: Ppm(400 - 25 * tier) };
+        let ceilings = SomeAccountLimits {
+            open_orders_max: Some(Limits::default().open_orders_max - 1),
+            ops_per_block_max: Some(Limits::default().ops_per_block_max - 1),
+        };
+        let terms = (0..self.senders()).flat_map(|sender| {
+            let (account, tier) = (roster.sender(sender), FeeTier(1 + (sender % 8) as u8));
+            [Admin::SetFeeTier { account, tier }, Admin::SetAccountCeilings { account, ceilings }]
+        });
+        [Admin::SetFeeTiers((1..=8).map(rates).collect())].into_iter().chain(terms).collect()
     }
 
     /// What a maker, a bot or a flaky account starts with.

@@ -44,9 +44,9 @@ pub struct Args {
     /// Send orders as wallets' signed actions, each order with a tag.
     #[arg(long)]
     signed: bool,
-    /// Spread the accounts over eight fee tiers, half of them with a rebate.
+    /// Make every second sender a sub-account of the one before it.
     #[arg(long)]
-    fee_tiers: bool,
+    sub_accounts: bool,
     /// Planning threads.
     #[arg(long, default_value_t = 3)]
     planners: usize,

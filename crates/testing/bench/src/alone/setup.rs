@@ -34,10 +34,8 @@ impl<'a> Traffic<'a> {
         setup.outgoing.signs = args.signed;
         setup.close();
         let roster = Roster::with_key(workload, &operator);
-        setup.open_accounts(workload, &roster);
-        if args.fee_tiers {
-            setup.give_fee_tiers(&roster);
-        }
+        setup.open_accounts(workload, &roster, args.sub_accounts);
+        setup.administer(workload.own_terms(&roster));
         let can_go_stale = workload.scenario.quiet_markets > 0;
         setup.prices = can_go_stale.then(|| Op::SetPrices(workload.oracle_prices(0.0)));
         let makers = setup.preload(workload, &roster);
@@ -87,7 +85,7 @@ impl Setup<'_> {
         named.collect()
     }
 
-    fn open_accounts(&mut self, workload: &Workload, roster: &Roster) {
+    fn open_accounts(&mut self, workload: &Workload, roster: &Roster, sub_accounts: bool) {
         self.administer(workload.openings(self.machine.rules()));
         let holders: Vec<_> =
             (0..workload.scenario.holders).map(|it| Holder::new(workload, it)).collect();
@@ -96,19 +94,22 @@ impl Setup<'_> {
         let mut owners = vec![roster.owner_key()];
         owners.extend(self.outgoing.signs.then_some(PublicKey::Address([1; 20])));
         let open = |deposit| Admin::OpenAccount { owners: owners.clone(), deposit };
-        self.administer(funds.chain([Atoms(AMPLE.0 * 100)]).map(open));
+        for (number, amount) in (0..).zip(funds.chain([Atoms(AMPLE.0 * 100)])) {
+            if sub_accounts && number % 2 == 1 && number < workload.senders() {
+                self.send(roster.sender(number - 1), [Op::OpenSubAccount("second".into())]);
+                self.administer([Admin::Deposit { account: roster.sender(number), amount }]);
+            } else {
+                self.administer([open(amount)]);
+            }
+        }
+        // Sub-accounts get their keys at a close.
+        if sub_accounts {
+            self.close();
+        }
         for (number, holder) in (0..).zip(&holders) {
             let open = Op::SetViewer { viewer: roster.deployer(), sees: true };
             self.send(roster.holder(number), [Op::place(holder.opening_order()), open]);
         }
-    }
-
-    fn give_fee_tiers(&mut self, roster: &Roster) {
-        let rates = |tier| FeeRates { maker: Ppm(100 - 25 * tier), taker: Ppm(400 - 25 * tier) };
-        self.administer([Admin::SetFeeTiers((1..=8).map(rates).collect())]);
-        let give =
-            |id| Admin::SetFeeTier { account: AccountId(id), tier: FeeTier(1 + (id % 8) as u8) };
-        self.administer((1..=roster.deployer().0).map(give));
     }
 
     fn preload(&mut self, workload: &Workload, roster: &Roster) -> Vec<Maker> {

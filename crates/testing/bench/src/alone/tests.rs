@@ -38,21 +38,28 @@ fn settling_interprets_under_three_percent_of_the_loans_of_hot_programs() {
 
 #[test]
 fn four_threads_share_most_operations_and_give_the_same_feed_and_hash_as_one() {
-    check_sharing("peak.toml", 4_000);
+    check_sharing("peak.toml", 4_000, false);
 }
 
 #[test]
 fn makers_who_also_call_programs_stay_in_their_shards() {
-    check_sharing("huge-makers.toml", 20);
+    check_sharing("huge-makers.toml", 20, false);
 }
 
-fn check_sharing(file: &str, makers: u32) {
+#[test]
+fn makers_with_tiers_limits_and_sub_accounts_stay_in_their_shards() {
+    check_sharing("peak.toml", 4_000, true);
+}
+
+fn check_sharing(file: &str, makers: u32, own_terms: bool) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../scenarios");
     let [one, four] = ["--threads=1", "--threads=4"].map(|threads| {
         let mut scenario = Scenario::load(&folder.join(file)).unwrap();
         (scenario.makers, scenario.resting_orders) = (makers, 20_000);
         scenario.phases[0].calls_per_s = 1_500.0;
-        measure(scenario, &Args::parse_from(["alone", "peak", "--seconds=2", threads])).unwrap()
+        scenario.own_terms = own_terms;
+        let args = Args::parse_from(["alone", "peak", "--seconds=2", threads]);
+        measure(scenario, &Args { sub_accounts: own_terms, ..args }).unwrap()
     });
     assert_eq!((one.0.feed(), one.1), (four.0.feed(), four.1));
     assert!(four.0.staged_percent() > 90.0, "{}", four.0.staged_percent());

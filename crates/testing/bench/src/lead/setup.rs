@@ -46,7 +46,7 @@ impl Lead<'_> {
             account: self.roster.sender(sender),
             amount: self.workload.funds_of(sender),
         });
-        self.venue.administer(deposits);
+        self.venue.administer(deposits.chain(self.workload.own_terms(self.roster)));
         self.finish_chores("funding makers")?;
         self.crew.cue(&Cue::Funded);
         self.say(format!("preloading {orders} orders"));

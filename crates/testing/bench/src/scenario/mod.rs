@@ -39,6 +39,8 @@ pub struct Scenario {
     pub quiet_markets: u16,
     /// Whether takers wait for the close.
     pub hold_takers: bool,
+    /// Whether each sender has a fee tier and limits of its own.
+    pub own_terms: bool,
     pub programs: u32,
     pub spins_per_us: Option<f64>,
     pub vault_value: Option<u64>,
@@ -64,6 +66,7 @@ impl Default for Scenario {
             maker_headroom: None,
             quiet_markets: 0,
             hold_takers: true,
+            own_terms: false,
             programs: 100,
             spins_per_us: None,
             vault_value: None,
