@@ -659,16 +659,10 @@ class Example:
 
 
 class Vault(Example):
-    """The example vault, on the terms that the checkout's guide shows, and any `limits`. The first release has none."""
+    """The example vault, with any `limits`. The first release has none."""
 
     def __init__(self, manager: Trader, **limits: int) -> None:
         terms: dict[str, Json] = {"band_ppm": 50_000, "anyone_may_trade": False}
-        for checkout in (Path(), *Path(KESTREL).parents[2:3]):
-            guide = checkout / "docs" / "program-guide.md"
-            if guide.exists() and (
-                shown := re.search(r"deploy --example vault[\s\\]+'([^']+)'", guide.read_text())
-            ):
-                terms = json.loads(shown[1])
         if limits and not manager.venue.is_first_release():
             terms["limits"] = {**terms.get("limits", {}), **limits}
         super().__init__(manager, "vault", {**terms, "manager": manager.id})

@@ -331,7 +331,7 @@ pub enum QueryError {
     BeyondEnd,
     #[error("too many queries are waiting; try again")]
     Busy,
-    #[error("no replica is level with the log, or can read the records asked for; try again")]
+    #[error("no replica has caught up with the log, or can read the records asked for; try again")]
     Unavailable,
     #[error("the cursor is of an abandoned history: the venue was restored to a time before it")]
     Abandoned,
