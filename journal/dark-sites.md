@@ -44,6 +44,10 @@ The floor for one near client is about 600 ms: 400 to notice, up to a block to l
 sign, be verified and read their missed updates from the archives, on a host with three idle threads.
 
 We had guessed that the gateways' pacing of welcomes held a crowd back. With that pace halved and its limit at 3 s, the makers of `mass-reconnect` were back after the same 1.6 s.
-That pointed to the generator's 64 places, so it now has 256.
+That pointed to the generator's 64 places, so it now has 256. That has not been timed at full size. In three alternating runs of a small `mass-reconnect` on a
+very busy host, bystanders' p99 was 940 to 1,573 ms with 64, and 1,050 to 1,576 with 256.
+
+With that host overloaded tenfold, load threads read up to 4 s late. One run had waits of 31 s, and another had not ended after 55 s. A likely cause is that dials timed out although
+their greetings had come, which a test then showed. Their time now runs only as far as the thread has read.
 
 The change has not run on separate machines. A gateway that goes dark between its greeting and its welcome still costs a native client 3.5 s, since no ping is allowed then.

@@ -79,8 +79,9 @@ impl<T> Swarm<T> {
     }
 
     pub(super) fn dial(&mut self, now: Instant) {
+        // A greeting may lie unread for seconds if this thread is starved.
         while let Some((&id, oldest)) = self.dials.out.first_key_value()
-            && oldest.since + GREETING_WITHIN <= now
+            && oldest.since + GREETING_WITHIN <= self.drained_at
         {
             self.fail_dial(id, io::ErrorKind::TimedOut.into());
         }

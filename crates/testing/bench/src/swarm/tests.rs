@@ -138,3 +138,12 @@ fn dials_to_a_dark_gateway_hold_up_no_others_and_are_not_repeated_for_each_clien
     let in_vain = swarm.dials.made - 120;
     assert!(in_vain < DIALS_MAX + 8, "{in_vain} dials went to the dark gateway");
 }
+
+#[test]
+fn a_thread_that_was_starved_takes_the_greeting_that_came_meanwhile() {
+    let (mut swarm, listeners) = lone_client::<1>();
+    let _socket = welcome(listeners[0].accept().unwrap().0);
+    std::thread::sleep(kestrel_client::GREETING_WITHIN);
+    gather_at(0, &mut swarm, &listeners);
+    assert_eq!(swarm.dials.made, 1);
+}
