@@ -26,6 +26,8 @@ const READS_PER_FORWARD: usize = 128;
 /// A round that reads fewer sockets is not followed by a nap.
 const BUSY_SOCKETS: usize = 2;
 
+/// The answers that a close writes before the thread reads again. They take about 10 ms.
+const FIRST_WRITES_MAX: usize = 1_024;
 /// A round's urgent writes, beyond one for each socket that it read. They take about 4 ms.
 const URGENT_WRITES_MAX: usize = 256;
 /// The writes of a round that are not urgent, beyond one for every two sockets that it read.
@@ -169,7 +171,7 @@ impl ShardThread {
             return self.shard.handle(heard, message);
         };
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (mut writes_left, mut failed) = (URGENT_WRITES_MAX, Vec::new());
+        let (mut writes_left, mut failed) = (FIRST_WRITES_MAX, Vec::new());
         self.shard.handle_and_write(heard, message, &mut |conn, bytes| {
             writes_left = writes_left.checked_sub(1)?;
             let count = self.sockets.get_mut(conn).and_then(|socket| socket.write(bytes).ok());

@@ -13,6 +13,9 @@ const OUTPUT_BYTES_KEPT: usize = 512;
 const PROMPT_REFUSALS_MAX: usize = 64;
 /// The others wait this long for a write to share.
 const PUT_OFF: Duration = Duration::from_millis(250);
+/// Thousands of receipts would be written just when a block's orders need the cores. So only this many of
+/// a slow block's leave at once. The others leave with the next block's answers, and share many of their writes.
+const PROMPT_RECEIPTS_MAX: usize = 64;
 
 slotmap::new_key_type! {
     /// Names a connection within its shard. Never valid again once that has ended.
@@ -178,6 +181,15 @@ impl Connection {
         }
     }
 
+    /// The same for frames that belong to a block, which go after its marker.
+    fn write_in(&mut self, head: BlockHead, write: impl FnOnce(&mut Vec<u8>)) {
+        if self.marker.replace(head.id) != Some(head.id) {
+            frame::put(&FromGateway::Block(head), &mut self.output);
+        }
+        self.seen = self.seen.max(head.id);
+        self.write(write);
+    }
+
     pub fn unwritten(&self) -> &[u8] {
         &self.output[self.written..]
     }
@@ -205,6 +217,10 @@ pub(super) struct Connections {
     /// Those whose refusals wait for other output, and until when.
     put_off: VecDeque<(Duration, ConnId)>,
     prompt_refusals: usize,
+    /// Those whose receipts wait for the next block, and until when if that does not come.
+    with_receipts: Vec<ConnId>,
+    receipts_due: Duration,
+    prompt_receipts: usize,
 }
 
 impl Connections {
@@ -237,8 +253,21 @@ impl Connections {
         }
     }
 
-    /// Lists the connections whose refusals have waited long enough.
+    /// Lists the connections whose receipts have waited, unless those have left with other output.
+    pub fn list_receipts(&mut self) {
+        self.prompt_receipts = 0;
+        for conn in std::mem::take(&mut self.with_receipts) {
+            if self.all.get(conn).is_some_and(|it| !it.unwritten().is_empty()) {
+                self.writable(conn, Urgency::Low);
+            }
+        }
+    }
+
+    /// Lists the connections whose refusals or receipts have waited long enough.
     pub fn list_put_off(&mut self, now: Duration) {
+        if now >= self.receipts_due {
+            self.list_receipts();
+        }
         self.prompt_refusals = 0;
         while let Some((_, conn)) = self.put_off.pop_front_if(|(until, _)| now >= *until) {
             let Some(connection) = self.all.get_mut(conn) else { continue };
@@ -262,12 +291,27 @@ impl Connections {
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         if let Some(connection) = self.writable(conn, urgency) {
-            if connection.marker.replace(head.id) != Some(head.id) {
-                frame::put(&FromGateway::Block(head), &mut connection.output);
-            }
-            connection.seen = connection.seen.max(head.id);
-            connection.write(write);
+            connection.write_in(head, write);
         }
+    }
+
+    /// The same for frames that only tell of calls which have settled.
+    pub fn send_receipts(
+        &mut self,
+        now: Duration,
+        conn: ConnId,
+        head: BlockHead,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let connection = &mut self.all[conn];
+        let is_client = !connection.trusted && connection.caller().is_some();
+        if !is_client || self.prompt_receipts < PROMPT_RECEIPTS_MAX {
+            self.prompt_receipts += 1;
+            return self.send_in(conn, head, write);
+        }
+        connection.write_in(head, write);
+        self.with_receipts.push(conn);
+        self.receipts_due = now + Duration::from_millis(BLOCK_MS);
     }
 
     pub fn next_dirty(&mut self, at_least: Urgency) -> Option<ConnId> {

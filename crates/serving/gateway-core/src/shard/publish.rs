@@ -32,6 +32,8 @@ struct Batch {
     answers: Vec<(u64, RequestId)>,
     /// The numbers of the updates that revoke keys.
     revocations: Vec<(u64, KeyId)>,
+    /// Whether it tells of anything but calls' receipts and the money that they move.
+    has_more_than_receipts: bool,
 }
 
 impl Batch {
@@ -65,6 +67,7 @@ impl Batch {
         self.answers.clear();
         self.answers.shrink_to(BATCH_BYTES_KEPT / size_of::<RequestId>());
         self.revocations.clear();
+        self.has_more_than_receipts = false;
     }
 }
 
@@ -178,6 +181,8 @@ impl Shard {
                 });
             }
             for event in &events {
+                batch.has_more_than_receipts |=
+                    !matches!(event, Event::Receipt(_) | Event::Transfer { .. });
                 match event {
                     Event::KeyRevoked(key) => batch.revocations.push((head.seq.0, *key)),
                     Event::ProgramChanged(it) if it.is_handed_over_by(head.account) => {
@@ -266,6 +271,9 @@ impl Shard {
         revoked.into_iter().for_each(|conn| self.shut(conn, Goodbye::Revoked));
         staged.not_run.drain(..).for_each(|lead| self.not_run(lead));
         self.staged = staged;
+        if head.id.lane == Lane::Fast {
+            self.connections.list_receipts();
+        }
         self.release_replies();
         self.watch();
         for conn in &self.block_watchers {
@@ -327,12 +335,16 @@ impl Shard {
                 }
             } else if *cursor < last {
                 sent_from = std::mem::replace(cursor, last) + 1;
-                let urgency = match stream {
-                    Stream::Account(_) => Urgency::of(head),
-                    Stream::Trades(_) | Stream::Book(_) => Urgency::Low,
-                };
                 let write = |out: &mut _| batch.write(stream, sent_from, last, out);
-                self.connections.send_with(urgency, conn, head, write);
+                let can_wait = head.id.lane == Lane::Slow && !batch.has_more_than_receipts;
+                let connections = &mut self.connections;
+                match stream {
+                    Stream::Account(_) if can_wait => {
+                        connections.send_receipts(self.now, conn, head, write)
+                    }
+                    Stream::Account(_) => connections.send_in(conn, head, write),
+                    _ => connections.send_with(Urgency::Low, conn, head, write),
+                }
             }
         }
         let Stream::Account(account) = stream else { return };

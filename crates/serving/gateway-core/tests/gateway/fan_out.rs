@@ -1,8 +1,9 @@
 //! Who is written first when a block closes.
 
-use crate::rig::order;
+use crate::rig::{Rig, order};
+use kestrel_client::{Identity, Session};
 use kestrel_gateway_core::{ConnId, Settings, Shard, ToShard, Urgency};
-use kestrel_types::{client_wire::ToGateway, codec::Packer, *};
+use kestrel_types::{client_wire::*, codec::Packer, *};
 use std::time::Duration;
 
 const NOW: Duration = Duration::ZERO;
@@ -71,4 +72,56 @@ fn wallets_answers_leave_during_the_close_and_oldest_first_unless_it_revokes_a_k
         });
         assert_eq!(offered, conns[..count]);
     }
+}
+
+/// Each of 300 clients gets the same event in a slow block. Returns how many are written to at once.
+fn after_a_slow_block(event: Event) -> (Rig, usize) {
+    let mut rig = Rig::new(1, Settings::default());
+    for session in 1..=300 {
+        let account = AccountId(1 + session % 100);
+        let identity = Identity { account, key: crate::venue::secret(account, KeyId(0)) };
+        rig.add(Session::new(identity, SessionId(session.into()), Updates::FromNow));
+    }
+    rig.run_ms(1_500);
+    while rig.venue.open_id().lane != Lane::Slow {
+        rig.run_ms(BLOCK_MS);
+    }
+    (1..=100).for_each(|account| rig.venue.emit(AccountId(account), None, vec![event.clone()]));
+    rig.writes = 0;
+    rig.run_ms(BLOCK_MS * 3 / 2);
+    let writes = std::mem::take(&mut rig.writes);
+    (rig, writes)
+}
+
+fn refund() -> Event {
+    Event::Transfer { amount: Default::default(), reason: TransferReason::Gas }
+}
+
+#[test]
+fn a_crowd_s_receipts_share_the_writes_of_the_next_block() {
+    let (mut rig, at_once) = after_a_slow_block(refund());
+    (1..=100).for_each(|account| rig.venue.emit(AccountId(account), None, vec![Event::Done]));
+    rig.venue.close();
+    rig.run_ms(300);
+    assert_eq!((at_once, rig.writes), (64, 300));
+    assert!(rig.users.iter().all(|user| user.updates().len() == 2));
+}
+
+#[test]
+fn receipts_leave_with_an_empty_block_or_soon_without_one() {
+    for (closes, within_ms) in [(true, 40), (false, 150)] {
+        let (mut rig, _) = after_a_slow_block(refund());
+        if closes {
+            rig.venue.close()
+        } else {
+            rig.elect(None)
+        }
+        rig.run_ms(within_ms);
+        assert!(rig.users.iter().all(|user| user.updates().len() == 1), "{closes}");
+    }
+}
+
+#[test]
+fn a_slow_block_s_other_news_waits_for_nothing() {
+    assert_eq!(after_a_slow_block(Event::Done).1, 300);
 }
