@@ -218,6 +218,7 @@ impl Books {
         tell: &mut impl FnMut(News<T>),
     ) {
         self.catch_up_to(head.id);
+        self.witness.cadence.0 = head.time;
         let ops = match tag {
             Tag::Own(tag) => return tell(News::Answer { tag, at, head, update }),
             Tag::Errand(ops) => ops,

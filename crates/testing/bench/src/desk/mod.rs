@@ -2,6 +2,7 @@
 
 mod books;
 mod bots;
+mod cadence;
 mod chores;
 mod tape;
 mod witness;
@@ -172,6 +173,7 @@ impl<T> Desk<T> {
         self.swarm.flush();
         self.swarm.poll(if busy { Duration::ZERO } else { patience })?;
         self.books.witness.tick();
+        self.swarm.expect_answers(self.books.witness.is_near_close());
         self.swarm.deliver(|client, session, heard| {
             self.books.hear(client, session, heard, &mut tell);
         });

@@ -3,12 +3,14 @@
 //! Both happen on a thread of low priority, so that they use the moments when cores are idle and
 //! hold up no request. Every record is still checked: if that thread is far behind, its desk waits.
 
+use super::cadence::Cadence;
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_check::{Checker, HistoryWriter, Record, Summary};
 use kestrel_types::Millis;
 use std::path::Path;
-use std::{sync::mpsc, thread, time::SystemTime};
+use std::time::{Duration, SystemTime};
+use std::{sync::mpsc, thread};
 
 /// A batch ends once its records hold this many operations and events.
 const BATCH_WEIGHT: usize = 512;
@@ -16,6 +18,8 @@ const BATCH_WEIGHT: usize = 512;
 const BATCHES_MAX: usize = 4_096;
 /// So many are kept back until their desk has a lull: several blocks' worth.
 const KEPT_MAX: usize = 64;
+/// While a block closes, the checker sleeps so long at a time.
+const NAP: Duration = Duration::from_millis(5);
 
 /// The wall clock, which every observer of a run shares.
 pub fn wall_clock() -> Millis {
@@ -26,6 +30,7 @@ pub fn wall_clock() -> Millis {
 struct Batch {
     records: Vec<(Millis, Record)>,
     wants_summary: bool,
+    cadence: Cadence,
 }
 
 #[derive(Debug)]
@@ -38,6 +43,7 @@ pub struct Witness {
     summaries: Receiver<Result<Summary>>,
     checker: thread::JoinHandle<()>,
     now: Millis,
+    pub(super) cadence: Cadence,
     /// The null venue keeps no promise, so nothing of it is shown.
     pub is_blind: bool,
 }
@@ -55,14 +61,19 @@ impl Witness {
             let last = check(checker, history, &inbox, &outbox);
             _ = outbox.send(last.context("cannot write the history"));
         })?;
-        let (records, weight, kept, is_blind) = Default::default();
-        Ok(Self { records, weight, kept, batches, summaries, checker, now: wall_clock(), is_blind })
+        let (records, weight, kept, cadence, is_blind) = Default::default();
+        let now = wall_clock();
+        Ok(Self { records, weight, kept, batches, summaries, checker, now, cadence, is_blind })
     }
 
     /// Reads the clock for the records that follow. Called between reading sockets and decoding,
     /// it never dates an answer too early, nor a request too late.
     pub fn tick(&mut self) {
         self.now = wall_clock();
+    }
+
+    pub fn is_near_close(&self) -> bool {
+        self.cadence.is_near_close(self.now)
     }
 
     pub fn see(&mut self, record: Record) {
@@ -88,7 +99,7 @@ impl Witness {
         let room = Vec::with_capacity(self.records.len());
         let records = std::mem::replace(&mut self.records, room);
         self.weight = 0;
-        self.kept.push(Batch { records, wants_summary });
+        self.kept.push(Batch { records, wants_summary, cadence: self.cadence });
         if self.kept.len() >= KEPT_MAX {
             self.pass_on();
         }
@@ -124,7 +135,10 @@ fn check(
     batches: &mpsc::Receiver<Batch>,
     summaries: &Sender<Result<Summary>>,
 ) -> std::io::Result<Summary> {
-    for Batch { records, wants_summary } in batches {
+    for Batch { records, wants_summary, cadence } in batches {
+        while cadence.is_near_close(wall_clock()) {
+            thread::sleep(NAP);
+        }
         for (at, record) in records {
             history.as_mut().map_or(Ok(()), |history| history.write(at, &record))?;
             checker.observe(at, record);

@@ -42,6 +42,7 @@ pub struct Inbox {
     last_at: Option<Instant>,
     /// If not, everything is decoded at once.
     pub waits_for_lulls: bool,
+    pub expects_answers: bool,
 }
 
 impl Inbox {
@@ -55,7 +56,8 @@ impl Inbox {
     }
 
     pub fn is_lull(&self, now: Instant) -> bool {
-        !self.waits_for_lulls || self.last_at.is_none_or(|at| at + LULL <= now)
+        let is_silent = self.last_at.is_none_or(|at| at + LULL <= now);
+        !self.waits_for_lulls || (is_silent && !self.expects_answers)
     }
 
     /// Takes an arrival whose bytes have just been appended. One that a client needs before it can
@@ -130,6 +132,8 @@ mod tests {
         assert_eq!(inbox.need(ms(60)), Need::Due);
         assert_eq!(inbox.pop(9).unwrap().1, b"hello");
         assert_eq!(inbox.need(ms(60)), Need::NotYet);
+        inbox.expects_answers = true;
+        assert_eq!([70, 110].map(|at| inbox.need(ms(at))), [Need::NotYet, Need::Overdue]);
     }
 
     #[test]

@@ -146,6 +146,11 @@ impl<T> Swarm<T> {
         self.inbox.waits_for_lulls = waits;
     }
 
+    /// Says whether a block is closing, so that now is no lull although nothing has arrived.
+    pub fn expect_answers(&mut self, expects: bool) {
+        self.inbox.expects_answers = expects;
+    }
+
     /// Whether now is the time for work that can wait.
     pub fn is_lull(&self) -> bool {
         self.inbox.is_lull(Instant::now())
