@@ -46,6 +46,11 @@ impl Output {
         self.block.lane == Lane::Slow
     }
 
+    /// How many of its events are yet to be encoded.
+    pub fn events(&self) -> usize {
+        self.part.as_deref().unwrap_or(&self.raw().events).len()
+    }
+
     /// Encodes it, on any thread.
     pub fn encode(self) -> Chunk {
         self.encode_in_parts(usize::MAX, &Workers::INLINE, |_| {

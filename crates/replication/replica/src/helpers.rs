@@ -15,8 +15,8 @@ use kestrel_machine::{BoundaryJob, DryRun, Workers};
 use kestrel_types::{BlockId, Entry, NodeId};
 use std::{sync::Arc, time::Duration};
 
-/// By this long after a close, every replica has synced it, and pieces are far apart.
-const LULL_AFTER: Duration = Duration::from_millis(10);
+/// By this long after a close, its answers have left, and pieces are far apart.
+const LULL_AFTER: Duration = Duration::from_millis(30);
 /// Between tries on a full volume.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 

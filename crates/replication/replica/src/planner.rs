@@ -13,6 +13,8 @@ use std::{ops::Range, time::Duration};
 const PACE: Range<Duration> = Duration::from_millis(120)..Duration::from_millis(860);
 /// How much further behind the plan must be for each further planner to join.
 const STAGGER: Duration = Duration::from_millis(10);
+/// A plan is late once a planner with this number would have to join. A rest sets it back by only three.
+const LATE: u32 = 10;
 const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
@@ -66,6 +68,10 @@ impl Logic for Planner {
         let now = world.elapsed();
         let makes_way = assignment.plan.awaits_owed_head()
             || assignment.head_alone && assignment.plan.is_at_head();
+        if self.number == 0 && assignment.plan.progress() < 1.0 && !assignment.can_spare(LATE, now)
+        {
+            world.plan_is_late();
+        }
         let is_needed = self.number == 0 || !assignment.can_spare(self.number, now);
         if is_needed && !makes_way && assignment.plan.long_step() {
             return Ok(AGAIN);

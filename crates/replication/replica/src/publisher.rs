@@ -19,6 +19,8 @@ use voucher::Voucher;
 const RING_BYTES_MAX: usize = 128 << 20;
 /// So many are kept whatever their size, or a gateway that changes feeds after a huge one would lose its own.
 const RING_BLOCKS_MIN: usize = 12;
+/// It encodes so many of a fast block's events alone. That is quicker than waiting for workers, whom the close keeps busy.
+const EVENTS_ALONE: usize = 32 << 10;
 
 pub(crate) enum ToPublisher {
     Output(Box<Output>),
@@ -52,6 +54,8 @@ pub(crate) struct Publisher {
     journeys: journey::Journeys,
     spoils: Option<NodeId>,
     workers: Workers,
+    /// Those of the open block that have come to be encoded.
+    events: usize,
 }
 
 impl Publisher {
@@ -68,6 +72,7 @@ impl Publisher {
             journeys: journey::Journeys::new(board),
             spoils: None,
             workers: config.workers.clone(),
+            events: 0,
         }
     }
 
@@ -80,6 +85,7 @@ impl Publisher {
         self.pieces.push(chunk);
         let Some(head) = close else { return };
         self.open = Some(head.id.next());
+        self.events = 0;
         self.executed.post(|it| *it = head.id);
         let block = std::mem::take(&mut self.pieces);
         world.send(ToArchivist::Block(block.clone()));
@@ -116,8 +122,10 @@ impl Logic for Publisher {
     fn handle(&mut self, mail: ToPublisher, world: &mut dyn World) -> Result<()> {
         match mail {
             ToPublisher::Output(output) => {
+                self.events += output.events();
                 // The orders that have waited for a slow block need the workers more.
-                let workers = if output.is_slow() { Workers::INLINE } else { self.workers.clone() };
+                let is_alone = output.is_slow() || self.events <= EVENTS_ALONE;
+                let workers = if is_alone { Workers::INLINE } else { self.workers.clone() };
                 let last = output.encode_in_parts(Output::PART_BYTES, &workers, |part| {
                     self.publish(part, world)
                 });

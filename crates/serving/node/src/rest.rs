@@ -3,17 +3,23 @@
 //! All of a block's orders wait for the same few milliseconds of work. A lower priority does not
 //! protect that work: it still shares its core's other hardware thread, and Linux stops looking for
 //! an idle core once the machine is nearly full. So stages whose work can wait rest between their
-//! steps, where they hold no lock. See `journal/waiting-for-a-core.md`.
+//! steps, where they hold no lock. See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const REST_MAX: Duration = Duration::from_millis(25);
 /// The block after a boundary may still have all its orders to match.
 const REST_AFTER_BOUNDARY_MAX: Duration = Duration::from_millis(60);
 /// It goes on for this long after the block, while the last pieces are sent.
 const LINGER: Duration = Duration::from_millis(4);
+/// And this much longer, while gateways on the same machine write their answers.
+const FAN_OUT: Duration = Duration::from_millis(8);
+/// After a close's commit, when the next is expected. A rest begins early, so that steps under way can end, and
+/// the block's last pieces and its commit have the cores too.
+const NEXT_CLOSE: Range<Duration> =
+    Duration::from_millis(BLOCK_MS - 6)..Duration::from_millis(BLOCK_MS + 6);
 /// A replica that catches up commits closes in quick succession, and must not rest for each.
 const GAP_MIN: Duration = Duration::from_millis(BLOCK_MS * 4 / 5);
 /// From a boundary's close, the time in which calls settle and the orders that waited for them run.
@@ -23,7 +29,8 @@ const BOUNDARY_GAP_MIN: Duration = GAP_MIN.saturating_mul(BLOCKS_PER_BOUNDARY as
 /// Who rests.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rester {
-    /// Settling may be waiting for it, so it rests only for closes.
+    /// Settling may be waiting for it, so it rests only for closes. While its plan is late, it rests only
+    /// from a commit until the block has left.
     Planner,
     Background,
 }
@@ -34,7 +41,9 @@ pub(crate) struct Rest {
     block: AtomicU64,
     published: AtomicU64,
     ends_at: AtomicU64,
-    next_from: AtomicU64,
+    /// When the last rest began for good, or 0.
+    committed_at: AtomicU64,
+    plan_late_until: AtomicU64,
     boundary_ends_at: AtomicU64,
     next_boundary_from: AtomicU64,
     executes_until: AtomicU64,
@@ -44,17 +53,28 @@ impl Rest {
     pub fn close_committed(&self, block: BlockNumber, now: Duration) {
         // One that takes its peers' changes publishes nothing, and its archivist sets its pace.
         let is_awaited = block.0 <= self.published.load(Relaxed) + 2;
-        if is_awaited && micros(now) >= self.next_from.load(Relaxed) {
+        if is_awaited && self.since_commit(now) >= GAP_MIN {
             self.block.store(block.0, Relaxed);
             let follows_boundary = block.0 % BLOCKS_PER_BOUNDARY == 1;
             let longest = if follows_boundary { REST_AFTER_BOUNDARY_MAX } else { REST_MAX };
             self.ends_at.store(micros(now + longest), Relaxed);
-            self.next_from.store(micros(now + GAP_MIN), Relaxed);
+            self.committed_at.store(micros(now), Relaxed);
         }
         if block.boundary().is_some() && micros(now) >= self.next_boundary_from.load(Relaxed) {
             self.boundary_ends_at.store(micros(now + BOUNDARY), Relaxed);
             self.next_boundary_from.store(micros(now + BOUNDARY_GAP_MIN), Relaxed);
         }
+    }
+
+    fn since_commit(&self, now: Duration) -> Duration {
+        match self.committed_at.load(Relaxed) {
+            0 => Duration::MAX,
+            at => now.saturating_sub(Duration::from_micros(at)),
+        }
+    }
+
+    pub fn plan_is_late(&self, now: Duration) {
+        self.plan_late_until.store(micros(now + REST_AFTER_BOUNDARY_MAX), Relaxed);
     }
 
     /// Runs a step of the matching thread.
@@ -86,6 +106,17 @@ impl Rest {
     /// How long a resting stage sleeps before it asks again.
     fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
         let mut ends_at = self.ends_at.load(Relaxed);
+        let since_commit = self.since_commit(now);
+        let is_level = self.published.load(Relaxed) == self.block.load(Relaxed);
+        let is_hurried =
+            rester == Rester::Planner && micros(now) < self.plan_late_until.load(Relaxed);
+        if is_level && !is_hurried {
+            if NEXT_CLOSE.contains(&since_commit) {
+                return Some(LINGER);
+            } else if since_commit < REST_MAX {
+                ends_at += micros(FAN_OUT);
+            }
+        }
         if rester == Rester::Background {
             let busy_until = self.executes_until.load(Relaxed);
             ends_at = ends_at.max(self.boundary_ends_at.load(Relaxed).min(busy_until));
@@ -105,23 +136,36 @@ mod tests {
 
     /// The milliseconds of rest in a second, if closes come so often and take so long.
     fn rested_ms(every_ms: u64, takes_ms: u64) -> usize {
+        rested_ms_of(Rester::Background, true, every_ms, takes_ms)
+    }
+
+    fn rested_ms_of(rester: Rester, plan_is_late: bool, every_ms: u64, takes_ms: u64) -> usize {
         let rest = Rest::default();
         let rests = |ms: &u64| {
             let now = Duration::from_millis(*ms);
+            if plan_is_late {
+                rest.plan_is_late(now);
+            }
             if ms.is_multiple_of(every_ms) {
                 rest.close_committed(BlockNumber(ms / every_ms), now);
             }
             if (ms - takes_ms).is_multiple_of(every_ms) {
                 rest.block_published(BlockNumber((ms - takes_ms) / every_ms), now);
             }
-            rest.nap(Rester::Background, now).is_some()
+            rest.nap(rester, now).is_some()
         };
         (9_000..11_000).filter(rests).filter(|ms| *ms >= 10_000).count()
     }
 
     #[test]
-    fn a_rest_ends_soon_after_its_block() {
-        assert_eq!(rested_ms(100, 6), 100);
+    fn a_rest_begins_ahead_of_its_close_and_ends_soon_after_its_block() {
+        assert_eq!(rested_ms(100, 6), 10 * (6 + 6 + 4 + 8));
+        assert_eq!(rested_ms_of(Rester::Planner, false, 100, 6), rested_ms(100, 6));
+    }
+
+    #[test]
+    fn late_planners_rest_only_while_the_block_is_in_their_replica() {
+        assert_eq!(rested_ms_of(Rester::Planner, true, 100, 6), 100);
     }
 
     #[test]

@@ -81,7 +81,7 @@ fn rester(kind: Kind) -> Option<Rester> {
     match kind {
         Kind::Planner => Some(Rester::Planner),
         Kind::Keeper | Kind::Archivist | Kind::Recorder | Kind::Charter => Some(Rester::Background),
-        Kind::LogShipper | Kind::BaseShipper => Some(Rester::Background),
+        Kind::Checkpointer | Kind::LogShipper | Kind::BaseShipper => Some(Rester::Background),
         _ => None,
     }
 }
