@@ -30,8 +30,18 @@ pub struct Workers(Kind);
 enum Kind {
     #[default]
     Inline,
+    Resting(Rest),
     Shuffled(Arc<Mutex<ChaCha8Rng>>),
     Pool(Threads),
+}
+
+#[derive(Clone)]
+struct Rest(Arc<dyn Fn() + Send + Sync>);
+
+impl std::fmt::Debug for Rest {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("Rest")
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +60,11 @@ impl Workers {
     pub fn shuffled(seed: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self(Kind::Shuffled(Arc::new(Mutex::new(random))))
+    }
+
+    /// Runs every task on the calling thread, in order, and calls `rest` before each of a list. That may sleep.
+    pub fn resting(rest: Arc<dyn Fn() + Send + Sync>) -> Self {
+        Self(Kind::Resting(Rest(rest)))
     }
 
     /// A pool of `threads`, the lead among them, which sleep when idle. Each calls `on_start` first.
@@ -83,7 +98,7 @@ impl Workers {
     pub fn lead<R: Send>(&self, lead: impl FnOnce() -> R + Send) -> R {
         match &self.0 {
             Kind::Pool(Threads { pool, .. }) => pool.lead(lead),
-            Kind::Inline | Kind::Shuffled(_) => lead(),
+            Kind::Inline | Kind::Resting(_) | Kind::Shuffled(_) => lead(),
         }
     }
 
@@ -91,7 +106,7 @@ impl Workers {
     pub fn threads(&self) -> usize {
         match self.0 {
             Kind::Pool(Threads { threads, .. }) => threads,
-            Kind::Inline | Kind::Shuffled(_) => 1,
+            Kind::Inline | Kind::Resting(_) | Kind::Shuffled(_) => 1,
         }
     }
 
@@ -124,6 +139,10 @@ impl Workers {
     pub fn each<T: Send>(&self, tasks: impl IntoIterator<Item = T>, run: impl Fn(T) + Sync) {
         match &self.0 {
             Kind::Inline => tasks.into_iter().for_each(run),
+            Kind::Resting(Rest(rest)) => tasks.into_iter().for_each(|task| {
+                rest();
+                run(task);
+            }),
             Kind::Shuffled(random) => {
                 let mut tasks = Vec::from_iter(tasks);
                 tasks.shuffle(&mut *random.lock());
@@ -156,7 +175,7 @@ impl Workers {
     /// Runs `lead` on this thread. The tasks that it spawns run beside it, and are done when this returns.
     pub fn scope<'env, R>(&self, lead: impl FnOnce(&Scope<'_, 'env>) -> R) -> R {
         match &self.0 {
-            Kind::Inline => lead(&Scope(Spawner::Inline)),
+            Kind::Inline | Kind::Resting(_) => lead(&Scope(Spawner::Inline)),
             Kind::Shuffled(random) => {
                 let late = RefCell::default();
                 let result = lead(&Scope(Spawner::Shuffled(random, &late)));

@@ -58,6 +58,8 @@ pub(crate) struct Archivist {
     id: NodeId,
     archive: Archive,
     hashers: Workers,
+    /// A large block takes longer than the time between two closes.
+    resting: Workers,
     room: Room,
     board: Board,
     facts: Pen<Archiving>,
@@ -107,6 +109,7 @@ impl Archivist {
             id: config.id(),
             archive,
             hashers: config.hashers.clone(),
+            resting: Workers::resting(config.rest.clone()),
             room,
             board: board.clone(),
             facts: board.archiving.take_pen(),
@@ -146,7 +149,8 @@ impl Archivist {
         }
         // While a peer's changes are taken, the archive sets the pace, and nothing is hashed.
         let is_live = self.board.executing.get().has_machine;
-        self.archive.append_with(block, if is_live { &Workers::INLINE } else { &self.hashers })?;
+        let alone = if self.executed.len() < 2 { &self.resting } else { &Workers::INLINE };
+        self.archive.append_with(block, if is_live { alone } else { &self.hashers })?;
         Ok(was_there)
     }
 
