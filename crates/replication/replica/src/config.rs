@@ -16,7 +16,7 @@ pub struct Config {
     pub workers: Workers,
     /// Those that share the hashing of boundaries, when one cannot keep up. The keeper is their lead.
     pub hashers: Workers,
-    /// Sleeps while orders need the cores. The keeper calls it within its long steps.
+    /// Sleeps while orders need the cores. Background stages call it within their long steps.
     pub rest: Arc<dyn Fn() + Send + Sync>,
     /// Threads that decode a checkpoint while it loads. With 1, none is started.
     pub load_threads: usize,

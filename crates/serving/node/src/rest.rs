@@ -3,7 +3,8 @@
 //! All of a block's orders wait for the same few milliseconds of work. A lower priority does not
 //! protect that work: it still shares its core's other hardware thread, and Linux stops looking for
 //! an idle core once the machine is nearly full. So stages whose work can wait rest between their
-//! steps, where they hold no lock. See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
+//! steps and within long ones, where they hold no lock.
+//! See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -74,7 +74,7 @@ impl Aged {
         let (mut batch, part) = (Batch::default(), Part::first_of(span.blocks(), &<_>::default()));
         let account = if quiet.contains(&span.0) { QUIET } else { BUSY };
         batch.add(&block(span, self.delay, account)).unwrap();
-        let file = batch.into_file(HistoryId::ORIGINAL).unwrap();
+        let file = batch.into_file(HistoryId::ORIGINAL, &|| {}).unwrap();
         self.store.replace(&part.name(), file.clone()).unwrap();
         (part, file)
     }

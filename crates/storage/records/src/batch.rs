@@ -8,6 +8,8 @@ use bytes::Bytes;
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
 
+const ROWS_A_REST: usize = 1_024;
+
 /// Gives each record of an update.
 pub fn each_record(head: BlockHead, update: Update, mut each: impl FnMut(Subject, Recorded)) {
     let mut place = RecordPlace { block: head.id, update: update.head.seq, item: 0 };
@@ -73,10 +75,13 @@ impl Batch {
         Some(other)
     }
 
-    pub fn into_file(mut self, history: HistoryId) -> Result<Bytes> {
+    /// Calls `rest` about once a millisecond.
+    pub fn into_file(mut self, history: HistoryId, rest: &dyn Fn()) -> Result<Bytes> {
         self.entries.sort_unstable_by_key(|entry| (entry.subject, entry.at));
         let mut file = PartWriter::new(history)?;
-        for &Entry { subject, at, counterparty } in &self.entries {
+        for &Entry { subject, at, counterparty } in
+            self.entries.chunks(ROWS_A_REST).inspect(|_| rest()).flatten()
+        {
             let ((record, request), _) = codec::decode_prefix(&self.encoded[at..])?;
             file.add(&Row { subject, record, request, counterparty })?;
         }

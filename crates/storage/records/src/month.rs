@@ -46,7 +46,7 @@ fn write(span: Span, folder: &Path) {
     batch.add(&block(span.start(), &(0..).zip(accounts).map(fill).collect::<Vec<_>>())).unwrap();
     let path = folder.join(Part::first_of(span.blocks(), &Lineage::default()).name());
     std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-    std::fs::write(path, batch.into_file(HistoryId::ORIGINAL).unwrap()).unwrap();
+    std::fs::write(path, batch.into_file(HistoryId::ORIGINAL, &|| {}).unwrap()).unwrap();
 }
 
 #[test]

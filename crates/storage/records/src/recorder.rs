@@ -36,6 +36,8 @@ const TELL_EVERY: Duration = Duration::from_secs(1);
 const MADE_KEPT: usize = 16;
 /// How often it looks in its own store for a file that no replica has.
 const LOOK_AGAIN_EVERY: Duration = Duration::from_secs(1);
+/// Once the archive is so many blocks beyond a part, that is made without rests.
+const LATE_BLOCKS: u64 = 70;
 const READ_BYTES: u64 = 1 << 20;
 /// The most old files that are wished for at once.
 pub const WISHES_MAX: usize = 128;
@@ -106,6 +108,8 @@ pub struct Stock {
 
 /// One replica's recorder. It owns no thread, clock or link, and blocks on its store.
 pub struct Recorder {
+    /// Called often while it makes a file, which takes seconds. It may sleep.
+    pub rest: Arc<dyn Fn() + Send + Sync>,
     records: Arc<Records>,
     id: NodeId,
     seed: u64,
@@ -136,6 +140,7 @@ impl Recorder {
     /// Reaches nothing yet. `due` is what [`Recorder::due`] last gave, or none on a new disk.
     pub fn new(records: Arc<Records>, id: NodeId, seed: u64, due: Option<&Blocks>) -> Self {
         let mut this = Self {
+            rest: Arc::new(|| {}),
             records,
             id,
             seed,
@@ -436,11 +441,13 @@ impl Recorder {
 
     /// Returns false if the archive has lost some of the blocks meanwhile, which it will repair.
     fn write(&mut self, part: Part, source: &Source) -> Result<bool> {
-        let (name, Some(mut file)) = (part.name(), make(part, source)?) else { return Ok(false) };
+        let (name, Some(mut file)) = (part.name(), make(part, source, &*self.rest)?) else {
+            return Ok(false);
+        };
         let store = &self.records.store;
         if !store.create(&name, file.clone())? && !is_alike(store.read_own(&name)?, &file) {
             // Both were made of confirmed blocks, so one maker's memory failed. A third try decides.
-            let Some(again) = make(part, source)? else { return Ok(false) };
+            let Some(again) = make(part, source, &*self.rest)? else { return Ok(false) };
             if again == file {
                 tracing::error!(name, "replacing a file of the records that has other rows");
                 store.rename(&name, &crate::store::hidden(&name, "wrong"))?;
@@ -508,7 +515,10 @@ impl Recorder {
 }
 
 /// Makes a part's file of the archive's blocks, unless it has lost some of them.
-fn make(part: Part, source: &Source) -> Result<Option<Bytes>> {
+fn make(part: Part, source: &Source, rest: &dyn Fn()) -> Result<Option<Bytes>> {
+    let is_in_time =
+        || source.archive.next().is_none_or(|it| it.number.0 < part.end.number.0 + LATE_BLOCKS);
+    let rest = || _ = is_in_time().then(rest);
     let mut batch = Batch::default();
     for run in source.confirmed.overlapping(part.blocks()) {
         let (mut next, end) = (run.start.max(part.first), run.end.min(part.end));
@@ -518,10 +528,11 @@ fn make(part: Part, source: &Source) -> Result<Option<Bytes>> {
                 return Ok(None);
             }
             for block in blocks.iter().take_while(|block| block[0].block < end) {
+                rest();
                 batch.add(block).with_context(|| format!("cannot record block {}", next.number))?;
                 next = next.next();
             }
         }
     }
-    batch.into_file(part.history).map(Some)
+    batch.into_file(part.history, &rest).map(Some)
 }

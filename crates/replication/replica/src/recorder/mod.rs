@@ -95,10 +95,13 @@ pub(crate) fn stages(
         (Arc::new(records), DueFile::read(disk.clone()), config.consensus.seed);
     let resumed_at = last_block(board.saving.get().checkpoint).next();
     let due = due_file.known(resumed_at > BlockId::FIRST);
+    let mut inner =
+        kestrel_records::Recorder::new(records.clone(), config.id(), seed, due.as_ref());
+    inner.rest = config.rest.clone();
     let recorder = Recorder {
         id: config.id(),
         board: board.clone(),
-        inner: kestrel_records::Recorder::new(records.clone(), config.id(), seed, due.as_ref()),
+        inner,
         source: Source {
             archive: archive.clone(),
             resumed_at,

@@ -139,7 +139,7 @@ impl Recorder {
         }
         // Time may have stepped back, and a file that a restore has cut keeps the times of the whole.
         let is_whole = source.confirmed.gaps(&part.blocks()).next().is_none();
-        let made = if is_whole { make(part, source)? } else { None };
+        let made = if is_whole { make(part, source, &*self.rest)? } else { None };
         let stored = unless_lost(store.read_whole(&name))?;
         Ok(match made.zip(stored) {
             Some((made, stored)) if is_alike(stored.clone(), &made) => own(),
