@@ -479,6 +479,22 @@ mod tests {
     }
 
     #[test]
+    fn it_rests_within_a_block_unless_others_wait() {
+        let rests = |waiting| {
+            let (board, (rest, rests)) = (Board::default(), std::sync::mpsc::channel());
+            board.executing.take_pen().post(|it| it.has_machine = true);
+            let mut archivist = with_one_block(&board);
+            archivist.resting = Workers::resting(Arc::new(move || rest.send(()).unwrap()));
+            archivist.executed.extend(vec![block(1).to_vec(); waiting]);
+            let head = BlockHead { id: BlockId::FIRST.next(), ..BlockHead::default() };
+            let next = Chunk { block: head.id, close: Some(head), ..Chunk::default() };
+            archivist.store(&[next]).unwrap();
+            rests.try_iter().count()
+        };
+        assert_eq!([0, 2].map(rests), [2, 0]);
+    }
+
+    #[test]
     fn missing_blocks_keep_the_log_that_can_give_them_however_long_none_comes() {
         let board = Board::default();
         let ordering = board.ordering.take_pen();

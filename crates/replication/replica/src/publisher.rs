@@ -76,6 +76,13 @@ impl Publisher {
         }
     }
 
+    /// Counts the events of the open block's next output, and gives those who are to encode it.
+    fn workers_for(&mut self, events: usize, is_slow: bool) -> Workers {
+        self.events += events;
+        // The orders that have waited for a slow block need the workers more.
+        if is_slow || self.events <= EVENTS_ALONE { Workers::INLINE } else { self.workers.clone() }
+    }
+
     fn publish(&mut self, mut chunk: Chunk, world: &mut dyn World) {
         assert_eq!(Some(chunk.block), self.open, "a gap in the feed");
         self.spoils.take_if(|replica| wrong::spoil(&mut chunk, *replica));
@@ -122,10 +129,7 @@ impl Logic for Publisher {
     fn handle(&mut self, mail: ToPublisher, world: &mut dyn World) -> Result<()> {
         match mail {
             ToPublisher::Output(output) => {
-                self.events += output.events();
-                // The orders that have waited for a slow block need the workers more.
-                let is_alone = output.is_slow() || self.events <= EVENTS_ALONE;
-                let workers = if is_alone { Workers::INLINE } else { self.workers.clone() };
+                let workers = self.workers_for(output.events(), output.is_slow());
                 let last = output.encode_in_parts(Output::PART_BYTES, &workers, |part| {
                     self.publish(part, world)
                 });
@@ -163,5 +167,29 @@ impl Logic for Publisher {
             ToPublisher::Spoil(replica) => self.spoils = Some(replica),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_fast_block_takes_the_workers() {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let config = Config { workers: Workers::shuffled(0), ..config };
+        let mut publisher = Publisher::new(&config, &Board::default());
+        publisher.open = Some(BlockId::FIRST);
+        for _ in 0..2 {
+            let is_alone = [false, false, true]
+                .map(|is_slow| publisher.workers_for(20_000, is_slow).is_inline());
+            assert_eq!(is_alone, [true, false, true]);
+            let head = BlockHead { id: publisher.open.unwrap(), ..BlockHead::default() };
+            publisher.publish(
+                Chunk { block: head.id, close: Some(head), ..Chunk::default() },
+                &mut Idle,
+            );
+        }
     }
 }

@@ -380,3 +380,18 @@ fn no_index_hides_the_records_of_blocks_that_were_put_back() {
         assert!(replica.read(query.clone(), venue.head()) == (venue.answer(&query), None));
     }
 }
+
+#[test]
+fn a_file_is_made_with_a_rest_for_each_block_unless_it_is_late() {
+    let rests = |blocks| {
+        let (venue, folder) = (Venue::new(1).run_to(blocks, 1), tempdir().unwrap());
+        let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+        let (rest, rests) = std::sync::mpsc::channel();
+        replica.recorder.rest = std::sync::Arc::new(move || rest.send(()).unwrap());
+        run(&mut [&mut replica], 0..1);
+        assert!(replica.records.covered().contains(&fast(100)));
+        rests.try_iter().count()
+    };
+    assert!(rests(120) > 110);
+    assert_eq!(rests(190), 0);
+}
