@@ -7,7 +7,7 @@
 //! See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{ops::Range, time::Duration};
 
 const REST_MAX: Duration = Duration::from_millis(25);
@@ -42,8 +42,10 @@ pub(crate) struct Rest {
     block: AtomicU64,
     published: AtomicU64,
     ends_at: AtomicU64,
-    /// When the last rest began for good, or 0.
+    /// When `block` was committed, or 0.
     committed_at: AtomicU64,
+    /// Whether it has left, and within a rest. Rests that are full already are not made longer.
+    has_left_soon: AtomicBool,
     plan_late_until: AtomicU64,
     boundary_ends_at: AtomicU64,
     next_boundary_from: AtomicU64,
@@ -56,6 +58,7 @@ impl Rest {
         let is_awaited = block.0 <= self.published.load(Relaxed) + 2;
         if is_awaited && self.since_commit(now) >= GAP_MIN {
             self.block.store(block.0, Relaxed);
+            self.has_left_soon.store(false, Relaxed);
             let follows_boundary = block.0 % BLOCKS_PER_BOUNDARY == 1;
             let longest = if follows_boundary { REST_AFTER_BOUNDARY_MAX } else { REST_MAX };
             self.ends_at.store(micros(now + longest), Relaxed);
@@ -88,6 +91,8 @@ impl Rest {
 
     pub fn block_published(&self, block: BlockNumber, now: Duration) {
         self.published.store(block.0, Relaxed);
+        let is_soon = block.0 == self.block.load(Relaxed) && self.since_commit(now) < REST_MAX;
+        self.has_left_soon.store(is_soon, Relaxed);
         let left = match self.block.load(Relaxed).saturating_sub(block.0) {
             0 => LINGER,
             1 => REST_MAX,
@@ -108,10 +113,9 @@ impl Rest {
     fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
         let mut ends_at = self.ends_at.load(Relaxed);
         let since_commit = self.since_commit(now);
-        let is_level = self.published.load(Relaxed) == self.block.load(Relaxed);
         let is_hurried =
             rester == Rester::Planner && micros(now) < self.plan_late_until.load(Relaxed);
-        if is_level && !is_hurried {
+        if self.has_left_soon.load(Relaxed) && !is_hurried {
             if NEXT_CLOSE.contains(&since_commit) {
                 return Some(LINGER);
             } else if since_commit < REST_MAX {
