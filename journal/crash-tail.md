@@ -105,3 +105,4 @@ At c59e15a3, `panic`'s order p99 on a quiet host was 272, 350 and 258 ms, which 
 - **In its last two seconds** the requests of the block after a boundary took up to 274 ms, and the following blocks waited for it. That was the higher peak in two runs of eight.
 
 Eight threads had the two best runs, but also less time taken away than most. They should be timed again on a quiet host.
+[They were](workers-on-a-busy-host.md), and that entry also has the slow block's cause, and a trial of booking beside matching.

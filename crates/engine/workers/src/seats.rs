@@ -3,7 +3,7 @@
 //! On a busy machine Linux hardly looks for an idle core, and often wakes a thread on its waker's. A worker
 //! then takes turns with the lead instead of running beside it. So the cores are dealt into one *share* for each
 //! thread, and a worker keeps to its own. The lead may run anywhere, and the worker whose share it has
-//! entered moves to the first. See `journal/crash-tail.md`.
+//! entered moves to the first. See `journal/workers-on-a-busy-host.md`.
 
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};

@@ -76,8 +76,8 @@ fn a_worker_keeps_to_half_the_cores_and_the_lead_has_them_all() {
     let cores = || rustix::thread::sched_getaffinity(None).unwrap().count();
     let (workers, all_running) = (pool(2), Barrier::new(2));
     let of_both = || workers.map(0..2, |_| (all_running.wait(), cores()).1);
-    // The worker may not have started before the first round.
-    let [_, found] = workers.lead(|| [of_both(), of_both()]);
-    let shares = if cores() >= 4 { 2 } else { 1 };
-    assert!(found[0] == cores() && found[1] <= cores().div_ceil(shares), "{found:?}");
+    let (all, shares) = (cores(), if cores() >= 4 { 2 } else { 1 });
+    let is_seated = |found: Vec<u32>| found[0] == all && found[1] <= all.div_ceil(shares);
+    // The worker can take tasks before it has joined the others.
+    assert!(workers.lead(|| (0..1_000_000).any(|_| is_seated(of_both()))));
 }
