@@ -132,3 +132,8 @@ fn every_operation_of_version_3_gives_the_same_records_and_updates_again() {
 fn every_operation_of_version_4_gives_the_same_records_and_updates_again() {
     check("4-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
+
+#[test]
+fn every_operation_of_version_5_gives_the_same_records_and_updates_again() {
+    check("5-every-operation", |disk| contents(disk.clone()) + &replay(disk));
+}

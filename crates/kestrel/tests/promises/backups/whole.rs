@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::disks::copy_folder;
+use kestrel_records::{Location, Records, Store};
+use serde_json::{Value, json};
 use std::fs;
 
 async fn verify(folder: &Path) -> Result<String, String> {
@@ -350,28 +352,90 @@ async fn a_backup_of_the_third_release_restores_whole() {
     assert_eq!(site.trades_after(0).await.unwrap(), [(1, 5_000)]);
 }
 
-/// `save.sh` made `saved-4`.
+/// An earlier `save.sh` made `saved-4`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_the_fourth_release_restores_whole_with_its_records() {
-    use kestrel_records::{Location, Records, Store};
-    use serde_json::{Value, json};
-    let said = |name: &str| fs::read_to_string(saved("saved-4/said").join(name)).unwrap();
-    let site = restored("saved-4", &said("hashes.txt"), &["--partial"]).await;
+    let site = restored("saved-4", &said(4, "hashes.txt"), &["--partial"]).await;
     assert_eq!(site.sizes_after(0).await, [5_000, 7_000]);
+    assert_records_as_said(&site, site.path("backup/records"), 4, &[0, 1, 2]);
+}
 
-    let place = Location::Folder(site.path("backup/records"));
-    let store = Store::new(&place, &hex::encode(site.venue.cluster.config().id)).unwrap();
+const ACCOUNTS_OF_5: [u32; 8] = [0, 1, 2, 5, 6, 7, 9, 10];
+
+/// `save.sh` made `saved-5`. Replica 1 still has its records, with their notes of the first restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_and_records_of_version_5_restore_whole() {
+    let site = adopting("saved-5/backup", &said(5, "backup.txt")).await;
+    let records = site.venue.cluster.records_dir(NodeId(1));
+    copy_folder(&saved("saved-5/records"), &records);
+    let own = records.join(hex::encode(site.venue.cluster.config().id));
+    fs::rename(&files(&records)[0], own).unwrap();
+    assert_records_as_said(&site, records, 5, &ACCOUNTS_OF_5);
+    assert_restores_version_5(site, "--partial").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_continuous_backup_of_version_5_restores_whole() {
+    let (mut site, saved) = (Site::open().await, saved("saved-5/continuous"));
+    copy_folder(&saved, &site.path("backup"));
+    assert_says(verify(&site.path("backup")).await.unwrap(), &said(5, "continuous.txt"));
+    wipe(&mut site);
+    assert_restores_version_5(site, "--drill").await;
+}
+
+#[tokio::test]
+async fn a_killed_replicas_folder_of_version_5_verifies() {
+    let copy = tempfile::tempdir().unwrap();
+    let folder = copy.path().join("folder");
+    copy_folder(&saved("saved-5/folder"), &folder);
+    assert_says(verify(&folder).await.unwrap(), &said(5, "folder.txt"));
+}
+
+async fn assert_restores_version_5(mut site: Site, flag: &str) {
+    site.restore(&ALL, "backup", &[flag]).await;
+    site.serving(&ALL).await;
+    let config = site.venue.cluster.config();
+    let (file, key) = (config.path(), config.operator_key());
+    let flags = ["--json", "--timeout=60", "--cluster", text(&file), "--key", text(&key)];
+    let ask = async |line: &str| {
+        let words = Vec::from_iter(line.split(' ').chain(flags));
+        json_values(&until(line, async || run(&words).await.ok()).await)
+    };
+    // This restore holds withdrawals afresh, and adds records of its own.
+    for pair in Vec::from_iter(said(5, "commands.txt").lines()).chunks(2) {
+        let [found, then] = [ask(pair[0]).await, json_values(pair[1])].map(|mut it| {
+            it[0].get_mut("hold").map(Value::take);
+            it
+        });
+        assert_eq!(found, then, "{}", pair[0]);
+    }
+    for account in ACCOUNTS_OF_5 {
+        let then = json_values(&said(5, &format!("account-{account}.jsonl")));
+        assert_eq!(ask(&format!("records show {account}")).await[..then.len()], then);
+    }
+}
+
+fn json_values(text: &str) -> Vec<Value> {
+    serde_json::Deserializer::from_str(text).into_iter().map(Result::unwrap).collect()
+}
+
+fn assert_records_as_said(site: &Site, folder: PathBuf, version: u32, accounts: &[u32]) {
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let store = Store::new(&Location::Folder(folder), &venue).unwrap();
     let records = Records::of_latest_history(store).unwrap();
     let rows = records.rows_in(BlockId::FIRST..records.covered().last().unwrap().end).unwrap();
-    for account in 0..3 {
-        let lines = said(&format!("account-{account}.jsonl"));
-        let lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    for &account in accounts {
+        let lines = json_values(&said(version, &format!("account-{account}.jsonl")));
         let own = rows.iter().filter(|row| row.subject == Subject::Account(AccountId(account)));
         assert_eq!(
             Vec::from_iter(own.map(|row| json!([row.record.time, row.record.event]))),
-            Vec::from_iter(lines.map(|it| json!([it["time"], it["event"]]))),
+            Vec::from_iter(lines.iter().map(|it| json!([it["time"], it["event"]]))),
         );
     }
+}
+
+fn said(version: u32, name: &str) -> String {
+    fs::read_to_string(saved(&format!("saved-{version}/said/{name}"))).unwrap()
 }
 
 fn saved(name: &str) -> PathBuf {
@@ -380,6 +444,14 @@ fn saved(name: &str) -> PathBuf {
 
 /// A venue that serves again from a saved backup, of which `verify` prints `hashes`.
 async fn restored(name: &str, hashes: &str, flags: &[&str]) -> Site {
+    let mut site = adopting(name, hashes).await;
+    site.restore(&ALL, "backup", flags).await;
+    site.serving(&ALL).await;
+    site
+}
+
+/// A wiped venue with that backup as its own.
+async fn adopting(name: &str, hashes: &str) -> Site {
     let (mut site, saved) = (Site::open().await, saved(name));
     assert_says(verify(&saved).await.unwrap(), hashes);
     copy_folder(&saved, &site.path("backup"));
@@ -398,11 +470,13 @@ async fn restored(name: &str, hashes: &str, flags: &[&str]) -> Site {
     if theirs.exists() {
         fs::rename(theirs, own).unwrap();
     }
+    wipe(&mut site);
+    site
+}
+
+fn wipe(site: &mut Site) {
     site.shelve(&ALL, "old");
     ALL.iter().for_each(|id| _ = fs::remove_dir_all(site.venue.cluster.records_dir(NodeId(*id))));
-    site.restore(&ALL, "backup", flags).await;
-    site.serving(&ALL).await;
-    site
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@
 # usage: save.sh PATH_TO_KESTREL NEW_FOLDER
 set -eu
 PATH=$(cd "$(dirname "$1")" && pwd):$PATH
+here=$(realpath "$(dirname "$0")")
 mkdir "$2" && saved=$(cd "$2" && pwd)
 scratch=$(mktemp -d)
 cd "$scratch"
@@ -80,6 +81,8 @@ as 2 token new
 rejected as 2 program cancel 999
 kestrel admin pause-program 14
 kestrel admin withdraw-fees 1
+
+source "$here/rules-5.sh"
 
 # A fall that fires the stop and liquidates account 13, and markets in every status.
 kestrel admin price BTC 62000

@@ -1,10 +1,10 @@
 //! Candles are those of the trades, wherever those are kept and whatever befalls the candles' files.
 
 use crate::{original, venue::*};
-use kestrel_disk::{Disk, SimDisk};
+use kestrel_disk::{Disk, RealDisk, SimDisk};
 use kestrel_records::Chart;
 use kestrel_types::*;
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 use tempfile::tempdir;
 
 const MARKET: MarketId = MarketId(1);
@@ -101,6 +101,30 @@ fn candles_are_the_same_from_the_archive_and_from_the_records_and_exact_for_each
             check(&mut chart, &venue.blocks[..venue.blocks.len() - behind]).unwrap();
         }
     }
+}
+
+const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/candles-1");
+
+fn copy_candles(from: &dyn Disk, to: &dyn Disk) {
+    for name in from.list("candles").unwrap().iter().map(|name| format!("candles/{name}")) {
+        to.replace(&name, &from.read(&name).unwrap().unwrap()).unwrap();
+    }
+}
+
+/// The chart is not advanced, so it cannot answer by making the candles again.
+#[test]
+fn candles_of_the_first_format_open_whole() {
+    let (venue, folder) = (weeks(1), tempdir().unwrap());
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut replica], 0..5);
+    let [made, copy] = [0, 1].map(|seed| Arc::new(SimDisk::new(seed)));
+    let saved = RealDisk::new(Path::new(SAVED)).unwrap();
+    if std::env::var_os("SAVE_CONTENTS").is_some() && saved.list("candles").unwrap().is_empty() {
+        caught_up(open(&replica, &made), &replica);
+        copy_candles(&*made, &saved);
+    }
+    copy_candles(&saved, &*copy);
+    check(&mut open(&replica, &copy), &venue.blocks[..venue.blocks.len() - 20]).unwrap();
 }
 
 /// A known issue: the scan goes from the first block on.
