@@ -106,6 +106,10 @@ pub(crate) trait Logic {
     fn work(&mut self, _world: &mut dyn World) -> Result<Wake> {
         Ok(None)
     }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }
 
 macro_rules! stages {
@@ -143,6 +147,11 @@ macro_rules! stages {
             /// Does one step. Call it at the start, after inputs, and when it asked to be woken.
             pub fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
                 match &mut self.logic { $(AnyLogic::$name(logic) => logic.work(world),)* }
+            }
+
+            /// Whether its next step cannot wait, although its work usually can.
+            pub fn is_urgent(&self) -> bool {
+                match &self.logic { $(AnyLogic::$name(logic) => logic.is_urgent(),)* }
             }
         }
     };

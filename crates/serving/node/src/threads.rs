@@ -70,7 +70,7 @@ pub(crate) fn run(
                 None => parker.park(),
             }
         }
-        rester(kind).into_iter().for_each(|it| rest.take(it));
+        rester(kind).filter(|_| !stage.is_urgent()).into_iter().for_each(|it| rest.take(it));
         for input in inputs.try_iter().take(BATCH_INPUTS_MAX) {
             stage.handle(input, &mut world)?;
         }

@@ -11,6 +11,8 @@ pub(crate) struct Horizon {
     most: usize,
     /// None while no call slips.
     calls: Option<usize>,
+    /// The calls that slipped from the last block.
+    slipped: usize,
     /// The blocks in a row that have settled none of their calls.
     missed: u32,
 }
@@ -19,6 +21,11 @@ impl Horizon {
     /// How many of so many due calls to plan.
     pub fn of(self, due: usize) -> usize {
         self.calls.map_or(due, |calls| calls.min(due))
+    }
+
+    /// How many of them the window will need, to keep up with new calls as far as it lately could.
+    pub fn needed_of(self, due: usize) -> usize {
+        self.calls.map_or(due, |_| due.saturating_sub(self.slipped).min(self.most))
     }
 
     /// Whether the seal will wait for the first call, as it does after two such blocks.
@@ -32,7 +39,7 @@ impl Horizon {
         // A lost window says nothing about what fits in one.
         let faded = if settled == 0 { self.most } else { self.most - self.most / 10 };
         let was_full = settled < self.of(due) && self.calls.is_some();
-        self.most = faded.max(settled);
+        (self.most, self.slipped) = (faded.max(settled), due - settled);
         let spare = if was_full && settled > 0 { self.most / 4 } else { self.most };
         self.calls = (settled < due).then_some(CALLS_MIN.max(self.most + spare));
     }
@@ -70,6 +77,14 @@ mod tests {
             let rooms = [&[16_000; 3], outage, &[16_000]].concat();
             assert_eq!(blocks(&rooms).last().unwrap().0, 16_000, "{outage:?}");
         }
+    }
+
+    #[test]
+    fn neither_a_backlog_nor_the_excess_of_a_flood_is_needed() {
+        let mut horizon = Horizon::default();
+        assert_eq!(horizon.needed_of(15_000), 15_000);
+        horizon.sealed(20_000, 45_000);
+        assert_eq!([25_000, 40_000, 65_000].map(|it| horizon.needed_of(it)), [0, 15_000, 20_000]);
     }
 
     #[test]

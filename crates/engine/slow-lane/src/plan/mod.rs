@@ -47,6 +47,8 @@ struct Shared {
     calls: Vec<Arc<Queued>>,
     /// How many of those are to be planned.
     wanted: usize,
+    /// How many of those the window is sure to need.
+    needed: usize,
     /// Settling has reached this many calls, so planning them is of no use any more.
     claimed: AtomicUsize,
     /// Whether any thread has come to plan.
@@ -83,6 +85,7 @@ impl Plan {
         Self(Arc::new(Shared {
             snapshot,
             wanted: horizon.of(calls.len()),
+            needed: horizon.needed_of(calls.len()),
             calls,
             claimed,
             attended: false.into(),
@@ -204,12 +207,17 @@ impl Plan {
         self.work().schedule.lock().progress()
     }
 
-    /// Whether settling has begun, and has many planned calls before it.
-    pub fn is_well_ahead_of_settling(&self) -> bool {
+    /// The progress without which the queue would grow, or settling would run calls itself.
+    pub fn needed_progress(&self) -> f64 {
+        self.0.needed as f64 / self.wanted().max(1) as f64
+    }
+
+    /// Whether settling has few planned calls before it. None unless it is under way.
+    pub fn is_settling_near(&self) -> Option<bool> {
         let claimed = self.0.claimed.load(Relaxed);
-        let is_far = |next: usize| next.saturating_sub(claimed) > LEAD_CALLS;
-        (1..self.calls().len()).contains(&claimed)
-            && self.work().schedule.lock().next().is_some_and(is_far)
+        let is_near = |next: usize| next.saturating_sub(claimed) <= LEAD_CALLS;
+        let is_under_way = (1..self.calls().len()).contains(&claimed);
+        is_under_way.then(|| self.work().schedule.lock().next().is_none_or(is_near))
     }
 
     /// Plans one call. False if none can start now; any that this leaves are picked up by the
