@@ -246,7 +246,14 @@ pub fn coming_batch<T>(stack: &[T]) -> &[T] {
     start.map_or(&[], |start| &stack[start..][..BATCH])
 }
 
-/// Appends to a queue, and claims room for later items.
+/// Appends to a long list, and claims room for later items.
+#[inline(always)]
+pub fn append<T>(list: &mut Vec<T>, item: T) {
+    list.push(item);
+    claim_appends(list, 1);
+}
+
+/// The same for a queue.
 #[inline(always)]
 pub fn enqueue<T>(queue: &mut std::collections::VecDeque<T>, item: T) {
     claim_appends(std::slice::from_ref(queue.push_back_mut(item)), 1);

@@ -25,8 +25,8 @@ mod segments;
 mod sharded;
 
 pub use arena::{
-    Arena, claim, claim_appends, coming_batch, enqueue, prefetch, prefetch_all_of, prefetch_line,
-    prefetch_to_write,
+    Arena, append, claim, claim_appends, coming_batch, enqueue, prefetch, prefetch_all_of,
+    prefetch_line, prefetch_to_write,
 };
 pub use books::passed::Search;
 pub use books::{

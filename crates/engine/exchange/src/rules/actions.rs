@@ -3,6 +3,7 @@
 use crate::limits::*;
 use crate::state::{Action, Effect, Market, Pool, Standing};
 use crate::{Engine, Liquidated, OutOfWork, Output};
+use kestrel_book::append;
 use kestrel_types::*;
 
 impl Engine {
@@ -181,7 +182,7 @@ impl Engine {
         why: TransferReason,
         out: &mut Output,
     ) {
-        self.journal.effects.push((account, Effect::Cash(amount)));
+        append(&mut self.journal.effects, (account, Effect::Cash(amount)));
         out.transfer(account, amount, why);
     }
 

@@ -32,8 +32,9 @@ impl Engine {
     /// Notes the equity that the limits set in a slow block are meant for, before a mark can move.
     /// Call it when the seal commits, before taking the changes.
     pub(crate) fn anchor_loss_limits(&mut self) {
-        let changed: Vec<AccountId> =
+        let mut changed: Vec<AccountId> =
             self.shards.iter().flat_map(|it| &it.journal.meters).map(|it| it.0).collect();
+        changed.dedup();
         for account in changed {
             if let Some(meter @ Meter { low: None, .. }) = self.meter(account) {
                 self.set_meter(account, self.following_equity(account, meter));

@@ -6,7 +6,7 @@
 use crate::math;
 use crate::state::{Deal, Effect, Party, Pool, Reach, ShardMut, StakeId};
 use crate::{Engine, Output};
-use kestrel_book::claim_appends;
+use kestrel_book::{append, claim_appends};
 use kestrel_types::*;
 
 /// Whether a check takes off the loss in doubt.
@@ -208,7 +208,10 @@ impl Engine {
     pub(super) fn note_fill(&mut self, account: AccountId, party: &Party, deal: &Deal, fee: Atoms) {
         if self.action.is_some() {
             let (Deal { market, price, lots, .. }, side) = (*deal, party.side);
-            self.journal.effects.push((account, Effect::Fill { market, side, price, lots, fee }));
+            append(
+                &mut self.journal.effects,
+                (account, Effect::Fill { market, side, price, lots, fee }),
+            );
         }
     }
 

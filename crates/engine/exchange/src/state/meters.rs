@@ -1,6 +1,7 @@
 //! What the accounts that have set a loss limit have lost.
 
 use super::{AccountShard, Engine, StakeId};
+use kestrel_book::append;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,7 @@ impl AccountShard {
     pub(crate) fn set_meter(&mut self, account: AccountId, new: Meter) {
         let old = self.put_meter(account, Some(new));
         if old != Some(new) {
-            self.journal.meters.push((account, old, new));
+            append(&mut self.journal.meters, (account, old, new));
         }
     }
 

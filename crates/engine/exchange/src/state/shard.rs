@@ -12,7 +12,7 @@ use super::ranking::{Ranking, Unranked};
 use super::watch::Watch;
 use super::*;
 use derive_more::{Deref, DerefMut};
-use kestrel_book::{Arena, Index, Nodes, Orders, SHARDS, ShardId, Slot, place_in_shard};
+use kestrel_book::{Arena, Index, Nodes, Orders, SHARDS, ShardId, Slot, append, place_in_shard};
 use std::ops;
 
 /// A table with a row for each of a shard's accounts.
@@ -174,7 +174,7 @@ impl<'a, S> Shard<'a, S> {
     pub(crate) fn note_effect(&mut self, account: AccountId, effect: impl FnOnce() -> Effect) {
         if self.common.action.is_some() {
             let effects = self.effects.as_mut().expect("actions run on the whole engine");
-            effects.push((account, effect()));
+            append(effects, (account, effect()));
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::AccountShard;
 use super::journal::ShardSavepoint;
 use itertools::Itertools;
-use kestrel_book::{InShard, Nodes, ShardId, Sharded};
+use kestrel_book::{InShard, Nodes, ShardId, Sharded, append};
 use std::ops::{Index, IndexMut};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -57,7 +57,7 @@ impl Shards {
     #[cold]
     fn save(&mut self, id: ShardId) {
         *self.saved.get_mut() |= 1 << id.index();
-        self.savepoints.push((id, self.all[id].savepoint()));
+        append(&mut self.savepoints, (id, self.all[id].savepoint()));
     }
 
     pub(super) fn savepoint(&self) -> u32 {
