@@ -191,6 +191,7 @@ impl<'a> Attempt<'a> {
     fn drive(&mut self, run: &mut Run, mut step: Step) -> Option<Ended> {
         loop {
             match step {
+                Step::Host(HostCall::Get(key)) => step = run.resume_reading(&key, &mut self.host),
                 Step::Host(call) => {
                     if let Some(meter) = self.host.snapshot.ends_if_closed(run, &call)
                         && call.reveals().is_some_and(|it| self.host.is_closed(run, it))

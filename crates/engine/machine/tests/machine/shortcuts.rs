@@ -191,6 +191,8 @@ fn scripts_that_update_one_ledger_need_no_interpreter_even_in_their_first_block(
             vec![spin(spins), scripted(&update, Ending::Return)]
         });
         assert_eq!(work.detours.len(), 0, "{spins}");
+        // The first waits for its figures, and the others at the ledger.
+        assert!(work.messages <= 1, "{} with {spins}", work.messages);
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! Results and gas are those of [`Run::resume`]. A request with anything unusual is left to that.
 
-use super::Run;
+use super::{Run, Step};
 use crate::guest::{RawRequest, Stop};
 use crate::reply::refusal;
-use crate::{HostCall, Meter, RiskReply, Traded, frame::Frame, gas, limits, request};
+use crate::{HostCall, Meter, Reply, RiskReply, Traded, frame::Frame, gas, limits, request};
+use bytes::Bytes;
 use kestrel_abi::{Figures, HANDLE_REFUSAL, Money, NONE, Op, Totals};
 use kestrel_types::{AccountId, Atoms, Gas, Reject, Revert, Rules};
 use std::cell::RefCell;
@@ -53,6 +54,24 @@ enum Plain<'a> {
 }
 
 impl Run {
+    /// Has `driver` answer the [`HostCall::Get`] that it waits for, and goes on as [`Run::resume_with`] does.
+    pub fn resume_reading(&mut self, key: &[u8], driver: &mut dyn Direct) -> Step {
+        let (value, late) = driver.get(self.program(), key);
+        if late {
+            self.meter.mark_late();
+        }
+        if self.recorder.is_some() {
+            let reply = Reply::Value(value.map(Bytes::copy_from_slice));
+            return self.resume(reply);
+        }
+        let Self { rules, meter, frames, wakes, waiting, .. } = self;
+        let frame = frames.last_mut().expect("a program has started");
+        (*waiting, *wakes) = (None, *wakes + u32::from(frame.script.is_none()));
+        let status = value.map_or(Ok(NONE), |value| frame.write_reply(value, *rules, meter));
+        let stop = status.and_then(|status| frame.resume(status, meter));
+        self.drive(stop, Some(driver))
+    }
+
     /// Runs on, up to a stop that is not such a host call.
     pub(super) fn ask_directly(
         &mut self,
