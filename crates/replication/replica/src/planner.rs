@@ -1,7 +1,7 @@
 //! Runs the next slow block's calls ahead, on as few cores as will finish in time.
 //!
 //! Planning everything at once would take every core just when the orders that waited for the seal
-//! need one. So the first planner works without a break, and the others only while the plan is
+//! need one. So the first planner works until settling begins, and the others only while the plan is
 //! behind an even pace. Once settling has begun, they leave it the cores until it nearly runs out of plans.
 //!
 //! Planners rest while blocks close, unless the plan would then miss its window. The matching thread takes thirty
@@ -16,8 +16,15 @@ use std::{ops::Range, time::Duration};
 const PACE: Range<Duration> = Duration::from_millis(120)..Duration::from_millis(860);
 /// A plan that falls behind even this pace is late.
 const LAST_PACE: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(930);
+/// The same, after a plan that was still late at [`TOO_LATE`]. Rests that were taken early cannot be made up for.
+const PACE_AFTER_LATE: Range<Duration> = PACE.start..Duration::from_millis(800);
+const TOO_LATE: Duration = Duration::from_millis(960);
+/// Planning beside settling slows it by a quarter, so that is worth it only up to this share of what is needed.
+const SHARE_BESIDE_SETTLING: f64 = 0.75;
 /// How much further behind the plan must be for each further planner to join.
 const STAGGER: Duration = Duration::from_millis(10);
+/// A plan has its rests shortened once a planner with this number would have to join. A rest sets it back by only three.
+const LATE: u32 = 10;
 const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
@@ -35,21 +42,23 @@ impl Assignment {
         Self { plan, closed_at: None, head_alone: false }
     }
 
-    fn effort(&self, planner: u32, now: Duration) -> Effort {
-        let Self { plan, closed_at, .. } = self;
-        let outlook = Outlook {
-            age: closed_at.map(|it| now.saturating_sub(it)),
-            progress: plan.progress(),
-            needed: plan.needed_progress(),
-            is_settling_near: plan.is_settling_near(),
-        };
-        outlook.effort(planner)
+    fn outlook(&self, now: Duration, follows_late: bool) -> Outlook {
+        Outlook {
+            age: self.closed_at.map(|it| now.saturating_sub(it)),
+            progress: self.plan.progress(),
+            needed: self.plan.needed_progress(),
+            is_settling_near: self.plan.is_settling_near(),
+            follows_late,
+        }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 enum Effort {
+    #[default]
     None,
+    /// It does not plan, but settling may need it before a rest would end.
+    StandBy,
     BetweenRests,
     WithoutRest,
 }
@@ -60,6 +69,7 @@ struct Outlook {
     progress: f64,
     needed: f64,
     is_settling_near: Option<bool>,
+    follows_late: bool,
 }
 
 impl Outlook {
@@ -67,34 +77,41 @@ impl Outlook {
         let due = |pace: Range<Duration>, age: Duration| {
             age.saturating_sub(pace.start).div_duration_f64(pace.end - pace.start).min(1.0)
         };
-        let is_late = |age| self.progress < self.needed * due(LAST_PACE, age);
-        let is_behind = |age: Duration| {
-            self.is_settling_near.is_none()
-                && self.progress < due(PACE, age.saturating_sub(STAGGER * planner))
-        };
-        if self.is_settling_near == Some(true) || self.age.is_some_and(is_late) {
-            Effort::WithoutRest
-        } else if planner == 0 || self.age.is_none_or(is_behind) {
-            Effort::BetweenRests
-        } else {
-            Effort::None
+        let last_pace = if self.follows_late { PACE_AFTER_LATE } else { LAST_PACE };
+        let lacks = |share: f64| self.progress < self.needed * share;
+        let is_behind =
+            |age: Duration| self.progress < due(PACE, age.saturating_sub(STAGGER * planner));
+        match (self.is_settling_near, self.age) {
+            (Some(true), _) => Effort::WithoutRest,
+            (_, None) => Effort::BetweenRests,
+            (Some(false), _) if lacks(SHARE_BESIDE_SETTLING) => Effort::WithoutRest,
+            (Some(false), _) => Effort::StandBy,
+            (None, Some(age)) if lacks(due(last_pace, age)) => Effort::WithoutRest,
+            (None, Some(age)) if planner == 0 || is_behind(age) => Effort::BetweenRests,
+            _ => Effort::None,
         }
+    }
+
+    fn is_too_late(&self) -> bool {
+        self.age >= Some(TOO_LATE) && self.progress < self.needed
     }
 }
 
 /// Replaces what a planner works on.
 pub(crate) struct ToPlanner(pub Option<Assignment>);
 
+#[derive(Default)]
 pub(crate) struct Planner {
     number: u32,
     assignment: Option<Assignment>,
     effort: Effort,
+    /// Whether the last plan was too late, and whether this one is.
+    too_late: [bool; 2],
 }
 
 impl Planner {
     pub fn stage(number: usize) -> Stage {
-        Stage::from(Self { number: number as u32, assignment: None, effort: Effort::None })
-            .numbered(number)
+        Stage::from(Self { number: number as u32, ..Self::default() }).numbered(number)
     }
 }
 
@@ -102,7 +119,8 @@ impl Logic for Planner {
     type Mail = ToPlanner;
 
     fn handle(&mut self, ToPlanner(assignment): ToPlanner, _: &mut dyn World) -> Result<()> {
-        self.assignment = assignment;
+        (self.assignment, self.effort) = (assignment, Effort::None);
+        self.too_late = [self.too_late[1], false];
         Ok(())
     }
 
@@ -111,8 +129,16 @@ impl Logic for Planner {
         let now = world.elapsed();
         let makes_way = assignment.plan.awaits_owed_head()
             || assignment.head_alone && assignment.plan.is_at_head();
-        self.effort = assignment.effort(self.number, now);
-        if self.effort != Effort::None && !makes_way && assignment.plan.long_step() {
+        let outlook = assignment.outlook(now, self.too_late[0]);
+        self.effort = outlook.effort(self.number);
+        if self.number == 0
+            && outlook.progress < 1.0
+            && outlook.effort(LATE) >= Effort::BetweenRests
+        {
+            world.plan_is_late();
+        }
+        self.too_late[1] |= outlook.is_too_late();
+        if self.effort >= Effort::BetweenRests && !makes_way && assignment.plan.long_step() {
             return Ok(AGAIN);
         }
         self.assignment.take_if(|it| it.plan.progress() >= 1.0);
@@ -120,7 +146,7 @@ impl Logic for Planner {
     }
 
     fn is_urgent(&self) -> bool {
-        self.effort == Effort::WithoutRest
+        matches!(self.effort, Effort::StandBy | Effort::WithoutRest)
     }
 }
 
@@ -130,14 +156,15 @@ mod tests {
 
     /// When eight planners on so few cores end so many milliseconds of work, of which a share is `needed`, and for
     /// how many milliseconds they went without their rests.
-    fn planned(work: u32, needed: f64, cores: usize) -> (u64, u32) {
+    fn planned(work: u32, needed: f64, cores: usize, follows_late: bool) -> (u64, u32) {
         let (mut ms, mut done, mut restless) = (60, 0, 0);
         while done < work {
             let (age, progress) = (Duration::from_millis(ms), f64::from(done) / f64::from(work));
-            let outlook = Outlook { age: Some(age), progress, needed, is_settling_near: None };
+            let outlook =
+                Outlook { age: Some(age), progress, needed, is_settling_near: None, follows_late };
             let is_closing = ms % 100 < 22;
             let works = |planner: &u32| match outlook.effort(*planner) {
-                Effort::None => false,
+                Effort::None | Effort::StandBy => false,
                 Effort::BetweenRests => !is_closing,
                 Effort::WithoutRest => true,
             };
@@ -150,23 +177,36 @@ mod tests {
 
     #[test]
     fn planners_give_up_rests_only_for_a_plan_that_would_miss_its_window() {
-        assert!(matches!(planned(1_500, 1.0, 3), (..950, 0)));
-        assert!(matches!(planned(2_400, 1.0, 8), (..950, 0)));
-        assert!(matches!(planned(2_400, 1.0, 3), (..950, 1..)));
+        assert!(matches!(planned(1_500, 1.0, 3, false), (..950, 0)));
+        assert!(matches!(planned(2_300, 1.0, 8, false), (..950, 0)));
+        assert!(matches!(planned(2_300, 1.0, 3, false), (..1_000, 1..)));
+    }
+
+    #[test]
+    fn after_a_late_plan_they_give_them_up_from_the_start() {
+        assert!(planned(2_550, 1.0, 3, false).0 > 1_000);
+        assert!(planned(2_550, 1.0, 3, true).0 < 1_000);
     }
 
     #[test]
     fn they_keep_their_rests_while_they_work_off_a_backlog() {
-        assert!(matches!(planned(3_000, 0.5, 3), (1_000.., 0)));
+        assert!(matches!(planned(3_000, 0.5, 3, false), (1_000.., 0)));
     }
 
     #[test]
     fn while_settling_goes_on_they_work_only_on_what_it_will_need() {
         let effort = |progress, is_near| {
             let age = Some(Duration::from_millis(1_020));
-            Outlook { age, progress, needed: 0.8, is_settling_near: Some(is_near) }.effort(7)
+            Outlook {
+                age,
+                progress,
+                needed: 0.8,
+                is_settling_near: Some(is_near),
+                follows_late: true,
+            }
+            .effort(0)
         };
-        assert_eq!(effort(0.9, false), Effort::None);
-        assert_eq!([effort(0.7, false), effort(0.9, true)], [Effort::WithoutRest; 2]);
+        assert_eq!(effort(0.7, false), Effort::StandBy);
+        assert_eq!([effort(0.5, false), effort(0.9, true)], [Effort::WithoutRest; 2]);
     }
 }
