@@ -357,6 +357,11 @@ impl Machine {
         self.slow.due_calls()
     }
 
+    /// The most calls that a recent slow block has settled, less a tenth for each since.
+    pub fn recent_most_calls(&self) -> u32 {
+        self.slow.recent_most_calls()
+    }
+
     /// Calls that wait to settle.
     pub fn queued_calls(&self) -> u32 {
         self.slow.queued_calls()

@@ -21,6 +21,8 @@ const ORDERS_ROOM: Duration = Duration::from_millis(15);
 const GAIN_DIVISOR: u32 = 4;
 /// Or once the whole window would leave more than this fraction of the new calls unsettled.
 const FLOOD_DIVISOR: u32 = 4;
+/// A trial that begins within this of its close has most of its window.
+const PROMPT: Duration = Duration::from_millis(20);
 /// While no follower is within this of taking over, a block takes only a share of the queue.
 const FAILOVER_LAG_MAX: Duration = Duration::from_secs(5);
 const SHRUNKEN_DIVISOR: u32 = 4;
@@ -33,6 +35,8 @@ pub trait Lane {
     fn queued(&self) -> u32;
     /// Those of them that came after the last boundary.
     fn arrived(&self) -> u32;
+    /// The most calls that a recent block has settled, less a tenth for each block since.
+    fn recent_most(&self) -> u32;
     /// How long most replicas need after a trial, until they have run the orders that waited for it.
     fn after_seal(&self) -> Duration;
     /// The calls settled at this boundary.
@@ -149,14 +153,18 @@ impl Trial {
     }
 
     /// Whether that end is what keeps the queue from growing. It is not if calls are ahead already,
-    /// nor in a flood, where their pace would leave them far behind even so.
+    /// nor in a flood, where their pace would leave them far behind even so. One slow window is no flood,
+    /// unless the orders before it have taken much of it.
     fn keeps_up_by_going_on(&self, lane: &impl Lane, now: Duration) -> bool {
         let (settled, arrived) = (lane.settled(), lane.arrived());
         let needed = arrived.min(lane.queued() - arrived);
         let (since, before) = self.paced_from;
-        let lacking = (needed - needed / FLOOD_DIVISOR).saturating_sub(settled);
+        let (enough, Offer { closed_at, last_moment, .. }) =
+            (needed - needed / FLOOD_DIVISOR, self.offer);
+        let has_fitted = lane.recent_most() >= enough && self.began_at < Some(closed_at + PROMPT);
+        let lacking = enough.saturating_sub(settled);
         settled <= arrived + arrived / GAIN_DIVISOR
-            && (self.offer.last_moment - now) * (settled - before) >= (now - since) * lacking
+            && (has_fitted || (last_moment - now) * (settled - before) >= (now - since) * lacking)
     }
 
     /// Whether the next call has expired, though not by the time of an old close.

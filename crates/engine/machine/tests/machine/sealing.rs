@@ -165,6 +165,10 @@ impl Lane for Leader {
         self.queued() - self.venue.machine.due_calls()
     }
 
+    fn recent_most(&self) -> u32 {
+        self.venue.machine.recent_most_calls()
+    }
+
     fn after_seal(&self) -> Duration {
         self.after_seal
     }
@@ -296,13 +300,15 @@ fn after_an_outage_with(commit: Duration, confirming: u64, after_seal: u64) -> L
 }
 
 fn ten_seconds_of(mut leader: Leader) -> Leader {
+    (0..10).for_each(|_| a_second_of(&mut leader));
+    leader
+}
+
+fn a_second_of(leader: &mut Leader) {
     let call = probe::call(AccountId(3), &[spin(u32::MAX)], Grant::default());
     let call = Call { gas_limit: Gas(50_000), late_gas_limit: Gas::ZERO, ..call };
-    for second in 1..=10 {
-        (0..A_SECOND).for_each(|_| leader.venue.queue(BOB, call.clone()));
-        leader.run_until_sealed(second);
-    }
-    leader
+    (0..A_SECOND).for_each(|_| leader.venue.queue(BOB, call.clone()));
+    leader.run_until_sealed(leader.seals.len() + 1);
 }
 
 #[test]
@@ -335,6 +341,17 @@ fn a_block_whose_first_calls_are_slow_is_not_taken_for_a_flood() {
     leader.after_seal = Duration::from_millis(45);
     let leader = ten_seconds_of(leader);
     assert!(leader.counts().iter().all(|calls| *calls > A_SECOND), "{:?}", leader.seals);
+}
+
+#[test]
+fn a_load_that_has_just_fitted_is_taken_for_a_flood_only_after_some_slow_windows() {
+    let mut leader = Leader::new(with_calls(A_SECOND, Gas(50_000)), 1, Duration::ZERO);
+    (leader.confirming, leader.after_seal) =
+        (Duration::from_micros(700), Duration::from_millis(45));
+    a_second_of(&mut leader);
+    leader.confirming *= 2;
+    (0..5).for_each(|_| a_second_of(&mut leader));
+    assert_eq!(leader.counts(), [100, 58, 58, 58, 36, 36]);
 }
 
 #[test]

@@ -123,6 +123,11 @@ impl SlowLane {
         self.plan.calls().len() as u32
     }
 
+    /// The most that a recent one has settled, less a tenth for each since.
+    pub fn recent_most_calls(&self) -> u32 {
+        self.horizon.most as u32
+    }
+
     /// Settles calls until there are at least `count`.
     pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");

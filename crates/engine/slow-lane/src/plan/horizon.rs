@@ -8,7 +8,7 @@ const CALLS_MIN: usize = 4_096;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Horizon {
     /// The largest recent block. It fades by a tenth with each.
-    most: usize,
+    pub most: usize,
     /// None while no call slips.
     calls: Option<usize>,
     /// The calls that slipped from the last block.

@@ -61,6 +61,10 @@ impl Lane for Trying<'_> {
         self.machine.queued_calls() - self.machine.due_calls()
     }
 
+    fn recent_most(&self) -> u32 {
+        self.machine.recent_most_calls()
+    }
+
     fn after_seal(&self) -> Duration {
         self.after_seal
     }
