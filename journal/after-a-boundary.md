@@ -88,3 +88,5 @@ The times are sums of the least time that each 20 calls took in five runs side b
 - **One internal event for a ladder** was not built. The encoder would need its own copy of the rungs, which is as large as their events. Numbering was the only other saving, and that is now done in groups.
 - **Sending scouts twice as early,** for all of a batch's takers, with several calls' memory loaded together, gave 60.1 ms against 59.3, and 39 against 38 on five replicas in `peak`. It was dropped, and is in [a patch](earlier-scouts.patch).
 - **Booking makers on other threads** could save about 7%, by the profile. It was not built, since a revert would have to undo fills that are half booked.
+
+[A later entry](late-plans.md) has a way to time such small changes, and what the window still waits for.
