@@ -12,13 +12,14 @@ We logged each replica's steps around each boundary, counted the planners' runs,
 | Planning has become dearer | No. The reported 3.6 to 4.4 s a block is time on the clock. Five replicas' planners ran on 9.2 to 10.3 cores, which is 1.9 s each, and waited for 13 to 19 more. 0.4.0 reported less, as it settled far fewer calls |
 | Calls are planned twice, or one chain holds the others up | No. Runs equalled the calls that were adopted, and the longest serial chain had 2,100 calls of 15,000 |
 | Planners lack cores | **Yes.** Only 4 to 5.5 cores were idle. A tenth of the plans were still being made 65 to 100 ms into their window, in most runs |
-| The windows of 300 ms | **Followers had run out of plans, and their planners were resting** for the next closes. The matching thread then interprets each call itself, which takes about thirty times as long |
+| The windows of 300 ms | Probably a follower that has run out of plans. The matching thread then interprets each call itself, which takes about thirty times as long, and its planners rested for the next closes meanwhile. We did not trace one such window |
 | The flood rule | **Yes.** A healthy window settles 15,000 calls by 85 ms. Some slower ones stopped at about 62 ms with 3,000 to 7,000, although 13,000 were planned. Each added half a second to the queue |
 | Page faults | No. The median window had none. They cost 50 to 100 ms in the first block of a replay, but first blocks on the cluster mostly settled whole |
-| `panic`'s horizon | Hardly. In the leader's 24 blocks that we printed, four used all their plans, and none of those was sealed before 77 ms. Six were sealed after 150 ms, because the fast lane was behind |
+| `panic`'s horizon | Hardly. In the leader's 24 blocks that we printed, four settled at least as many calls as were planned at their start, and none of those was sealed before 77 ms. Six were sealed after 150 ms, because the fast lane was behind |
 | The tenth close | Not in `hot-programs`, where it runs from 3 to 8 ms. In `panic` it ends at 18 ms, or at 187 at p90, like the closes around it |
 
-So `hot-programs` needs all of this machine twice over: planning needs every free core of the second, and settling needs 70 to 75 ms of the matching thread, with its seal. Any disturbance makes a queue, and little is left to work that off.
+So `hot-programs` is at two limits at once. Planning needs every free core of the second, and settling needs 70 to 82 ms of the matching thread, with its seal. Any disturbance makes a queue, and little is left to work that off.
+Many runs began to slip after about ten seconds, when checkpoints and records took about two cores. `real-vaults` slips once its money flows out.
 
 ## The changes
 
@@ -33,7 +34,27 @@ So `hot-programs` needs all of this machine twice over: planning needs every fre
 | With 1, and planners at normal priority. Dropped | 107 | 1.9 | 4.0 | 148 |
 | With 1, and 12 ms more window where calls need it. Dropped | 109, 104* | 1.8, 6.6* | 3.6, 9.5* | 137, 136* |
 
-In a run with a star, the host took 0.3 to 1.2 cores away. The two dropped options buy calls with orders' time, and still miss the goal.
+In a run with a star, the host took 0.2 to 1.2 cores away. The two dropped options buy calls with orders' time, and still miss the goal.
+
+A second series had all three changes. In its "before", planners rested as they used to, and had the old flood rule.
+
+| Scenario | Build | Longest window, ms | Call median, s | Call p99, s | Order p99, ms |
+|---|---|---|---|---|---|
+| `hot-programs` | Before | 115, 130* | 2.0, 6.9* | 4.2, 9.6* | 134, 140* |
+| | With 1 and 2 | 335 | 3.6 | 5.1 | 147 |
+| | With all | 152, 114* | 1.9, 12.2* | 2.8, 13.6* | 139, 161* |
+| | With all, and the checkpointer resting too | 107, 104* | 2.0, 3.4* | 3.1, 7.9* | 137, 146* |
+| | With all, for the whole 30 s | 206 | 2.1 | 4.8 | 139 |
+| `real-vaults`, 30 s | With 1, in the first series | 121 | 2.6 | 11.9 | 130 |
+| | With all | 140 | 2.1 | 8.9 | 135 |
+| `peak` | Before | 67 | 1.59 | 2.08 | 117 |
+| | With all | 69 | 1.59 | 2.08 | 119 |
+
+**The goals of 2.5 s and 115 ms are still missed, and the host moves these figures more than the changes do.** Only the third change shows clearly. In the undisturbed runs of `hot-programs`, we printed 24 of the leader's windows each.
+Without it, 3 and 5 of them were sealed by 70 ms with under 9,000 calls. With it, none was, in three runs. It may cost orders up to 5 ms at p99 there.
+
+The first change is less sure. The first series seemed to show that it ends the long windows. But in the second, the old planners had none, and the new ones had windows of 206 and 335 ms.
+We keep it and the second, because resting while the matching thread interprets can only lose. We have no figure for the second by itself.
 
 ## Timing small changes
 
@@ -62,7 +83,7 @@ We sized three larger pieces by leaving their work out, which no real version co
 
 ## The seal
 
-It takes 7 to 8 ms on the cluster. Freeing, storage's writes, the queue's edit list and the refunds' events are on other threads already. These medians are what is left, from nine runs of `hot-programs`, `real-vaults` and `peak`:
+It takes 7 to 8 ms on the cluster. Freeing, storage's writes, the queue's edit list and the refunds' events are on other threads already. These medians are what is left, from the first series of runs of `hot-programs`, `real-vaults` and `peak`:
 
 | Step | ms | Why it is there |
 |---|---|---|
@@ -72,12 +93,14 @@ It takes 7 to 8 ms on the cluster. Freeing, storage's writes, the queue's edit l
 | Sessions' and streams' edits | 0.9 to 1.1 | The next request overwrites those rows. Four threads share it |
 | Examining accounts, and copying the books' tops | 1.1 to 1.7 | The same |
 
+In the second series, the hand-over took 1.2 to 2.1 ms. The table of the programs that each account has called had been added in between, and its edits are listed there. Listing them as they are made should win that back.
+
 Running those steps beside one another might save 1.5 ms, by our estimate. It was not built. The orders that waited take 26 to 32 ms after it.
 
 ## The floor
 
-A block of `hot-programs` has 11,500 trades, 48,000 passive orders, 14,000 transfers and 5,000 scripts. A replay settles that in about 43 ms, against [9.5 for a bare loop](settling-roofline.md). No line has over 1.5% of the samples.
+A block of `hot-programs` has 11,500 trades, 48,000 passive orders, 14,000 transfers and 5,000 scripts. A replay settles that in about 43 ms, against [9.5 for a bare loop](settling-roofline.md). No line has over 2% of the samples.
 An order p99 of 115 ms would need the seal by about 55 ms, where it now comes at 85. No change above comes near that. Booking makers on other threads and running calls side by side are the options left, and [both are small](agenda.md#what-we-did-not-build) where one vault is hot.
 
-Over half of planning is the load's own loop. Of the rest, a third is the programs' other code, and about a sixth is starting instances. `wasmi` cannot shrink a memory, so an instance cannot be reset for the next call.
+Over half of planning is the load's own loop. Of the rest, about a third is the programs' other code, and an estimated sixth is starting instances. `wasmi` cannot shrink a memory, so an instance cannot be reset for the next call.
 Compiling `wasmi` as one unit gained nothing: 1,128 ms against 1,036, in one run side by side.
