@@ -185,7 +185,7 @@ fn with_amends(seed: u64, rules: Rules) -> Vec<Step> {
         known_to: at(8),
         markets: seed as u32 % 7,
         rights: rights(0),
-        accounts: seed as u32,
+        accounts: seed as u32 % 100,
         unnumbered: seed as u32 % 2,
         added: [(account, KeyId(6))].into(),
         revoked: [(account, KeyId(0)), (venue, KeyId(seed as u32 % 8 + 1))].into(),
