@@ -9,16 +9,9 @@ from venue import *
 
 
 def case(venue: Venue) -> str:
-    owner, leaked = venue.trader(1_000), venue.dir / "leaked.key"
-    public = venue.tool("key", "new", leaked, "--account", owner.id).stdout.strip()
-    owner.cli("key", "add", public, "--role", "owner")
+    owner = venue.trader(1_000)
+    acts = second_key(venue, owner)
     saved = backup(venue, venue.leader())
-
-    def acts() -> bool:
-        line = ("cancel-all", "--cluster", venue.file, "--key", leaked)
-        return venue.tool(*line, must=False).returncode == 0
-
-    need(acts(), "the key never worked")
     block = need(head(venue), "no block")["id"]["number"]
     owner.cli("key", "revoke", 2)
     need(not acts(), "the key was not revoked")
