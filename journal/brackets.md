@@ -40,3 +40,13 @@ It names the order by its `cloid` and repeats that in a single `modify`, so that
 - NautilusTrader missed both fills that happened while its gateway was down: it follows `userEvents`, which has no snapshot. Repeating fills there would mend that, and would make every bot that sums them count twice.
   So it needs its own reconciliation switched on.
 - The Rust SDK drops a ledger message that has one of our own kinds of update. Sending those in messages of their own would split most snapshots for everyone else, so they stay.
+
+## What a second look showed
+
+Each client was run through a relay that logged every refusal, and held the orders so that a fault struck with all seven in flight.
+Their books were then compared with the command line's.
+
+- Hummingbot had never had a fill over its socket. It subscribes to `user`, the name of the channel, and we knew only `userEvents`. It ignores the error, completes each order 5 s late
+  without its fills, and finds them at its next poll. Its books ended right, which was all that the test asked. The gateway now takes both names.
+- Hummingbot missed the fill of a resting order in two of three outages. Its cancel of a lost order races its poll for fills, and it forgets the order when told that it is gone. That answer is true, so we left it, and left the test strict.
+- All seven came through the leader's loss. With an order's answer lost and the gateway away for 45 s, Hummingbot, NautilusTrader and freqtrade never booked its fill.

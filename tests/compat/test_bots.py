@@ -53,6 +53,10 @@ def sell_down_to(house: Any, price: float) -> None:
     assert "filled" in status(house.order("ETH", False, 50, price, IOC))
 
 
+def that_logged(bots: list[Bot], text: str) -> list[str]:
+    return [it.name for it in bots if text in it.log.read_text()]
+
+
 def is_serving(venue: Venue) -> bool:
     with suppress(requests.ConnectionError):
         return venue.post("/info", {"type": "meta"}).ok
@@ -87,6 +91,8 @@ def test_bots_end_with_the_venues_orders_fills_and_position(tmp_path: Path) -> N
         send(bots, "buy 0.1 2510")
         venue.kill_leader()
         agree(venue, bots, lambda it: len(it.fills) == 2)
+        # Hummingbot says this of a fill that its socket did not bring, and then polls for it.
+        assert not that_logged(bots, "fill updates did not arrive")
 
         # Two of each one's orders fill unheard, and it sends a third into the void.
         gateway = theirs.pid("gateway-1")
@@ -110,4 +116,4 @@ def test_bots_end_with_the_venues_orders_fills_and_position(tmp_path: Path) -> N
         agree(venue, quoting, lambda it: len(it.fills) == 5 and str(it.position) == "0.9")
         agree(venue, bots, lambda it: len(it.fills) >= 3 and it.orders)
         # That is how the Rust SDK drops a message that it cannot parse.
-        assert not [it.name for it in bots if "Error processing data" in it.log.read_text()]
+        assert not that_logged(bots, "Error processing data")

@@ -117,6 +117,15 @@ def test_a_gateway_that_is_behind_gives_no_old_fill_as_news(venue: Venue) -> Non
         assert json.loads(ws.recv())["data"]["fills"][0]["oid"] == oid or waited > 2
 
 
+def test_fills_come_under_hummingbots_name_for_user_events(venue: Venue) -> None:
+    taker = venue.exchange(5)
+    rest(venue.exchange(6), "SOL", False, 1, [151])
+    with follow(venue, "user", user=taker.wallet.address) as socket:
+        oid = status(taker.order("SOL", True, 1, 151, IOC))["filled"]["oid"]
+        message = json.loads(socket.recv())
+    assert (message["channel"], message["data"]["fills"][0]["oid"]) == ("user", oid)
+
+
 def test_a_crowd_that_subscribes_at_once_is_served(tmp_path: Path) -> None:
     with running(tmp_path) as venue, ExitStack() as stack:
         url, user = venue.url.replace("http", "ws") + "/ws", venue.wallets[0]["address"]

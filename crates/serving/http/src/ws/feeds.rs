@@ -16,6 +16,7 @@ pub const ALREADY_SUBSCRIBED: &str = "Already subscribed";
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+#[rustfmt::skip]
 pub enum Feed {
     AllMids,
     AssetCtxs,
@@ -25,6 +26,8 @@ pub enum Feed {
     Bbo { coin: String },
     Trades { coin: String },
     Candle { coin: String, interval: Interval },
+    /// Hummingbot asks for it by the name of its channel.
+    #[serde(alias = "user")]
     UserEvents { user: Hex<20> },
     UserFills { user: Hex<20>, aggregate_by_time: Option<bool> },
     UserFundings { user: Hex<20> },
