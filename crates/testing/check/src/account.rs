@@ -123,7 +123,7 @@ impl Account {
                         head.answer.is_some_and(|it| self.requests.may_have_been_held(it.id));
                     // A wake-up follows all requests of its boundary's block.
                     let place = (block.id.number, ordinal.unwrap_or(u32::MAX));
-                    all.calls.queued(*call, place, may_be_held, &mut all.verdict);
+                    all.calls.queued((*call, self.id), place, may_be_held, &mut all.verdict);
                 }
                 Event::ProgramChanged(it) => match it.change {
                     ProgramChange::Announced(_) if head.answer.is_some() => self.upgrades += 1,
@@ -131,13 +131,14 @@ impl Account {
                         self.upgrades = self.upgrades.saturating_sub(1)
                     }
                     ProgramChange::Queued(call) if self.id == AccountId::VENUE => {
-                        all.calls.queued(call, (block.id.number, u32::MAX), false, &mut all.verdict)
+                        let place = (block.id.number, u32::MAX);
+                        all.calls.queued((call, it.by), place, false, &mut all.verdict)
                     }
                     _ => {}
                 },
                 Event::Receipt(receipt) => {
                     self.receipt(receipt.call, &mut all.verdict);
-                    all.receipt(block, receipt);
+                    all.receipt(self.id, block, receipt);
                 }
                 _ => {}
             }

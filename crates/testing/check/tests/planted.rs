@@ -329,3 +329,21 @@ fn the_funds_account_counts_once() {
         assert_eq!(story.verdicts().map(|it| it.broke(Rule::Conservation)), [!is_right; 2]);
     }
 }
+
+#[test]
+fn an_upgrades_receipt_goes_to_its_owner_and_not_to_another_who_announced_one() {
+    let changed =
+        |by, change| Event::ProgramChanged(ProgramChanged { program: PROGRAM, by, change }.into());
+    for owner in [MAKER, TAKER] {
+        let mut story = Story::faultless();
+        let (&mut block, update) = story.update("queued 2");
+        let receiver = update.head.account;
+        *story.event("queued 2") = changed(receiver, ProgramChange::Announced(<_>::default()));
+        let head = UpdateHead { account: AccountId::VENUE, seq: UpdateSeq(1), answer: None };
+        let events = [changed(owner, ProgramChange::Queued(CallId(2)))].into();
+        story.0.push(("", Millis(0), Record::Update { block, update: Update { head, events } }));
+        for verdict in story.verdicts() {
+            assert_eq!(verdict.broke(Rule::CallOrder), owner != receiver);
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Calls are numbered in log order, and settle once each, in that order.
+//! Calls are numbered in log order, and settle once each, in that order and in their senders' streams.
 
 use super::overtaking::Overtaking;
 use crate::verdict::{Rule, Verdict, require};
@@ -28,14 +28,28 @@ struct Seen {
     /// And whether its request may have been held, and so have run after later ones of its block.
     queued: Option<(Place, bool)>,
     settled: Option<Boundary>,
+    sender: Option<AccountId>,
 }
 
 impl Calls {
-    pub fn queued(&mut self, call: CallId, place: Place, may_be_held: bool, verdict: &mut Verdict) {
-        self.see(call, Seen { queued: Some((place, may_be_held)), settled: None }, verdict);
+    pub fn queued(
+        &mut self,
+        (call, sender): (CallId, AccountId),
+        place: Place,
+        may_be_held: bool,
+        verdict: &mut Verdict,
+    ) {
+        let (queued, sender) = (Some((place, may_be_held)), Some(sender));
+        self.see(call, Seen { queued, settled: None, sender }, verdict);
     }
 
-    pub fn settled(&mut self, receipt: &Receipt, block: BlockId, verdict: &mut Verdict) {
+    pub fn settled(
+        &mut self,
+        sender: AccountId,
+        receipt: &Receipt,
+        block: BlockId,
+        verdict: &mut Verdict,
+    ) {
         let Receipt { call, read, settled, .. } = *receipt;
         verdict.coverage.calls_settled += 1;
         verdict.coverage.calls_reverted += u64::from(receipt.outcome.is_err());
@@ -47,7 +61,11 @@ impl Calls {
                 && block.number.boundary() == Some(settled),
             "call {call} read boundary {read}, settled at {settled} and was reported in {block:?}"
         );
-        self.see(call, Seen { queued: None, settled: Some(settled) }, verdict);
+        self.see(
+            call,
+            Seen { queued: None, settled: Some(settled), sender: Some(sender) },
+            verdict,
+        );
     }
 
     pub fn unsettled(&mut self, call: Option<CallId>) {
@@ -82,11 +100,18 @@ impl Calls {
             seen.queued.and(new.queued).is_none() && seen.settled.and(new.settled).is_none(),
             "call {call} was queued or settled twice: {seen:?} and {new:?}"
         );
-        *seen = Seen { queued: seen.queued.or(new.queued), settled: seen.settled.or(new.settled) };
+        require!(
+            verdict,
+            CallOrder,
+            seen.sender.is_none() || seen.sender == new.sender,
+            "the receipt of call {call} went to another account than its sender: {seen:?} and {new:?}"
+        );
+        let (queued, settled) = (seen.queued.or(new.queued), seen.settled.or(new.settled));
+        *seen = Seen { queued, settled, ..new };
     }
 
     fn retire_first(&mut self, overtaking: &mut Overtaking, verdict: &mut Verdict) {
-        let Some((call, Seen { queued, settled })) = self.calls.pop_first() else { return };
+        let Some((call, Seen { queued, settled, .. })) = self.calls.pop_first() else { return };
         if let Some((place, may_be_held)) = queued
             && let Some((earlier, other)) = self.last_queued.replace((call, place))
         {

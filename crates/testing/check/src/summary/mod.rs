@@ -75,9 +75,9 @@ impl Summary {
         self.clock.acknowledged(sent, at, block);
     }
 
-    pub(crate) fn receipt(&mut self, block: BlockHead, receipt: &Receipt) {
+    pub(crate) fn receipt(&mut self, sender: AccountId, block: BlockHead, receipt: &Receipt) {
         let (verdict, call) = (&mut self.verdict, receipt.call);
-        self.calls.settled(receipt, block.id, verdict);
+        self.calls.settled(sender, receipt, block.id, verdict);
         self.blocks.receipt(block.id);
         require!(
             verdict,
