@@ -30,3 +30,33 @@ The storms sent none of the operations of rules 5. Their first 64 seeds with tho
 
 The new requests come on top of the old ones, so they thin nothing. A third of the seeds have none, because empty blocks and small states reach other paths.
 Each feature has a line in `expected.txt` for an effect that the default run must see, so a workload that is only ever rejected fails the test.
+
+## A second reading
+
+Another model that wrote none of them read the changes to existing tests, the checker and the simulator in `97e07590..eb6e69d8`, but for the reference model and the simulator's workload.
+No limit, timeout or range of seeds had been relaxed.
+
+| Check | Finding | Now |
+|---|---|---|
+| An upgrade's receipt | Any account that had announced an upgrade could get the receipt of another's | Every receipt must be in the stream of its call's sender. A lost one is left to the replay against the model |
+| The wait before a skip | Its two unit tests went with `orderer/skipping.rs`, and nothing showed directly that the wait ends | Both are back, in `archivist.rs` |
+| `the_clients_of_a_dark_site_leave_it_without_trying_its_other_gateways` | It could fail by chance. After a stall of 250 ms in its set-up, the other site already counted as dark | It forgets the set-up's dials |
+| `new_code_that_answers_nothing_keeps_no_supplier_from_the_cash` | Enforcing may fail for any reason, where it needed one message. The pool now asks the new code, so that message is gone | Unchanged. The amounts are as exact as before |
+| The script `HastyCheckpoint` | It misses a checkpoint that does not wait for the archive | Unchanged. `a_fetched_checkpoint_is_installed_only_once_the_archivist_has_synced` tests that wait |
+
+Twenty runs with random pauses missed the chance failure. Delaying one chosen system call in each run found it, with `strace -f -e inject=clock_nanosleep:delay_exit=300000:when=2`.
+The native client's tests of dark sites passed 145 such runs.
+
+The tests of a restore's transfers and heirs, of a resent transfer, of the TWAP's wake-ups, of a ladder that breaks a limit, of guarded calls and of rests follow changed behaviour, and assert it as exactly as before.
+The itinerary's tests no longer ask that a round ends where it began, which is no longer the rule. They still ask that it tries every gateway.
+
+### Deleted test files
+
+Since `5452e1cc`, these went other than by a move.
+
+| Files | Reason |
+|---|---|
+| Seven scripts in `tests/known` | Their bugs were fixed, in `eab8ae30`, `98bea0ba`, `20fa552e`, `cf6b62b3` and `fbb8eaaf`. Each of those added tests of the right behaviour |
+| `status_1.rs` and its saved status | Protocol 1 is gone |
+| `offline/contest.rs`, with one unit test | Its code is gone |
+| Parts of the saved folders of 0.4.0 | They were made again with the released build |

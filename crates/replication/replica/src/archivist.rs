@@ -265,11 +265,11 @@ impl Archivist {
         Ok(())
     }
 
-    fn prepare_skip(&mut self, world: &mut dyn World) -> Result<()> {
-        if let Some(alike) = self.skipping.turn_to_log(&self.archive.reader(), world.elapsed()) {
-            self.confirmations.add_now(&alike, &self.archive, world.elapsed())?;
+    fn prepare_skip(&mut self, now: impl Fn() -> Duration) -> Result<()> {
+        if let Some(alike) = self.skipping.turn_to_log(&self.archive.reader(), now()) {
+            self.confirmations.add_now(&alike, &self.archive, now())?;
         }
-        self.skipping.ask(world.elapsed());
+        self.skipping.ask(now());
         Ok(())
     }
 
@@ -399,7 +399,7 @@ impl Logic for Archivist {
             ToArchivist::Skipped(boundary) => {
                 self.skipped_before = self.skipped_before.max(last_block(boundary).next());
             }
-            ToArchivist::SkipWaits => self.prepare_skip(world)?,
+            ToArchivist::SkipWaits => self.prepare_skip(|| world.elapsed())?,
             ToArchivist::Prefetch(boundary) => self.prefetch_before = last_block(boundary).next(),
             ToArchivist::Confirmed(blocks, agreed) => self.trust.verdict = (blocks, agreed),
             ToArchivist::Recorded(report) => {
@@ -492,6 +492,45 @@ mod tests {
             rests.try_iter().count()
         };
         assert_eq!([0, 2].map(rests), [2, 0]);
+    }
+
+    #[test]
+    fn a_skip_waits_only_for_blocks_that_the_log_may_have_to_confirm() {
+        let waits = |peer: Note, log_after, is_fetched| {
+            let board = Board::default();
+            board.ordering.take_pen().post(|it| it.log_start.1 = BlockNumber(log_after));
+            board.notes.take_pen().post(|it| it.0.insert(NodeId(2), (Duration::ZERO, peer)));
+            let mut archivist = with_one_block(&board);
+            if is_fetched {
+                archivist.store_fetched(&block(1)).unwrap();
+            }
+            archivist.report(Duration::ZERO);
+            board.archiving.get().holds_skip
+        };
+        let next = BlockId::FIRST.next();
+        let offer = Note { archive: [BlockId::FIRST..next].into(), ..Note::default() };
+        assert!(waits(Note::default(), 0, false));
+        assert!(waits(offer, 0, false), "the peer's copy may be damaged");
+        assert!(!waits(Note::default(), 0, true), "a peer has given it");
+        assert!(
+            !waits(Note { archive_start: next, ..Note::default() }, 0, false),
+            "it has aged out"
+        );
+        assert!(!waits(Note::default(), 5, false), "the log has been cut already");
+    }
+
+    #[test]
+    fn a_skip_does_not_wait_for_ever() {
+        let board = Board::default();
+        let mut archivist = with_one_block(&board);
+        archivist.report(Duration::ZERO);
+        let waits = [10, 11, 12, 13].map(Duration::from_secs).map(|now| {
+            archivist.prepare_skip(|| now).unwrap();
+            archivist.report(now);
+            board.archiving.get().holds_skip
+        });
+        assert_eq!(waits, [true, true, false, false]);
+        assert!(archivist.confirmations.blocks.is_empty(), "the log lacks the block");
     }
 
     #[test]
