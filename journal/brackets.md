@@ -48,5 +48,5 @@ Their books were then compared with the command line's.
 
 - Hummingbot had never had a fill over its socket. It subscribes to `user`, the name of the channel, and we knew only `userEvents`. It ignores the error, completes each order 5 s late
   without its fills, and finds them at its next poll. Its books ended right, which was all that the test asked. The gateway now takes both names.
-- Hummingbot missed the fill of a resting order in two of three outages. Its cancel of a lost order races its poll for fills, and it forgets the order when told that it is gone. That answer is true, so we left it, and left the test strict.
+- Hummingbot missed the fill of a resting order in three of five outages. Its cancel of a lost order races its poll for fills, and it forgets the order when told that it is gone. That answer is true, so we left it, and left the test strict.
 - All seven came through the leader's loss. With an order's answer lost and the gateway away for 45 s, Hummingbot, NautilusTrader and freqtrade never booked its fill.
