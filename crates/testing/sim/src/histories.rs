@@ -16,6 +16,8 @@ pub(crate) struct Histories {
     given: BTreeMap<(NodeId, Stream), u64>,
     /// The streams whose beginning a member lacks.
     aged: BTreeSet<(NodeId, Stream)>,
+    /// The items of a member that was made to err, which no sound one had given by then.
+    unmatched: BTreeMap<(NodeId, Stream), Vec<u64>>,
 }
 
 impl Histories {
@@ -71,7 +73,9 @@ impl Histories {
                 env.count("archived items compared between replicas")
             }
             // The others no longer have it.
-            Some(((_, later), _)) if may_err && *later > number => {}
+            Some(((_, later), _)) if may_err && *later > number => {
+                self.unmatched.entry((node, stream)).or_default().push(number)
+            }
             _ if may_err => return,
             Some(((_, same), first)) if *same == number => {
                 env.violation(format!("replica {node} archived {item:?}, not {first:?}"))
@@ -84,7 +88,11 @@ impl Histories {
     /// Has the checker and the model judge a stream, if some archive gave it whole.
     pub fn record(&self, stream: Stream, env: &mut Env) {
         let items = self.items.range((stream, 0)..=(stream, u64::MAX));
-        if self.given.keys().all(|it| it.1 != stream || self.aged.contains(it)) {
+        let is_whole = |copy: &(NodeId, Stream)| {
+            let mut unmatched = self.unmatched.get(copy).into_iter().flatten();
+            !self.aged.contains(copy) && unmatched.all(|it| self.items.contains_key(&(stream, *it)))
+        };
+        if !self.given.keys().any(|it| it.1 == stream && is_whole(it)) {
             return;
         }
         for (block, item) in items.map(|(_, item)| item.clone()) {
