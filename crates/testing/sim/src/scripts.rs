@@ -40,6 +40,8 @@ pub enum Script {
     SlowLeader,
     /// The backup's store fails for a second, and a replica dies. The venue is then restored from that backup.
     Shipped,
+    /// Bits flip in the checkpoint of the replica that is about to ship the backup's first one.
+    RottenShipper,
     /// One of three replicas dies with its newest blocks unconfirmed. While it is away, the others'
     /// logs are trimmed and their archives rot.
     LastWitness,
@@ -130,6 +132,11 @@ impl Script {
                 (6_000, Fault::FailBucket(None)),
                 (7_000, Fault::Away(second, down(true, 4_000))),
                 (13_000, Fault::Restore),
+            ],
+            Self::RottenShipper => vec![
+                (1_000, Fault::HandOver(Some(NodeId(5)))),
+                (2_800, Fault::FlipBit(first, "checkpoint")),
+                (2_800, Fault::FlipBit(first, "checkpoint")),
             ],
             Self::LastWitness | Self::UnloggedWitness => {
                 let rots =

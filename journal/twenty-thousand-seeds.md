@@ -1,0 +1,34 @@
+# Twenty thousand new seeds
+
+A default run of the simulator takes a few hundred seeds, so it misses what happens once in thousands. This run began at seed 88,000,000, on `eb6e69d8`, with debug assertions.
+
+## A stream judged without its beginning
+
+At the end of a run, the simulator reads each stream from every archive, and has it judged if one gave it whole. It keeps no item that only a replica which was made to err has given, since nothing could have put that item right.
+When the sound archives had aged the first items out, that replica still counted as having given the stream whole. So the checker got a stream with no beginning, and reported `StreamOrder`.
+
+The fault was the simulator's, from `cee7b3de`. Such a copy now counts as whole only if sound replicas have given each of its items too. Every stream that reached the checker whole still does.
+
+## A damaged checkpoint on the shipper
+
+In seed 88002100, a bit flipped in a checkpoint file of the replica that then began to ship the continuous backup. It rightly sent no damaged file. But it went on shipping the log, and checkpoints fall to whoever does that.
+The backup had no earlier checkpoint, so it could not be restored within the 20 s that the simulator allows.
+
+With that limit lifted for a trial, `backup_incomplete` was raised after 61 s, another replica shipped a checkpoint after 181 s, and every check passed. This is a [known issue](../docs/known-issues.md), which the script `RottenShipper` shows in 2 of 30 seeds.
+
+Three fixes were considered, and none was built.
+
+| Fix | Cost |
+|---|---|
+| The others step in sooner | Several replicas would upload a large checkpoint that is only slow |
+| The shipper gives up the log too | Where no other can take over, the newest blocks go unshipped |
+| The shipper tells the checkpointer, which replaces the file | This removes the cause, but the checkpointer deals with such damage only when it opens or loads a checkpoint |
+
+## Slow fetching from tiny segments
+
+In seed 88003547, a replica came back after 131 s and caught up with 126 holes in its archive. It filled them steadily, and had five left when the 20 s were over.
+
+The first guess was that each hole costs a round trip. But most took two, because a peer's answer stops at the end of a segment, and the simulator had drawn segments of 2,000 bytes. So about four blocks came in each round trip of 45 ms.
+In trials, the same seed recovered in 9 s with the default segments of 32 MiB, and in 21.5 s with the small ones and no limit. Every check passed in both.
+
+Neither the limit nor the sizes were changed, so this seed still fails.
