@@ -29,6 +29,8 @@ pub(crate) struct AccountLists<const TABLE: u8, const MAX: usize> {
     rows: Vec<(AccountId, ListRow<TABLE>)>,
     /// What the changed ones were at the last boundary.
     before: HashMap<AccountId, Option<ListRow<TABLE>>>,
+    /// Noted while each row is in the cache, so that the seal reads none.
+    edits: Edits<ListRow<TABLE>>,
 }
 
 impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
@@ -67,11 +69,13 @@ impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
         }
         crate::check(!is_listed || !self.is_full(account), Reject::TableFull)?;
         let mut row = ListRow(self.of(account).into());
-        self.before.entry(account).or_insert_with(|| row.stored());
+        let old = row.stored();
+        self.before.entry(account).or_insert_with(|| old.clone());
         match found {
             Ok(at) => _ = row.0.remove(at),
             Err(at) => row.0.insert(at, other),
         }
+        self.edits.note(account, old, row.stored());
         self.load(account, row);
         Ok(())
     }
@@ -84,16 +88,8 @@ impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
     }
 
     pub fn take_edits(&mut self) -> Edits<ListRow<TABLE>> {
-        let mut edits = Edits::default();
-        #[allow(
-            clippy::disallowed_methods,
-            clippy::iter_over_hash_type,
-            reason = "edits are sorted when they are netted"
-        )]
-        for (account, old) in self.before.drain() {
-            edits.note(account, old, self.rows[account.slot()].1.stored());
-        }
-        edits
+        self.before.clear();
+        self.edits.take()
     }
 
     pub fn all(&self) -> Edits<ListRow<TABLE>> {
