@@ -8,9 +8,8 @@ use kestrel_types::{codec::*, *};
 use kestrel_workers::Workers;
 use std::sync::Arc;
 
-/// About what the update of a usual event takes, and that of a receipt.
+/// About what the update of a usual event takes.
 const BYTES_PER_EVENT: usize = 32;
-const BYTES_PER_PAYOUT: usize = 128;
 /// Long runs of events or payouts are cut into these, so that parts come out even.
 const RUN_MAX: usize = 512;
 
@@ -117,16 +116,29 @@ impl Output {
             }
         });
         let Some(slow) = &self.slow else { return parts };
-        for payouts in slow.payouts().chunks(RUN_MAX) {
+        let mut rest = slow.payouts();
+        while !rest.is_empty() {
+            let (payouts, bytes) = first_payouts(rest, part_bytes);
+            rest = &rest[payouts.len()..];
             let refunds = payouts.iter().filter(|it| it.refund().is_some()).count();
-            add(
-                Item::Payouts(slow, payouts),
-                payouts.len() * BYTES_PER_PAYOUT,
-                payouts.len() + refunds,
-            );
+            add(Item::Payouts(slow, payouts), bytes, payouts.len() + refunds);
         }
         parts
     }
+}
+
+/// The first run of payouts, which ends early if it fills a part, and about how large it is.
+fn first_payouts(payouts: &[Payout], part_bytes: usize) -> (&[Payout], usize) {
+    let (mut count, mut bytes) = (0, 0);
+    for (receipt, fills) in payouts.iter().take(RUN_MAX).map(Payout::bytes_and_fills) {
+        count += 1;
+        // Besides the fills, there are the refund and the head of the receipt's update.
+        bytes += receipt + (fills + 2) * BYTES_PER_EVENT;
+        if bytes >= part_bytes {
+            break;
+        }
+    }
+    (&payouts[..count], bytes)
 }
 
 enum Item<'a> {

@@ -154,6 +154,8 @@ pub(crate) struct Agenda {
     /// Nothing is written to it before settling. The receipts of calls that end then follow the planned ones.
     pub writes: Writes,
     pub receipts: Vec<u8>,
+    /// The output and events in the planned ones.
+    pub receipt_bytes: usize,
     /// By place, what the listed calls leave there if they go as planned.
     last_set: Vec<Option<Value>>,
     /// How many of them are parked, and how many writes they have planned.
@@ -189,6 +191,7 @@ impl Agenda {
                 Rest::InTrace
             }
         };
+        self.receipt_bytes += trace.receipt_bytes();
         self.calls.push(Listed {
             id: queued.id,
             sender: queued.sender,

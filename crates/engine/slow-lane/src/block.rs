@@ -18,7 +18,7 @@ const SPENT_BYTES_MAX: usize = 256 << 20;
 pub(crate) const BLOCK_CALLS_MAX: usize = 65_536;
 /// A trial starts no call once its receipts hold this much. The next orders' answers wait behind them
 /// in every feed, and a replica keeps only eight times as much to resume from.
-const RECEIPT_BYTES_MAX: usize = 16 << 20;
+pub(crate) const RECEIPT_BYTES_MAX: usize = 16 << 20;
 
 /// Nor once so many calls have used this much. It bounds heavy computing, which every replica must
 /// repeat, and not a crowd of light calls.

@@ -64,6 +64,11 @@ impl Payout {
         Atoms(self.refund.into())
     }
 
+    /// The size of its encoded receipt without the fills, and how many those are.
+    pub fn bytes_and_fills(&self) -> (usize, usize) {
+        (self.receipt.bytes(), self.fills.len())
+    }
+
     /// The event that goes before the receipt, if any.
     pub fn refund(&self) -> Option<(AccountId, Event)> {
         let transfer =

@@ -44,6 +44,10 @@ pub(crate) struct Encoded {
 }
 
 impl Encoded {
+    pub fn bytes(self) -> usize {
+        self.length as usize
+    }
+
     fn of(self, buffer: &[u8]) -> &[u8] {
         &buffer[self.start..][..self.length as usize]
     }

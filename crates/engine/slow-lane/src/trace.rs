@@ -138,6 +138,14 @@ impl Standing {
 }
 
 impl Trace {
+    /// The output and events of a call that is planned to its end.
+    pub fn receipt_bytes(&self) -> usize {
+        match &self.standing {
+            Some(Standing::Ended(ended, _)) => ended.receipt_bytes as usize,
+            _ => 0,
+        }
+    }
+
     /// The gas that has been planned.
     pub fn gas(&self) -> Gas {
         self.standing.as_ref().map_or(Gas::ZERO, |it| it.used().gas())

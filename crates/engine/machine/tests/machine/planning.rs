@@ -2,7 +2,7 @@
 
 use crate::venue::*;
 use kestrel_examples::probe::*;
-use kestrel_machine::{Allowance, Trial};
+use kestrel_machine::{Allowance, Output, Trial, Workers};
 use kestrel_types::*;
 use kestrel_vm::gas;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -224,15 +224,47 @@ fn a_plan_is_done_only_once_no_step_is_left() {
     assert!(plan.progress() >= 1.0);
 }
 
-#[test]
-fn a_trial_ends_before_its_receipts_outgrow_what_feeds_keep() {
+/// Has 1,200 calls queued, of which 280 fill a block with their receipts.
+fn flooded_with_receipts() -> Venue {
     let mut venue = Venue::new(20);
     let program = venue.deploy(deploy(&[]));
     for number in 0..1_200 {
         venue.queue_script(AccountId(1 + number % 20), program, &[emit(&[7; 60_000])]);
     }
+    venue
+}
+
+#[test]
+fn a_trial_ends_before_its_receipts_outgrow_what_feeds_keep() {
+    let mut venue = flooded_with_receipts();
     plan_next_block_then(&mut venue, |_| ());
     assert!((276..=280).contains(&try_all(&mut venue)), "{}", venue.machine.settled());
+}
+
+#[test]
+fn planning_ends_where_receipts_will_end_the_block() {
+    let mut venue = flooded_with_receipts();
+    venue.seal_all();
+    let plan = venue.machine.plan();
+    let planned = std::iter::from_fn(|| plan.step().then_some(())).count();
+    venue.reach_boundary();
+    assert_eq!(planned, try_all(&mut venue) as usize);
+}
+
+#[test]
+fn large_receipts_leave_in_small_parts() {
+    let mut venue = flooded_with_receipts();
+    venue.seal_all();
+    let boundary = venue.reach_boundary();
+    let _hashing = venue.machine.apply(&Entry::Seal { boundary, calls: 100 });
+    let mut sizes = Vec::new();
+    while let Some(output) = venue.machine.take_output() {
+        let mut note = |part: Chunk| sizes.push(part.item_bytes());
+        let last = output.encode_in_parts(Output::PART_BYTES, &Workers::INLINE, &mut note);
+        note(last);
+    }
+    assert!(sizes.iter().sum::<usize>() > 100 * 60_000);
+    assert!(sizes.iter().all(|it| *it < 3 * Output::PART_BYTES), "{sizes:?}");
 }
 
 #[test]

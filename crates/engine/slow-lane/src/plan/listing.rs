@@ -1,7 +1,7 @@
 //! Puts finished plans on the agenda, in order. Planners do that until settling begins.
 
 use super::{Plan, Work};
-use crate::{agenda::*, prefetch};
+use crate::{agenda::*, block::RECEIPT_BYTES_MAX, prefetch};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Settling tries so often to take the agenda, which is longer than listing a usual call takes.
@@ -27,10 +27,14 @@ impl Plan {
         Ok(())
     }
 
-    /// A planner's part. If another is at it, that one looks again in its next step.
+    /// A planner's part, as far as the block has room for the receipts. If another is at it, that
+    /// one looks again in its next step.
     pub(super) fn list_ahead(&self, work: &Work) {
         if let Some(Some(agenda)) = work.agenda.try_lock().as_deref_mut() {
-            while self.0.claimed.load(Relaxed) == 0 && self.list_next(agenda, usize::MAX).is_ok() {
+            while self.0.claimed.load(Relaxed) == 0
+                && agenda.receipt_bytes < RECEIPT_BYTES_MAX
+                && self.list_next(agenda, usize::MAX).is_ok()
+            {
                 agenda.reserve();
             }
         }

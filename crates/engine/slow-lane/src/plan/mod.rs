@@ -287,7 +287,8 @@ impl Plan {
 
     fn adopt(&self, work: &Work, index: usize, planned: Planned) -> Offered {
         let verdict = work.forecast.adopt(&self.0.lessons, index, &planned);
-        let offered = Offered { verdict, gas: planned.trace.gas(), bytes: planned.bytes };
+        let (gas, receipt_bytes) = (planned.trace.gas(), planned.trace.receipt_bytes());
+        let offered = Offered { verdict, gas, bytes: planned.bytes, receipt_bytes };
         if let Verdict::Right { .. } = verdict {
             *work.cells[index].lock() = (planned.trace, planned.took);
         }

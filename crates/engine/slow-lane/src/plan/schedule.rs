@@ -9,7 +9,7 @@
 
 use super::{ahead::Planned, forecast::Verdict};
 use crate::{
-    block::{BLOCK_CALLS_MAX, gas_max},
+    block::{BLOCK_CALLS_MAX, RECEIPT_BYTES_MAX, gas_max},
     queue::Queued,
 };
 use foldhash::HashMap;
@@ -44,6 +44,7 @@ pub(super) struct Offered {
     pub verdict: Verdict,
     pub gas: Gas,
     pub bytes: usize,
+    pub receipt_bytes: usize,
 }
 
 #[derive(Default)]
@@ -94,6 +95,7 @@ pub(super) struct Schedule {
     reached: usize,
     gas: Gas,
     bytes: usize,
+    receipt_bytes: usize,
     /// By call, its gas limit, which is all that is known of its cost beforehand.
     weights: Vec<Gas>,
     weight: Gas,
@@ -134,20 +136,27 @@ impl Schedule {
         self.chains.iter().filter_map(|chain| Some((chain.program?, chain.calls.len() as u64)))
     }
 
+    /// Whether the plan holds all that it may, or all that a block can take.
+    fn is_full(&self) -> bool {
+        self.bytes >= PLAN_BYTES_MAX
+            || self.receipt_bytes >= RECEIPT_BYTES_MAX
+            || self.gas >= gas_max(self.reached)
+    }
+
     /// The call that a free thread would take.
     pub fn next(&self) -> Option<usize> {
         let index = *self.ready.first()?;
         // A full plan still fills its gaps, which settling would otherwise have to run.
         let gas_max = gas_max(self.reached);
-        let full = self.bytes >= PLAN_BYTES_MAX || self.gas >= gas_max;
-        ((!full || index < self.reached) && self.gas < gas_max + gas_max).then_some(index)
+        ((!self.is_full() || index < self.reached) && self.gas < gas_max + gas_max).then_some(index)
     }
 
     /// What a free thread should run: at most so many `calls`.
     pub fn take(&mut self, calls: usize) -> Option<Row> {
         let first = self.next()?;
         self.running += 1;
-        self.reached = self.reached.max(first + 1);
+        // A row that fills a gap must not open another.
+        let calls = if self.is_full() { 1 } else { calls };
         self.ready.pop_first();
         let chain = &mut self.chains[self.chain_of[first]];
         let (is_next, mut weight) = (chain.head() == Some(first), Gas::ZERO);
@@ -158,6 +167,7 @@ impl Schedule {
             call == due && weight <= ROW_GAS_MAX && **call < first + ROW_SPAN_MAX
         });
         let count = fitting.count().max(1);
+        self.reached = self.reached.max(chain.unstarted[count - 1] + 1);
         let calls = chain.unstarted.drain(..count).collect();
         self.ready.extend(chain.startable());
         Some(Row { calls, is_next })
@@ -178,7 +188,9 @@ impl Schedule {
         }
         self.running -= 1;
         self.bytes += offered.iter().map(|it| it.bytes).sum::<usize>();
+        self.receipt_bytes += offered.iter().map(|it| it.receipt_bytes).sum::<usize>();
         if let Some(planned) = waiting {
+            self.receipt_bytes += planned.trace.receipt_bytes();
             self.bytes += planned.bytes;
             chain.finished.insert(row.calls[0], planned);
         } else {
@@ -186,7 +198,7 @@ impl Schedule {
         }
         let (mut offered, before) = (offered.into_iter(), (chain.adopted, self.gas));
         while let Some(head) = chain.head()
-            && let Some(Offered { verdict, gas, bytes }) =
+            && let Some(Offered { verdict, gas, bytes, receipt_bytes }) =
                 offered.next().or_else(|| Some(adopt(head, *chain.finished.remove(&head)?)))
         {
             chain.note(verdict);
@@ -197,6 +209,7 @@ impl Schedule {
             } else {
                 chain.unstarted.push_front(head);
                 self.bytes -= bytes;
+                self.receipt_bytes -= receipt_bytes;
             }
         }
         self.ready.extend(chain.startable());
