@@ -18,7 +18,10 @@ def case(venue: Venue) -> str:
     Native(venue, trader.key, session=SESSION).request(order)
     need(trader.account()["open_orders"] == 1, "the order was not placed")
     restore(venue, saved)
-    Native(venue, trader.key, session=SESSION, seen=1).request(order, resend=True)
+    client = Native(venue, trader.key, session=SESSION, seen=1)
+    # After a slow restore the mark is stale, and an order that ran again would only be rejected.
+    venue.price("BTC", 100)
+    client.request(order, resend=True)
     expect("the open orders", trader.account()["open_orders"], 0)
     return "the request did not run again"
 

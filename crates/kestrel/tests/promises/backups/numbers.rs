@@ -79,7 +79,11 @@ async fn depose(site: &mut Site, alone: Request, sure: Option<Boundary>) -> (u64
 }
 
 /// Both openings name the same custodian first. The one before them was acknowledged.
-async fn a_replaced_opening_takes_no_account(mut site: Site, from_records: bool) {
+async fn a_replaced_opening_takes_no_account(rules: Rules, from_records: bool) {
+    // A checkpoint would vouch for the entries whose commit the folder is to forget.
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.extend(["--checkpoint-every=100".into(), format!("--rules={}", rules.0)]);
+    let mut site = Site::with(options).await;
     let [early, stranger, customer, custodian] =
         [3, 4, 4, 4].map(|id| KeyFile::generate(AccountId(id)));
     let in_custody = |key: &KeyFile| {
@@ -124,17 +128,17 @@ async fn a_replaced_opening_takes_no_account(mut site: Site, from_records: bool)
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_last_entries_take_no_number_that_the_records_give_to_another() {
-    a_replaced_opening_takes_no_account(Site::open().await, true).await;
+    a_replaced_opening_takes_no_account(Rules::NEWEST, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_leaders_last_entries_take_no_number_that_a_folder_gives_to_another() {
-    a_replaced_opening_takes_no_account(Site::open().await, false).await;
+    a_replaced_opening_takes_no_account(Rules::NEWEST, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn under_rules_3_they_take_none_either() {
-    a_replaced_opening_takes_no_account(Site::under(3).await, true).await;
+    a_replaced_opening_takes_no_account(Rules(3), true).await;
 }
 
 /// Gives what `restore` says, once the venue runs again.
