@@ -1,6 +1,22 @@
 # Twenty thousand new seeds
 
-A default run of the simulator takes a few hundred seeds, so it misses what happens once in thousands. This run began at seed 88,000,000, on `eb6e69d8`, with debug assertions.
+A default run of the simulator takes a few hundred seeds, so it misses what happens once in thousands. This run took `SEEDS=88000000..88020000` on `eb6e69d8`, with debug assertions.
+Ten seeds failed, none by losing data or giving a wrong answer.
+
+| Failure | Seeds | Cause | Now |
+|---|---|---|---|
+| `StreamOrder` | 88000028, 88003421, 88006245, 88008048, 88008525, 88009763, 88011310, 88014869 | The simulator | Fixed. All eight pass |
+| The backup is behind | 88002100 | The product | A known issue. It still fails |
+| `archive_short` stays | 88003547 | Slow recovery with the simulator's tiny segments | It still fails |
+
+Runs were excused 44 times (0.22%, where 1% is allowed), and so not judged in full.
+
+| Runs | Excuse |
+|---|---|
+| 25 | A client was away for longer than the archive keeps |
+| 11 | A client had heard from a restore that was begun again |
+| 7 | Too many restored folders were lost |
+| 1 | Too few trusted replicas kept their tickets |
 
 ## A stream judged without its beginning
 
