@@ -3,7 +3,8 @@
 A model that wrote none of the venue's code recorded what clients sent and got while nodes failed, and judged those records against [the guarantees](../docs/guarantees.md).
 It checked a development build of `a2d5dff6`, and then a release build of `eb6e69d8`. Its clients and checkers take only message definitions from the venue, and are not in this repository.
 
-**No acknowledged order, fill or money was lost. One bug was found, and is open:** [an old folder that is given after a restore tells only of money](bugs/restore-forgets-the-last-seconds.md#a-folder-that-comes-late).
+**In these runs no acknowledged order, fill or money was lost. One bug was found, and is open:** [an old folder that is given after a restore tells only of money](bugs/restore-forgets-the-last-seconds.md#a-folder-that-comes-late).
+A later run at peak load failed, because [its gateways aborted](bugs/chaos-run-collapses.md#at-eb6e69d8-on-a-quiet-machine). The rest of this page is about the smaller runs.
 The 32 cores were shared with builds, mostly at a load average of 100 to 500, so the runs in the table say nothing about speed.
 
 ## The runs at `eb6e69d8`
@@ -29,7 +30,7 @@ The three failures at scale ran in `kestrel bench`, under the repository's own c
 | Scenario | Operations | Calls settled | Violations |
 |---|---|---|---|
 | `peak`, twice. A slow block cost 2.3 and 3.3 s of one core here, not 0.9 | 1,799,409 | 899,812 | 0 |
-| `hot-programs`, with two leaders killed while settling | 899,813 | 449,399 | 0 |
+| `hot-programs`, twice, each with two leaders killed while settling | 1,799,626 | 898,798 | 0 |
 | `backlog`, with 2.9 GB of state. The kill came 15 s late, after the followers' stall had ended | 1,167,826 | 533,270 | 0 |
 
 ## Whether the checkers can fail

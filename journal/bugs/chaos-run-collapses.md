@@ -50,3 +50,20 @@ One full run at `c7e8162e` shared its 32 cores with builds and small venues, at 
 
 Three HTTP traders got no answer to `orderStatus` for a minute, and later a reader of history fell behind the archive. Between outages that read took 0.6 to 2.3 s, and those clients wait 2 s.
 Whether they would last on a machine of their own has not been tried.
+
+## At `eb6e69d8`, on a quiet machine
+
+The first 900 s of the 1,200 ran at full load with `beside.py`, and with the faults of the first 885 s. The clients were unchanged.
+
+```text
+operations    130465421 offered, 90280972 acknowledged (0 rejected), 8844869 refused, 31339580 unanswered; 14781700 fills
+calls         6664194 offered, 3895962 committed, 79596 reverted (0 unplanned), 460925 refused, 2227711 unanswered; 3743011 slipped
+order wait    p50 103.1 ms, p99 252641.3 ms, p99.9 317685.8 ms, max 381419.5 ms
+call wait     p50 28651.5 ms, p99 285245.4 ms, p99.9 368967.7 ms, max 417464.3 ms
+cluster       139.3 MB of state, 102 checkpoints, 94 elections, longest gap 232024 ms
+order p99 252641.3 ms, 33 violations; THE GENERATOR WAS LATE: at p99 it sent 4142.1 ms and read 24903.7 ms late
+```
+
+**The run failed.** All four gateways aborted by themselves between 306 and 313 s, soon after a planned kill of the leader, a follower and one gateway. Gateways that were started again later aborted four more times.
+The cause is not known, because the report keeps only the end of each backtrace and the logs were not kept. Until then 8.2% of the answered operations were refused.
+The HTTP clients could not settle their doubts, so their record was not judged.
