@@ -51,9 +51,9 @@ One full run at `c7e8162e` shared its 32 cores with builds and small venues, at 
 Three HTTP traders got no answer to `orderStatus` for a minute, and later a reader of history fell behind the archive. Between outages that read took 0.6 to 2.3 s, and those clients wait 2 s.
 Whether they would last on a machine of their own has not been tried.
 
-## At `eb6e69d8`, on a quiet machine
+## At `eb6e69d8`
 
-The first 900 s of the 1,200 ran at full load with `beside.py`, and with the faults of the first 885 s. The clients were unchanged.
+The first 900 s of the 1,200 ran at full load with `beside.py`, and with the faults of the first 885 s. The clients were unchanged. Other work took up to ten cores for parts of the run.
 
 ```text
 operations    130465421 offered, 90280972 acknowledged (0 rejected), 8844869 refused, 31339580 unanswered; 14781700 fills
