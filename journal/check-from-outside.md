@@ -4,7 +4,7 @@ A model that wrote none of the venue's code recorded what clients sent and got w
 It checked a development build of `a2d5dff6`, and then a release build of `eb6e69d8`. Its clients and checkers take only message definitions from the venue, and are not in this repository.
 
 **In these runs no acknowledged order, fill or money was lost. One bug was found, and is open:** [an old folder that is given after a restore tells only of money](bugs/restore-forgets-the-last-seconds.md#a-folder-that-comes-late).
-A later run at peak load failed, because [its gateways aborted](bugs/chaos-run-collapses.md#at-eb6e69d8-on-a-quiet-machine). The rest of this page is about the smaller runs.
+A later run at peak load failed, because [its gateways aborted](bugs/chaos-run-collapses.md#at-eb6e69d8). The rest of this page is about the smaller runs.
 The 32 cores were shared with builds, mostly at a load average of 100 to 500, so the runs in the table say nothing about speed.
 
 ## The runs at `eb6e69d8`
