@@ -65,5 +65,8 @@ order p99 252641.3 ms, 33 violations; THE GENERATOR WAS LATE: at p99 it sent 414
 ```
 
 **The run failed.** All four gateways aborted by themselves between 306 and 313 s, soon after a planned kill of the leader, a follower and one gateway. Gateways that were started again later aborted four more times.
-The cause is not known, because the report keeps only the end of each backtrace and the logs were not kept. Until then 8.2% of the answered operations were refused.
+The cause was not known at first, because the report keeps only the end of each backtrace and the logs were not kept. Until then 8.2% of the answered operations were refused.
 The HTTP clients could not settle their doubts, so their record was not judged.
+
+A second run kept its logs. A gateway paces its welcomes, and it looked up a connection that had ended while it waited for one. It now passes over such a connection.
+The test is `clients_may_leave_while_they_wait_for_their_welcome`. No release had the bug. The long run has not been repeated with the fix.

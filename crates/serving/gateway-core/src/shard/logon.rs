@@ -54,7 +54,8 @@ impl Shard {
 
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {
         let floor = self.floor();
-        let connection = &mut self.connections.all[conn];
+        // It may have ended while it waited for its welcome.
+        let Some(connection) = self.connections.all.get_mut(conn) else { return Ok(()) };
         let Phase::Proving(proving) = &connection.phase else { return Ok(()) };
         let Ok((head, Reply::Key(key))) = result else { return Err(Goodbye::UnknownKey) };
         if proving.revoked.contains(&key.id) {

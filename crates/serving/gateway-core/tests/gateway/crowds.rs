@@ -51,6 +51,19 @@ fn a_venue_that_stands_still_keeps_nobody_from_logging_on() {
     assert!(rig.users[operator].session.is_ready());
 }
 
+#[test]
+fn clients_may_leave_while_they_wait_for_their_welcome() {
+    let mut rig = Rig::new(1, Settings { welcome_ops_per_s_min: 0, ..Settings::default() });
+    let mut waiting = crowd(&mut rig, 300);
+    waiting.iter().for_each(|user| rig.reconnect(*user));
+    rig.run_ms(500);
+    waiting.retain(|user| !rig.users[*user].session.is_ready());
+    assert!(waiting.len() > 100, "only {} wait", waiting.len());
+    waiting.iter().for_each(|user| rig.reconnect(*user));
+    rig.run_ms(1_500);
+    assert!(waiting.iter().all(|user| rig.users[*user].session.is_ready()));
+}
+
 /// A thousand makers go from half the venue's capacity to three times it, for three seconds. Returns the
 /// longest queue in each, as milliseconds of work, and the writes to sockets in the last.
 fn stampede() -> ([usize; 3], usize) {
