@@ -15,7 +15,7 @@ impl Rules {
     /// What a log runs under until its first [`crate::Entry::Activate`].
     pub const FIRST: Self = Self(1);
     /// The newest that this build can execute.
-    pub const NEWEST: Self = Self(5);
+    pub const NEWEST: Self = Self(6);
 
     /// Every version that this build can execute, oldest first.
     pub fn supported() -> impl Iterator<Item = Self> {

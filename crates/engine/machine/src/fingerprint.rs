@@ -15,14 +15,16 @@ const WORKLOADS: [&[u8]; Rules::NEWEST.0 as usize] = [
     include_bytes!("../workloads/3.lz4"),
     include_bytes!("../workloads/4.lz4"),
     include_bytes!("../workloads/5.lz4"),
+    include_bytes!("../workloads/6.lz4"),
 ];
 
 /// The fingerprints of the versions that have been released, oldest first.
-const RELEASED: [u128; 4] = [
+const RELEASED: [u128; 5] = [
     0x9309ce2471bbd1202764e91ae61908f2,
     0xcc600a3a17f8273af479c5fad5f2c610,
     0x9db14f1a8fa57bd5f877098761efac68,
     0x0457ec4f4329d3ba34f9376452c118d7,
+    0x47b018554f1303ab7e49cbd2ec7fa824,
 ];
 
 /// The fingerprint that every build must have for these rules, unless they are still open to change.
