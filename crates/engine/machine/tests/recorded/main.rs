@@ -34,6 +34,7 @@ fn logs_of_5452e1cc_replay_as_they_did() {
 
 /// `save_recorded_logs` in the model's tests made these, with and without held takers.
 #[test]
-fn logs_of_rules_5_replay_as_they_did() {
+fn logs_of_943f646c_replay_as_they_did() {
     replay(include_bytes!("5.zst"), include_str!("5.txt"));
+    replay(include_bytes!("5-more.zst"), include_str!("5-more.txt"));
 }
