@@ -75,7 +75,8 @@ pub(super) struct Connection {
     pub trusted: bool,
     /// The last block that its client has heard of. Its cursors may be that far on.
     pub seen: BlockId,
-    pub unchecked: Option<super::rollback::Unchecked>,
+    /// Whether that waits for the [check](super::rollback) of its time.
+    pub is_unchecked: bool,
     /// Whether its logon named none.
     pub knew_no_block: bool,
     /// The history that its logon's block is of.
@@ -117,7 +118,7 @@ impl Connection {
             protocol: CLIENT_PROTOCOL_NEWEST,
             trusted: false,
             seen: BlockId::default(),
-            unchecked: None,
+            is_unchecked: false,
             knew_no_block: false,
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),

@@ -1,6 +1,6 @@
 //! Turns a client's bytes into messages, and sends each where it belongs.
 
-use super::{ConnId, Shard, connection::Phase, requests::Incoming, rollback::Unchecked};
+use super::{ConnId, Shard, connection::Phase, requests::Incoming, rollback::Dated};
 use crate::{Leadership, ToUplink};
 use kestrel_types::{client_wire::*, codec::*};
 
@@ -37,10 +37,9 @@ impl Shard {
             ToGateway::Logon { version, seen, credentials, seen_at } => {
                 let connection = &mut self.connections.all[conn];
                 (connection.protocol, connection.seen) = (version, seen);
-                connection.unchecked = seen_at.map(Unchecked::new);
                 connection.knew_no_block = seen == Default::default();
                 self.check_history(conn)?;
-                self.check_seen(conn);
+                seen_at.map_or(Ok(()), |time| self.check_seen(conn, Dated(seen, time)))?;
                 self.log_on(conn, &challenge, credentials.map(|it| *it))
             }
             ToGateway::History(history) => {

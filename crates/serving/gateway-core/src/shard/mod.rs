@@ -67,6 +67,7 @@ pub struct Shard {
     overtaken_bytes: usize,
     admission: admission::Admission,
     welcomes: welcomes::Welcomes,
+    checks: rollback::Checks,
     /// The block whose pieces are arriving, once there is a feed.
     open: Option<BlockId>,
     /// The block that history must reach to meet the feed.
@@ -159,6 +160,9 @@ impl Shard {
             ToShard::Retract => self.retract(),
             ToShard::Share(share) => self.set_share(share),
             ToShard::Reply { token, result } if self.sweeps.awaits(token) => self.swept(*result),
+            ToShard::Reply { token, result } if self.checks.awaits(token) => {
+                self.time_found(token, *result)
+            }
             ToShard::Reply { token, result } => self.replied(token, *result),
             ToShard::Controlled { token, result } => {
                 self.tell(token, |id| FromGateway::Controlled { id, result });
@@ -178,6 +182,7 @@ impl Shard {
             self.connections.list_put_off(now);
             self.excuse_executed();
             self.release_replies();
+            self.tend_checks();
             self.reads.wake();
             self.expire_logons();
             self.review_wants();

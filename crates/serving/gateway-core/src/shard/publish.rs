@@ -226,6 +226,7 @@ impl Shard {
         (self.closed, self.open) = (head.id, Some(head.id.next()));
         let steps_back = head.time < std::mem::replace(&mut self.closed_at, head.time);
         self.reads.lookups.published(head.id, self.now);
+        self.checks.published(head, self.now);
         let mut staged = std::mem::take(&mut self.staged);
         let mut revoked = Vec::new();
         for (owner, program) in staged.handed_over.drain(..) {

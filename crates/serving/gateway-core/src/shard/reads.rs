@@ -43,9 +43,7 @@ pub(super) enum Purpose {
     },
     /// Whether an account is a program of the client's.
     Owner(AccountId),
-    /// Whether the client's last block is one of the venue's.
-    Seen,
-    /// A subscription from a cursor, which waits for that check.
+    /// A subscription from a cursor, which waits for the [check](super::rollback) of its client's last block.
     Resume {
         stream: Stream,
         round: u64,
@@ -218,9 +216,7 @@ impl Shard {
                 > self.closed.number.0 + AHEAD_BLOCKS_MAX
             {
                 self.shut(conn, Goodbye::Behind);
-            } else if self.connections.all[conn].unchecked.is_some()
-                && !matches!(purpose, Purpose::Seen)
-            {
+            } else if self.connections.all[conn].is_unchecked {
                 self.reads.rest(conn, purpose);
             } else if let Some((at_least, mut query)) = self.query_for(conn, purpose) {
                 let (token, lookups) = (self.reads.new_token(), &mut self.reads.lookups);
@@ -247,7 +243,6 @@ impl Shard {
     fn query_for(&mut self, conn: ConnId, purpose: Purpose) -> Option<(BlockId, Query)> {
         let (open, closed) = (self.open?, self.closed);
         Some(match purpose {
-            Purpose::Seen => self.seen_query(conn)?,
             Purpose::Owner(program) => (open, Query::Ownership(program)),
             Purpose::Resume { stream, round, after } => {
                 self.resume(conn, stream, round, after);
@@ -334,7 +329,6 @@ impl Shard {
                 self.stats.counters.reads_retried += 1;
                 self.reads.rest(conn, purpose);
             }
-            Purpose::Seen => self.seen_found(conn, result),
             Purpose::Owner(program) => self.owner_found(conn, program, result),
             Purpose::Resume { .. } => unreachable!("it puts no query"),
             Purpose::Key { .. } => self.welcome_in_turn(conn, result),

@@ -17,8 +17,8 @@ const PACE_BYTES: usize = 1 << 20;
 pub(super) enum Position {
     /// It watches its own account only for answers and revocations.
     Aside,
-    /// It waits to hear where the stream stands.
-    Starting,
+    /// It has not been told where it begins: `after` its own cursor, or else where the stream stands.
+    Starting { after: Option<u64> },
     /// It has had everything up to `cursor`. If `catching_up`, one read of history is under way.
     At { cursor: u64, catching_up: bool },
 }
@@ -38,7 +38,7 @@ impl Follower {
     fn lag(&self) -> Option<u64> {
         match self.position {
             Position::At { cursor, catching_up } => catching_up.then_some(cursor),
-            Position::Aside | Position::Starting => None,
+            Position::Aside | Position::Starting { .. } => None,
         }
     }
 }
@@ -128,7 +128,7 @@ impl Streams {
         let follower = self.follower(stream, conn)?;
         match follower.position {
             // One subscription that starts must not pass for another.
-            Position::Starting => Some(follower.round),
+            Position::Starting { .. } => Some(follower.round),
             Position::At { cursor, catching_up } => catching_up.then_some(cursor),
             Position::Aside => None,
         }
@@ -185,16 +185,20 @@ impl Shard {
         {
             ReadError::AlreadyFollowed
         } else {
-            let round = self.join(conn, stream, Position::Starting);
-            return match after {
-                None => self.read(conn, Purpose::Start { stream, round }),
-                Some(after) if self.connections.all[conn].unchecked.is_some() => {
-                    self.read(conn, Purpose::Resume { stream, round, after })
-                }
-                Some(after) => self.resume(conn, stream, round, after),
-            };
+            return self.begin(conn, stream, after);
         };
         self.connections.send(conn, &FromGateway::Ended { stream, why });
+    }
+
+    pub(super) fn begin(&mut self, conn: ConnId, stream: Stream, after: Option<u64>) {
+        let round = self.join(conn, stream, Position::Starting { after });
+        match after {
+            None => self.read(conn, Purpose::Start { stream, round }),
+            Some(after) if self.connections.all[conn].is_unchecked => {
+                self.read(conn, Purpose::Resume { stream, round, after })
+            }
+            Some(after) => self.resume(conn, stream, round, after),
+        }
     }
 
     pub(super) fn resume(&mut self, conn: ConnId, stream: Stream, round: u64, after: u64) {

@@ -1,6 +1,6 @@
 //! The share of the output that a shard needs, and what it does when the feed's share changes.
 
-use super::{Shard, reads::Purpose, streams::Position};
+use super::{Shard, streams::Position};
 use crate::ToUplink;
 use kestrel_types::*;
 use std::time::Duration;
@@ -57,10 +57,10 @@ impl Shard {
         }
         followers.sort_unstable_by_key(|(stream, conn, _)| (*stream, *conn));
         for (stream, conn, position) in followers {
-            let round = self.join(conn, stream, position);
+            self.join(conn, stream, position);
             match position {
                 Position::Aside => {}
-                Position::Starting => self.read(conn, Purpose::Start { stream, round }),
+                Position::Starting { after } => self.begin(conn, stream, after),
                 Position::At { cursor, .. } => self.start_at(conn, stream, cursor, true),
             }
         }

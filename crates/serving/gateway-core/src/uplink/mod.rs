@@ -20,7 +20,8 @@ use std::time::Duration;
 
 /// A replica that has been silent for this long is not relied on.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
-/// How long clients stay at a gateway that releases no block, while the leader goes on.
+/// How long clients stay at a gateway that releases no block while the leader goes on, or only
+/// blocks that are older than this.
 const STALL_MAX: Duration = Duration::from_secs(2);
 
 /// What the uplink wants done.
@@ -103,6 +104,8 @@ pub struct Uplink {
     head: Option<BlockHead>,
     /// On the owner's clock, unlike every other time here.
     head_at: Duration,
+    /// Since when two replicas have been more than [`STALL_MAX`] ahead of `head`.
+    behind_since: Option<Duration>,
     asks: BTreeMap<u64, controls::Ask>,
     inquiries: BTreeMap<u64, queries::Inquiry>,
     /// Queries that wait for a majority to say how far the log goes, oldest first.
@@ -140,6 +143,7 @@ impl Uplink {
             timed_at: now,
             head: None,
             head_at: now,
+            behind_since: None,
             asks: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             unprobed: VecDeque::new(),
@@ -259,11 +263,17 @@ impl Uplink {
         serving.map(|link| link.pulse.executed).max().unwrap_or_default()
     }
 
-    fn is_stalled(&self, now: Duration) -> bool {
-        let reached = self.leader(now).map_or(0, |node| self.links[&node].pulse.executed.number.0);
-        self.settings.feeds > 0
-            && reached > self.released().number.0 + STALL_MAX.as_millis() as u64 / BLOCK_MS
-            && now + self.clock.paused > self.head_at + STALL_MAX
+    fn is_stalled(&mut self, now: Duration) -> bool {
+        let near = self.released().number.0 + STALL_MAX.as_millis() as u64 / BLOCK_MS;
+        let is_far_ahead = |link: &Link| link.pulse.executed.number.0 > near;
+        let stands = self.leader(now).is_some_and(|node| is_far_ahead(&self.links[&node]))
+            && now + self.clock.paused > self.head_at + STALL_MAX;
+        // No gateway is further on than the second replica.
+        let ahead = self.links.values().filter(|link| link.pulse.serves && is_far_ahead(link));
+        let is_behind = ahead.count() >= 2 - usize::from(self.sole_voter().is_some());
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let lags = self.behind_since.is_some_and(|since| now > since + STALL_MAX);
+        self.settings.feeds > 0 && (stands || lags)
     }
 
     fn tend_route(&mut self, now: Duration) {

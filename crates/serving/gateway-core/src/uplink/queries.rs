@@ -93,7 +93,8 @@ impl Inquiry {
     /// What to say when no replica is left to ask, of `replicas` in all.
     fn failure(&self, witnesses: usize, replicas: usize) -> QueryError {
         // `TooOld` is final. If one archive has the items, an absent replica may be the second.
-        let lacking = if self.answers.is_empty() {
+        // But no logon waits for that replica.
+        let lacking = if self.answers.is_empty() || matches!(self.query, Query::BlockTime(_)) {
             witnesses
         } else {
             witnesses.max(replicas.saturating_sub(1))

@@ -6,7 +6,7 @@ use kestrel_gateway_core::Settings;
 use kestrel_types::{client_wire::*, *};
 
 /// Logs on this many sessions, of a hundred accounts.
-fn crowd(rig: &mut Rig, size: u32) -> Vec<usize> {
+pub fn crowd(rig: &mut Rig, size: u32) -> Vec<usize> {
     let users = Vec::from_iter((0..size).map(|number| {
         let account = AccountId(2 + number % 100);
         let identity = Identity { account, key: crate::venue::secret(account, KeyId(0)) };

@@ -101,7 +101,7 @@ fn refund() -> Event {
 fn a_crowd_s_receipts_share_the_writes_of_the_next_block() {
     let (mut rig, at_once) = after_a_slow_block(refund());
     (1..=100).for_each(|account| rig.venue.emit(AccountId(account), None, vec![Event::Done]));
-    rig.venue.close();
+    rig.close_block();
     rig.run_ms(300);
     assert_eq!((at_once, rig.writes), (64, 300));
     assert!(rig.users.iter().all(|user| user.updates().len() == 2));
@@ -112,7 +112,7 @@ fn receipts_leave_with_an_empty_block_or_soon_without_one() {
     for (closes, within_ms) in [(true, 40), (false, 150)] {
         let (mut rig, _) = after_a_slow_block(refund());
         if closes {
-            rig.venue.close()
+            rig.close_block()
         } else {
             rig.elect(None)
         }

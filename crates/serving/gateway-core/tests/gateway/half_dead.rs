@@ -127,7 +127,24 @@ fn a_replica_that_missed_its_removal_does_not_raise_the_majority() {
     rig.run_ms(300);
     let reach = Some(node_wire::Reach { block: BlockId::default(), majority: 4 });
     rig.gateway.uplink.receive(rig.now, NODES[2], node_wire::FromReplica::Logged { id: 0, reach });
-    rig.venue.close();
+    rig.close_block();
     rig.run_ms(300);
     assert_eq!(read(&mut rig, guest).err(), None);
+}
+
+#[test]
+fn a_gateway_whose_feed_falls_ever_further_behind_does_not_serve_until_it_is_level() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, Updates::FromNow);
+    let mut serves_after = |lags: &[usize]| {
+        for lag in lags {
+            rig.replicas.values_mut().for_each(|it| it.feed_lag = *lag);
+            rig.run_ms(200);
+        }
+        rig.users[user].session.send(&ToGateway::Ping);
+        rig.run_ms(10);
+        matches!(rig.users[user].notices.last(), Some(Notice::Pong { serving: true }))
+    };
+    let lags = Vec::from_iter(0..35);
+    assert_eq!([&lags[..15], &lags[15..], &[0]].map(&mut serves_after), [true, false, true]);
 }

@@ -8,6 +8,7 @@ mod half_dead;
 mod lookups;
 mod rig;
 mod rights;
+mod rollback;
 mod shares;
 mod singles;
 mod streams;

@@ -159,6 +159,10 @@ impl Rig {
         (0..ms / STEP_MS).for_each(|_| self.step());
     }
 
+    pub fn close_block(&mut self) {
+        self.venue.close(Millis(self.now.as_millis() as u64));
+    }
+
     fn step(&mut self) {
         self.now += Duration::from_millis(STEP_MS);
         for user in &mut self.users {
@@ -185,7 +189,7 @@ impl Rig {
             let requests: Vec<_> = self.venue.queue.drain(..count).collect();
             requests.into_iter().for_each(|request| self.venue.run(request));
             if self.now.as_millis().is_multiple_of(BLOCK_MS.into()) {
-                self.venue.close();
+                self.close_block();
             }
         }
         self.write_all();

@@ -246,7 +246,7 @@ fn blocks_that_come_in_a_burst_make_nobody_stuck() {
     rig.capacity = 0;
     let seq = rig.submit(user, order());
     rig.run_ms(100);
-    (0..300).for_each(|_| rig.venue.close());
+    (0..300).for_each(|_| rig.close_block());
     rig.capacity = 1;
     rig.run_ms(500);
     assert_eq!(rig.users[user].error, None);

@@ -76,6 +76,8 @@ pub struct Venue {
     pub archive_floor: u64,
     /// No new session below this runs.
     pub session_floor: SessionId,
+    /// No archive can tell a block's time for now.
+    pub hides_times: bool,
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
@@ -96,6 +98,7 @@ impl Venue {
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
             session_floor: SessionId(0),
+            hides_times: false,
         }
     }
 
@@ -148,7 +151,14 @@ impl Venue {
         self.blocks[open].updates.push(update);
     }
 
-    pub fn close(&mut self) {
+    /// As if these blocks had been lost, and made again so much later.
+    pub fn redate_from(&mut self, first: BlockId, later: Millis) {
+        let lost = self.blocks.iter_mut().filter(|block| block.head.id >= first);
+        lost.for_each(|block| block.head.time = block.head.time + later);
+    }
+
+    pub fn close(&mut self, time: Millis) {
+        self.blocks.last_mut().unwrap().head.time = time;
         let head = BlockHead { id: self.open_id().next(), ..BlockHead::default() };
         self.blocks.push(Block { head, ..Block::default() });
     }
@@ -199,6 +209,11 @@ impl Venue {
                 reader: self.owners.get(&program).copied(),
                 ..<_>::default()
             }),
+            Query::BlockTime(id) => {
+                let block = self.blocks.iter().find(|it| it.head.id == id && !self.hides_times);
+                Reply::BlockTime(block.ok_or(QueryError::Unavailable)?.head.time)
+            }
+            Query::StreamEnd(Stream::Trades(_)) => Reply::StreamEnd(100),
             Query::StreamEnd(Stream::Account(of)) => {
                 Reply::StreamEnd(self.history(of).len() as u64)
             }
@@ -266,6 +281,10 @@ pub struct Replica {
     steps: u64,
     /// Items that its archive has been made to read.
     pub items_read: usize,
+    /// Blocks that it has read for their times.
+    pub times_read: usize,
+    /// Its feed is so many blocks late, as on a thin line.
+    pub feed_lag: usize,
     /// The most items that it puts in a page of history, if fewer than asked for.
     pub page_max: Option<u32>,
     /// The next block to vouch for.
@@ -335,7 +354,7 @@ impl Replica {
                 continue;
             }
             if self.lookup_steps.is_some()
-                && matches!(query, Query::History { .. } | Query::Sweep(_))
+                && matches!(query, Query::History { .. } | Query::Sweep(_) | Query::BlockTime(_))
             {
                 let at = if matches!(query, Query::Sweep(_)) { 0 } else { self.lookups.len() };
                 self.lookups.insert(at, (self.steps, id, head, query));
@@ -363,7 +382,8 @@ impl Replica {
             self.outbox.push_back(FromReplica::Vouches(vouches));
             self.vouches = Some(from.max(open));
         }
-        while !self.withholds_feed && self.send_piece(venue, open, rng) {}
+        let fed = open.saturating_sub(self.feed_lag);
+        while !self.withholds_feed && self.send_piece(venue, fed, rng) {}
         let pulse = Pulse {
             term,
             leads,
@@ -398,6 +418,8 @@ impl Replica {
             _ if self.fails_queries => return Err(QueryError::Unavailable),
             Query::History { after, .. } if *after < self.archive_floor => Err(QueryError::TooOld)?,
             Query::Sweep(_) if self.archive_floor > 0 => Err(QueryError::TooOld)?,
+            Query::BlockTime(_) if self.archive_floor > 0 => Err(QueryError::TooOld)?,
+            Query::BlockTime(_) => self.times_read += 1,
             Query::History { limit, .. } => *limit = self.page_max.unwrap_or(*limit),
             _ => {}
         }
