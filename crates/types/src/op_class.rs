@@ -1,9 +1,9 @@
-//! What kind of operation each is, for whoever checks rights or sheds load.
+//! What kind of operation each is, for whoever checks rights, sheds load or shares work among threads.
 //!
-//! [`Op::class`] has no wildcard, so a new operation cannot be forgotten. The rules that an
+//! [`Op::class`] and [`Op::scope`] have no wildcard, so a new operation cannot be forgotten. The rules that an
 //! operation needs are in [`crate::Rules::needed_for`], which has none either.
 
-use crate::{Atoms, Funds, LADDER_LEVELS_MAX, Manage, Op, OrderRef, Role};
+use crate::{AccountId, Atoms, Funds, LADDER_LEVELS_MAX, Manage, Op, OrderRef, Role};
 
 /// All that is decided by an operation's kind alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,20 @@ pub enum Purpose {
     Operates,
     /// None of those: a setting, or an order that can only shrink a position.
     Other,
+}
+
+/// What a customer's operation may read or change. Threads run different accounts' operations out of log order as
+/// far as this allows, so too narrow a scope makes replicas disagree. Too wide a one only costs time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The sender's account or a program's, but none of its orders.
+    Account,
+    /// Such an account with its orders, and their books.
+    Orders,
+    /// Those, and the block's budget of removals. It names the account, unless that is the sender's.
+    Sweep(Option<AccountId>),
+    /// Anything that another customer's operations read, such as its money or its keys.
+    Others,
 }
 
 /// The roles that may send an operation.
@@ -75,6 +89,62 @@ impl Op {
             Self::Place { .. } | Self::Replace { .. } | Self::Modify(_) | Self::Supersede(_) => 1,
             Self::Quote(ladder) => ladder.levels().min(LADDER_LEVELS_MAX) as u64,
             _ => 0,
+        }
+    }
+
+    /// How far it reaches.
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        match self {
+            Self::Call(_)
+            | Self::ExpireCall { .. }
+            | Self::Grant { .. }
+            | Self::AddKey(_)
+            | Self::SetViewer { .. }
+            | Self::Permit { .. }
+            | Self::Protect { .. }
+            | Self::SetDeadMan { .. }
+            | Self::Withdraw(_) => Scope::Account,
+            Self::Place { .. }
+            | Self::Cancel(_)
+            | Self::Replace { .. }
+            | Self::Modify(_)
+            | Self::Supersede(_)
+            | Self::Bracket(_)
+            | Self::Quote(_)
+            | Self::CancelOnDisconnect(_)
+            | Self::Disconnect { .. }
+            | Self::SetLeverage { .. }
+            | Self::AdjustIsolated { .. }
+            | Self::ReserveMemory { .. }
+            | Self::OpenSubAccount(_)
+            | Self::ApproveAgent(_)
+            | Self::RevokeKey(_) => Scope::Orders,
+            Self::CancelAll { .. } => Scope::Sweep(None),
+            Self::Manage { program, action } => match **action {
+                Manage::SetDeadMan { .. } => Scope::Account,
+                Manage::Cancel(_)
+                | Manage::Protect { .. }
+                | Manage::Resume
+                | Manage::HandOver(_)
+                | Manage::SetDelay(_)
+                | Manage::Announce(_)
+                | Manage::CallOff => Scope::Orders,
+                Manage::CancelAll { .. } | Manage::Pause => Scope::Sweep(Some(*program)),
+            },
+            Self::Move(movement) => match movement.funds {
+                Funds::Withdraw(_) | Funds::RequestWithdrawal { .. } => Scope::Orders,
+                Funds::Transfer { .. }
+                | Funds::SubAccountTransfer { .. }
+                | Funds::OpenAccount { .. }
+                | Funds::Deposit { .. }
+                | Funds::FundInsurance(_)
+                | Funds::ConfirmWithdrawal(_)
+                | Funds::VoidWithdrawal(_)
+                | Funds::ReverseDeposit(_)
+                | Funds::WithdrawFees(_) => Scope::Others,
+            },
+            Self::SetPrices(_) | Self::Admin(_) => Scope::Others,
         }
     }
 

@@ -318,6 +318,12 @@ impl Rules {
         self >= Self::FIRST_WITH_BRACKETS
     }
 
+    /// An order is in one bracket at most, and no fill of an exit is larger than what that has open. Before, a
+    /// supersede could share an exit, and one that had fired kept its size.
+    pub fn bounds_exits(self) -> bool {
+        self >= Self(6)
+    }
+
     /// There is [`Op::Modify`].
     pub fn has_modify(self) -> bool {
         self >= Self::FIRST_WITH_MODIFY

@@ -1,4 +1,5 @@
-//! Loads what coming operations will touch, while earlier ones run. It changes no result.
+//! Loads what coming operations will touch, while earlier ones run. No load changes a result.
+//! It also lists whose orders they sweep, which [stages](Engine::begin_piece) must know.
 //!
 //! Whoever decodes the operations sorts them by kind and hashes their keys. The matching thread then
 //! takes each kind through its steps in batches, so that no step branches on what an operation is.
@@ -113,13 +114,15 @@ impl Foresight {
             Op::Modify(ref modify) | Op::Supersede(ref modify) => {
                 self.replaces.push(self.ops, removal(&modify.name, modify.order.price))
             }
-            Op::CancelAll { .. } => self.sweepers.push(account),
             _ => {}
+        }
+        if let Scope::Sweep(swept) = op.scope() {
+            self.sweepers.push(swept.unwrap_or(account));
         }
         self.ops += 1;
     }
 
-    /// The sender of each cancel-all.
+    /// The account whose orders each sweep removes.
     pub(crate) fn sweepers(&self) -> &[AccountId] {
         &self.sweepers
     }

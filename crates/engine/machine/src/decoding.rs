@@ -29,12 +29,9 @@ pub(crate) fn foresee(requests: &[Request]) -> Foresight {
     requests.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op))).collect()
 }
 
-/// Prices and administration do, and only the venue's account may send them. So does taking money from a
-/// sub-account, which is looked for only in a piece whose operations need the rules that have it.
-fn affects_others(request: &Request, needs: Option<Rules>) -> bool {
-    let takes = |op: &Op| matches!(op, Op::Move(it) if matches!(it.funds, Funds::SubAccountTransfer { amount: Atoms(..0), .. }));
-    request.account == AccountId::VENUE
-        || (needs.is_some_and(Rules::has_sub_accounts) && request.ops.iter().any(takes))
+/// The venue's own account is told of other accounts' operations, so even its cancels keep their place.
+fn affects_others(request: &Request) -> bool {
+    request.account == AccountId::VENUE || request.ops.iter().any(|op| op.scope() == Scope::Others)
 }
 
 /// What comes before a request in its section.
@@ -96,7 +93,6 @@ impl Requests {
 
     pub(crate) fn of(batch: Vec<Request>, needs: Option<Rules>, workers: &Workers) -> Self {
         let (mut stretches, mut end) = (Vec::<(Range<usize>, bool)>::new(), 0);
-        let affects_others = |request: &Request| affects_others(request, needs);
         for alike in batch.chunk_by(|one, next| affects_others(one) == affects_others(next)) {
             let ops = alike.iter().map(|it| it.ops.len()).sum();
             let is_staged = !affects_others(&alike[0]) && !workers.for_operations(ops).is_inline();

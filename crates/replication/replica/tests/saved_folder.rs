@@ -137,3 +137,20 @@ fn every_operation_of_version_4_gives_the_same_records_and_updates_again() {
 fn every_operation_of_version_5_gives_the_same_records_and_updates_again() {
     check("5-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
+
+/// Account 2 was told of three bids. Then account 1 had 1,100 of the largest size pulled, and 0.5.0 aborted.
+#[test]
+fn a_folder_on_which_pulled_orders_stopped_version_5_opens_with_every_order() {
+    check("5-stopped", |disk| contents(disk.clone()) + &replay(disk));
+    let (recovered, log) = Log::inspect(saved::copy_of("tests/saved/5-stopped")).unwrap();
+    let (mut machine, mut open_orders) = (Machine::new(), 0);
+    for entry in log.read(1, recovered.state.commit, u64::MAX).unwrap() {
+        if let Body::Venue(entry) = &entry.body
+            && machine.apply(entry).map(|job| job.run()).is_some()
+            && let Ok((_, Reply::Account(it))) = machine.query(&Query::Account(AccountId(2)))
+        {
+            open_orders = it.open_orders;
+        }
+    }
+    assert_eq!(open_orders, 3);
+}

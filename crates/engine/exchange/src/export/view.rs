@@ -178,6 +178,13 @@ impl ViewShard {
         }
     }
 
+    #[inline(always)]
+    fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
+        let lots = self.stakes.storable(id, side, lots);
+        self.stakes.add_open(id, side, lots);
+        self.refile(id);
+    }
+
     /// Starts to load the stakes of some later changes. Gives the one that has had the last step.
     #[inline(always)]
     fn look_ahead<T>(&self, left: &[T], stake: impl Fn(&T) -> StakeId) -> Option<StakeId> {
@@ -216,15 +223,13 @@ impl ViewShard {
             self.refile(change.id);
         }
         for &(stake, side, lots) in &journal.discounts {
-            self.stakes.add_open(stake, side, lots);
-            self.refile(stake);
+            self.add_open(stake, side, lots);
         }
         for (at, change) in journal.orders.iter().enumerate() {
             self.look_ahead(&journal.orders[at..], |it| StakeId(it.get().order.group));
             let change = change.get();
             let ((lots, orders), order) = (change.open_delta(), &change.order);
-            self.stakes.add_open(StakeId(order.group), order.side, lots);
-            self.refile(StakeId(order.group));
+            self.add_open(StakeId(order.group), order.side, lots);
             let count = &mut self.open_orders[place_in_shard(order.account)];
             *count = count.strict_add_signed(orders);
         }

@@ -15,14 +15,14 @@ impl Engine {
         out: &mut Output,
     ) -> Result<(), Reject> {
         self.known_market(orders.market)?;
-        let (key, shard) = ((account, orders.market), &mut self.shards[account]);
-        let others = shard.brackets_of(key);
+        let (key, mut shard) = ((account, orders.market), self.shard_mut(account));
+        let others = || shard.brackets_of(key);
         let is_new = |id| {
-            let all = others.iter().flat_map(|it| it.orders.ids()).chain(orders.ids());
+            let all = others().flat_map(|it| it.orders.ids()).chain(orders.ids());
             all.filter(|it| *it == id).count() == 1 && shard.find_named(account, id).is_none()
         };
         check(orders.ids().all(is_new), Reject::DuplicateClientId)?;
-        check(others.len() < BRACKETS_MAX, Reject::OpenOrderLimit)?;
+        check(others().count() < BRACKETS_MAX, Reject::OpenOrderLimit)?;
         shard.change_brackets(key, |all| all.push(LiveBracket { orders, open: Lots::ZERO }));
         out.done(account);
         Ok(())
@@ -63,7 +63,7 @@ impl Engine {
 
     /// Call it when a stake's exits on a side are all doomed, so that no entry goes on without its own.
     pub(super) fn remove_entries(&mut self, key: StakeKey, exits: Side, out: &mut Output) {
-        for bracket in self.shards[key].brackets_of(key).to_vec() {
+        for bracket in Vec::from_iter(self.shards[key].brackets_of(key)) {
             if bracket.orders.side != exits {
                 self.remove_bracketed(key, bracket.orders.entry, out);
             }
@@ -84,11 +84,11 @@ impl Engine {
             stakes.append(&mut shard.unreviewed_brackets);
         }
         for key in stakes {
-            let mut brackets = self.shards[key].brackets_of(key).to_vec();
+            let mut brackets = Vec::from_iter(self.shards[key].brackets_of(key));
             brackets.retain(|it| self.review_bracket(key, it, out));
             // That notes the stake again, since one bracket's exit may have been another's entry.
-            if brackets.len() < self.shards[key].brackets_of(key).len() {
-                self.shards[key].change_brackets(key, |all| *all = brackets);
+            if brackets.len() < self.shards[key].brackets_of(key).count() {
+                self.shard_mut(key).change_brackets(key, |all| *all = brackets);
             }
             self.return_vacated();
         }
@@ -99,7 +99,12 @@ impl Engine {
         let (LiveBracket { orders, open }, shard) = (*bracket, &self.shards[key]);
         let exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
         if open > Lots::ZERO {
-            exits.iter().for_each(|&slot| self.wake(slot));
+            // Under rules 5 it can be an older bracket's exit too, and that one decides.
+            for &slot in &exits {
+                if !self.must_sleep(&self.books.get(slot)) {
+                    self.wake(slot);
+                }
+            }
         } else if shard.find_in(key, orders.entry).is_none() {
             exits.iter().for_each(|&slot| self.evict(slot, RemoveReason::Bracket, out));
             return false;

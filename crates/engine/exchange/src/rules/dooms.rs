@@ -33,12 +33,13 @@ impl Engine {
         let result = run(self);
         self.block.is_trying = false;
         self.firm_up();
+        self.bound_bracket_logs();
         result
     }
 
     /// Says whether all dooms are firm, as nothing that runs now can be undone.
     fn firm_up(&mut self) -> bool {
-        let is_firm = self.action.is_none() && !self.block.is_trying;
+        let is_firm = !self.may_be_undone();
         if is_firm {
             self.firm_dooms.clear();
         }

@@ -67,19 +67,20 @@ impl Engine {
             self.market_row(order.market).check_price(level)?;
         }
         let tagged = tag.and_then(|tag| self.shards[account].find_tagged(account, tag));
-        // One order would else be two of a bracket's.
-        let has_both = |it: &LiveBracket| {
-            [old.client_id, order.client_id].iter().all(|id| it.orders.ids().any(|it| it == *id))
+        // One order would else have two parts in brackets.
+        let names = |it: LiveBracket, id| it.orders.ids().any(|own| own == id);
+        let has_id = |it| {
+            names(it, order.client_id) && (self.rules.bounds_exits() || names(it, old.client_id))
         };
         let is_free = self.find_named(account, order.client_id).is_none()
             && tagged.is_none_or(|it| it == slot)
-            && !self.shards[account].brackets_of((account, order.market)).iter().any(has_both);
+            && !self.shards[account].brackets_of((account, order.market)).any(has_id);
         check(is_free, Reject::DuplicateClientId)?;
         let new = Incoming::new(account, StakeId(old.group), &order, &extras);
         let placed = |order_id| Event::Placed { order, order_id, extras: Some(extras.into()) };
         self.enter(&Incoming { replaces: Some(slot), ..new }, placed, out)?;
         out.removed_live(&old, RemoveReason::Superseded);
-        self.shards[account].change_brackets((account, order.market), |all| {
+        self.shard_mut(account).change_brackets((account, order.market), |all| {
             let ids = all.iter_mut().flat_map(|it| it.orders.ids_mut());
             ids.filter(|id| **id == old.client_id).for_each(|id| *id = order.client_id);
         });

@@ -117,22 +117,10 @@ impl Engine {
         at: At,
         outs: &mut Sharded<Output>,
     ) {
-        let needs_no_book = matches!(
-            op,
-            Op::Call(_)
-                | Op::ExpireCall { .. }
-                | Op::Grant { .. }
-                | Op::AddKey(_)
-                | Op::SetViewer { .. }
-                | Op::Permit { .. }
-                | Op::Protect { .. }
-                | Op::SetDeadMan { .. }
-                | Op::Withdraw(_)
-        ) || matches!(op, Op::Manage { action, .. } if matches!(**action, Manage::SetDeadMan { .. }));
         let reserve = self.piece.shards[account].unconfirmed.get(&account).copied();
         let mut is_ample =
             |amount| self.shard_mut(account).surely_has_free(Pool::Cross(account), amount);
-        if !needs_no_book
+        if op.scope() != Scope::Account
             || reserve.is_some_and(|it| !debit.is_some_and(|debit| is_ample(debit + it.margin)))
         {
             self.file_before(at, outs);

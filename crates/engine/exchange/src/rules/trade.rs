@@ -230,7 +230,7 @@ impl Engine {
             let costs = self.costs(held, side, deal, fee);
             self.shard_mut(account).add_losses(account, costs);
         }
-        self.shards[account].count_in_brackets((account, market), party, lots, &position);
+        self.shard_mut(account).count_in_brackets((account, market), party, lots, &position);
         self.set_position(stake, position);
         let pool = self.pool_of(stake);
         self.add_collateral(pool, proceeds.funding + proceeds.realised - fee);

@@ -1,10 +1,11 @@
 //! Each stake's brackets, and what their entries have opened. See `docs/traders/rules.md`.
 
-use super::{AccountShard, Party, Position, StakeKey};
+use super::{AccountShard, Common, Engine, Party, Position, ShardMut, StakeKey};
 use crate::export::Versioned;
-use kestrel_book::{Resting, Slot};
+use kestrel_book::{Resting, ShardId, Slot};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveBracket {
@@ -13,24 +14,56 @@ pub struct LiveBracket {
     pub open: Lots,
 }
 
+/// A stake's brackets, oldest first. The log keeps each version, so those share what has not changed.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<LiveBracket>", into = "Vec<LiveBracket>")]
+pub struct Brackets {
+    orders: Arc<[Bracket]>,
+    open: Arc<[Lots]>,
+}
+
+impl Brackets {
+    fn iter(&self) -> impl Iterator<Item = LiveBracket> {
+        self.orders.iter().zip(&*self.open).map(|(&orders, &open)| LiveBracket { orders, open })
+    }
+}
+
+impl From<Vec<LiveBracket>> for Brackets {
+    fn from(all: Vec<LiveBracket>) -> Self {
+        let orders = all.iter().map(|it| it.orders).collect();
+        Self { orders, open: all.iter().map(|it| it.open).collect() }
+    }
+}
+
+impl From<Brackets> for Vec<LiveBracket> {
+    fn from(all: Brackets) -> Self {
+        all.iter().collect()
+    }
+}
+
+impl Common {
+    /// Whether a savepoint may yet take back what runs now.
+    pub(crate) fn may_be_undone(&self) -> bool {
+        self.action.is_some() || self.block.is_trying
+    }
+}
+
+impl Engine {
+    /// Call it after work that could have been undone.
+    pub(crate) fn bound_bracket_logs(&mut self) {
+        for id in ShardId::all() {
+            if self.shards[id].brackets.has_long_log() {
+                self.shard_mut(id).bound_bracket_log();
+            }
+        }
+    }
+}
+
 impl AccountShard {
     /// Oldest first.
     #[inline(always)]
-    pub(crate) fn brackets_of(&self, key: StakeKey) -> &[LiveBracket] {
-        self.brackets.get(&key).map_or(&[], |row| &row.0)
-    }
-
-    pub(crate) fn change_brackets(
-        &mut self,
-        key: StakeKey,
-        change: impl FnOnce(&mut Vec<LiveBracket>),
-    ) {
-        let mut brackets = self.brackets_of(key).to_vec();
-        change(&mut brackets);
-        if brackets != self.brackets_of(key) {
-            self.brackets.set(key, Versioned::stored(brackets));
-            self.review_brackets_later(key);
-        }
+    pub(crate) fn brackets_of(&self, key: StakeKey) -> impl Iterator<Item = LiveBracket> {
+        self.brackets.get(&key).into_iter().flat_map(|row| row.0.iter())
     }
 
     /// Call it whenever a stake's brackets have changed, or it has lost an order.
@@ -49,13 +82,42 @@ impl AccountShard {
     /// The bracket of which this order is an exit.
     #[inline]
     pub(crate) fn bracket_with_exit(&self, order: &Resting) -> Option<LiveBracket> {
-        let mut all = self.brackets_of((order.account, order.market)).iter().copied();
+        let mut all = self.brackets_of((order.account, order.market));
         all.find(|it| it.orders.exits().any(|id| id == order.client_id))
     }
 
     /// The live order that a stake's bracket means by an id.
     pub(crate) fn find_in(&self, (account, market): StakeKey, id: ClientOrderId) -> Option<Slot> {
         self.find_named(account, id).filter(|&slot| self.orders.get(slot).market == market)
+    }
+}
+
+impl ShardMut<'_> {
+    pub(crate) fn change_brackets(
+        &mut self,
+        key: StakeKey,
+        change: impl FnOnce(&mut Vec<LiveBracket>),
+    ) {
+        let old = self.brackets.get(&key).map(|row| row.0.clone()).unwrap_or_default();
+        let mut all = Vec::from_iter(old.iter());
+        change(&mut all);
+        let mut new = Brackets::from(all);
+        if new.orders == old.orders {
+            if new.open == old.open {
+                return;
+            }
+            new.orders = old.orders;
+        }
+        self.brackets.set(key, Versioned::stored(new));
+        self.review_brackets_later(key);
+        self.bound_bracket_log();
+    }
+
+    /// A version can take 7 KB, and a request pays nothing for one.
+    fn bound_bracket_log(&mut self) {
+        if self.brackets.has_long_log() && !self.common.may_be_undone() {
+            self.brackets.squash_log();
+        }
     }
 
     /// Call it for every fill, with the position that it has left.

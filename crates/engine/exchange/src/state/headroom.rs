@@ -247,6 +247,7 @@ impl ShardMut<'_> {
     /// Changes the size that one side of a stake has open.
     #[inline(always)]
     pub(crate) fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
+        let lots = self.stakes.storable(id, side, lots);
         if self.stakes.is_isolated(id) {
             return self.stakes.add_open(id, side, lots);
         }

@@ -99,6 +99,8 @@ pub struct Table<V, const PARTS: usize = SHARDS> {
     /// How many rows each account has, so that those with none are spared the search.
     counts: Vec<u16>,
     log: Log<V>,
+    /// How many changes the last [squash](Self::squash_log) left in it.
+    squashed: usize,
 }
 
 struct Log<V> {
@@ -109,7 +111,8 @@ struct Log<V> {
 
 impl<V: Note, const PARTS: usize> Table<V, PARTS> {
     pub fn new(letter: Letter) -> Self {
-        Self { rows: BTreeMap::new(), counts: Vec::new(), log: Log { letter, changes: Vec::new() } }
+        let log = Log { letter, changes: Vec::new() };
+        Self { rows: BTreeMap::new(), counts: Vec::new(), log, squashed: 0 }
     }
 
     #[inline(always)]
@@ -130,6 +133,25 @@ impl<V: Note, const PARTS: usize> Table<V, PARTS> {
     pub fn set(&mut self, key: StakeKey, new: Option<V>) {
         let old = self.put(key, new.clone());
         self.log.changes.push((key, [old, new]));
+    }
+
+    /// Whether the log has grown enough to pay for a squash.
+    #[inline]
+    pub fn has_long_log(&self) -> bool {
+        self.log.changes.len() > 2 * self.squashed + 64
+    }
+
+    /// Leaves one change for each row, which nets to the same. It voids every savepoint.
+    pub fn squash_log(&mut self) {
+        self.log.changes.sort_by_key(|change| change.0);
+        self.log.changes.dedup_by(|(key, [_, new]), (first_key, [_, last])| {
+            let is_same_row = key == first_key;
+            if is_same_row {
+                *last = new.take();
+            }
+            is_same_row
+        });
+        self.squashed = self.log.changes.len();
     }
 
     fn put(&mut self, key: StakeKey, new: Option<V>) -> Option<V> {
@@ -180,6 +202,7 @@ impl<V: Note, const PARTS: usize> AnyTable for Table<V, PARTS> {
     }
 
     fn take_log(&mut self) -> Box<dyn AnyLog> {
+        self.squashed = 0;
         Box::new(Log { changes: std::mem::take(&mut self.log.changes), ..self.log })
     }
 

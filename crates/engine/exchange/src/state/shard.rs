@@ -52,7 +52,7 @@ pub struct AccountShard {
     /// What their positions have lived on of that, and so could not give back.
     pub absorbed: Table<Atoms>,
     pub protections: Table<Guard>,
-    pub(super) brackets: Table<crate::export::Versioned<Vec<LiveBracket>>>,
+    pub(super) brackets: Table<crate::export::Versioned<super::brackets::Brackets>>,
 
     pub(super) stake_index: Index,
     pub stakes_of: ByAccount<Vec<StakeList>>,

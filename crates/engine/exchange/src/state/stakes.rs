@@ -8,6 +8,7 @@ use super::{Position, StakeId};
 use crate::limits::MARKETS_MAX;
 use kestrel_book::{Arena, Chain, SHARDS};
 use kestrel_types::*;
+use std::collections::BTreeMap;
 
 /// Address space for a shard's stakes, of 100,000 accounts that each use 1,000 markets.
 const STAKES_RESERVED: usize = (1 << 27) / SHARDS;
@@ -24,6 +25,8 @@ pub struct StakeSlot {
 
 /// Sizes are below 2⁴⁶, which leaves the low bits of their words for small fields.
 const SIZE_UNIT: i64 = 1 << 17;
+/// Far above the reach of any stake that has orders, and far enough below 2⁴⁶ for its position to change.
+const REACH_STORED_MAX: i128 = 1 << 45;
 const MARKET_MASK: i64 = MARKETS_MAX as i64 - 1;
 const ISOLATED: i64 = MARKETS_MAX as i64;
 /// Whether it is among its market's holders, for ranking.
@@ -59,13 +62,15 @@ struct Line(Position);
 pub struct Stakes {
     rows: Arena<Row>,
     positions: Arena<Line>,
+    /// By stake and side, what [`Self::storable`] has kept back. It is empty whenever the state is whole.
+    carried: BTreeMap<(u32, Side), i128>,
 }
 
 impl Default for Stakes {
     fn default() -> Self {
         let mut positions = Arena::new(STAKES_RESERVED);
         positions.push(Line::default());
-        Self { rows: Arena::new(STAKES_RESERVED), positions }
+        Self { rows: Arena::new(STAKES_RESERVED), positions, carried: BTreeMap::new() }
     }
 }
 
@@ -137,6 +142,35 @@ impl Stakes {
         &self.positions[self.rows[id.index()].position as usize].0
     }
 
+    /// What to add to an open size now, for a change of so many lots.
+    ///
+    /// Loading, undoing and the view each replay a stake's orders apart from the doom that discounts them, so the sum
+    /// on the way has no bound. A change that would not fit is carried, until later ones bring the sum back.
+    #[inline(always)]
+    pub fn storable(&mut self, id: StakeId, side: Side, lots: i64) -> i64 {
+        if self.carried.is_empty() && self.has_room(id, side, lots.into()) {
+            return lots;
+        }
+        self.carry(id, side, lots)
+    }
+
+    #[cold]
+    fn carry(&mut self, id: StakeId, side: Side, lots: i64) -> i64 {
+        let sum = self.carried.remove(&(id.0, side)).unwrap_or(0) + i128::from(lots);
+        if sum == 0 || self.has_room(id, side, sum) {
+            return sum as i64;
+        }
+        self.carried.insert((id.0, side), sum);
+        0
+    }
+
+    #[inline(always)]
+    fn has_room(&self, id: StakeId, side: Side, lots: i128) -> bool {
+        let reach = i128::from(self.reach(id).sides[side as usize]) + lots;
+        (-REACH_STORED_MAX..REACH_STORED_MAX).contains(&reach)
+    }
+
+    /// The sum must fit, as it does for an order that has passed its checks.
     #[inline(always)]
     pub fn add_open(&mut self, id: StakeId, side: Side, lots: i64) {
         self.rows[id.index()].words[side as usize] += lots * SIZE_UNIT;

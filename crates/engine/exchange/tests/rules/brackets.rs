@@ -153,3 +153,49 @@ fn only_a_new_tag_or_trigger_makes_a_new_order_and_a_refusal_leaves_the_old_one(
     }
     desk.script("1 cancel tag=1 => 1 gone\n 1 cancel tag=3 => 1 cancelled 3");
 }
+
+/// A second bracket has filled. Its stop is moved, and asks for an id that the first bracket names.
+fn with_a_shared_exit(rules: Rules) -> (Desk, String) {
+    let mut desk = bracketed().under(rules);
+    desk.apply(1, bracket(4));
+    desk.script("3 sell 1@101\n 1 buy 1@101 #4\n 1 sell 1@80 reduce ioc stop=95 #5\n 1 cancel #3");
+    let told = supersede(&mut desk, 5, "sell 1@80 reduce ioc stop=98 #3");
+    (desk, told)
+}
+
+#[test]
+fn a_supersede_takes_no_id_that_another_bracket_names() {
+    assert_eq!(with_a_shared_exit(Rules::NEWEST).1, "1 DuplicateClientId");
+}
+
+#[test]
+fn neither_a_restart_nor_an_undone_call_wakes_an_exit_that_rules_5_let_two_brackets_share() {
+    let asleep = || {
+        let (mut desk, told) = with_a_shared_exit(Rules(5));
+        assert!(told.ends_with("Superseded"));
+        desk.script("1 sell 1@110 #9\n close\n close\n mark 0 97\n close\n mark 0 101\n close");
+        desk
+    };
+    let mut tried = asleep();
+    tried.step(|it, out| {
+        let savepoint = it.savepoint();
+        it.act(AccountId(3), &op("buy 1@110 ioc"), u64::MAX, out).unwrap();
+        it.rollback(savepoint);
+    });
+    let all = [asleep(), restarted(&asleep()).under(Rules(5)), tried].map(|mut desk| {
+        desk.close(100);
+        records(&desk)
+    });
+    assert_eq!([all[1] == all[0], all[2] == all[0]], [true; 2]);
+}
+
+#[test]
+fn under_rules_5_a_bracket_ends_when_the_review_of_another_removes_its_entry() {
+    let mut desk = Desk::new(FREE, &[101], &[RICH]).under(Rules(5));
+    for first in [1, 4] {
+        desk.apply(1, bracket(first));
+        desk.script(&format!("1 sell 1@80 reduce stop=90 #{}", first + 1));
+    }
+    supersede(&mut desk, 5, "sell 2@80 reduce stop=89 #1");
+    desk.script("close => 1 removed 2 Bracket, 1 removed 1 Bracket");
+}

@@ -242,3 +242,58 @@ fn a_programs_exit_pays_for_the_look_at_its_others() {
     let exit = op("sell 1@110 reduce #300");
     desk.step(|it, out| assert_eq!(it.act(AccountId(1), &exit, u64::MAX, out), Ok(1 + 256 / 8)));
 }
+
+/// Account 1 has had more lots pulled than a stake's open size has room for, and bids for 7 more.
+fn after_pulls_of_the_largest_size() -> Desk {
+    let mut desk = Desk::new(FREE, &[100], &[RICH, RICH]);
+    for id in 0..1_100 {
+        desk.script(&format!("1 buy {}@99 #{id}", Lots::WHOLE_POSITION));
+        desk.exchange.pull_quotes(AccountId(1), &[]);
+    }
+    desk.script("1 buy 7@90 #2000");
+    assert_eq!(desk.account(1).open_orders, 1_101);
+    assert_eq!(desk.account(1).positions[0].bid_lots, Lots(7));
+    desk
+}
+
+#[test]
+fn a_view_follows_any_sum_of_pending_cancels() {
+    let (mut desk, mut view) =
+        (after_pulls_of_the_largest_size(), kestrel_exchange::View::default());
+    desk.close(100);
+    view.advance(&desk.exchange.take_changes());
+    assert_eq!(view.account(AccountId(1), []), desk.account(1));
+}
+
+#[test]
+fn a_revert_brings_back_any_sum_of_pending_cancels() {
+    let mut desk = after_pulls_of_the_largest_size();
+    let (before, account) = (records(&desk), desk.account(1));
+    desk.step(|it, out| {
+        let savepoint = it.savepoint();
+        for offer in ["sell 1@99 #1", "sell 1@99 #2"] {
+            it.act(AccountId(2), &op(offer), u64::MAX, out).unwrap();
+        }
+        assert_eq!(it.account(AccountId(1)).unwrap().open_orders, 1);
+        it.rollback(savepoint);
+    });
+    assert!(records(&desk) == before && desk.account(1) == account);
+}
+
+#[test]
+fn records_with_any_sum_of_pending_cancels_load() {
+    let desk = after_pulls_of_the_largest_size();
+    let records = records(&desk);
+    let changes = || records.iter().map(|(key, value)| (&key[..], Some(&value[..])));
+    let [mut loaded, mut advanced] = [(); 2].map(|()| kestrel_exchange::Exchange::new(Millis(0)));
+    loaded.load_records(changes().take(500)).unwrap();
+    loaded.load_records(changes().skip(500)).unwrap();
+    advanced.apply_records(changes()).unwrap();
+    for exchange in [loaded, advanced] {
+        let mut copy = Desk { exchange, out: Default::default() };
+        assert_eq!(copy.account(1), desk.account(1));
+        let free = desk.account(1).withdrawable;
+        assert_eq!(copy.apply(1, Op::Withdraw((free + Atoms(1)).into())), "1 MarginShort");
+        assert!(copy.apply(1, Op::Withdraw(free.into())).starts_with("1 Done"));
+    }
+}

@@ -4,6 +4,7 @@ use crate::custody::{findings_in_folder, findings_since, restored_knowing};
 use crate::restores::{HISTORY, restored};
 use crate::venue::*;
 use kestrel_examples::probe::*;
+use kestrel_machine::Workers;
 use kestrel_types::*;
 
 /// Alice owns the probe.
@@ -262,4 +263,28 @@ fn a_hand_over_among_a_backups_last_entries_stands() {
     let ending = backup().machine.end_restore(Some(&committed), &Findings::default(), HISTORY);
     let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };
     assert_eq!(restored(backup(), *restore).ownership(program).owner, Some(BOB));
+}
+
+#[test]
+fn an_owners_sweep_uses_the_blocks_removals_in_log_order_on_any_threads() {
+    for action in [Manage::CancelAll { market: None }, Manage::Pause] {
+        let [in_turn, staged] = [Workers::INLINE, Workers::shuffled(1)].map(|workers| {
+            let (mut venue, program) = with_probe();
+            let bids = |ids: std::ops::Range<u64>| ids.map(|id| limit(id, Side::Buy, MARK, 1));
+            venue.queue_script(ALICE, program, &[trade(&Vec::from_iter(bids(0..20)))]);
+            venue.settle();
+            for first in (0..49_990).step_by(1_000) {
+                venue.send(BOB, bids(first..49_990.min(first + 1_000)));
+            }
+            venue
+                .send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+            venue.machine.set_workers(workers);
+            let sweeps =
+                [(ALICE, action.clone().of(program)), (BOB, Op::CancelAll { market: None })]
+                    .map(|(account, op)| venue.request(account, KeyId(0), [op]));
+            venue.apply(Entry::Requests(sweeps.iter().collect()));
+            venue.feed.updates.pop().unwrap().1.events.len() - 1
+        });
+        assert_eq!([in_turn, staged], [50_000 - 20; 2], "{action:?}");
+    }
 }

@@ -39,14 +39,13 @@ impl Exchange {
         Ok(())
     }
 
-    pub(super) fn share_a_bracket(
+    pub(super) fn is_in_a_bracket(
         &self,
-        Live { owner, order, .. }: Live,
-        other: ClientOrderId,
+        who: AccountId,
+        market: MarketId,
+        id: ClientOrderId,
     ) -> bool {
-        let has_both =
-            |it: &Tied| [order.client_id, other].iter().all(|id| it.0.ids().any(|own| own == *id));
-        self.brackets_in(owner, order.market).iter().any(has_both)
+        self.brackets_in(who, market).iter().any(|it| it.0.ids().any(|own| own == id))
     }
 
     pub(super) fn rename_in_brackets(&mut self, old: Live, new: ClientOrderId) {

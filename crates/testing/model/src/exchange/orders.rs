@@ -166,7 +166,7 @@ impl Exchange {
             extras.tag.filter(|it| old.extras.tag != Some(*it)).map(|it| OrderRef::Tag(it.into()));
         let mut names = [OrderRef::Id(order.client_id)].into_iter().chain(tag);
         need(names.all(|name| self.find(who, &name).is_none()), Reject::DuplicateClientId)?;
-        need(!self.share_a_bracket(old, order.client_id), Reject::DuplicateClientId)?;
+        need(!self.is_in_a_bracket(who, order.market, order.client_id), Reject::DuplicateClientId)?;
         let new = Live { order, extras, filled: Lots::ZERO, holding: Holding::No, ..old };
         let result_at = self.events.len();
         self.enter(Source::Operation, Some(old), new, |order_id| Event::Placed {

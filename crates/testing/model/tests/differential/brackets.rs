@@ -1,7 +1,6 @@
 //! Histories with brackets, stops for a whole position, and superseded orders.
 
 use crate::generate::{Mix, World, first_key, history_with};
-use crate::limits::{MARKET, order, venue};
 use kestrel_types::*;
 
 impl World {
@@ -64,24 +63,4 @@ fn brackets_and_superseded_orders() {
     let mix = Mix { size: 1, admin: 2, extreme: 1, calls: 2, restores: 0 };
     let must_see = "Removed:Bracket Removed:Superseded Triggered DuplicateClientId";
     crate::agree_on(|seed| history_with(World::brackets_act, seed, mix), 0..100, must_see);
-}
-
-#[test]
-fn a_bracket_ends_when_the_review_of_another_removes_its_entry() {
-    let mut log = venue(1);
-    let stop = |id| Order { reduce_only: true, ..order(id, Side::Sell, 900, 1) };
-    let at = |level| OrderExtras { tag: None, trigger: Some(Trigger::Stop(Ticks(level))) };
-    for [entry, exit] in [[1, 2], [3, 4]].map(|ids| ids.map(ClientOrderId)) {
-        let bracket = Bracket { market: MARKET, side: Side::Buy, entry, exit, other_exit: None };
-        log.ops(
-            1,
-            [
-                Op::Bracket(bracket.into()),
-                Op::Place { order: stop(exit.0), extras: Some(at(950).into()) },
-            ],
-        );
-    }
-    let name = OrderRef::Id(ClientOrderId(4));
-    log.ops(1, [Op::Supersede(Modify { name, order: stop(1), extras: at(940) }.into())]);
-    assert_eq!(log.agree()["Removed:Bracket"], 2);
 }
