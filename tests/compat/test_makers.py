@@ -6,17 +6,20 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import pytest
 import websocket
-from conftest import ROOT, Venue, eventually
+from conftest import ROOT, Venue, eventually, running
 from hyperliquid.utils.signing import sign_l1_action
 from trading import IOC, now, status, statuses
 
 ETH, SOL = 1, 2
+REPLICAS = [f"replica-{it}" for it in range(1, 6)]
 NONCES = itertools.count(now())
 
 
@@ -34,9 +37,12 @@ class Maker:
         signature = sign_l1_action(self.wallet, action, None, nonce, None, False)
         return {"action": action, "nonce": nonce, "signature": signature}
 
-    def post(self, signed: Any) -> Any:
+    def send(self, signed: Any) -> None:
         request = {"type": "action", "payload": signed}
         self.socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
+
+    def post(self, signed: Any) -> Any:
+        self.send(signed)
         return json.loads(self.socket.recv())["data"]["response"]["payload"]
 
     def act(self, kind: str, **fields: Any) -> Any:
@@ -59,6 +65,18 @@ class Maker:
 
     def coins(self) -> list[str]:
         return sorted(it["coin"] for it in self.orders())
+
+
+@contextmanager
+def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
+    pids = [venue.pid(it) for it in nodes]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.fixture
@@ -150,16 +168,12 @@ def test_quotes_stay_while_their_client_reads_and_go_when_it_hangs(maker: Maker)
 def test_a_maker_that_moves_from_a_frozen_gateway_keeps_the_quotes_that_it_covers_again(
     venue: Venue,
 ) -> None:
-    gateway = venue.pid("gateway-2")
     with closing(Maker(venue, gateway=1)) as old, closing(Maker(venue)) as new:
         old.do("kestrelCancelOnDisconnect", withinMs=60_000)
         old.bid_in_both()
-        os.kill(gateway, signal.SIGSTOP)
-        try:
+        with frozen(venue, "gateway-2"):
             old.close()
             new.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
-        finally:
-            os.kill(gateway, signal.SIGCONT)
         eventually(lambda: "SOL" not in new.coins())
         assert new.coins() == ["ETH"]
     eventually(lambda: new.coins() == [])
@@ -170,16 +184,62 @@ def test_a_socket_that_closes_in_an_outage_has_its_quotes_pulled_after_it(
 ) -> None:
     maker.do("kestrelCancelOnDisconnect", withinMs=60_000)
     maker.bid_in_both()
-    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
+    with frozen(venue, *REPLICAS):
         eventually(lambda: venue.post("/info", {"type": "meta"}).status_code == 503)
         maker.close()
         eventually(lambda: venue.post("/exchange", maker.sign("noop")).status_code == 503)
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
     venue.command("cluster", "wait")
     orders = {"type": "openOrders", "user": maker.wallet.address}
     eventually(lambda: venue.post("/info", orders).json() == [])
+
+
+def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue: Venue) -> None:
+    for resends in (True, False):
+        with closing(Maker(venue)) as maker:
+            maker.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
+            maker.bid(ETH, ("2400", "1"))
+            wider = maker.sign("kestrelCancelOnDisconnect", withinMs=60_000)
+            leader = f"replica-{venue.info(type='kestrelBoundaries')['leader']}"
+            with frozen(venue, *[it for it in REPLICAS if it != leader][:3]):
+                maker.send(wider)
+                assert "Post 1" in maker.socket.recv() and "504" in maker.socket.recv()
+            venue.command("cluster", "wait")
+            assert not resends or maker.post(wider)["status"] == "ok"
+        eventually(lambda: maker.coins() == [])
+
+
+def test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left(venue: Venue) -> None:
+    with closing(Maker(venue, gateway=1)) as old, closing(Maker(venue)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=2_000)
+        # So many that the venue forgets the lease's session as soon as that has run out.
+        for _ in range(150):
+            old.send(old.sign("noop"))
+        assert all('"ok"' in old.socket.recv() for _ in range(150))
+        old.bid_in_both()
+        with frozen(venue, "gateway-2"):
+            quotes = [{"asset": ETH, "bids": [["2401", "1"]], "asks": []}]
+            old.send(old.sign("kestrelQuote", quotes=quotes))
+            eventually(lambda: new.coins() == [])
+            new.do("noop")
+        with suppress(OSError, websocket.WebSocketConnectionClosedException):
+            while old.socket.recv():
+                pass
+        time.sleep(1)
+        assert new.coins() == []
+
+
+def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: Path) -> None:
+    with running(tmp_path) as venue, closing(Maker(venue, gateway=1)) as maker:
+        maker.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        maker.bid_in_both()
+        order = {"a": ETH, "b": True, "p": "2300", "s": "0.01", "r": False}
+        order["t"] = {"limit": {"tif": "Gtc"}}
+        with suppress(OSError):
+            for count in range(60):
+                maker.send(maker.sign("order", orders=[order], grouping="na"))
+                if count == 30:
+                    os.kill(venue.pid("gateway-2"), signal.SIGTERM)
+                time.sleep(0.005)
+        answered = sum("resting" in it for it in iter(maker.socket.recv, ""))
+        time.sleep(0.5)
+        assert answered > 0 and len(maker.orders()) == 2 + answered

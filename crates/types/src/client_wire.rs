@@ -334,6 +334,18 @@ pub struct ClusterStatus {
     pub loads: Vec<(String, u8)>,
 }
 
+impl ClusterStatus {
+    /// How far `head` is behind the last block that enough replicas have executed to vouch for it.
+    pub fn behind(&self) -> crate::Millis {
+        let heard = self.replicas.iter().filter_map(|(_, status)| status.as_ref());
+        let mut executed = Vec::from_iter(heard.map(|it| it.pulse.executed.number.0));
+        executed.sort_unstable();
+        let vouched = executed.into_iter().nth_back(usize::from(self.replicas.len() > 1));
+        let blocks = vouched.zip(self.head).map(|(it, head)| it.saturating_sub(head.id.number.0));
+        crate::Millis(blocks.unwrap_or(0) * crate::BLOCK_MS)
+    }
+}
+
 /// Takes the first frame off `bytes` once all of it has arrived, and returns its body.
 pub fn take_frame<'a>(bytes: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, FrameTooLong> {
     let body = frame::first(bytes, max)?;

@@ -4,6 +4,7 @@ mod addendum;
 mod admission;
 mod fitness;
 mod handover;
+mod head_start;
 mod leaving;
 mod placement;
 mod screening;
@@ -105,6 +106,7 @@ pub(crate) struct Orderer {
     wholeness: wholeness::Wholeness,
     wanted: Option<u64>,
     admission: Admission,
+    head_start: head_start::HeadStart,
     closes: Closes,
     timekeeper: Timekeeper,
     ahead: Ahead,
@@ -132,6 +134,7 @@ impl Orderer {
             wholeness: <_>::default(),
             wanted: None,
             admission: Admission::default(),
+            head_start: <_>::default(),
             closes: Closes::default(),
             timekeeper: Timekeeper::new(config, board),
             ahead,
@@ -166,6 +169,10 @@ impl Orderer {
     fn admit(&mut self, now: Now) {
         let status = self.consensus.status(now);
         self.admission.lead((status.leader == Some(self.id)).then_some(status.term));
+        let committed = self.consensus.committed_position().cursor;
+        let holds = self.head_start.holds(now.elapsed, status.leads, committed.block);
+        // Rules without leases have nothing to wait for.
+        self.admission.hold(holds && committed.rules.serves_makers());
         while self.consensus.has_room()
             && let Some(Forward { term, requests, .. }) = self.admission.pop()
         {

@@ -165,8 +165,11 @@ fn no_leader(status: &ClusterStatus) -> Option<String> {
 }
 
 fn no_blocks(status: &ClusterStatus) -> Option<String> {
-    (status.head.is_none() || status.head_age_ms > SILENCE_MAX_MS)
-        .then(|| format!("no block has arrived for {}", span_text(Millis(status.head_age_ms))))
+    if status.head.is_none() || status.head_age_ms > SILENCE_MAX_MS {
+        return Some(format!("no block has arrived for {}", span_text(Millis(status.head_age_ms))));
+    }
+    let behind = status.behind();
+    (behind.0 > SILENCE_MAX_MS).then(|| format!("blocks arrive {} late", span_text(behind)))
 }
 
 pub(crate) fn no_room(status: &ClusterStatus) -> Option<String> {

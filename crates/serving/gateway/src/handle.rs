@@ -55,6 +55,16 @@ impl Handle {
         self.shared.status.lock().head
     }
 
+    /// How far that is behind the venue.
+    pub fn behind(&self) -> Duration {
+        Duration::from_millis(self.shared.status.lock().behind().0)
+    }
+
+    /// Tells of a planned stop, which waits some seconds for it to be dropped.
+    pub fn stop_notice(&self) -> StopNotice {
+        StopNotice(self.shared.stop.subscribe())
+    }
+
     /// The rules in force, as far as this gateway has heard.
     pub fn rules(&self) -> Rules {
         self.shared.status.lock().rules
@@ -149,6 +159,21 @@ impl Handle {
         let mut frames = Vec::new();
         frame::put(message, &mut frames);
         self.shard.send(LocalInput::Open { frames, output });
+    }
+}
+
+/// See [`Handle::stop_notice`].
+pub struct StopNotice(watch::Receiver<bool>);
+
+impl StopNotice {
+    /// Whether the gateway is stopping.
+    pub fn is_given(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    /// Waits until it is.
+    pub async fn given(mut self) {
+        _ = self.0.wait_for(|is_stopping| *is_stopping).await;
     }
 }
 

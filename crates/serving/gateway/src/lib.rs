@@ -19,7 +19,7 @@ mod shared;
 mod socket;
 mod uplink_task;
 
-pub use handle::{Handle, KeyWatch, Subscription};
+pub use handle::{Handle, KeyWatch, StopNotice, Subscription};
 pub use http::{sockets_max, spawn as spawn_http};
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
@@ -117,17 +117,19 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     })?;
 
     tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, build = build_name(), "gateway started");
-    let uplink = uplink_task::run(shared, linker, uplink_inbox, shards.clone(), to_local);
+    let uplink = uplink_task::run(shared.clone(), linker, uplink_inbox, shards.clone(), to_local);
     let stop = async {
         request.await;
         tracing::info!("stopping on request");
         stop_accepting();
+        shared.stop.send_replace(true);
         let shards: Vec<_> = shards.iter().map(Mailbox::leave).collect();
         let gone = async {
             for has_left in shards {
                 _ = has_left.await;
             }
             _ = http.await;
+            shared.stop.closed().await;
         };
         _ = tokio::time::timeout(STOP_PATIENCE, gone).await;
     };

@@ -6,7 +6,7 @@ use kestrel_net::ClusterConfig;
 use kestrel_types::{BlockHead, client_wire::ClusterStatus};
 use parking_lot::Mutex;
 use std::time::{Duration, Instant};
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, watch};
 
 /// Block heads that a listener may fall behind by before it misses some.
 const BLOCKS_KEPT: usize = 256;
@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     pub members: Reports,
     /// Since the start, and since the last log line.
     pub stats: Mutex<(Stats, Stats)>,
+    /// Set when the gateway is to stop, which it does once nobody watches this.
+    pub stop: watch::Sender<bool>,
     started: Instant,
 }
 
@@ -33,9 +35,9 @@ impl Shared {
         settings: Settings,
         to_uplink: mpsc::UnboundedSender<UplinkInput>,
     ) -> Self {
-        let (status, members, stats) = Default::default();
+        let (status, members, stats, stop) = Default::default();
         let (blocks, started) = (broadcast::Sender::new(BLOCKS_KEPT), Instant::now());
-        Self { id, config, settings, to_uplink, status, blocks, members, stats, started }
+        Self { id, config, settings, to_uplink, status, blocks, members, stats, stop, started }
     }
 
     pub fn now(&self) -> Duration {

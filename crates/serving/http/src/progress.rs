@@ -5,19 +5,23 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+/// How far behind the venue a gateway can be, before its sockets are told.
+const BEHIND_MAX: Duration = Duration::from_secs(5);
 const PROBE_GAP: Duration = Duration::from_millis(250);
 
 /// How far a gateway had got at some moment.
 #[derive(Clone, Copy)]
 pub struct Progress {
     head: Option<BlockHead>,
+    is_behind: bool,
     failing_since: Option<Instant>,
 }
 
 impl Progress {
-    /// Whether no block has come since then, or reads have failed all that time.
+    /// Whether no block has come since then, or only old ones, or reads have failed all that time.
     pub fn is_none_since(self, then: Self) -> bool {
         self.head == then.head
+            || self.is_behind
             || (then.failing_since.is_some() && self.failing_since == then.failing_since)
     }
 }
@@ -27,8 +31,8 @@ impl Progress {
 pub struct Reads(Arc<Mutex<Option<Instant>>>);
 
 impl Reads {
-    pub fn progress(&self, head: Option<BlockHead>) -> Progress {
-        Progress { head, failing_since: *self.0.lock() }
+    pub fn progress(&self, head: Option<BlockHead>, behind: Duration) -> Progress {
+        Progress { head, is_behind: behind > BEHIND_MAX, failing_since: *self.0.lock() }
     }
 
     pub fn answered(&self) {
@@ -61,7 +65,8 @@ mod tests {
     #[tokio::test]
     async fn a_failed_read_counts_only_while_reads_still_fail() {
         let (reads, probes) = (Reads::default(), Arc::new(AtomicU32::new(0)));
-        let at = |count| reads.progress(Some(BlockHead { count, ..BlockHead::default() }));
+        let head = |count| Some(BlockHead { count, ..BlockHead::default() });
+        let at = |count| reads.progress(head(count), Duration::ZERO);
         let (before, counter) = (at(1), probes.clone());
         reads.failed(move || std::future::ready(counter.fetch_add(1, Relaxed) == 2));
         let during = at(2);

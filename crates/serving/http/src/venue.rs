@@ -146,7 +146,7 @@ impl Venue {
     }
 
     pub fn progress(&self) -> Progress {
-        self.reads.progress(self.handle.head())
+        self.reads.progress(self.handle.head(), self.handle.behind())
     }
 
     async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {

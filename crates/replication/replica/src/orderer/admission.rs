@@ -7,9 +7,12 @@
 //!
 //! Cancels, prices and the operator's actions pass that queue, but never an earlier request of their
 //! own account. They get at most half of the log while others wait.
+//!
+//! In a [head start](super::head_start) all forwards wait, and only cancels pass. A price could set off
+//! a liquidation, so it waits too.
 
-use kestrel_types::{AccountId, Request, codec::*};
-use std::collections::{BTreeMap, VecDeque};
+use kestrel_types::{AccountId, KeyId, Op, Purpose, Request, SessionId, codec::*};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// While rationing, the most requests that are admitted and not executed. That is about 25 ms of
@@ -50,6 +53,8 @@ pub(super) struct Admission {
     waiting_bytes: u64,
     unexecuted_bytes: u64,
     rationing: bool,
+    /// In a head start, the sessions that have a request waiting.
+    held: Option<BTreeSet<(AccountId, KeyId, SessionId)>>,
 }
 
 impl Admission {
@@ -57,6 +62,17 @@ impl Admission {
     pub fn lead(&mut self, term: Option<u64>) {
         if std::mem::replace(&mut self.leads, term) != term {
             (self.unexecuted_bytes, self.rationing) = (0, false);
+        }
+    }
+
+    /// Begins or ends a head start. What waits is then sorted again, by the other rule.
+    pub fn hold(&mut self, holds: bool) {
+        if holds != self.held.is_some() && (!holds || self.urgent.is_empty()) {
+            self.held = holds.then(BTreeSet::new);
+            if self.urgent.is_empty() {
+                self.unsorted = self.first;
+                self.stays_in.clear();
+            }
         }
     }
 
@@ -86,7 +102,13 @@ impl Admission {
             self.sort_out_urgent();
             return None;
         }
-        let forward = self.next()?;
+        let is_for_us = |forward: &Forward| Some(forward.term) == self.leads;
+        let forward = if self.held.is_some() && self.waiting.front().is_some_and(is_for_us) {
+            self.sort_out_urgent();
+            self.urgent.pop_front()?.1
+        } else {
+            self.next()?
+        };
         self.waiting_bytes -= forward.size();
         if self.leads == Some(forward.term) {
             self.unexecuted_bytes += forward.size();
@@ -116,12 +138,24 @@ impl Admission {
             let (mut passing, mut staying) = (Packer::default(), Packer::default());
             for raw in forward.requests.raw() {
                 let (account, _) = decode_prefix(raw).expect(SCREENED);
-                let is_urgent = || {
-                    let request: Request = decode(raw).expect(SCREENED);
-                    request.ops.iter().all(|op| op.class().purpose.is_urgent())
+                let request = || decode::<Request>(raw).expect(SCREENED);
+                let is_first = self.stays_in.get(&account).is_none_or(|last| *last < self.first);
+                let passes = if let Some(held) = &mut self.held {
+                    let Request { id, ops, .. } = request();
+                    let session = (account, id.key, id.session);
+                    // The account's other processes may still be quoting.
+                    let tends_lease = matches!(
+                        ops[..],
+                        [Op::Disconnect { .. }, ..] | [Op::CancelOnDisconnect(Some(_))]
+                    );
+                    let passes = (is_first || tends_lease && !held.contains(&session))
+                        && ops.iter().all(|op| op.class().purpose == Purpose::Cancels);
+                    held.extend((!passes).then_some(session));
+                    passes
+                } else {
+                    is_first && request().ops.iter().all(|op| op.class().purpose.is_urgent())
                 };
-                if self.stays_in.get(&account).is_none_or(|last| *last < self.first) && is_urgent()
-                {
+                if passes {
                     passing.push_raw(raw);
                 } else {
                     self.stays_in.insert(account, self.unsorted);
@@ -201,6 +235,39 @@ mod tests {
     fn a_cancel_that_awaits_its_turn_is_not_passed_by_its_accounts_next_order() {
         let forwards: [&[_]; 3] = [&[(1, false)], &[(2, true); 5], &[(3, true), (3, false)]];
         assert_eq!(logged(&forwards), [1, 2, 3, 4, 5, 0, 6, 7]);
+    }
+
+    #[test]
+    fn in_a_head_start_only_cancels_pass_and_a_disconnect_passes_its_accounts_other_sessions() {
+        let other_session = |account, seq, op: Op| {
+            let mut request = request(account, seq, false);
+            (request.id.session, request.ops) = (SessionId(2), [op].into());
+            request
+        };
+        let disconnect = Op::Disconnect { session: SessionId(3), seq: 1 };
+        let requests = [
+            request(1, 0, false),
+            other_session(0, 1, Op::SetPrices(<_>::default())),
+            request(1, 2, true),
+            request(2, 3, true),
+            other_session(1, 4, disconnect.clone()),
+            Request { ops: [disconnect].into(), ..request(1, 5, true) },
+        ];
+        let mut admission = Admission::default();
+        admission.lead(Some(2));
+        admission.hold(true);
+        for (term, requests) in [(1, &[request(2, 9, false)][..]), (2, &requests)] {
+            let requests = requests.iter().collect();
+            admission.push(Forward { term, requests, arrived: Duration::ZERO });
+        }
+        let logged = [true, false].map(|holds| {
+            admission.hold(holds);
+            let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
+            let own = forwards.iter().filter(|it| it.term == 2).flat_map(|it| it.requests.iter());
+            Vec::from_iter(own.map(|it| it.unwrap().id.seq))
+        });
+        assert_eq!(logged, [vec![3, 4], vec![0, 1, 2, 5]]);
+        assert_eq!(admission.waiting_bytes, 0);
     }
 
     fn offer(admission: &mut Admission, forwards: u64) -> usize {

@@ -1,7 +1,7 @@
 //! A shard's admitted requests whose fate the log has not shown yet, in order of admission.
 //!
 //! They are forwarded in that order, the first time and after every change of leader, which keeps
-//! each session's requests in order. Only a [head start](super::head_start) sends some out of turn.
+//! each session's requests in order.
 
 use super::ConnId;
 use kestrel_types::{Request, codec::*};
@@ -24,8 +24,6 @@ pub(super) struct Flight {
     pub urgent: bool,
     /// Whether it can no longer be refused, as when it may have reached a leader through any gateway.
     pub exposed: bool,
-    /// Whether it has been forwarded in this epoch, although its turn is yet to come.
-    pub went_ahead: bool,
     /// The encoded [`Request`].
     pub bytes: SmallVec<[u8; 48]>,
 }
@@ -116,44 +114,16 @@ impl InFlight {
 
     /// Has everything forwarded again, and returns how many requests that repeats.
     pub fn rewind(&mut self) -> u64 {
-        self.flights.iter_mut().flatten().for_each(|flight| flight.went_ahead = false);
         let sent = std::mem::replace(&mut self.unsent, self.first) - self.first;
         self.flights.range(..sent as usize).flatten().count() as u64
     }
 
     /// The next requests to forward. From now on they cannot be refused.
     pub fn next_forward(&mut self) -> Option<Packed<Request>> {
-        let mut next = self.unsent;
-        let requests = self.pack(&mut next, |flight| !flight.went_ahead);
-        self.unsent = next;
-        requests
-    }
-
-    /// The same for only some of those from `next` on, which it moves past them.
-    pub fn next_out_of_turn(
-        &mut self,
-        next: &mut Ticket,
-        mut passes: impl FnMut(&Flight) -> bool,
-    ) -> Option<Packed<Request>> {
-        *next = self.unsent.max(*next);
-        self.pack(next, |flight| {
-            let goes = !flight.went_ahead && passes(flight);
-            flight.went_ahead |= goes;
-            goes
-        })
-    }
-
-    fn pack(
-        &mut self,
-        next: &mut Ticket,
-        mut takes: impl FnMut(&mut Flight) -> bool,
-    ) -> Option<Packed<Request>> {
         let mut packer = Packer::default();
-        for flight in self.flights.range_mut((*next - self.first) as usize..) {
-            *next += 1;
-            if let Some(flight) = flight
-                && takes(flight)
-            {
+        for flight in self.flights.range_mut((self.unsent - self.first) as usize..) {
+            self.unsent += 1;
+            if let Some(flight) = flight {
                 flight.exposed = true;
                 packer.push_raw(&flight.bytes);
             }

@@ -4,7 +4,6 @@ mod admission;
 mod connection;
 mod farewells;
 mod followed;
-mod head_start;
 mod history;
 mod in_flight;
 mod inbound;
@@ -76,7 +75,6 @@ pub struct Shard {
     /// The connections that speak for those that have been cut off.
     stand_ins: BTreeMap<ConnId, farewells::Farewell>,
     farewell_salt: Option<u64>,
-    head_start: head_start::HeadStart,
     watchdog: watchdog::Watchdog,
     streams: streams::Streams,
     wants: wants::Wants,

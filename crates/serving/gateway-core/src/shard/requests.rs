@@ -89,7 +89,7 @@ impl Shard {
         let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
         self.connections.all[conn].bytes_in_flight += bytes.len();
         let (admitted, exposed) = (self.now, resend || is_farewell);
-        let flight = Flight { conn, seq, admitted, ops, urgent, exposed, went_ahead: false, bytes };
+        let flight = Flight { conn, seq, admitted, ops, urgent, exposed, bytes };
         let connection = &mut self.connections.all[conn];
         connection.pending.push_back((seq, self.in_flight.admit(flight)));
         connection.ops_in_flight = own_ops;
@@ -195,7 +195,6 @@ impl Shard {
                 self.admission.leader_changed(&self.settings, self.now);
             }
         }
-        self.review_head_start(old);
         if route.leadership == Leadership::NoMajority && old.leadership != route.leadership {
             self.give_up_holding();
         }
@@ -223,7 +222,7 @@ impl Shard {
         if self.route.leadership != Leadership::Led {
             return;
         }
-        while let Some(requests) = self.next_forward() {
+        while let Some(requests) = self.in_flight.next_forward() {
             self.to_uplink.push(ToUplink::Forward { epoch: self.route.epoch, requests });
         }
     }

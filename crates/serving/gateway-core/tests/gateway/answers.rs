@@ -48,14 +48,7 @@ fn requests_are_held_through_a_short_election_and_keep_their_order() {
 
 #[test]
 fn without_a_majority_new_requests_are_refused_and_forwarded_ones_are_in_doubt() {
-    loses_and_regains_its_majority(Rules::FIRST, 0);
-    loses_and_regains_its_majority(Rules::NEWEST, 250);
-}
-
-/// An order in doubt is answered within 200 ms, once cancels have had their head start.
-fn loses_and_regains_its_majority(rules: Rules, head_start_ms: u64) {
     let mut rig = Rig::new(1, Settings::default());
-    rig.activate(rules);
     let user = rig.log_on(1, 0, Updates::FromNow);
     rig.capacity = 0;
     let forwarded = rig.submit(user, order());
@@ -73,8 +66,6 @@ fn loses_and_regains_its_majority(rules: Rules, head_start_ms: u64) {
 
     rig.capacity = usize::MAX;
     rig.elect(Some(NODES[0]));
-    rig.run_ms(head_start_ms);
-    assert!(rig.venue.ran.is_empty());
     rig.run_ms(200);
     assert_eq!((acknowledged(&rig, user), rig.venue.ran.len()), (vec![forwarded], 1));
 }

@@ -1,10 +1,9 @@
 //! An action's way through the gateway, from its admission to its response.
 
-use super::{Checked, Turn, checks::Ticket, statuses};
+use super::{Checked, Cover, Turn, checks::Ticket, statuses};
 use crate::error::{ApiError, Result};
 use crate::json::{Json, object, text};
 use crate::{Api, Sender, shares::Share, signing::Signed};
-use kestrel_types::{KeyInfo, Lease, SessionId};
 
 /// An action weighs 1, and 1 more for each so many bytes. Those cost about as much as its signature.
 const BYTES_PER_WEIGHT: usize = 2 << 10;
@@ -17,23 +16,19 @@ pub struct Admitted {
     sender: Sender,
     signed: Signed,
     ticket: Ticket,
+    is_cancel: bool,
+    cover: Option<Cover>,
 }
 
 pub struct Outcome {
     pub body: Json,
-    pub leased: Option<Box<Leased>>,
-}
-
-/// A session that has just taken a lease, or has asked for none.
-pub struct Leased {
-    pub key: KeyInfo,
-    pub session: SessionId,
-    pub lease: Option<Lease>,
+    /// Whether it has taken a lease, or has asked for none.
+    pub sets_lease: bool,
 }
 
 impl From<Json> for Outcome {
     fn from(body: Json) -> Self {
-        Self { body, leased: None }
+        Self { body, sets_lease: false }
     }
 }
 
@@ -45,7 +40,16 @@ impl Admitted {
         let room =
             if is_cancel { &api.cancels } else { &api.actions }.take_many(sender.party, weight)?;
         let ticket = api.checks.join(sender.party, is_cancel, weight)?;
-        Ok((Self { sender, signed, ticket }, room))
+        Ok((Self { sender, signed, ticket, is_cancel, cover: None }, room))
+    }
+
+    /// The same, as posted on a socket.
+    pub fn under(self, cover: Cover) -> Self {
+        Self { cover: Some(cover), ..self }
+    }
+
+    pub fn is_cancel(&self) -> bool {
+        self.is_cancel
     }
 
     /// Where it is to run, unless that is here.
@@ -60,7 +64,7 @@ impl Admitted {
     /// What had no effect for a reason of its own is an `err` status, as on Hyperliquid. Outages and
     /// doubts are HTTP errors, which clients do not take for a rejection.
     pub async fn run(self, api: &Api, turn: Turn) -> Result<Outcome> {
-        let (Self { sender, signed, ticket }, venue) = (self, &api.venue);
+        let (Self { sender, signed, ticket, cover, .. }, venue) = (self, &api.venue);
         // ccxt would ask again before every order. It changes nothing, so it needs no signer.
         if signed.kind().is_ok_and(|it| it == "approveBuilderFee") {
             drop(ticket);
@@ -73,7 +77,11 @@ impl Admitted {
         // The steps before and after the answer are boxed, so that what waits for a block is small.
         let checked = ticket.run(|| Box::pin(Checked::brought_by(api, sender, &signed))).await;
         drop(signed);
-        let outcome = match turn.take(|| checked.map(|it| (it.submit(venue), it))).await {
+        let submit = |mut checked: Checked| {
+            cover.inspect(|it| it.apply(&mut checked));
+            (checked.submit(venue), checked)
+        };
+        let outcome = match turn.take(|| checked.map(submit)).await {
             Ok((ack, checked)) => Box::pin(checked.response(venue, ack.await)).await,
             Err(error) => Err(error),
         };

@@ -8,6 +8,7 @@ pub mod action;
 mod admitted;
 mod checks;
 mod items;
+mod leasing;
 mod making;
 mod owning;
 mod self_service;
@@ -15,8 +16,9 @@ mod signer;
 mod statuses;
 mod turn;
 
-pub use admitted::{Admitted, Leased, Outcome};
+pub use admitted::{Admitted, Outcome};
 pub use checks::Checks;
+pub use leasing::{Cover, Leased};
 pub use signer::Scope;
 pub use turn::{Line, Turn};
 
@@ -280,14 +282,12 @@ impl Checked {
             Some(response) => statuses::ok(response),
             None => statuses::response(&self.batch, &ack.update)?,
         };
-        let [Op::CancelOnDisconnect(lease), Op::Cancel(attempt), ..] = &*self.batch.ops else {
+        let [Op::CancelOnDisconnect(_), Op::Cancel(attempt), ..] = &*self.batch.ops else {
             return Ok(body.into());
         };
         if !ack.update.events.contains(&Event::Gone(attempt.clone())) {
             return invalid(LEASE_RESENT);
         }
-        let (key, session, lease) =
-            (self.signer.key, SessionId(self.nonce), lease.as_deref().cloned());
-        Ok(Outcome { body, leased: Some(Leased { key, session, lease }.into()) })
+        Ok(Outcome { body, sets_lease: true })
     }
 }

@@ -4,7 +4,7 @@
 //! renew it whenever the client shows that it is alive, and end it when the socket closes.
 
 use super::{frames, outbox::Outbox};
-use crate::exchange::{Leased, Line, Turn};
+use crate::exchange::{Cover, Leased, Line, Turn};
 use kestrel_client::{Ack, ClientError, Doubt, Refusal};
 use kestrel_gateway::Handle;
 use kestrel_types::*;
@@ -18,26 +18,20 @@ const PINGS: u32 = 4;
 const RETRY_GAP: Duration = Duration::from_millis(50);
 /// No lease outlasts this by itself.
 const RETRY_MAX: Duration = Duration::from_secs(60);
+/// An account has no more leases.
+const DOUBTED_MAX: usize = 64;
 const LOST: &str =
     "This socket's cancel on disconnect has ended. Connect again, and sign a new one.";
-
-/// One account's lease.
-pub struct Held {
-    handle: Handle,
-    pub key: KeyInfo,
-    session: SessionId,
-    last_seq: u64,
-    lease: Lease,
-    renewed_at: Instant,
-    _pings: AbortOnDropHandle<()>,
-}
 
 type Submitted = Result<Ack, ClientError>;
 
 /// Whether the session takes no more requests.
 fn is_over(submitted: &Submitted) -> bool {
     match submitted {
-        Ok(ack) => matches!(ack.update.events[..], [Event::Rejected { .. }, ..]),
+        Ok(ack) => matches!(
+            ack.update.events[..],
+            [Event::Rejected { reason, .. }, ..] if reason != Reject::RateLimit
+        ),
         Err(error) => matches!(
             error,
             ClientError::Refused(Refusal::Superseded) | ClientError::InDoubt(Doubt::TooOld)
@@ -45,21 +39,128 @@ fn is_over(submitted: &Submitted) -> bool {
     }
 }
 
-impl Held {
-    pub fn new(
-        handle: Handle,
-        Leased { key, session, lease }: Leased,
-        outbox: Outbox,
-    ) -> Option<Self> {
-        let lease = lease?;
-        let gap = Duration::from_millis(lease.within.0) / PINGS;
-        let _pings = AbortOnDropHandle::new(tokio::spawn(async move {
-            loop {
-                sleep(gap).await;
-                outbox.ping();
+/// One socket's.
+pub struct Leases {
+    handle: Handle,
+    outbox: Outbox,
+    pub cover: Cover,
+    /// One for each account at most, with the task that pings the client for it.
+    held: Vec<(Session, AbortOnDropHandle<()>)>,
+    /// Those that the venue may have taken. They are not renewed, but would stand in for the others.
+    doubted: Vec<Session>,
+}
+
+impl Leases {
+    pub fn new(handle: Handle, outbox: Outbox) -> Self {
+        Self { handle, outbox, cover: Cover::default(), held: Vec::new(), doubted: Vec::new() }
+    }
+
+    /// Whatever is sent from now on runs at this time or later.
+    pub fn venue_time(&self) -> Millis {
+        self.handle.head().unwrap_or_default().time
+    }
+
+    /// The last action that asked for a lease was accepted. It replaces all others of its account.
+    pub fn accepted(&mut self, sent_after: Millis, line: &mut Line) {
+        let Some(leased) = self.cover.take_asked() else { return };
+        // A resend only fetches the first answer, which may be of any age.
+        let is_resend = self.all().any(|it| Arc::ptr_eq(&it.leased, &leased));
+        leased.confirm(if is_resend { Millis::ZERO } else { sent_after });
+        let is_alike = |it: &Session| it.leased.key.account == leased.key.account;
+        let held = self.held.extract_if(.., |it| is_alike(&it.0)).map(|it| it.0);
+        let mut new = Session::new(&self.handle, &leased);
+        for old in held.chain(self.doubted.extract_if(.., |it| is_alike(it))) {
+            match Arc::ptr_eq(&old.leased, &leased) {
+                true => new = Some(old),
+                false => old.give_up(line.join()),
             }
+        }
+        self.held.extend(new.map(|session| {
+            let (gap, outbox) = (session.within() / PINGS, self.outbox.clone());
+            let pings = tokio::spawn(async move {
+                loop {
+                    sleep(gap).await;
+                    outbox.ping();
+                }
+            });
+            (session, AbortOnDropHandle::new(pings))
         }));
-        Some(Self { handle, key, session, last_seq: 1, lease, renewed_at: Instant::now(), _pings })
+        self.update_cover();
+    }
+
+    /// The last action that asked for a lease may have run.
+    pub fn doubted(&mut self, line: &mut Line) {
+        let asked = self.cover.take_asked();
+        let new = asked.filter(|new| !self.all().any(|it| Arc::ptr_eq(&it.leased, new)));
+        self.doubted.extend(new.and_then(|it| Session::new(&self.handle, &it)));
+        if self.doubted.len() > DOUBTED_MAX {
+            self.doubted.remove(0).give_up(line.join());
+        }
+        self.update_cover();
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Session> {
+        self.held.iter().map(|it| &it.0).chain(&self.doubted)
+    }
+
+    fn update_cover(&self) {
+        self.cover.set(self.all().map(|it| it.leased.clone()).collect());
+    }
+
+    /// The client has been heard.
+    pub fn renew_if_due(&mut self, line: &mut Line) {
+        for (session, _) in &mut self.held {
+            if session.renewed_at.elapsed() >= session.within() / (2 * PINGS) {
+                tokio::spawn(session.renew(line.join(), self.outbox.clone()));
+            }
+        }
+    }
+
+    /// Renews those that have run out or are about to, so that the next orders do not expire with them.
+    pub async fn revive(&mut self, line: &mut Line) {
+        if self.held.is_empty() {
+            return;
+        }
+        let next_close = self.venue_time() + Millis(BLOCK_MS);
+        for (session, _) in &mut self.held {
+            if session.leased.until() <= Some(next_close) {
+                session.renew(line.join(), self.outbox.clone()).await;
+            }
+        }
+    }
+
+    /// Has the quotes pulled.
+    pub fn disconnect(&mut self, line: &mut Line) {
+        self.doubted(line);
+        for session in self.doubted.drain(..) {
+            session.disconnect(line.join(), false);
+        }
+        for (session, _) in self.held.drain(..) {
+            let may_have_quotes_under_way = session.renewed_at.elapsed() < session.within();
+            session.disconnect(line.join(), may_have_quotes_under_way);
+        }
+    }
+
+    /// Leaves them to run out, unless the client signs new ones at another gateway first.
+    pub fn abandon(&mut self) {
+        self.held.clear();
+        self.doubted.clear();
+    }
+}
+
+/// The session of one lease.
+struct Session {
+    handle: Handle,
+    leased: Arc<Leased>,
+    lease: Lease,
+    last_seq: u64,
+    renewed_at: Instant,
+}
+
+impl Session {
+    fn new(handle: &Handle, leased: &Arc<Leased>) -> Option<Self> {
+        let (handle, lease, leased) = (handle.clone(), leased.lease.clone()?, leased.clone());
+        Some(Self { handle, leased, lease, last_seq: 1, renewed_at: Instant::now() })
     }
 
     fn within(&self) -> Duration {
@@ -73,38 +174,38 @@ impl Held {
     /// The session's next request, which is sent by each call.
     fn request(&mut self, ops: Vec<Op>) -> Request {
         self.last_seq += 1;
-        let Self { key, session, last_seq: seq, .. } = *self;
-        Request { handle: self.handle.clone(), key, session, seq, ops: ops.into() }
+        let (Leased { key, session, .. }, seq) = (&*self.leased, self.last_seq);
+        Request { handle: self.handle.clone(), key: *key, session: *session, seq, ops: ops.into() }
     }
 
-    /// The client has been heard. A renewal goes before whatever it has sent, so that no quote of
-    /// a client that wakes up is without a lease.
-    pub fn renew_if_due(&mut self, line: &mut Line, outbox: &Outbox) {
-        if self.renewed_at.elapsed() < self.within() / (2 * PINGS) {
-            return;
-        }
+    fn renew(&mut self, turn: Turn, outbox: Outbox) -> impl Future<Output = ()> + use<> {
         self.renewed_at = Instant::now();
-        let (request, turn, outbox) =
-            (self.request(vec![self.renewal()]), line.join(), outbox.clone());
-        tokio::spawn(async move {
-            if is_over(&turn.take(|| request.send()).await.await) {
+        let (request, leased) = (self.request(vec![self.renewal()]), self.leased.clone());
+        async move {
+            let sent_after = request.handle.head().unwrap_or_default().time;
+            let submitted = turn.take(|| request.send()).await.await;
+            if is_over(&submitted) {
                 outbox.push(frames::error(&LOST).into());
                 outbox.close();
+            } else if submitted.is_ok_and(|ack| ack.update.events.first() == Some(&Event::Done)) {
+                leased.confirm(sent_after);
             }
-        });
+        }
     }
 
     /// Ends it, and leaves the quotes.
-    pub fn give_up(mut self, turn: Turn) {
-        self.request(vec![Op::CancelOnDisconnect(None)]).insist(turn);
+    fn give_up(mut self, turn: Turn) {
+        self.request(vec![Op::CancelOnDisconnect(None)]).insist(None, turn);
     }
 
-    /// Has the quotes pulled. If the client was heard lately, some may have come after an outage had ended
-    /// the lease, so it is renewed first. Otherwise they are gone, and any there now are a successor's.
-    pub fn disconnect(mut self, turn: Turn) {
-        let renewal = (self.renewed_at.elapsed() < self.within()).then(|| self.renewal());
-        let end = Op::Disconnect { session: self.session, seq: u64::MAX };
-        self.request(renewal.into_iter().chain([end]).collect()).insist(turn);
+    /// After an outage, a request that begins with the end passes all orders, the socket's own too.
+    /// So if it may have some, the lease is taken again, and ended once more behind them. Otherwise
+    /// it may have run out long ago, and any quotes there now are a successor's.
+    fn disconnect(mut self, turn: Turn, may_have_quotes_under_way: bool) {
+        let end = Op::Disconnect { session: self.leased.session, seq: u64::MAX };
+        let renewal = may_have_quotes_under_way.then(|| self.renewal());
+        let ahead = renewal.clone().map(|renewal| self.request(vec![end.clone(), renewal]));
+        self.request(renewal.into_iter().chain([end]).collect()).insist(ahead, turn);
     }
 }
 
@@ -121,13 +222,21 @@ impl Request {
         self.handle.submit(self.key, self.session, self.seq, None, self.ops.clone())
     }
 
-    /// Sends it after the socket's actions, until it has run.
-    fn insist(self, turn: Turn) {
+    /// Sends it after the socket's actions and the one that goes `ahead`, until it has run.
+    fn insist(self, ahead: Option<Self>, turn: Turn) {
         tokio::spawn(async move {
-            let (start, mut submitted) = (Instant::now(), turn.take(|| self.send()).await.await);
+            let send = || {
+                let (ahead, own) = (ahead.as_ref().map(Self::send), self.send());
+                async move {
+                    let submitted = own.await;
+                    drop(ahead);
+                    submitted
+                }
+            };
+            let (start, mut submitted) = (Instant::now(), turn.take(send).await.await);
             while submitted.is_err() && !is_over(&submitted) && start.elapsed() < RETRY_MAX {
                 sleep(RETRY_GAP).await;
-                submitted = self.send().await;
+                submitted = send().await;
             }
         });
     }

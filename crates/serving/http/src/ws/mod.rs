@@ -25,14 +25,14 @@ pub use link::open;
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, progress::Progress};
 use feeds::{ALREADY_SUBSCRIBED, Feed, Place, Places, Subscriber};
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt, future::Fuse};
 use link::{End, Writer};
 use outbox::Outbox;
 use posts::Posts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -49,7 +49,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A client that only listens still answers the pings that it is sent.
 const LOOKS_PER_PING: u64 = 4;
 const SILENT_LOOKS_MAX: u32 = 12;
-const NO_BLOCKS: &str = "This gateway gets no blocks or no answers, so subscriptions are behind until it does. Another may be level.";
+/// How long a stopping gateway waits for a client to close its end.
+const LINGER: Duration = Duration::from_millis(500);
+const NO_BLOCKS: &str = "This gateway gets no blocks or no answers in time, so subscriptions are behind until it does. Another may be level.";
 
 #[derive(Deserialize)]
 #[serde(tag = "method", rename_all = "camelCase")]
@@ -132,25 +134,47 @@ pub async fn serve(
         watch,
     };
     let reading = socket.posts.running.clone().beside(socket.read(input, bytes_max));
-    let reading = AbortOnDropHandle::new(tokio::spawn(reading));
+    let mut reading = AbortOnDropHandle::new(tokio::spawn(reading));
+    let stop = caller.api.venue.handle.stop_notice();
     let writer = Writer::new(outbox.clone(), output, move || caller.is_live()).await;
     let writing = AbortOnDropHandle::new(tokio::spawn(writer.clone().run()));
     let end = tokio::select! {
         biased;
         end = writing => end.unwrap_or(End::Closed),
-        _ = reading => End::Closed,
+        _ = &mut reading => End::Closed,
         _ = watching => End::Closed,
     };
+    // Unread input would reset the connection, and lose the last answers on their way.
+    let reading = Some(reading).filter(|it| stop.is_given() && !it.is_finished());
     outbox.discard();
     writer.close(end).await;
+    if let Some(reading) = reading {
+        _ = tokio::time::timeout(LINGER, reading).await;
+    }
 }
 
 impl Socket {
     async fn read(mut self, input: impl AsyncRead + Unpin, bytes_max: usize) {
         let mut messages = link::messages(input, self.outbox.clone(), bytes_max).await;
-        while let Some(Ok(message)) = messages.next().await
-            && !message.is_close()
-        {
+        let mut stop = pin!(self.caller.api.venue.handle.stop_notice().given().fuse());
+        let mut drained = pin!(Fuse::terminated());
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = &mut stop => {
+                    drained.set(self.posts.drain().fuse());
+                    continue;
+                }
+                () = &mut drained => {
+                    self.posts.abandon_leases();
+                    self.outbox.close();
+                    continue;
+                }
+                message = messages.next() => match message {
+                    Some(Ok(message)) if !message.is_close() => message,
+                    _ => return,
+                },
+            };
             self.watch.silent_looks.store(0, Relaxed);
             self.posts.renew_leases();
             let Message::Text(text) = message else { continue };

@@ -1,7 +1,7 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
-use super::{frames, leases::Held, running::Running};
+use super::{frames, leases::Leases, running::Running};
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::{Admitted, Line, Outcome};
 use crate::signing::{Regular, Signed};
@@ -59,20 +59,23 @@ pub struct Posts {
     pub running: Running,
     regular: Arc<Regular>,
     line: Line,
-    leases: Vec<Held>,
+    leases: Leases,
+    /// Set once the gateway is stopping.
+    is_draining: bool,
     refusals: u64,
 }
 
 impl Drop for Posts {
     fn drop(&mut self) {
-        self.leases.drain(..).for_each(|it| it.disconnect(self.line.join()));
+        self.leases.disconnect(&mut self.line);
     }
 }
 
 impl Posts {
     pub fn new(caller: Caller, outbox: Outbox) -> Self {
         let [reads, actions] = [READS_MAX, ACTIONS_MAX].map(|it| Arc::new(Semaphore::new(it)));
-        let (reading, running, line, leases) = Default::default();
+        let (reading, running, line) = Default::default();
+        let leases = Leases::new(caller.api.venue.handle.clone(), outbox.clone());
         let room = caller.api.tables.nothing(caller.sender.party);
         let regular = Arc::new(Regular::new(room, caller.api.table_pace.clone()));
         Self {
@@ -85,13 +88,34 @@ impl Posts {
             regular,
             line,
             leases,
+            is_draining: false,
             refusals: 0,
         }
     }
 
     /// Call it for each sign of life, before acting on it.
     pub fn renew_leases(&mut self) {
-        self.leases.iter_mut().for_each(|it| it.renew_if_due(&mut self.line, &self.outbox));
+        self.leases.renew_if_due(&mut self.line);
+    }
+
+    /// Refuses all further posts, and waits until the others have their answers.
+    pub fn drain(&mut self) -> impl Future<Output = ()> + use<> {
+        self.is_draining = true;
+        let (reads, actions) = (self.reads.clone(), self.actions.clone());
+        async move {
+            _ = reads.acquire_many(READS_MAX as u32).await;
+            _ = actions.acquire_many(ACTIONS_MAX as u32).await;
+        }
+    }
+
+    /// The socket is about to close through no doing of its client's.
+    pub fn abandon_leases(&mut self) {
+        self.leases.abandon();
+    }
+
+    async fn refuse_for_stop(&mut self, id: u64) {
+        let why = kestrel_client::ClientError::Ended(kestrel_client::Goodbye::Stopping.into());
+        self.outbox.send_frames(refusal(id, &why.into())).await;
     }
 
     /// Waits a little for a moment at which no action is unanswered.
@@ -117,6 +141,9 @@ impl Posts {
     }
 
     async fn read(&mut self, id: u64, request: Value) {
+        if self.is_draining {
+            return self.refuse_for_stop(id).await;
+        }
         while self.reading.try_join_next().is_some() {}
         let place = self.reads.clone().acquire_owned().await;
         let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
@@ -140,6 +167,9 @@ impl Posts {
 
     /// An action that has been read runs, even if the socket closes.
     pub async fn act(&mut self, id: u64, mut signed: Signed) {
+        if self.is_draining {
+            return self.refuse_for_stop(id).await;
+        }
         signed.regular = Some(self.regular.clone());
         let place = self.actions.clone().acquire_owned().await;
         let (api, outbox) = (self.caller.api.clone(), self.outbox.clone());
@@ -153,27 +183,31 @@ impl Posts {
                 return outbox.send_frames(refusal(id, &error)).await;
             }
         };
+        if !action.is_cancel() {
+            self.leases.revive(&mut self.line).await;
+        }
+        let action = action.under(self.leases.cover.clone());
         let (takes_lease, turn) = (action.takes_lease(), self.line.join());
         let elsewhere = action.runtime();
         let run = async move {
-            let (frames, leased) = match action.run(&api, turn).await {
-                Ok(Outcome { body, leased }) => (answer(id, "action", &body), leased),
-                Err(error) => (refusal(id, &error), None),
+            let (frames, outcome) = match action.run(&api, turn).await {
+                Ok(Outcome { body, sets_lease }) => (answer(id, "action", &body), Ok(sets_lease)),
+                Err(error) => (refusal(id, &error), Err(error.status())),
             };
             outbox.push(Queued::keeping(frames, (place, room)));
-            leased
+            outcome
         };
         if elsewhere.is_none() && !takes_lease {
             return self.running.add(run.map(drop));
         }
+        let sent_after = takes_lease.then(|| self.leases.venue_time());
         let task = elsewhere.cloned().unwrap_or_else(Handle::current).spawn(run);
         // Later posts wait, since they count on the lease.
-        if takes_lease && let Ok(Some(leased)) = task.await {
-            for old in self.leases.extract_if(.., |it| it.key.account == leased.key.account) {
-                old.give_up(self.line.join());
-            }
-            let handle = self.caller.api.venue.handle.clone();
-            self.leases.extend(Held::new(handle, *leased, self.outbox.clone()));
+        let Some(sent_after) = sent_after else { return };
+        match task.await {
+            Ok(Ok(true)) => self.leases.accepted(sent_after, &mut self.line),
+            Ok(Err(StatusCode::GATEWAY_TIMEOUT)) => self.leases.doubted(&mut self.line),
+            _ => drop(self.leases.cover.take_asked()),
         }
     }
 }
