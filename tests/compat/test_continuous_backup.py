@@ -182,5 +182,6 @@ def test_no_money_leaves_twice_and_a_wallet_learns_what_a_restore_has_moved_agai
         command(standby, *deposit)
         assert eventually(lambda: send(url, transfer)).json() == MOVED
         assert kestrel(*admin, "release", "--accept-unknown").returncode == 0
+        assert send(url, never_sent).status_code == 504
         confirmed = kestrel(*admin, "confirm", bob.number, f"{bob.user}-{request['nonce']}")
         assert confirmed.returncode == 0, confirmed.stderr

@@ -115,6 +115,18 @@ impl Funds {
         })))
     }
 
+    /// A transfer's payer and receiver, and its amount.
+    pub fn as_transfer(&self, sender: AccountId) -> Option<((AccountId, AccountId), Atoms)> {
+        match *self {
+            Self::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
+                Some(((sub_account, sender), Atoms(amount.0.saturating_abs())))
+            }
+            Self::SubAccountTransfer { sub_account: to, amount }
+            | Self::Transfer { to, amount } => Some(((sender, to), amount)),
+            _ => None,
+        }
+    }
+
     /// Whether it can only be sent under a reference.
     pub fn needs_reference(&self) -> bool {
         self.unreferenced().is_none()
@@ -128,6 +140,32 @@ pub struct Movement {
     pub reference: Reference,
     /// What to move.
     pub funds: Funds,
+}
+
+impl Movement {
+    /// In words, for an operator.
+    pub fn describe(&self, sender: AccountId) -> String {
+        let money = |amount: Atoms| crate::decimal::Scale::MONEY.format(amount.0);
+        let request = |it: &RequestedWithdrawal| {
+            format!("request {} of account {} for {}", it.reference, it.account, money(it.amount))
+        };
+        let what = match &self.funds {
+            _ if let Some(((from, to), amount)) = self.funds.as_transfer(sender) => {
+                format!("a transfer of {} from account {from} to {to}", money(amount))
+            }
+            Funds::Withdraw(it) => format!("a withdrawal of {} from account {sender}", money(*it)),
+            Funds::WithdrawFees(it) => format!("a withdrawal of {} from the fees", money(*it)),
+            Funds::RequestWithdrawal { amount, destination } => {
+                let amount = money(*amount);
+                format!("a request to withdraw {amount} from account {sender} to {destination}")
+            }
+            Funds::ConfirmWithdrawal(it) => format!("the confirmation of {}", request(it)),
+            Funds::VoidWithdrawal(it) => format!("the void of {}", request(it)),
+            Funds::ReverseDeposit(it) => format!("the reversal of deposit {it}"),
+            deposit => format!("a deposit of {}", money(deposit.inflow())),
+        };
+        format!("{what}, with reference {}", self.reference)
+    }
 }
 
 /// A movement that has run.

@@ -425,6 +425,10 @@ pub const RECORDS_FULL: &str = "records_full";
 pub const DISK_FULL: &str = "disk_full";
 /// The alarm of a replica that is copying records from its peers, and so is no whole copy yet.
 pub const RECORDS_SHORT: &str = "records_short";
+/// The alarm of a replica that may know of abandoned movements which the venue has yet to book.
+pub const CARRYING_OVER: &str = "carrying_over";
+/// The alarm, until withdrawals are released, of one that knows of some which the venue cannot book.
+pub const NOT_CARRIED_OVER: &str = "not_carried_over";
 
 /// What gateways refuse for lack of room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

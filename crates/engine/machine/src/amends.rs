@@ -13,7 +13,7 @@ pub(crate) const UNKNOWN_KEY: KeyGrant =
 /// How far a restore has made amends.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Known {
-    to: Moment,
+    pub to: Moment,
     /// The numbers below these mean the same in the abandoned history.
     accounts: u32,
     markets: u32,
@@ -23,6 +23,11 @@ impl Known {
     /// That of the state which was restored.
     pub fn generation(self) -> Generation {
         AccountId(self.accounts).generation()
+    }
+
+    /// Whether that state had an account.
+    pub fn had(self, account: AccountId) -> bool {
+        account.0 < self.accounts
     }
 
     /// Whether it did not read that far in that history, and both histories have what the right is about.

@@ -2,8 +2,7 @@
 //! blocks. No replica needs this to execute them. See `docs/operators/backups.md`.
 
 use crate::keys::KeyRef;
-use crate::redoing::in_turn;
-use crate::stand_ins::is_stand_in;
+use crate::naming::{Naming, in_turn};
 use crate::{Amended, Machine, Redone, Roster};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +35,14 @@ pub struct Ending {
     pub redone: Vec<Redone>,
     /// The withdrawals that the state lacks.
     pub retaken: Vec<Retaken>,
+    /// Those without a reference that it may lack, which only its records can tell.
+    pub doubtful: Vec<PaidOut>,
+    /// The lost rights that come back, since the rules cannot take them away.
+    pub regained: Vec<Right>,
+    /// The later settings that the rules lack.
+    pub unset: Vec<Admin>,
+    /// The accounts that are set aside and were sub-accounts, with their masters.
+    pub sub_accounts: Vec<(AccountId, AccountId)>,
     /// As in [`Restore`].
     pub unknown_after: Option<BlockNumber>,
 }
@@ -80,7 +87,8 @@ impl Ending {
                 let own = Generation(u8::try_from(restores).unwrap_or(u8::MAX));
                 let paid = findings.paid().filter(|it| !it.reference.is_reserved()).collect();
                 let generation = next_generation(own, findings);
-                let movements = in_turn(&findings.movements);
+                let movements = in_turn(&findings.movements).into_iter();
+                let movements = movements.map(|(_, sender, it)| (*sender, it.clone())).collect();
                 let restore = Restore {
                     generation,
                     amends,
@@ -212,17 +220,37 @@ impl Machine {
             let kept = Safeguards::stricter(roster.safeguards, Some(sure));
             self.operators.set_safeguards(kept);
         }
+        let mut sub_accounts = Vec::new();
+        if rules.holds_withdrawals() {
+            self.set_aside(set_aside);
+            let known = findings.masters.iter().map(|(account, master)| (*account, *master));
+            sub_accounts.extend(known.filter(|it| amended.reserved.contains(&it.0.0)));
+        }
         let settings = self.changed_settings(findings);
         let stricter = settings.iter().filter(|it| it.kept != it.own);
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
+        for &family in &sub_accounts {
+            let bounds = self.bounds_of_master(family, &amends, &settings);
+            ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
+        }
+        let is_doubtful = |it: &PaidOut| !self.has_taken(it) && self.may_have_run(it, findings);
+        let is_restored = self.history() != HistoryId::ORIGINAL;
+        let doubtful = findings.paid().filter(|it| is_restored && is_doubtful(it)).collect();
+        let unknown_after =
+            unknown_after.or(findings.is_end_presumed().then_some(findings.told_to));
         let (redone, retaken, cleared) = if rules.holds_withdrawals() {
-            self.set_aside(set_aside);
             self.try_booking(findings)
         } else {
+            let refused = |(sender, movement)| Redone {
+                sender,
+                movement,
+                outcome: Err(Reject::NotPermitted),
+            };
+            let movements = Naming::new(&self).movements(&findings.movements, |_, _| true);
             let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
             let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
-            (Vec::new(), self.retaken(findings), cleared)
+            (movements.into_iter().map(refused).collect(), self.retaken(findings), cleared)
         };
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
         let entries = if rules.holds_withdrawals() {
@@ -262,8 +290,37 @@ impl Machine {
             accounts: roster.accounts,
             redone,
             retaken,
+            doubtful,
+            regained: findings.lost_beyond(rules),
+            unset: findings.settings_beyond(rules),
+            sub_accounts,
             unknown_after,
         }
+    }
+
+    /// What binds an account that stands in for a sub-account as that was bound through its master.
+    fn bounds_of_master(
+        &self,
+        (account, master): (AccountId, AccountId),
+        amends: &Amends,
+        settings: &[Setting],
+    ) -> impl Iterator<Item = Admin> + use<> {
+        let status_of = |who| {
+            let is_lost =
+                |it: &AccountStatus| amends.last_of(Right::Unrestricted(who, *it)) == Some(false);
+            let later = AccountStatus::RESTRICTIONS.into_iter().filter(is_lost);
+            later.fold(self.exchange.controls().own(who).status, Ord::max)
+        };
+        let status = Some(status_of(master)).filter(|it| *it > status_of(account));
+        let ceilings = self.exchange.controls().own(master).ceilings;
+        let later = settings.iter().map(|it| &it.kept).filter(
+            |it| matches!(it, Admin::SetAccountCeilings { account: of, .. } if [account, master].contains(of)),
+        );
+        let ceilings = later
+            .fold(Admin::SetAccountCeilings { account, ceilings }, |own, it| stricter(&own, it));
+        let none = Admin::SetAccountCeilings { account, ceilings: <_>::default() };
+        let status = status.map(|status| Admin::SetAccountStatus { account, status });
+        status.into_iter().chain(Some(ceilings).filter(|it| *it != none))
     }
 
     fn accounts_to_set_aside(&self, findings: &Findings, has_unseen: bool) -> u32 {
@@ -312,18 +369,24 @@ impl Machine {
         findings.settings.iter().filter_map(compare).collect()
     }
 
-    /// Whether the state has a withdrawal already, as it does those of its log's last entries.
-    fn has_paid(&self, paid: &PaidOut) -> bool {
-        let has_run = |id| self.is_spent(paid.account, id) == Some(true);
-        !self.lacks(paid) || paid.reference.request().is_some_and(has_run)
+    /// Whether the request of a withdrawal without a reference may have run here, as those of the log's last
+    /// entries have. An earlier restore has shut out all before it, so replicas then ask their records.
+    fn may_have_run(&self, paid: &PaidOut, findings: &Findings) -> bool {
+        let is_spent = |id| self.is_spent(paid.account, id) == Some(true);
+        paid.reference.request().is_some_and(is_spent) && !findings.never_ran.contains(paid)
+    }
+
+    /// The movements and the withdrawals that this state lacks.
+    fn lacking(&self, findings: &Findings) -> Retake {
+        let mut naming = Naming::new(self);
+        let movements = naming.movements(&findings.movements, |_, _| true);
+        let paid = Vec::from_iter(findings.paid().filter(|it| !self.may_have_run(it, findings)));
+        Retake { movements, paid: naming.paid(paid.iter().collect()).collect() }
     }
 
     /// Books the money that this state lacks, to see what becomes of it and whose orders are in its way.
     fn try_booking(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
-        let mut movements = in_turn(&findings.movements);
-        movements.retain(|it| !self.has_made(it));
-        let is_due = |it: &PaidOut| !self.has_paid(it) && !is_stand_in(&it.reference);
-        let paid = Vec::from_iter(findings.paid().filter(is_due));
+        let Retake { movements, paid } = self.lacking(findings);
         let short = self.book_again(&movements, &paid);
         let cleared = self.free_what_orders_hold(short);
         self.collect_owed();
@@ -337,6 +400,9 @@ impl Machine {
         let (confirmed, mut owed) = (BTreeSet::from_iter(confirmed), BTreeMap::new());
         // What an account still owes is put down to its last withdrawals.
         let take = |paid: PaidOut| {
+            if self.known(paid.account).is_err() {
+                return Retaken { taken: Atoms::ZERO, paid };
+            }
             let owed = owed.entry(paid.account).or_insert_with(|| self.owed_to_venue(paid.account));
             let short = paid.amount.min(*owed);
             *owed -= short;
@@ -377,6 +443,6 @@ impl Machine {
             *free -= taken;
             Retaken { paid, taken }
         };
-        findings.paid().filter(|it| !self.has_paid(it)).map(take).collect()
+        self.lacking(findings).paid.into_iter().map(take).collect()
     }
 }

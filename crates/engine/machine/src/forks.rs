@@ -134,6 +134,12 @@ impl Forks {
         self.forks.keys().copied().find(|it| *it > history)
     }
 
+    /// What that restore knew, unless it was under rules 1 to 3.
+    pub fn restore_after(&self, abandoned: HistoryId) -> Option<crate::amends::Known> {
+        let successor = self.successor(abandoned)?;
+        self.rights.restores_from(successor).next().filter(|it| *it.0 == successor).map(|it| *it.1)
+    }
+
     /// The generation of that successor. It is the first unless its restore was under rules 5.
     pub fn generation_after(&self, abandoned: HistoryId) -> Generation {
         let begun = self.successor(abandoned).and_then(|successor| {

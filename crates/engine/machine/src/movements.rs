@@ -71,6 +71,13 @@ impl Movements {
         Some(Moved { movement, account, block, repeat: false })
     }
 
+    /// All that one account has sent.
+    pub fn of(&self, sender: AccountId) -> impl Iterator<Item = (&Reference, &Funds)> {
+        let first = (sender, "!".parse().expect("it is the lowest reference"));
+        let rows = self.rows.range(first..).take_while(move |(name, _)| name.0 == sender);
+        rows.map(|(name, row)| (&name.1, &row.funds))
+    }
+
     fn check_room(
         &self,
         sender: AccountId,

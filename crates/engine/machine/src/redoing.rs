@@ -5,9 +5,8 @@
 use crate::Machine;
 use crate::debts::{DebtRow, Pair};
 use crate::movements::Run;
-use crate::stand_ins::is_stand_in;
 use kestrel_types::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A movement of an abandoned block.
 #[derive(Debug)]
@@ -18,40 +17,6 @@ pub struct Redone {
     pub movement: Movement,
     /// Whether it runs in the new history.
     pub outcome: Result<(), Reject>,
-}
-
-/// Each movement once, and after those that it depends on. A payment outweighs a void in another history.
-pub(crate) fn in_turn<'a>(
-    all: impl IntoIterator<Item = &'a PastMovement>,
-) -> Vec<(AccountId, Movement)> {
-    let mut seen = BTreeSet::new();
-    let distinct = all
-        .into_iter()
-        .filter(|(_, sender, it)| !is_stand_in(&it.reference) && seen.insert((sender, it)));
-    let mut all = Vec::from_iter(distinct.map(|(_, sender, it)| (*sender, it.clone())));
-    all.sort_by_key(|(_, it)| match it.funds {
-        Funds::Deposit { .. } | Funds::RequestWithdrawal { .. } => 0,
-        Funds::ConfirmWithdrawal(_) => 1,
-        Funds::VoidWithdrawal(_) => 2,
-        _ => 3,
-    });
-    all
-}
-
-/// A transfer's payer and receiver, and its amount.
-pub(crate) fn as_transfer(
-    sender: AccountId,
-    funds: &Funds,
-) -> Option<((AccountId, AccountId), Atoms)> {
-    match *funds {
-        Funds::SubAccountTransfer { sub_account, amount } if amount < Atoms::ZERO => {
-            Some(((sub_account, sender), Atoms(amount.0.saturating_abs())))
-        }
-        Funds::SubAccountTransfer { sub_account: to, amount } | Funds::Transfer { to, amount } => {
-            Some(((sender, to), amount))
-        }
-        _ => None,
-    }
 }
 
 impl Machine {
@@ -80,7 +45,7 @@ impl Machine {
         if self.movements.get(self.known(sender)?, &sent.reference).is_some() {
             return Err(Reject::ReferenceInUse);
         }
-        if let Some(((payer, receiver), amount)) = as_transfer(sender, &sent.funds) {
+        if let Some(((payer, receiver), amount)) = sent.funds.as_transfer(sender) {
             self.check_customer(payer)?;
             self.known(receiver).map_or(Ok(()), |it| self.check_customer(it))?;
             if payer == receiver {
@@ -108,7 +73,7 @@ impl Machine {
         if let Funds::Deposit { account, amount } = sent.funds {
             self.note_movement(sender, sent.clone(), account);
             self.add_recovered(&sent.reference, amount);
-        } else if let Some((pair, amount)) = as_transfer(sender, &sent.funds) {
+        } else if let Some((pair, amount)) = sent.funds.as_transfer(sender) {
             self.note_movement(sender, sent.clone(), sender);
             let is_internal = matches!(sent.funds, Funds::SubAccountTransfer { .. });
             return Some((pair, DebtRow { amount, is_internal }));

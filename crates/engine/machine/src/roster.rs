@@ -21,6 +21,8 @@ pub struct Roster {
     delays: BTreeMap<AccountId, Millis>,
     /// When each live agent ends.
     agents: BTreeMap<KeyRef, Option<Millis>>,
+    /// Each sub-account's master.
+    masters: BTreeMap<AccountId, AccountId>,
     settings: Vec<Admin>,
     /// Those of the live operators' keys.
     roles: BTreeMap<PublicKey, OperatorRoles>,
@@ -101,7 +103,9 @@ impl Roster {
     /// What any other state of the same venue has to tell this one. Numbers are never given back, and
     /// neither is a key.
     pub fn learn_numbers_from(&self, other: &Self, now: Millis) -> Findings {
-        let mut findings = Findings::default();
+        let masters = other.masters.iter().filter(|it| !self.accounts.has(*it.0));
+        let masters = masters.map(|(account, master)| (*account, *master)).collect();
+        let mut findings = Findings { masters, ..Findings::default() };
         findings.note_slots(other.generation, 0);
         other.accounts.iter().for_each(|it| findings.note_account(it));
         let amends = &mut findings.amends;
@@ -412,7 +416,9 @@ impl Machine {
         let delays = accounts.iter().filter_map(delay).collect();
         let agents = accounts.iter().flat_map(|it| self.agents(it));
         let agents = agents.map(|(key, it)| (key, it.until)).collect();
+        let controls = self.exchange.controls().iter();
         Roster {
+            masters: controls.filter_map(|(account, it)| Some((account, it.master?))).collect(),
             rules: self.rules(),
             generation: self.generation(),
             accounts,

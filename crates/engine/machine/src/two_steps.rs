@@ -192,12 +192,6 @@ impl Machine {
         (request.withdrawal.amount == paid.amount && !is_confirmed).then_some(request)
     }
 
-    /// Whether a paid withdrawal is missing here, as far as its reference tells.
-    pub(crate) fn lacks(&self, paid: &PaidOut) -> bool {
-        self.movements.get(paid.account, &paid.reference).is_none()
-            || self.unconfirmed(paid).is_some()
-    }
-
     /// Ends a request that custody confirmed in an abandoned block.
     pub(crate) fn confirm_as_paid(&mut self, request: WithdrawalRequest) {
         let WithdrawalRequest { withdrawal, destination, block, .. } = request;

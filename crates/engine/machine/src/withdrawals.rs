@@ -90,6 +90,11 @@ impl Withdrawals {
 }
 
 impl Machine {
+    /// Whether withdrawals have yet to be released after a restore.
+    pub fn awaits_release(&self) -> bool {
+        matches!(self.withdrawals.row.hold, Some(WithdrawalHold::Restored { .. }))
+    }
+
     pub(crate) fn withdrawals_info(&self) -> WithdrawalsInfo {
         let owed = self.exchange.owing().take(PAGE_MAX as usize).collect();
         let WithdrawalsRow { hold, taken_again } = self.withdrawals.row;

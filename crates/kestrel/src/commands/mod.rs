@@ -19,6 +19,7 @@ pub mod privacy;
 pub mod program;
 pub mod records;
 mod reference;
+mod release;
 mod set_time;
 pub mod show;
 mod spread;

@@ -130,7 +130,7 @@ impl Survey {
     }
 }
 
-fn replica(view: &ClusterStatus, id: NodeId) -> Option<&ReplicaStatus> {
+pub fn replica(view: &ClusterStatus, id: NodeId) -> Option<&ReplicaStatus> {
     view.replicas.iter().find(|(node, _)| *node == id)?.1.as_ref()
 }
 

@@ -11,11 +11,7 @@ pub enum Change {
     /// Refuse every withdrawal until they are released
     Hold,
     /// Let money leave again. After a restore, first hold its list against what custody has paid
-    Release {
-        /// Do so although the restore had no later folder to read, and so may have missed payments
-        #[arg(long)]
-        accept_unknown: bool,
-    },
+    Release(super::release::ReleaseArgs),
     /// Choose whether a withdrawal is a request with a destination, which custody confirms or voids
     TwoStep {
         /// on or off
@@ -124,15 +120,12 @@ pub async fn run(sender: &Sender, change: Option<Change>, output: Output) -> Res
     let info = ask!(sender.client, Query::Withdrawals, Reply::Withdrawals(it) => it);
     let action = match (change, info.hold) {
         (None, _) => return output.print(&info, || describe(&info)),
-        (
-            Some(Change::Release { accept_unknown: false }),
-            Some(WithdrawalHold::Restored { unknown_after: Some(block) }),
-        ) => anyhow::bail!(
-            "the restore does not know what happened after block {block}. A withdrawal that was paid \
-             since can be made again, and a key that was revoked since works again. Check both against \
-             your own books, and then add --accept-unknown"
-        ),
-        (Some(Change::Release { .. }), _) => Admin::HoldWithdrawals { held: false },
+        (Some(Change::Release(args)), hold) => {
+            if let Some(WithdrawalHold::Restored { unknown_after }) = hold {
+                args.check(&sender.client, unknown_after).await?;
+            }
+            Admin::HoldWithdrawals { held: false }
+        }
         (Some(Change::Hold), _) => Admin::HoldWithdrawals { held: true },
         (Some(Change::TwoStep { setting }), _) => Admin::SetTwoStepWithdrawals { on: setting },
         (Some(Change::Pending { account }), _) => {

@@ -50,6 +50,7 @@ mod wrong;
 
 pub use backup::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
 pub use config::{Config, RecordsConfig};
+pub use executor::Evidence;
 pub use kestrel_consensus::Now;
 pub use kestrel_machine::{LateMoney, Workers};
 pub use new_build::{

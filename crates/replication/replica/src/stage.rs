@@ -5,7 +5,7 @@ use crate::{
     executor::*, head_planner::*, helpers::*, librarian::*, monitor::*, orderer::*, peer::*,
     planner::*, publisher::*, recorder::*,
 };
-use kestrel_types::{HistoryId, NodeId, node_wire::*};
+use kestrel_types::{NodeId, node_wire::*};
 use std::time::Duration;
 
 /// Names a link from a gateway or tool. A driver never uses one twice.
@@ -281,9 +281,9 @@ impl Input {
         ToOrderer::OwnAddendum(amends).into()
     }
 
-    /// The replica's history, and the money of those blocks.
-    pub fn late_money(history: HistoryId, money: kestrel_machine::LateMoney) -> Self {
-        ToExecutor::LateMoney(history, money).into()
+    /// What they tell of money.
+    pub fn evidence(evidence: crate::Evidence) -> Self {
+        ToExecutor::Evidence(evidence.into()).into()
     }
 
     /// A replica's link to this one has ended, after its last message.

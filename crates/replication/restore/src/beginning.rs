@@ -5,12 +5,15 @@
 //! the kept log   Branch   the entries that may not have been committed   [Seal]   Requests   Amend     rules 4
 //! the whole log  Fork     [Seal]   Requests                                                            rules 1 to 3
 //! ```
+//!
+//! Earlier rules end so only if they are [kept](Findings::rules_after). Otherwise empty blocks lead to the next
+//! boundary, where the newest rules are activated, and `Restore` follows.
 
 use crate::{Begun, Ending, Origin, describe_ending, outline::*};
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
-use kestrel_types::{Entry, Findings, HistoryId, NodeId};
+use kestrel_types::{BlockNumber, Entry, Findings, HistoryId, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -32,9 +35,25 @@ impl Sequel {
     }
 
     /// How many entries it adds to a log that ends here.
-    pub(crate) fn adds(end: &Position) -> u64 {
-        1 + u64::from(end.cursor.settling.is_some()) + Ending::length(end.cursor.rules)
+    pub(crate) fn adds(&self, end: &Position) -> u64 {
+        let rules = self.findings.rules_after(end.cursor.rules);
+        1 + lead_in(end.cursor, rules).len() as u64 + Ending::length(rules)
     }
+}
+
+/// What takes a log from its end to where a restore can end under these rules.
+fn lead_in(mut at: Cursor, rules: Rules) -> Vec<Entry> {
+    let next = || {
+        let entry = match at.settling {
+            Some((boundary, _)) => Entry::Seal { boundary, calls: 0 },
+            None if at.rules == rules => return None,
+            None if at.at_boundary => Entry::Activate(rules),
+            None => Entry::Close { block: BlockNumber(at.block.0 + 1), time: at.time },
+        };
+        at.advance(&entry);
+        Some(entry)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// How a restore of this folder ends, which takes a replay. Only the entries depend on `history`.
@@ -46,7 +65,9 @@ pub fn plan(
 ) -> io::Result<Ending> {
     let stops = [log.commit.max(findings.committed), log.end().index];
     let replayed = kestrel_replica::replay_to_end(disk, threads, stops);
-    let (machine, committed) = replayed.map_err(io::Error::other)?;
+    let (mut machine, committed) = replayed.map_err(io::Error::other)?;
+    let end = log.end().cursor;
+    lead_in(end, findings.rules_after(end.rules)).iter().for_each(|it| _ = machine.apply(it));
     Ok(machine.end_restore(committed.as_ref(), findings, history))
 }
 
@@ -106,7 +127,8 @@ fn ending(
                 "cannot execute its log, so it keeps no tightened limit, takes no withdrawal without a \
                  reference again, and leaves the rights that its last entries grant"
             );
-            Ending::without_state(log.end().cursor.rules, findings, begun.lineage().0.len() - 1)
+            let rules = findings.rules_after(log.end().cursor.rules);
+            Ending::without_state(rules, findings, begun.lineage().0.len() - 1)
         }
         planned => planned?,
     };
@@ -134,8 +156,8 @@ fn entries(
         return Err(io::Error::other("its log has been damaged since; restore it again"));
     }
     bodies.extend(read_whole(reader, kept, end)?.into_iter().map(|it| it.body));
-    let seal = last.cursor.settling.map(|(boundary, _)| Entry::Seal { boundary, calls: 0 });
-    bodies.extend(seal.into_iter().chain(ending()?.entries).map(Body::Venue));
+    let Ending { entries, rules, .. } = ending()?;
+    bodies.extend(lead_in(last.cursor, rules).into_iter().chain(entries).map(Body::Venue));
     let entry = |(index, mut body)| {
         if let Body::Members(members) = &mut body {
             members.index = index;

@@ -27,7 +27,7 @@ pub struct Ticket {
 pub struct Founder {
     origin: Origin,
     founders: BTreeSet<NodeId>,
-    ticket: Ticket,
+    pub(crate) ticket: Ticket,
 }
 
 impl Founder {
@@ -76,8 +76,8 @@ impl Founder {
         claims: &Claims,
     ) -> Option<(Begun, Vec<Ticket>, Box<Findings>)> {
         let (mut tickets, mut sum) = (Vec::new(), Box::<Findings>::default());
-        for id in &self.founders {
-            let (ticket, findings) = self.share_of(branch, claims.get(id)?)?;
+        let shares = self.founders.iter().map(|id| self.share_of(branch, claims.get(id)?));
+        for (ticket, findings) in shares.collect::<Option<Vec<_>>>()? {
             tickets.push(ticket);
             sum.merge(findings.clone());
         }

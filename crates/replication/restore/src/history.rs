@@ -98,6 +98,15 @@ pub struct Running {
 }
 
 impl Running {
+    /// What it tells a peer that has made this claim, or none yet. Only a late founder gets the findings.
+    pub fn claim_for(&self, peer: Option<&Claim>) -> Claim {
+        let Self { begun, tickets, amends, findings, .. } = self;
+        let is_late = matches!(peer, Some(Claim::Founder(it, _)) if tickets.contains(&it.ticket));
+        let findings = findings.as_ref().filter(|_| is_late).cloned();
+        let (begun, tickets, amends) = (begun.clone(), tickets.clone(), amends.clone());
+        Self { begun, tickets, amends, findings, ..*self }.into()
+    }
+
     /// Whether its restore knew of that history, and so came later, though it is no descendant.
     pub fn has_replaced(&self, other: HistoryId) -> bool {
         let known = self.amends.as_ref().map(|it| it.known_to.0);
@@ -127,6 +136,12 @@ pub enum Claim {
     Reserved6(codec::Reserved),
     #[doc(hidden)]
     Reserved7(codec::Reserved),
+    #[doc(hidden)]
+    Reserved8(codec::Reserved),
+    #[doc(hidden)]
+    Reserved9(codec::Reserved),
+    #[doc(hidden)]
+    Reserved10(codec::Reserved),
     /// It has been restored, and waits for the other founders.
     Founder(Founder, Sequel),
     /// It was started with `--trust-disk`, and waits for the others that were.
@@ -156,14 +171,13 @@ impl Claim {
     }
 }
 
-/// Version 4 cannot decode a founder or a trusted replica, and so takes it for silent.
+/// Founders of two releases would log different entries. So neither can decode the other's, and takes it for silent.
 impl LinkMessage for Claim {
-    fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
-        match self {
-            Self::Founded(running, _) if version < LinkVersion(5) => {
-                codec::encode_into(&Self::Running(running.clone()), out);
-            }
-            _ => codec::encode_into(self, out),
+    fn decode(_: LinkVersion, bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        match bytes {
+            // Release 0.5.0 tells its findings to every peer.
+            [10, founded @ ..] => Ok(Self::Running(codec::decode_prefix(founded)?.0)),
+            _ => codec::decode(bytes),
         }
     }
 }

@@ -5,21 +5,39 @@ use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
-const PAID_WHEN_FREE: &str = "stands, and its payer owes what it cannot pay at once";
-
 fn money(amount: Atoms) -> String {
     Scale::MONEY.format(amount.0)
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("it has no map").replace('"', "")
 }
 
 /// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
 pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<String> {
     // What an account's deposits must make up for, since the new history will never collect it.
-    let mut untaken = BTreeMap::<AccountId, Atoms>::new();
+    let (mut untaken, mut sent) = (BTreeMap::<_, Atoms>::new(), BTreeMap::<_, Atoms>::new());
+    deposits.iter().for_each(|it| *sent.entry(it.account).or_default() += it.amount);
     if let Some(ending) = ending {
         let unknown = deposits.iter().map(|it| it.account).filter(|it| !ending.has_account(*it));
         untaken.extend(unknown.map(|account| (account, Atoms::ZERO)));
         for it in ending.retaken.iter().filter(|it| is_lost(it, ending)) {
             *untaken.entry(it.paid.account).or_default() += it.paid.amount - it.taken;
+        }
+        let transfers = ending.redone.iter().filter(|_| ending.rules.holds_withdrawals());
+        for Redone { sender, movement, outcome } in transfers {
+            let Some(((from, to), amount)) = movement.funds.as_transfer(*sender) else { continue };
+            // A master that this history has keeps the money of a sub-account that it lacks.
+            if outcome.is_err() && ending.has_account(*sender) {
+                continue;
+            }
+            if !ending.has_account(from) {
+                *untaken.entry(from).or_default() += amount;
+            }
+            if !ending.has_account(to) {
+                untaken.entry(to).or_default();
+                *sent.entry(to).or_default() += amount;
+            }
         }
         untaken.remove(&AccountId::VENUE);
     }
@@ -37,8 +55,7 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
         format!("a deposit of {} to {to}, with {name}, is abandoned; {advice}", money(*amount))
     };
     let net = |(&account, &untaken): (&AccountId, &Atoms)| {
-        let sent: Atoms =
-            deposits.iter().filter(|it| it.account == account).map(|it| it.amount).sum();
+        let sent = sent.get(&account).copied().unwrap_or_default();
         let due = money((sent - untaken).max(Atoms::ZERO));
         let advice = match ending.is_some_and(|it| it.has_account(account)) {
             true => format!("send it only {due}"),
@@ -80,6 +97,23 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
     }));
     lines.extend(ending.redone.iter().map(|it| describe_redone(it, ending)));
     lines.extend(retaken.iter().map(|it| describe_retaken(it, ending)));
+    lines.extend(ending.doubtful.iter().map(|it| {
+        let what = it.movement().describe(it.account);
+        format!(
+            "{what}, is taken again before the release, unless the records show that it has been"
+        )
+    }));
+    lines.extend(ending.sub_accounts.iter().map(|(account, master)| {
+        format!(
+            "account {account} was a sub-account of account {master}. It is now an account of its own, \
+             with that one's status and ceilings"
+        )
+    }));
+    let regained = ending.regained.iter().map(|it| format!("the right {} is BACK", json(it)));
+    let unset = ending.unset.iter().map(|it| format!("the setting {} is gone", json(it)));
+    lines.extend(
+        regained.chain(unset).map(|it| format!("{it}, since rules {rules} do not have it")),
+    );
     if rules.holds_withdrawals() {
         lines.push("withdrawals are held until `kestrel admin withdrawals release`".into());
     } else {
@@ -182,59 +216,42 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
 }
 
 fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Ending) -> String {
-    let request = |it: &RequestedWithdrawal| {
-        format!("request {} of account {} for {}", it.reference, it.account, money(it.amount))
-    };
-    let transfer =
-        |from, to, amount| format!("a transfer of {} from account {from} to {to}", money(amount));
-    let (what, fate) = match &movement.funds {
-        Funds::RequestWithdrawal { amount, destination } => (
-            format!(
-                "a request to withdraw {} from account {sender} to {destination}",
-                money(*amount)
-            ),
-            "is made again, and the custody feed does not show it a second time",
-        ),
-        Funds::ConfirmWithdrawal(it) => (format!("the confirmation of {}", request(it)), "stands"),
-        Funds::VoidWithdrawal(it) => (format!("the void of {}", request(it)), "stands"),
-        Funds::ReverseDeposit(it) => (
-            format!("the reversal of deposit {it}"),
-            "stands, and the account owes what cannot be recovered",
-        ),
-        Funds::Transfer { to, amount } if !ending.has_account(*to) => (
-            transfer(sender, to, *amount),
-            "goes to the venue, since this history has no such number; add it to that customer's deposit",
-        ),
-        Funds::SubAccountTransfer { sub_account, amount } if *amount < Atoms::ZERO => {
-            (transfer(sub_account, sender, -*amount), PAID_WHEN_FREE)
+    let fate = match (&movement.funds, outcome) {
+        (_, Err(_)) if !ending.rules.holds_withdrawals() => {
+            &format!("is ABANDONED, since rules {} have no such movement", ending.rules)
         }
-        Funds::Transfer { to, amount } | Funds::SubAccountTransfer { sub_account: to, amount } => {
-            (transfer(sender, to, *amount), PAID_WHEN_FREE)
+        (Funds::Transfer { to, .. }, Err(_))
+            if !ending.has_account(*sender) && ending.has_account(*to) =>
+        {
+            "is ABANDONED, since this history has no such payer; deposit it to the receiver"
         }
-        deposit => (
-            format!("a deposit of {}", money(deposit.inflow())),
-            "was reversed, and cannot be sent again",
-        ),
+        (_, Err(why)) => &format!("is ABANDONED: {why}"),
+        (Funds::RequestWithdrawal { .. }, _) => {
+            "is made again, and the custody feed does not show it a second time"
+        }
+        (Funds::ConfirmWithdrawal(_) | Funds::VoidWithdrawal(_), _) => "stands",
+        (Funds::ReverseDeposit(_), _) => "stands, and the account owes what cannot be recovered",
+        (Funds::Transfer { to, .. }, _) if !ending.has_account(*to) => {
+            "goes to the venue, since this history has no such number"
+        }
+        (Funds::Transfer { .. } | Funds::SubAccountTransfer { .. }, _) => {
+            "stands, and its payer owes what it cannot pay at once"
+        }
+        _ => "was reversed, and cannot be sent again",
     };
-    let fate = match outcome {
-        Ok(()) => fate.into(),
-        Err(why) => format!("is ABANDONED: {why}"),
-    };
-    format!("{what}, with reference {}, {fate}", movement.reference)
+    format!("{}, {fate}", movement.describe(*sender))
 }
 
 fn describe_retaken(retaken @ Retaken { paid, taken }: &Retaken, ending: &Ending) -> String {
-    let PaidOut { account, reference, amount } = paid;
-    let (from, rest) = (format!("account {account}"), money(*amount - *taken));
-    let from = if *account == AccountId::VENUE { "the fees" } else { &from };
-    let fate = match (*taken == *amount, !is_lost(retaken, ending)) {
+    let rest = money(paid.amount - *taken);
+    let fate = match (*taken == paid.amount, !is_lost(retaken, ending)) {
         (true, _) => "is taken again".into(),
         (false, true) => {
             format!("is taken again, but {rest} of it is owed until that much is free")
         }
         (false, false) => format!("was paid, and {rest} of it CANNOT be taken again"),
     };
-    format!("a withdrawal of {} from {from}, with reference {reference}, {fate}", money(*amount))
+    format!("{}, {fate}", paid.movement().describe(paid.account))
 }
 
 /// One line for each field that was changed.

@@ -49,6 +49,8 @@ pub struct Flags {
     pub trust_disk: bool,
     /// The voters that a restore, or trusting disks, leaves out.
     pub without: Vec<NodeId>,
+    /// Whether it is to run no rules as new as its build has, so that a restore cannot activate those.
+    pub keeps_rules: bool,
     /// How many threads a replay may use.
     pub threads: usize,
     /// Random numbers, for its ticket and for its log.
@@ -110,7 +112,8 @@ impl<F: Folder> Startup<F> {
         let mut this = Self { folder, flags, state, ticket: None, heard: Claims::new() };
         let is_empty = |part| io::Result::Ok(disk.list(part)?.is_empty());
         this.state = match standing.map(Standing::current) {
-            Some(Standing::Waiting(origin, sequel)) => {
+            Some(Standing::Waiting(origin, mut sequel)) => {
+                sequel.findings.keeps_rules |= this.flags.keeps_rules;
                 let ticket = this.draw_ticket(now)?;
                 let founder = Founder::new(origin, &this.flags.without, ticket);
                 State::Restored(founder.map_err(io::Error::other)?, sequel)
@@ -234,7 +237,8 @@ impl<F: Folder> Startup<F> {
     }
 
     /// Answers [`Next::ReadRecords`].
-    pub fn take_findings(&mut self, place: (Lineage, BlockId), findings: Findings) {
+    pub fn take_findings(&mut self, place: (Lineage, BlockId), mut findings: Findings) {
+        findings.keeps_rules |= self.flags.keeps_rules;
         if let State::Trusted(it) = &mut self.state {
             it.trusted.findings = Some((place, findings));
         }

@@ -213,7 +213,8 @@ impl Trusted {
         let mut findings = Box::new(Findings { committed: commit, ..Findings::default() });
         founders.values().flat_map(|it| it.findings.clone()).for_each(|it| findings.merge(it.1));
         findings.told_to = findings.told_to.max(end.cursor.block);
-        if !is_too_few {
+        // Old disk images look like survivors, but the records may know better.
+        if !is_too_few && findings.end <= (self.keeps.0.history(), end.cursor.last_block().next()) {
             findings.note_nothing_lost();
         }
         let sequel = Sequel { branch, findings };
@@ -225,7 +226,7 @@ impl Trusted {
             .map_or(0, |(id, at)| id.0 + (end.cursor.block.0 + 1).saturating_sub(at.0) * BLOCK_MS);
         let origin = Origin {
             lineage,
-            index: end.index + Sequel::adds(&end) - 1,
+            index: end.index + sequel.adds(&end) - 1,
             term: founders.values().map(|it| it.term).max().unwrap_or_default() + 1,
             block,
             boundary: (Boundary(block.number.0 / BLOCKS_PER_BOUNDARY), StateHash::default()),

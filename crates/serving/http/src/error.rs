@@ -21,6 +21,11 @@ pub enum ApiError {
     #[error("{0} This attempt had no effect.")]
     NotNow(&'static str),
     #[error(
+        "This was signed before a restore, which has no record of it so far. If it ran, it may yet be \
+         carried over, so ask the operator before you sign it anew."
+    )]
+    BeforeRestore,
+    #[error(
         "That account is private. Read it with its token in the base URL; see `kestrel token`."
     )]
     Hidden,
@@ -98,7 +103,9 @@ impl ApiError {
             Self::Busy | Self::Early | Self::TooManyFollowed | Self::Behind => {
                 StatusCode::TOO_MANY_REQUESTS
             }
-            Self::Venue(ClientError::InDoubt(_)) => StatusCode::GATEWAY_TIMEOUT,
+            Self::BeforeRestore | Self::Venue(ClientError::InDoubt(_)) => {
+                StatusCode::GATEWAY_TIMEOUT
+            }
             Self::Venue(ClientError::Read(ReadError::Query(
                 QueryError::Rejected(_)
                 | QueryError::TooOld

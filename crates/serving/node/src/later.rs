@@ -108,8 +108,9 @@ impl Restored<'_> {
         flows: &mut Flows,
     ) -> Result<Option<Moment>> {
         let disk = Arc::new(RealDisk::read_only(path));
+        let mut told = Findings::default();
         let later = replay(path, self.cluster, |history, chunk| {
-            found.read_chunk(history, chunk);
+            found.read_chunk(history, chunk, &mut told);
             flows.note_chunk(history, chunk);
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
@@ -128,9 +129,12 @@ impl Restored<'_> {
         }
         if !self.leads_to(&later) {
             findings.amends.known_to = findings.amends.known_to.max((history, BlockId::default()));
+            // Its state may lack a right that it never had, so only its events count.
+            let amends = Amends { rights: told.amends.rights, ..Amends::default() };
+            findings.merge(Findings { amends, settings: told.settings, ..Findings::default() });
             remark!(
                 "the abandoned folder, at block {} of {history}, does not come from this backup, so it \
-                 tells only of keys, numbers and money",
+                 tells of rights and money only as far back as its archive goes",
                 later.committed_block.number
             );
             return Ok(None);

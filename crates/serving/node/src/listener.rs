@@ -28,7 +28,9 @@ async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
         _ => None,
     };
     let opened = match peer {
-        Some(peer) => history.meet(peer, &mut reader, &mut writer).await,
+        Some(peer) => {
+            history.meet((peer, crate::history::End::Called), &mut reader, &mut writer).await
+        }
         None => writer.send(&FromReplica::History(history.lineage().clone())).await,
     };
     let ended = match peer {

@@ -186,7 +186,10 @@ async fn dial(
     loop {
         let link = async {
             let (mut reader, mut writer) = linker.connect(id, &address).await?;
-            history.meet(id, &mut reader, &mut writer).await.map(|()| (reader, writer))
+            history
+                .meet((id, crate::history::End::Calling), &mut reader, &mut writer)
+                .await
+                .map(|()| (reader, writer))
         };
         match link.await {
             Ok((mut reader, writer)) => {

@@ -20,7 +20,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
-use kestrel_replica::{Config, Error, Input, Kind, RecordsConfig, Stage, Workers};
+use kestrel_replica::{Config, Error, Evidence, Input, Kind, RecordsConfig, Stage, Workers};
 use kestrel_restore::{Claim, Flags, Standing};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::num::NonZeroUsize;
@@ -252,6 +252,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
             create: args.create,
             trust_disk: args.trust_disk,
             without: args.without.clone(),
+            keeps_rules: Rules(args.rules) < Rules::NEWEST,
             threads: load_threads(),
             seeds: rand::random(),
         },
@@ -260,7 +261,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         clock_error_ms: args.clock_error_ms.unwrap_or(0),
     };
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
-    let claim = Claim::from(running.clone());
+    let claim = running.claim_for(None);
     args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
@@ -298,6 +299,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let (replica, file, store) = (wiring.clone(), cluster.clone(), records.store.clone());
+    let is_unread = !records.lineage.0.is_empty();
+    replica.post(Input::evidence(Evidence { is_unread, ..Evidence::default() }));
     std::thread::Builder::new().name("addendum".into()).spawn(move || {
         history::tell_addenda(&store, &records.lineage, &file, |input| replica.post(input));
     })?;

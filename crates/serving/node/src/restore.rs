@@ -65,8 +65,12 @@ pub struct RestoreArgs {
     /// has paid are taken again, and keys that it has revoked stay so. May be repeated
     #[arg(long, value_name = "FOLDER")]
     abandoned: Vec<PathBuf>,
-    /// Go on although no later folder tells what else was paid or revoked. From rules 5 on withdrawals
-    /// are held instead, and their release asks for this
+    /// Stay under the backup's rules, to go back to an earlier release. They carry less over, and the rest is
+    /// listed [default: activate the newest, if there is anything to carry over]
+    #[arg(long)]
+    keep_rules: bool,
+    /// With --keep-rules and rules 1 to 4, go on although no later folder tells what else was paid or revoked.
+    /// Otherwise withdrawals are held instead, and their release asks for this
     #[arg(long)]
     accept_unknown: bool,
     /// Take what a damaged or partial backup has
@@ -160,6 +164,7 @@ impl RestoreArgs {
         let deposits = found.flows.deposits();
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
+        sequel.findings.keeps_rules = self.keep_rules;
         let ending = plan((disk, &log), &sequel.findings, HistoryId::ORIGINAL, load_threads())?;
         ensure!(
             !ending.amended.orphans.contains(&AccountId::VENUE),
@@ -170,7 +175,16 @@ impl RestoreArgs {
             .into_iter()
             .chain(describe_ending(&ending))
             .for_each(|line| remark!("{line}"));
-        if !ending.rules.holds_withdrawals() {
+        let own = state.end.cursor.rules;
+        if ending.rules > own {
+            remark!(
+                "the backup is of rules {own}, and the restore activates rules {} to carry everything \
+                 over, so every node must run this build. To go back to an earlier release instead, \
+                 restore with --keep-rules, which lists what is then lost. Starting a founder with \
+                 --rules keeps them too",
+                ending.rules
+            );
+        } else if !ending.rules.holds_withdrawals() {
             ensure!(
                 ending.unknown_after.is_none() || self.accept_unknown || self.partial,
                 "no later folder tells how the venue ended, and rules {} cannot hold withdrawals. Name the \
@@ -252,6 +266,7 @@ impl RestoreArgs {
         let (recorded_to, mut told_to) =
             (found.findings.end, (state.lineage.history(), state.extent().end));
         let mut flows = Flows::default();
+        found.expect_no_hole();
         let ends = ends.iter().map(|it| it.folder.path());
         let cut =
             self.boundary.map(|_| &*self.backup).into_iter().chain(ends).map(|it| (it, false));
@@ -266,9 +281,20 @@ impl RestoreArgs {
             if !is_last {
                 found.findings.whole_to = None;
                 if self.boundary.is_none() {
+                    found.expect_no_hole();
                     found.findings.end = found.findings.end.max(told_to);
                 }
             }
+        }
+        if let Some(why) = found.hole() {
+            ensure!(
+                self.partial,
+                "{why}, which may tell of paid withdrawals. Put another replica's copy of those files \
+                 there, or name a folder that has them with --abandoned. If they are gone for good, add \
+                 --partial"
+            );
+            remark!("{why}");
+            found.findings.whole_to = None;
         }
         ensure!(
             self.partial
@@ -279,9 +305,11 @@ impl RestoreArgs {
              newer data folder with --abandoned. If none is left, add --partial, and have the owners \
              check their viewers"
         );
-        // The replica may end up as no founder, and a later restore may lack these folders.
+        // The replica may end up as no founder, and a later restore may lack these sources.
+        let mut notes = flows.notes();
+        notes.merge(found.flows.notes());
         let store = Store::new(&self.own_records()?, restored.cluster);
-        match store.and_then(|it| flows.notes().keep(&it)) {
+        match store.and_then(|it| notes.keep(&it)) {
             Err(why) if self.partial => remark!("cannot note the folders' withdrawals: {why:#}"),
             kept => kept.context("cannot note the folders' withdrawals")?,
         }

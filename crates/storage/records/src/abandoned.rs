@@ -9,7 +9,7 @@ use crate::table::TableFile;
 use anyhow::{Result, anyhow};
 use kestrel_archive::Blocks;
 use kestrel_types::*;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 const SUMMARY: &str = "_amends";
 
@@ -37,6 +37,8 @@ pub struct Abandoned {
     pub before: Option<HistoryId>,
     /// Those of them, in any history, of which anything has been read.
     blocks: Blocks,
+    /// The same for each history, and the end of those that should all have been there.
+    covered: BTreeMap<HistoryId, (Blocks, BlockId)>,
 }
 
 impl Abandoned {
@@ -56,6 +58,7 @@ impl Abandoned {
             flows,
             before,
             blocks,
+            covered: BTreeMap::new(),
         }
     }
 
@@ -76,12 +79,44 @@ impl Abandoned {
         Ok(())
     }
 
-    /// Takes the money of a piece of a data folder's block. Its state tells the rest.
-    pub fn read_chunk(&mut self, history: HistoryId, chunk: &Chunk) {
-        if (history, chunk.block) > (self.lineage.history(), self.after) {
-            self.flows.note_chunk(history, chunk);
-            self.blocks.insert(chunk.block..chunk.block.next());
+    /// Takes the money of a piece of a data folder's block, and gives `rights` its changes of rights and settings.
+    pub fn read_chunk(&mut self, history: HistoryId, chunk: &Chunk, rights: &mut Findings) {
+        let at = (history, chunk.block);
+        if at <= (self.lineage.history(), self.after) {
+            return;
         }
+        self.flows.note_chunk(history, chunk);
+        self.note_read(history, chunk.block..chunk.block.next());
+        for Update { head, events } in chunk.updates.iter_whole().flatten() {
+            for event in events.iter().filter(|_| head.account == AccountId::VENUE) {
+                if !self.is_of_a_placeholder(event, head.account, at) {
+                    rights.note_event((head.account, at), event, self.now);
+                }
+            }
+        }
+    }
+
+    fn note_read(&mut self, history: HistoryId, blocks: std::ops::Range<BlockId>) {
+        self.blocks.insert(blocks.clone());
+        self.covered.entry(history).or_default().0.insert(blocks);
+    }
+
+    /// Notes that the sources so far should have had every block up to their last.
+    pub fn expect_no_hole(&mut self) {
+        for (read, end) in self.covered.values_mut() {
+            *end = read.iter().last().map_or(*end, |it| it.end);
+        }
+    }
+
+    /// Names the first of those blocks that no source has had.
+    pub fn hole(&self) -> Option<String> {
+        self.covered.iter().find_map(|(history, (read, end))| {
+            let is_own = *history == self.lineage.history();
+            let first = if is_own { self.after.next() } else { read.iter().next()?.start };
+            let hole = read.gaps(&(first..first.max(*end))).next()?;
+            let (from, to) = (hole.start.number, hole.end.number);
+            Some(format!("the records of {history} lack the blocks from {from} until {to}"))
+        })
     }
 
     /// The last block up to which none is missing.
@@ -92,8 +127,18 @@ impl Abandoned {
 
     /// All that has been read.
     pub fn into_findings(mut self) -> Findings {
-        self.flows.withdrawals().0.into_iter().for_each(|it| self.findings.note_paid(it.paid));
+        for it in self.flows.withdrawals().without_parts().0 {
+            if it.is_retaken && it.at.0 == self.lineage.history() {
+                self.findings.never_ran.insert(it.paid.clone());
+            }
+            self.findings.note_paid(it.paid);
+        }
         self.findings.movements.extend(self.flows.movements());
+        for (_, master, it) in &self.findings.movements {
+            if let Funds::SubAccountTransfer { sub_account, .. } = it.funds {
+                self.findings.masters.insert(sub_account, *master);
+            }
+        }
         Findings { told_to: self.told_to(), ..self.findings }
     }
 
@@ -139,7 +184,7 @@ impl Abandoned {
             match self.read_file(store, file) {
                 Ok(()) => {
                     self.read.insert(file.part);
-                    self.blocks.insert(file.part.blocks());
+                    self.note_read(file.part.history, file.part.blocks());
                     self.findings.end = self.findings.end.max((file.part.history, file.part.end));
                 }
                 Err(error) if is_absence(&error) => {}

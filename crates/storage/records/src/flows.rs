@@ -160,7 +160,13 @@ impl Flows {
             .into_iter()
             .map(|((at, who, id), sum)| ((at, (who, sum)), Reference::of_request(id), false));
         let named = self.named.iter().flat_map(|(key, all)| {
-            all.iter().map(|(reference, _)| (*key, reference.clone(), reference.is_reserved()))
+            let time = key.0.0.time();
+            // Before rules 5 a restore sent requests, in the first session after its time.
+            let restores = [time.0, SessionId::at(time, 0).0].map(|it| SessionId(it + 1));
+            all.iter().map(move |(reference, request)| {
+                let is_a_restores = request.is_some_and(|it| restores.contains(&it.session));
+                (*key, reference.clone(), reference.is_reserved() || is_a_restores)
+            })
         });
         let payout = |((at, (account, inflow)), reference, is_retaken): ((_, Change), _, _)| {
             let paid = PaidOut { account, reference, amount: -inflow };

@@ -31,6 +31,10 @@ pub struct Payout {
 }
 
 impl Payout {
+    fn name(&self) -> (AccountId, Reference) {
+        (self.paid.account, self.paid.reference.clone())
+    }
+
     /// The blocks of a history in which its request may have run too. A restore runs its log's last entries
     /// again, and then shuts out every request from before it.
     fn other_places(&self, lineage: &Lineage) -> Option<Range<BlockId>> {
@@ -112,6 +116,18 @@ impl MoneyNotes {
 }
 
 impl Payouts {
+    /// Leaves out what a restore before rules 5 took of a larger withdrawal, which is no other payment.
+    pub fn without_parts(mut self) -> Self {
+        let mut largest = BTreeMap::new();
+        let retaken = self.0.iter().filter(|it| it.is_retaken);
+        retaken.for_each(|it| _ = largest.insert(it.name(), Atoms::ZERO));
+        for it in &self.0 {
+            largest.entry(it.name()).and_modify(|most| *most = it.paid.amount.max(*most));
+        }
+        self.0.retain(|it| !it.is_retaken || largest[&it.name()] == it.paid.amount);
+        self
+    }
+
     /// First the ones with a reference, of which a state knows whether it has them, and then the ones without,
     /// for [`Self::without_those_run`].
     pub fn named_and_unnamed(self) -> [Self; 2] {
@@ -141,8 +157,7 @@ impl Payouts {
             records
                 .each_row_in(blocks.clone(), |cells| flows.note_row(lineage.history(), cells))?;
         }
-        let name = |it: &Payout| (it.paid.account, it.paid.reference.clone());
-        let run = BTreeSet::from_iter(flows.withdrawals().0.iter().map(name));
-        Ok(Self(self.0.iter().filter(|it| !run.contains(&name(it))).cloned().collect()))
+        let run = BTreeSet::from_iter(flows.withdrawals().0.iter().map(Payout::name));
+        Ok(Self(self.0.iter().filter(|it| !run.contains(&it.name())).cloned().collect()))
     }
 }

@@ -79,6 +79,11 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
+    /// Replaces [`Options::replica_args`], for the replicas that start from now on.
+    pub fn set_replica_args(&mut self, args: Vec<String>) {
+        self.options.replica_args = args;
+    }
+
     /// Creates or resumes the cluster and starts every node. It serves once it has a leader. A copy of a
     /// cluster's folder begins a new history.
     pub fn start(options: Options) -> Result<Self> {

@@ -127,6 +127,7 @@ impl Host {
             create: self.founds,
             trust_disk: self.is_trusted(),
             without: env.restore.as_ref().expect("it was restored").without.clone(),
+            keeps_rules: true,
             threads: 1,
             seeds: env.random.random(),
         };

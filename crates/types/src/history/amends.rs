@@ -239,10 +239,19 @@ impl Amends {
         self.note_right(Right::Unhalted(market), at, is_open || status == MarketStatus::CancelOnly);
     }
 
+    fn change_of(&self, right: Right) -> Option<(Right, Moment, bool)> {
+        let first = (right, Moment::default(), false);
+        self.rights.range(first..).next().copied().filter(|it| it.0 == right)
+    }
+
+    /// Whether a right held in the end, if it is known to have changed.
+    pub fn last_of(&self, right: Right) -> Option<bool> {
+        self.change_of(right).map(|it| it.2)
+    }
+
     /// Notes whether a right held from then on, unless something later is known.
     pub fn note_right(&mut self, right: Right, at: Moment, holds: bool) {
-        let first = (right, Moment::default(), false);
-        let known = self.rights.range(first..).next().copied().filter(|it| it.0 == right);
+        let known = self.change_of(right);
         if known.is_none_or(|(_, since, _)| since <= at) {
             known.iter().for_each(|it| _ = self.rights.remove(it));
             self.rights.insert((right, at, holds));

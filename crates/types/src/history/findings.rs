@@ -7,9 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A movement of some history, after its place there and its sender.
 pub type PastMovement = ((Moment, UpdateSeq), AccountId, Movement);
 
+const NEVER: Moment = (HistoryId(u64::MAX), BlockId::FIRST);
+
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
 /// arrival, and the restored state then decides what follows from the sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Findings {
     /// Keys, rights, markets, and the numbers of the first generation.
     pub amends: Amends,
@@ -17,7 +20,7 @@ pub struct Findings {
     pub slots: BTreeMap<Generation, u32>,
     /// The histories that began later.
     pub histories: BTreeSet<HistoryId>,
-    /// The withdrawals, by account and reference.
+    /// The largest withdrawal under each account's reference.
     pub paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>,
     /// The [movements to run again](Funds::needs_reference).
     pub movements: BTreeSet<PastMovement>,
@@ -31,6 +34,14 @@ pub struct Findings {
     pub end: Moment,
     /// Where the latest folder ends, of those that leave nothing untold before that.
     pub whole_to: Option<Moment>,
+    /// The smaller withdrawals that other histories made under those references.
+    pub namesakes: BTreeSet<PaidOut>,
+    /// The withdrawals without a reference that the restored history took again later, and so never ran.
+    pub never_ran: BTreeSet<PaidOut>,
+    /// Each known sub-account's master.
+    pub masters: BTreeMap<AccountId, AccountId>,
+    /// Whether the operator wants the restored rules kept, although they carry less over.
+    pub keeps_rules: bool,
 }
 
 impl Findings {
@@ -40,7 +51,12 @@ impl Findings {
         other.slots.into_iter().for_each(|(generation, slots)| self.note_slots(generation, slots));
         self.histories.extend(other.histories);
         self.movements.extend(other.movements);
-        paid_in(other.paid).for_each(|it| self.note_paid(it));
+        paid_in(other.paid).chain(other.namesakes).for_each(|it| self.note_paid(it));
+        self.never_ran.extend(other.never_ran);
+        for (sub_account, master) in other.masters {
+            self.masters.entry(sub_account).or_insert(master);
+        }
+        self.keeps_rules |= other.keeps_rules;
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
         self.told_to = self.told_to.max(other.told_to);
@@ -48,15 +64,46 @@ impl Findings {
         self.whole_to = self.whole_to.max(other.whole_to);
     }
 
-    /// Notes that the restored log has all that was ever committed, so that nothing is unknown or unsure.
+    /// Whether only the logs themselves say that nothing came after them, as old disk images would too.
+    pub fn is_end_presumed(&self) -> bool {
+        self.whole_to == Some(NEVER)
+    }
+
+    /// Notes that the restored log seems to have all that was ever committed, so that no number is unknown or unsure.
     pub fn note_nothing_lost(&mut self) {
         self.committed = u64::MAX;
-        self.whole_to = Some((HistoryId(u64::MAX), BlockId::default()));
+        self.whole_to = Some(NEVER);
     }
 
     /// The block after which nothing is known, unless a folder tells how the venue ended.
     pub fn unknown_after(&self) -> Option<BlockNumber> {
         self.whole_to.is_none_or(|it| it < self.end).then_some(self.told_to)
+    }
+
+    /// The rules that a restore ends under, given those of its log. Only the newest carry everything over, so
+    /// others stay only if it is known that no money has left or moved, and no right is lost that they lack.
+    pub fn rules_after(&self, restored: Rules) -> Rules {
+        let restricts = |it: &Admin| {
+            matches!(it, Admin::SetSafeguards(Some(_)) | Admin::SetAccountCeilings { .. })
+        };
+        let needs_none = self.unknown_after().is_none()
+            && self.paid.is_empty()
+            && self.movements.is_empty()
+            && self.lost_beyond(restored).is_empty()
+            && !self.settings_beyond(restored).iter().any(restricts);
+        if self.keeps_rules || needs_none { restored } else { Rules::NEWEST }
+    }
+
+    /// The rights that were lost, and that these rules cannot take away.
+    pub fn lost_beyond(&self, rules: Rules) -> Vec<Right> {
+        let lost = self.amends.rights.iter().filter(|(_, _, holds)| !holds).map(|it| it.0);
+        lost.filter(|it| !it.exists_under(rules)).collect()
+    }
+
+    /// The later settings that these rules lack.
+    pub fn settings_beyond(&self, rules: Rules) -> Vec<Admin> {
+        let all = self.settings.iter().map(|it| it.1.clone());
+        all.filter(|it| Rules::needed_for(&[Op::Admin(it.clone().into())]) > rules).collect()
     }
 
     /// Notes that an account exists.
@@ -92,13 +139,18 @@ impl Findings {
 
     /// Notes a withdrawal. Several sources, and several histories, may tell of the same one.
     pub fn note_paid(&mut self, PaidOut { account, reference, amount }: PaidOut) {
-        let known = self.paid.entry(account).or_default().entry(reference).or_default();
+        let known =
+            self.paid.entry(account).or_default().entry(reference.clone()).or_insert(amount);
+        // A request runs once, so a smaller sum under its name is a part of it.
+        if *known != amount && reference.request().is_none() {
+            self.namesakes.insert(PaidOut { account, reference, amount: amount.min(*known) });
+        }
         *known = amount.max(*known);
     }
 
-    /// The withdrawals, in order.
+    /// The withdrawals.
     pub fn paid(&self) -> impl Iterator<Item = PaidOut> {
-        paid_in(self.paid.clone())
+        paid_in(self.paid.clone()).chain(self.namesakes.clone())
     }
 
     /// Notes what a setting was from then on, unless something later is known or the action sets none.

@@ -3,7 +3,6 @@
 use crate::operators::{add, under};
 use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored, send, withdrawals};
 use crate::venue::*;
-use kestrel_machine::PaidState::{Lacking, Taken};
 use kestrel_types::*;
 
 fn name(text: &str) -> Reference {
@@ -285,11 +284,8 @@ fn a_confirmation_that_comes_to_light_later_takes_its_money_once_whatever_became
     venue.accepts(OPERATOR, confirm("2", "confirmed", 100));
     let paid =
         amounts.map(|it| PaidOut { account: ALICE, reference: name(it.0), amount: Atoms(it.1) });
-    for expected in [[Lacking, Lacking, Taken, Lacking], [Taken; 4]] {
-        assert_eq!(
-            paid.each_ref().map(|it| venue.machine.paid_state(HistoryId::ORIGINAL, it)),
-            expected
-        );
+    for expected in [[false, false, true, false], [true; 4]] {
+        assert_eq!(paid.each_ref().map(|it| venue.machine.has_taken(it)), expected);
         venue.apply(Entry::Retake(Retake { paid: paid.to_vec(), ..Retake::default() }.into()));
         venue = reloaded(venue);
         assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).pending), (-1_111, Atoms::ZERO));

@@ -63,13 +63,13 @@ impl Venue {
 
     /// Says whether there was one.
     fn takes_offer(&mut self, late: &mut LateMoney) -> bool {
-        let entry = late.next_entry(&self.machine, |_| {});
+        let entry = late.next_entry(&self.machine);
         entry.map(|it| (0..2).for_each(|_| self.apply(Entry::Retake(it.clone())))).is_some()
     }
 }
 
 fn late_money(findings: &Findings) -> LateMoney {
-    let paid = findings.paid().map(|it| (HistoryId::ORIGINAL, it)).collect();
+    let paid = findings.paid().map(|it| (Moment::default(), it)).collect();
     LateMoney { movements: findings.movements.clone(), paid }
 }
 
@@ -181,6 +181,34 @@ fn using_a_reference_up_during_the_hold_keeps_no_money_that_a_latecomer_knows_to
         let mut venue = restored_knowing(backup, known);
         while venue.takes_offer(&mut late_money(&findings)) {}
         assert_eq!([ALICE, BOB].map(|it| venue.gain(it)), [-572, 500]);
+    }
+}
+
+#[test]
+fn movements_that_share_a_reference_and_differ_all_count_once_whoever_knows_of_which() {
+    let history = |amount| {
+        findings_since(backup(), |it| {
+            it.accepts(ALICE, request("out", amount));
+            it.accepts(OPERATOR, confirm("sepa", "out", amount));
+            it.accepts(ALICE, pay("bill", BOB, 2 * amount));
+        })
+    };
+    let check = |venue: &mut Venue| {
+        assert_eq!([ALICE, BOB].map(|it| venue.gain(it)), [-333, 222]);
+        assert_eq!(withdrawals(venue).pending, Atoms::ZERO);
+    };
+    let mut all = Vec::from([1, 10, 100].map(history));
+    let carried = findings_since(restored_after(backup, |_| {}), |venue| {
+        all.iter().for_each(|it| venue.learns_late(it));
+        check(venue);
+    });
+    // The first three histories' own records may be lost.
+    check(&mut restored_knowing(backup, &carried));
+    all.insert(0, carried);
+    for known in &all {
+        let mut venue = restored_knowing(backup, known);
+        all.iter().rev().for_each(|it| venue.learns_late(it));
+        check(&mut venue);
     }
 }
 

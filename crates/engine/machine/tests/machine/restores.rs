@@ -1,8 +1,9 @@
 //! The entry that ends a restore under rules 5: fresh numbers, the hold, and withdrawals that are taken again.
 
 use crate::venue::*;
+use PaidState::*;
 use kestrel_examples::probe;
-use kestrel_machine::PaidState::*;
+use kestrel_machine::LateMoney;
 use kestrel_types::*;
 
 pub const HISTORY: HistoryId = HistoryId(1 << 37);
@@ -53,6 +54,23 @@ fn withdraw(amount: Atoms, reference: &str) -> Op {
 
 fn paid(account: AccountId, amount: Atoms, reference: &str) -> PaidOut {
     PaidOut { account, reference: reference.parse().unwrap(), amount }
+}
+
+#[derive(Debug, PartialEq)]
+enum PaidState {
+    Taken,
+    Lacking,
+    OutOfReach,
+}
+
+/// What a latecomer makes of a withdrawal that a block tells of.
+fn paid_state(venue: &Venue, at: Moment, paid: &PaidOut) -> PaidState {
+    let mut late = LateMoney { paid: vec![(at, paid.clone())], ..LateMoney::default() };
+    late.take_out_of_reach(&venue.machine);
+    match late.paid.is_empty() {
+        true => OutOfReach,
+        false => late.next_entry(&venue.machine).map_or(Taken, |_| Lacking),
+    }
 }
 
 pub fn withdrawals(venue: &mut Venue) -> WithdrawalsInfo {
@@ -217,7 +235,7 @@ fn a_withdrawal_that_comes_to_light_later_is_taken_once_and_frees_what_orders_ho
     }
     let all = vec![paid(ALICE, FUNDS, "a"), paid(BOB, Atoms(5), "b"), paid(CAROL, Atoms(1), "c")];
     let states = |venue: &Venue| {
-        Vec::from_iter(all.iter().map(|it| venue.machine.paid_state(HistoryId::ORIGINAL, it)))
+        Vec::from_iter(all.iter().map(|it| paid_state(venue, Moment::default(), it)))
     };
     assert_eq!(states(&venue), [Lacking, Lacking, OutOfReach]);
     for _ in 0..2 {
@@ -232,15 +250,51 @@ fn a_withdrawal_that_comes_to_light_later_is_taken_once_and_frees_what_orders_ho
 }
 
 #[test]
-fn what_a_restore_before_rules_5_left_to_the_operator_is_not_taken_later() {
+fn what_a_restore_before_rules_5_left_to_the_operator_is_not_taken_later_but_what_it_missed_is() {
     let (mut venue, earlier) = (Venue::under(Rules(4), 2), HistoryId(HISTORY.0 / 2));
     venue.apply(Entry::Branch(earlier));
     venue.apply(Entry::Amend(Box::default()));
     venue.seal_all();
     venue.apply(Entry::Activate(Rules::NEWEST));
     let venue = restored(venue, Restore::default());
-    let state = |told_by| venue.machine.paid_state(told_by, &paid(ALICE, Atoms(1), "a"));
-    assert_eq!([HistoryId::ORIGINAL, earlier].map(state), [OutOfReach, Lacking]);
+    let state = |at| paid_state(&venue, at, &paid(ALICE, Atoms(1), "a"));
+    let told =
+        [Moment::default(), (HistoryId::ORIGINAL, BlockId::FIRST), (earlier, BlockId::FIRST)];
+    assert_eq!(told.map(state), [OutOfReach, Lacking, Lacking]);
+}
+
+#[test]
+fn a_second_restore_takes_a_plain_withdrawal_that_the_first_history_took_only_later() {
+    let session = SessionId::at(START, 1);
+    let reference = Reference::of_request(RequestId { key: KeyId(0), session, seq: 1 });
+    let paid = PaidOut { account: ALICE, reference, amount: Atoms(9) };
+    let mut findings = Findings::default();
+    findings.note_paid(paid.clone());
+    for taken_and_doubtful in [(0, 1), (1, 0)] {
+        let backup = restored(Venue::new(1), Restore::default());
+        let ending = backup.machine.end_restore(None, &findings, HISTORY);
+        assert_eq!((ending.retaken.len(), ending.doubtful.len()), taken_and_doubtful);
+        findings.never_ran.insert(paid.clone());
+    }
+}
+
+#[test]
+fn accounts_that_the_backup_lacks_keep_their_ceilings_and_their_masters_status() {
+    use crate::custody::{findings_in_folder, restored_knowing};
+    let (mut later, desk) = (Venue::new(3), AccountId(4));
+    let ceilings = SomeAccountLimits { open_orders_max: Some(1), ..<_>::default() };
+    later.send(ALICE, [Op::OpenSubAccount("desk".into())]);
+    let status = AccountStatus::Frozen;
+    later.send(OPERATOR, [admin(Admin::SetAccountStatus { account: ALICE, status })]);
+    later.send(OPERATOR, [admin(Admin::SetAccountCeilings { account: CAROL, ceilings })]);
+    later.close();
+    let mut venue = restored_knowing(|| Venue::new(2), &findings_in_folder(&Venue::new(2), &later));
+    let [Reply::Profile(carol), Reply::Profile(desk)] =
+        [CAROL, desk].map(|it| venue.ask(Query::Profile(it)))
+    else {
+        panic!()
+    };
+    assert_eq!((carol.ceilings, desk.status), (ceilings, status));
 }
 
 /// Carol opens her account after the backup, and refuses actions that do not name the venue.

@@ -1,6 +1,7 @@
 //! Backups hold all that was committed, and a restore begins a history that nothing old gets into.
 
 mod amends;
+mod carrying;
 mod continuous;
 mod cursors;
 mod feeder;
@@ -34,6 +35,8 @@ struct Site {
     shelf: TempDir,
     /// A seller's and a buyer's.
     keys: [KeyFile; 2],
+    /// Whether it stays under earlier rules, even through a restore.
+    keeps_rules: bool,
 }
 
 fn text(path: &Path) -> &str {
@@ -64,13 +67,14 @@ impl Site {
     }
 
     async fn with(options: kestrel_local::Options) -> Self {
+        let keeps_rules = options.replica_args.iter().any(|it| it == "--rules");
         let mut venue = Venue::open_with(&[], options).await;
         venue.stop_recording().await;
         let keys = [1, 2].map(|id| KeyFile::generate(AccountId(id)));
         let open =
             |key: &KeyFile| admin(Admin::OpenAccount { owners: vec![key.public()], deposit: RICH });
         venue.operator.run(keys.iter().map(open).collect()).await;
-        Self { venue, shelf: tempfile::tempdir().unwrap(), keys }
+        Self { venue, shelf: tempfile::tempdir().unwrap(), keys, keeps_rules }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -153,7 +157,8 @@ impl Site {
         let (file, from, id) =
             (self.venue.cluster.config().path(), self.path(name), id.to_string());
         let line = ["restore", "--cluster", text(&file), "--id", &id, "--from", text(&from)];
-        run(&[&line[..], &["--data", text(to)], flags].concat()).await
+        let keep = self.keeps_rules.then_some("--keep-rules");
+        run(&[&line[..], &["--data", text(to)], keep.as_slice(), flags].concat()).await
     }
 
     fn kill(&mut self, ids: &[u64]) {

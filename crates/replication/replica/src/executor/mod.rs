@@ -12,6 +12,8 @@ mod slow_calls;
 mod trial;
 mod vitals;
 
+pub use payouts::Evidence;
+
 pub(crate) use trial::TrialOrder;
 
 use crate::{
@@ -53,8 +55,8 @@ pub(crate) enum ToExecutor {
     Fault(Caller, Fault),
     /// What the replica's records tell of abandoned blocks.
     Addendum(Box<Amends>),
-    /// The replica's history, and the withdrawals of those blocks, each with the history that told of it.
-    LateMoney(HistoryId, kestrel_machine::LateMoney),
+    /// The money of those blocks.
+    Evidence(Box<Evidence>),
     Diverged,
     /// Goes back to the checkpoint.
     StartOver,
@@ -273,6 +275,7 @@ impl Executor {
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         self.payouts.offer(machine, world);
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
+        self.payouts.raise_alarms(machine, lacks_addendum == Some(true), &self.board);
         self.addendum.take_if(|_| lacks_addendum == Some(false));
         self.facts.post(|facts| {
             (facts.vitals, facts.takes_addenda) = (vitals, machine.takes_addenda());
@@ -368,7 +371,7 @@ impl Logic for Executor {
                     world.send(ToKeeper::Handback(Handback(None)));
                 }
             }
-            ToExecutor::LateMoney(history, money) => self.payouts.add(history, money),
+            ToExecutor::Evidence(more) => self.payouts.add(*more),
             ToExecutor::Addendum(amends) => self.addendum = Some(amends),
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);

@@ -1,51 +1,93 @@
 //! Offers the money that the replica knows of from abandoned blocks, until its state has that.
+//!
+//! Its two alarms keep `kestrel admin withdrawals release` from going ahead.
 
-use crate::{orderer::ToOrderer, stage::World};
+use crate::{board::Board, orderer::ToOrderer, stage::World};
 use kestrel_machine::{LateMoney, Machine};
-use kestrel_types::{HistoryId, PaidOut, decimal::Scale};
+use kestrel_types::node_wire::{CARRYING_OVER, NOT_CARRIED_OVER};
+use kestrel_types::{HistoryId, PaidOut};
 use std::time::Duration;
 
 const PAUSE: Duration = Duration::from_millis(1_500);
-const OUT_OF_REACH: &str =
-    "since this history lacks its account or it was abandoned before rules 5";
+/// How many things an alarm names. The log has them all.
+const NAMED_MAX: usize = 10;
+
+/// What a replica has read so far of the blocks that its history has abandoned.
+#[derive(Default)]
+pub struct Evidence {
+    /// Its history, which its state may have yet to reach.
+    pub history: HistoryId,
+    /// What it has not told before.
+    pub money: LateMoney,
+    /// Whether it has yet to read its records.
+    pub is_unread: bool,
+    /// The withdrawals without a reference, while it has yet to find out whether their requests ran here.
+    pub doubtful: Vec<PaidOut>,
+    /// What it could not read.
+    pub damage: Vec<String>,
+}
 
 #[derive(Default)]
 pub(super) struct Payouts {
-    /// The replica's history, which its state may have yet to reach.
-    history: HistoryId,
-    lacking: LateMoney,
+    known: Evidence,
+    /// What is left to the operator.
+    left: Vec<String>,
+    /// Whether its state may lack some of the money.
+    is_offering: bool,
     due: Duration,
 }
 
 impl Payouts {
-    pub fn add(&mut self, history: HistoryId, LateMoney { paid, movements }: LateMoney) {
-        self.history = history;
-        self.lacking.paid.extend(paid);
-        self.lacking.movements.extend(movements);
+    pub fn add(&mut self, mut more: Evidence) {
+        more.money.paid.append(&mut self.known.money.paid);
+        more.money.movements.append(&mut self.known.money.movements);
+        more.damage.drain(..).for_each(|it| self.leave(it));
+        (self.known, self.due) = (more, Duration::ZERO);
     }
 
+    fn leave(&mut self, what: String) {
+        tracing::warn!(what, "this is not carried over; compare with custody's books");
+        self.left.push(what);
+    }
+
+    /// Call it at each seal.
     pub fn offer(&mut self, machine: &Machine, world: &mut dyn World) {
-        if (self.lacking.paid.is_empty() && self.lacking.movements.is_empty())
-            || world.elapsed() < self.due
-            || !machine.has_ended_restore(self.history)
+        if world.elapsed() < self.due
+            || !machine.rules().holds_withdrawals()
+            || !machine.has_ended_restore(self.known.history)
         {
             return;
         }
         self.due = world.elapsed() + PAUSE;
-        for (_, sender, it) in self.lacking.take_out_of_reach(machine) {
-            tracing::warn!(
-                %sender, reference = %it.reference, funds = ?it.funds,
-                "an abandoned movement is not made again, {OUT_OF_REACH}"
-            );
+        for (sender, it) in self.known.money.take_out_of_reach(machine) {
+            self.leave(format!("{}, since this history lacks that account", it.describe(sender)));
         }
-        let offer = self.lacking.next_entry(machine, |PaidOut { account, reference, amount }| {
-            tracing::warn!(
-                %account, %reference, amount = Scale::MONEY.format(amount.0),
-                "an abandoned withdrawal is not taken again, {OUT_OF_REACH}"
-            );
-        });
-        if let Some(offer) = offer {
-            world.send(ToOrderer::OwnRetake(offer));
-        }
+        let doubtful = &mut self.known.doubtful;
+        while doubtful.pop_if(|it| machine.has_taken(it)).is_some() {}
+        let offer = self.known.money.next_entry(machine);
+        self.is_offering = offer.is_some();
+        offer.into_iter().for_each(|it| world.send(ToOrderer::OwnRetake(it)));
+    }
+
+    /// Says what the replica has yet to carry over, and what it cannot.
+    pub fn raise_alarms(&mut self, machine: &Machine, lacks_rights: bool, board: &Board) {
+        let (Evidence { money, is_unread, doubtful, .. }, is_held) =
+            (&self.known, machine.awaits_release());
+        let work = if self.is_offering {
+            let count = money.paid.len() + money.movements.len();
+            Some(format!("it has up to {count} abandoned movements left to offer"))
+        } else if !is_held {
+            None
+        } else if *is_unread || !doubtful.is_empty() {
+            Some("it is searching its records for abandoned movements".into())
+        } else {
+            lacks_rights.then(|| "it has abandoned changes of rights left to offer".into())
+        };
+        board.alarm(CARRYING_OVER, work);
+
+        let left = &self.left;
+        let named = left[..left.len().min(NAMED_MAX)].join("; ");
+        let detail = || format!("{} left to the operator, as its log lists: {named}", left.len());
+        board.alarm(NOT_CARRIED_OVER, (is_held && !left.is_empty()).then(detail));
     }
 }

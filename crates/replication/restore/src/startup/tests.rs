@@ -54,7 +54,15 @@ impl Host {
     fn join(&self, second: u64) -> io::Result<Startup<Self>> {
         let standing = self.0.read(STANDING)?.map(|it| codec::decode(&it).unwrap());
         let (without, seeds) = (Vec::new(), [second; 2]);
-        let flags = Flags { id: ID, create: false, trust_disk: false, without, threads: 1, seeds };
+        let flags = Flags {
+            id: ID,
+            create: false,
+            trust_disk: false,
+            without,
+            keeps_rules: false,
+            threads: 1,
+            seeds,
+        };
         let now = Now { wall: Millis(1_800_000_000_000 + second * 1_000), elapsed: Duration::ZERO };
         let mut startup = Startup::open(self.clone(), standing, flags, now)?;
         assert_eq!(startup.hear(Claims::new(), &[ID].into(), now)?, Next::Finish);

@@ -30,6 +30,10 @@ type Folder = (Begun, Outline, bool);
 
 /// What the last of these replicas does, once all have read their records.
 fn step(folders: Vec<Folder>, absent: Absent) -> Step {
+    step_knowing(folders, absent, &Findings::default())
+}
+
+fn step_knowing(folders: Vec<Folder>, absent: Absent, records: &Findings) -> Step {
     let ticket = |number| Ticket { number, time: Millis(1_800_000_000_000) };
     let trusted = (1..).zip(&folders).map(|(id, (joined, log, was_empty))| {
         (NodeId(id), Trusted::new(ticket(id), joined, log, *was_empty))
@@ -40,7 +44,8 @@ fn step(folders: Vec<Folder>, absent: Absent) -> Step {
         let claims = all.iter().map(|(id, it)| (*id, Claim::Trusted(it.clone().into()))).collect();
         match all[&own.0].hear(own, &claims, Absent { is_calm: true, ..absent }) {
             Step::ReadRecords(place) => {
-                all.values_mut().for_each(|it| it.findings = Some((place.clone(), <_>::default())));
+                all.values_mut()
+                    .for_each(|it| it.findings = Some((place.clone(), records.clone())));
             }
             step => return step,
         }
@@ -89,4 +94,13 @@ fn only_a_majority_of_sound_logs_leaves_out_a_voter_that_was_never_heard() {
     let damaged = || (Begun::default(), Outline { is_lost: true, ..log(5) }, false);
     assert_awaits(step([0, 0, 5, 5].map(original).into(), Absent::default()), "5");
     assert_awaits(step(vec![original(5), damaged(), original(5)], Absent::default()), "4, 5");
+}
+
+#[test]
+fn five_whole_logs_do_not_tell_how_the_venue_ended_if_the_records_go_further() {
+    let end = BlockId { number: BlockNumber(201), lane: Lane::Fast };
+    let records = Findings { end: (HistoryId::ORIGINAL, end), ..Findings::default() };
+    let step = step_knowing([9; 5].map(original).into(), Absent::default(), &records);
+    let Step::Join(_, _, Some((sequel, _))) = step else { panic!("{step:?}") };
+    assert!(sequel.findings.unknown_after().is_some());
 }

@@ -108,7 +108,10 @@ pub async fn was_redone(
                 "A restore may yet move this money. Ask again once withdrawals are released.",
             ))
         }
-        (moved, _) => Ok(moved.is_some_and(|it| it.movement == *sent)),
+        (Some(moved), _) if moved.movement == *sent => Ok(true),
+        // An old folder or a replica that returns can bring it to light at any time.
+        _ if nonce <= history.time().0 => Err(ApiError::BeforeRestore),
+        _ => Ok(false),
     }
 }
 

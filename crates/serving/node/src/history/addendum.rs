@@ -6,7 +6,7 @@ use crate::{later, wiring::now};
 use anyhow::{Result, anyhow};
 use kestrel_net::ClusterConfig;
 use kestrel_records::{Abandoned, MoneyNotes, Payouts, Store};
-use kestrel_replica::{Input, LateMoney};
+use kestrel_replica::{Evidence, Input, LateMoney};
 use kestrel_types::{Amends, Fork, Lineage, Moment};
 use std::time::Duration;
 
@@ -21,27 +21,26 @@ pub(crate) fn tell_addenda(
     tell: impl Fn(Input),
 ) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
+    let mut damage = Vec::new();
     let (amends, mut notes) = match Abandoned::summary(store, last.history) {
         Some(amends) => (Some(amends), MoneyNotes::default()),
-        None => read_files(store, (*last, earlier), file),
+        None => read_files(store, (*last, earlier), file, &mut damage),
     };
     amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
-    for note in patiently("may tell of paid withdrawals", || notes.read(store)) {
-        tracing::error!(
-            note,
-            "a note of paid withdrawals is damaged; compare with custody's books"
-        );
-    }
-    let offer = |payouts: Payouts, movements| {
-        let paid = payouts.0.into_iter().map(|it| (it.at.0, it.paid)).collect();
-        tell(Input::late_money(last.history, LateMoney { paid, movements }));
+    let damaged = patiently("may tell of paid withdrawals", || notes.read(store));
+    damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
+    let offer = |payouts: Payouts, movements, doubtful, damage| {
+        let paid = payouts.0.into_iter().map(|it| (it.at, it.paid)).collect();
+        let (history, money) = (last.history, LateMoney { paid, movements });
+        tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
     let MoneyNotes { payouts, movements } = notes.abandoned_by(lineage);
-    let [named, unnamed] = payouts.named_and_unnamed();
-    offer(named, movements);
+    let [named, unnamed] = payouts.without_parts().named_and_unnamed();
+    offer(named, movements, unnamed.0.iter().map(|it| it.paid.clone()).collect(), damage);
     if !unnamed.0.is_empty() {
         let what = "tell whether abandoned withdrawals have run in this history too";
-        offer(patiently(what, || unnamed.without_those_run(store, lineage)), <_>::default());
+        let lacking = patiently(what, || unnamed.without_those_run(store, lineage));
+        offer(lacking, <_>::default(), Vec::new(), Vec::new());
     }
 }
 
@@ -50,19 +49,21 @@ fn read_files(
     store: &Store,
     (last, earlier): (Fork, &[Fork]),
     file: &ClusterConfig,
+    damage: &mut Vec<String>,
 ) -> (Option<Amends>, MoneyNotes) {
     let mut found = abandoned_by(last, earlier, store, file);
-    let (mut notes, mut is_whole) = (found.flows.notes(), true);
+    let mut notes = found.flows.notes();
+    damage.extend(found.damage());
     // The replica may have missed earlier restores too.
     for (place, fork) in earlier.iter().enumerate().rev() {
         let missed = abandoned_by(*fork, &earlier[..place], store, file);
         found.findings.amends.merge(missed.findings.amends.lasting());
         notes.merge(missed.flows.notes());
-        is_whole &= missed.damage().is_none();
+        damage.extend(missed.damage());
     }
     let amends = &found.findings.amends;
     let tells = amends.known_to != Moment::default() || !amends.is_silent();
-    if tells && is_whole {
+    if tells && damage.is_empty() {
         // Otherwise the next start reads the files again.
         _ = notes.keep(store).and_then(|()| found.keep_summary(store, last.history));
     }

@@ -2,7 +2,6 @@
 //!
 //! It only listens. Peers send their notes to every member, whether or not it answers.
 
-use super::exchange;
 use crate::peers::ping;
 use kestrel_net::{Caller, Door, NodeName};
 use kestrel_replica::{Dispute, PeerMessage, Ruling};
@@ -56,7 +55,7 @@ async fn hear<T>(
         return Ok(None);
     };
     let history = |claim: &Claim| claim.begun().map(|it| it.id);
-    if history(&exchange(&own, &mut reader, &mut writer).await?) != history(&own) {
+    if history(&super::ask(&own, &mut reader, &mut writer).await?) != history(&own) {
         return Ok(None);
     }
     let mut pings = JoinSet::new();

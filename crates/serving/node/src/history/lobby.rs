@@ -2,7 +2,7 @@
 //!
 //! It asks its peers for their claims, answers theirs, and tells gateways what it waits for.
 
-use super::exchange;
+use super::{answer, ask};
 use anyhow::Result;
 use kestrel_disk::Disk;
 use kestrel_net::{
@@ -15,7 +15,7 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
-/// How long a round of questions waits for a silent peer.
+/// How long a round of questions waits for a peer to take its call.
 const ROUND_MAX: Duration = Duration::from_secs(1);
 const ROUND_GAP: Duration = Duration::from_millis(50);
 
@@ -24,7 +24,8 @@ pub(super) struct Lobby {
     rules: Rules,
     linker: Linker,
     disk: Arc<dyn Disk>,
-    /// Each replica's last claim, this one's too.
+    own: Mutex<Arc<Claim>>,
+    /// The claims of those who have called since the last round.
     heard: Mutex<Claims>,
     waiting_for: Mutex<String>,
 }
@@ -36,24 +37,24 @@ impl Lobby {
         disk: Arc<dyn Disk>,
         claim: Claim,
     ) -> Arc<Self> {
-        let heard = Mutex::new([(id, claim)].into());
         Arc::new(Self {
             id,
             rules,
             linker,
             disk,
-            heard,
+            own: Mutex::new(claim.into()),
+            heard: Mutex::default(),
             waiting_for: Mutex::new("its peers to answer".into()),
         })
     }
 
     pub fn set_claim(&self, claim: Claim) {
-        self.heard.lock().insert(self.id, claim);
+        *self.own.lock() = claim.into();
     }
 
-    /// The claims of those who have called, too.
-    pub fn heard(&self) -> Claims {
-        self.heard.lock().clone()
+    /// The claims of those who have called since it was last asked.
+    pub fn take_heard(&self) -> Claims {
+        std::mem::take(&mut self.heard.lock())
     }
 
     /// Gives `judge` each round's answers, until it no longer says what it waits for.
@@ -93,24 +94,24 @@ impl Lobby {
         let mut asks = JoinSet::new();
         for peer in peers {
             let lobby = self.clone();
-            asks.spawn(timeout(ROUND_MAX, async move {
-                let (reader, writer) = lobby.linker.connect(peer.id, &peer.address).await?;
-                io::Result::Ok((peer.id, lobby.exchange(peer.id, reader, writer).await?))
-            }));
+            asks.spawn(async move {
+                let call = timeout(ROUND_MAX, lobby.linker.connect(peer.id, &peer.address));
+                let ((mut reader, mut writer), own) = (call.await??, lobby.own.lock().clone());
+                io::Result::Ok((peer.id, ask(&own, &mut reader, &mut writer).await?))
+            });
         }
-        asks.join_all().await.into_iter().flatten().flatten().collect()
+        asks.join_all().await.into_iter().flatten().collect()
     }
 
-    async fn exchange(
+    async fn answer(
         &self,
         peer: NodeId,
         mut reader: LinkReader,
         mut writer: LinkWriter,
-    ) -> io::Result<Claim> {
-        let own = self.heard.lock()[&self.id].clone();
-        let claim = exchange(&own, &mut reader, &mut writer).await?;
-        self.heard.lock().insert(peer, claim.clone());
-        Ok(claim)
+    ) -> io::Result<()> {
+        let claim = answer(|_| self.own.lock().clone(), &mut reader, &mut writer).await?;
+        self.heard.lock().insert(peer, claim);
+        Ok(())
     }
 
     /// Dropping it ends every link, so that callers come back to the replica itself.
@@ -120,7 +121,7 @@ impl Lobby {
             let (Caller { name, reader, writer, .. }, lobby) = (door.next().await, self.clone());
             links.spawn(async move {
                 match name {
-                    NodeName::Replica(peer) => lobby.exchange(peer, reader, writer).await.map(drop),
+                    NodeName::Replica(peer) => lobby.answer(peer, reader, writer).await,
                     _ => lobby.tell_status(reader, writer).await,
                 }
             });

@@ -16,20 +16,52 @@ use kestrel_net::{LinkReader, LinkWriter, Linker};
 use kestrel_restore::{Begun, Claim, Running};
 use kestrel_types::*;
 use parking_lot::Mutex;
-use std::{io, path::PathBuf, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::timeout;
 
+/// How long a replica that runs waits for a peer's answer.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
+/// A founder's claim has every abandoned movement. So it has this long, unless its link falls silent.
+const FINDINGS_TIMEOUT: Duration = Duration::from_secs(600);
+const FINDINGS_SILENCE_MAX: Duration = Duration::from_secs(30);
 
-async fn exchange(
-    own: &Claim,
+/// The caller speaks first, and the other end answers. If both wrote at once, long claims would block both.
+async fn ask(own: &Claim, reader: &mut LinkReader, writer: &mut LinkWriter) -> io::Result<Claim> {
+    let limit = match own {
+        Claim::Founder(..) | Claim::Trusted(_) => FINDINGS_TIMEOUT,
+        _ => CLAIM_TIMEOUT,
+    };
+    let exchange = async {
+        writer.send(own).await?;
+        receive(reader).await
+    };
+    timeout(limit, exchange).await?
+}
+
+async fn answer(
+    own: impl FnOnce(&Claim) -> Arc<Claim>,
     reader: &mut LinkReader,
     writer: &mut LinkWriter,
 ) -> io::Result<Claim> {
     let exchange = async {
-        writer.send(own).await?;
-        reader.receive().await
+        let theirs = receive(reader).await?;
+        writer.send(&*own(&theirs)).await.map(|()| theirs)
     };
-    tokio::time::timeout(CLAIM_TIMEOUT, exchange).await?
+    timeout(FINDINGS_TIMEOUT, exchange).await?
+}
+
+async fn receive(reader: &mut LinkReader) -> io::Result<Claim> {
+    let usual = reader.silence_max.replace(FINDINGS_SILENCE_MAX);
+    let claim = reader.receive().await;
+    reader.silence_max = usual;
+    claim
+}
+
+/// Which end of a link a replica is.
+#[derive(Clone, Copy)]
+pub(crate) enum End {
+    Calling,
+    Called,
 }
 
 pub(crate) fn abandoned(history: HistoryId, by: HistoryId) -> anyhow::Error {
@@ -75,13 +107,16 @@ impl History {
     /// Opens a link with a peer, from either end. It fails unless both are of one history.
     pub async fn meet(
         &self,
-        peer: NodeId,
+        (peer, end): (NodeId, End),
         reader: &mut LinkReader,
         writer: &mut LinkWriter,
     ) -> io::Result<()> {
         self.seen.lock().as_ref().ok_or(io::ErrorKind::ConnectionAborted)?;
-        let own = Claim::from(self.running.lock().clone());
-        let claim = exchange(&own, reader, writer).await?;
+        let own = |theirs: Option<&Claim>| self.running.lock().claim_for(theirs);
+        let claim = match end {
+            End::Calling => ask(&own(None), reader, writer).await?,
+            End::Called => answer(|theirs| own(Some(theirs)).into(), reader, writer).await?,
+        };
         let other =
             claim.begun().ok_or_else(|| io::Error::other("it has joined no history yet"))?;
         let is_replaced = claim.running().is_some_and(|it| it.has_replaced(self.lineage.history()));

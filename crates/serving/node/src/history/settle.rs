@@ -61,7 +61,7 @@ impl Settler<'_> {
         if let Some(claim) = startup.claim() {
             let lobby = Lobby::new((self.flags.id, self.rules), self.linker.clone(), disk, claim);
             let round = async |answers| {
-                startup.overhear(lobby.heard());
+                startup.overhear(lobby.take_heard());
                 let waits_for = self.round(&mut startup, answers).await;
                 startup.claim().into_iter().for_each(|claim| lobby.set_claim(claim));
                 waits_for

@@ -1,0 +1,152 @@
+//! A restore carries over all that any source knows, or lists it, before money may leave again.
+
+use super::money::{PAID, movement};
+use super::*;
+
+impl Site {
+    /// Stops the venue and restores every voter with its old folder. Gives what the first is told.
+    pub(super) async fn restore_knowing_all(&mut self, name: &str, shelf: &str) -> String {
+        self.next_boundary(1).await;
+        self.shelve(&ALL, shelf);
+        let restore = async |id| {
+            let old = self.path(&format!("{shelf}-{id}"));
+            self.restore_to(id, &self.data(id), name, &["--abandoned", text(&old)]).await.unwrap()
+        };
+        let said = futures_util::future::join_all(ALL.map(|id| restore(id))).await.remove(0);
+        self.start(&ALL);
+        self.serving(&ALL).await;
+        said
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    assert!(site.is_let_in(&site.keys[0], Op::Withdraw(PAID.into())).await);
+    let unknown = KeyFile::generate(AccountId(3));
+    let open = admin(Admin::OpenAccount { owners: vec![unknown.public()], deposit: RICH });
+    site.venue.operator.run(vec![open]).await;
+    assert!(site.is_let_in(&unknown, movement(Funds::Withdraw(PAID), "lost")).await);
+    site.await_records(5).await;
+    site.shelve(&ALL, "old");
+    site.lose_records_of(&[1, 2, 3, 4]);
+    site.restore_without(&[1, 2, 3, 4], ("backup", &[]), Some("5")).await;
+    site.serving(&[1, 2, 3, 4]).await;
+    let release = ["withdrawals", "release", "--accept-unknown"];
+    assert_says(site.admin(&release).await.unwrap_err(), "--without 5");
+
+    site.start(&[5]);
+    site.serving(&[5]).await;
+    let said = site.admin(&release).await.unwrap();
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+    assert_says(said, "1000 from account 3, with reference lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sum_that_reopens_a_lost_account_allows_for_all_that_it_has_moved() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.restore_knowing_all("backup", "old").await;
+    site.admin(&["withdrawals", "release"]).await.unwrap();
+    let new = KeyFile::generate(Generation(1).account(3));
+    let open = Funds::OpenAccount { owners: vec![new.public()], deposit: Atoms(9 * PAID.0) };
+    let pay = |to, times: i128| Funds::Transfer { to, amount: Atoms(times * PAID.0) };
+    for (key, op) in [
+        (&site.operator(), movement(open, "wire")),
+        (&new, movement(Funds::Withdraw(PAID), "out")),
+        (&new, movement(pay(AccountId(1), 4), "bill")),
+        (&site.keys[1], movement(pay(new.account, 2), "gift")),
+    ] {
+        assert!(site.is_let_in(key, op).await);
+    }
+    let said = site.restore_knowing_all("backup", "first").await;
+    assert_says(&said, "open it again with 6000");
+    assert_says(&said, "deposit it to the receiver");
+}
+
+async fn an_earlier_releases_backup_ends_under_the_newest_rules(rules: u32) {
+    let mut site = Site::under(rules).await;
+    site.back_up_running(1, "backup").await;
+    site.kill(&ALL);
+    site.venue.cluster.set_replica_args(Vec::new());
+    site.keeps_rules = false;
+    site.start(&ALL);
+    site.serving(&ALL).await;
+    until("the activation", async || site.command("cluster activate").await.ok()).await;
+    let rent = Funds::Transfer { to: AccountId(2), amount: PAID };
+    for op in [movement(Funds::Withdraw(PAID), "payout"), movement(rent, "rent")] {
+        assert!(site.is_let_in(&site.keys[0], op).await);
+    }
+    site.admin(&["account", "2", "frozen"]).await.unwrap();
+
+    assert_says(site.restore_knowing_all("backup", "old").await, "activates rules");
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID - PAID);
+    assert_says(site.admin(&["account", "2"]).await.unwrap(), "frozen");
+    assert!(!site.command("records custody").await.unwrap().contains("payout"));
+
+    let (old, other) = (site.path("old-1"), site.path("other"));
+    let flags = ["--keep-rules", "--abandoned", text(&old)];
+    let said = site.restore_to(1, &other, "backup", &flags).await.unwrap();
+    assert_says(&said, "with reference rent, is ABANDONED");
+    assert_says(&said, "[2,frozen]} is BACK");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_rules_4_ends_under_the_newest() {
+    an_earlier_releases_backup_ends_under_the_newest_rules(4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_rules_3_ends_under_the_newest() {
+    an_earlier_releases_backup_ends_under_the_newest_rules(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_refuses_a_hole_in_the_later_records() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    for _ in 0..2 {
+        site.await_records(1).await;
+    }
+    site.shelve(&ALL, "old");
+    let mut paths = vec![site.venue.cluster.records_dir(NodeId(1))];
+    while let Some(at) = paths.iter().position(|it| it.is_dir()) {
+        let within = std::fs::read_dir(paths.remove(at)).unwrap();
+        paths.extend(within.map(|it| it.unwrap().path()));
+    }
+    let is_of_blocks = |it: &str| it.starts_with('0') && it.ends_with(".parquet");
+    paths.retain(|it| is_of_blocks(it.file_name().unwrap().to_str().unwrap()));
+    paths.sort();
+    std::fs::remove_file(&paths[paths.len() - 2]).unwrap();
+    let refusal = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap_err();
+    assert_says(refusal, "lack the blocks from");
+    let old = site.path("old-1");
+    site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&old)]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_begin_although_their_findings_fill_every_buffer_between_them() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    let (owner, amount) = (site.user(&site.keys[0]).await.client, Atoms(10_000_000));
+    for request in 0..160 {
+        let name = |it| format!("{request:064}{it:064}");
+        let ops = (0..400).map(|it| movement(Funds::Withdraw(amount), &name(it)));
+        owner.request(ops.collect::<Vec<_>>()).await.unwrap();
+    }
+    drop(owner);
+    site.restore_knowing_all("backup", "old").await;
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - Atoms(64_000 * amount.0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_folder_of_too_early_a_restore_tells_a_later_one_of_its_restrictions() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "early").await;
+    site.back_up_running(1, "late").await;
+    site.restore_knowing_all("early", "old").await;
+    site.admin(&["account", "2", "frozen"]).await.unwrap();
+    site.restore_knowing_all("late", "first").await;
+    assert_says(site.admin(&["account", "2"]).await.unwrap(), "frozen");
+}
