@@ -2,6 +2,7 @@
 
 mod actions;
 mod allocator;
+mod arguments;
 mod commands;
 mod interrupt;
 mod logging;
@@ -11,10 +12,9 @@ mod sandbox;
 mod sending;
 
 use anyhow::Result;
-use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::*;
-use std::{any::TypeId, path::PathBuf, process::ExitCode};
+use std::process::ExitCode;
 
 /// A replicated perpetuals venue whose programs trade atomically against its books.
 ///
@@ -89,7 +89,8 @@ enum Command {
 fn main() -> ExitCode {
     allocator::start();
     kestrel_local::exit_with_parent_if_asked();
-    let command = Command::from_arg_matches(&refuse_urls(Command::command()).get_matches());
+    let matches = arguments::parse(Command::command(), &Vec::from_iter(std::env::args_os()));
+    let command = matches.and_then(|it| Command::from_arg_matches(&it));
     let command = command.unwrap_or_else(|error| error.exit());
     logging::start(matches!(
         command,
@@ -105,15 +106,6 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-/// Has every path argument, of every command, refuse a place that is not on this host. Those that can
-/// be a bucket are of another type.
-fn refuse_urls(command: clap::Command) -> clap::Command {
-    let local = PathBufValueParser::new().try_map(kestrel_records::local_path);
-    let is_path = |it: &clap::Arg| it.get_value_parser().type_id() == TypeId::of::<PathBuf>();
-    let check = |it: clap::Arg| if is_path(&it) { it.value_parser(local.clone()) } else { it };
-    command.mut_args(check).mut_subcommands(refuse_urls)
 }
 
 fn run(command: Command) -> Result<()> {

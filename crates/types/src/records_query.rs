@@ -87,6 +87,11 @@ impl RecordKinds {
         Self(kinds.iter().fold(0, |all, kind| all | 1 << *kind as u32))
     }
 
+    /// The same, and this one.
+    pub fn with(self, kind: RecordKind) -> Self {
+        Self(self.0 | Self::of(&[kind]).0)
+    }
+
     /// The same, but for these.
     pub fn without(self, kinds: &[RecordKind]) -> Self {
         Self(self.0 & !Self::of(kinds).0)

@@ -48,3 +48,40 @@ fn a_wrong_deposit_is_taken_back_and_the_feed_and_the_statements_balance() {
             .replace("SUB", &sub_account),
     );
 }
+
+#[test]
+fn a_confirmation_succeeds_only_if_it_confirms_whatever_the_reference_is() {
+    let dir = tempfile::tempdir().unwrap();
+    Up::start(dir.path()).play(
+        "admin withdrawals two-step on => two steps
+         withdraw 5 --to DE02 --reference=-h => requested
+         withdraw 6 --to DE02 --reference=-Zx9 => requested
+         admin withdrawals confirm 1 -h --reference sepa-1 !> nothing was done
+         admin withdrawals void 1 --help !> nothing was done
+         admin withdrawals confirm 1 --reference sepa-1 -- -h => is confirmed
+         admin withdrawals confirm 1 -Zx9 --reference sepa-2 => is confirmed
+         admin withdrawals confirm --help => Usage",
+    );
+}
+
+#[test]
+fn the_audit_of_keys_has_their_confirmations_voids_and_reversals() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play(
+        "admin withdrawals two-step on => two steps
+         admin deposit 1 9 --reference wire-1 => done
+         withdraw 5 --to DE02 --reference car => requested
+         withdraw 6 --to DE02 --reference rent => requested",
+    );
+    let actions =
+        || up.run("records show 0 --kind action,key --key kestrel-data/keys/operator.key").1;
+    let before = actions().matches("(by key 0)").count();
+    up.play(
+        "admin withdrawals confirm 1 car => is confirmed
+         admin withdrawals void 1 rent => is voided
+         admin reverse wire-1 => recovered
+         admin deposit 1 9 --reference wire-2 => done",
+    );
+    assert_eq!(actions().matches("(by key 0)").count(), before + 4);
+}

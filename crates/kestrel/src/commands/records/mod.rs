@@ -96,7 +96,7 @@ pub fn time_text(time: Millis) -> String {
     known.and_then(|it| it.format(form).ok()).unwrap_or_else(|| time.to_string())
 }
 
-async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, ClientError> {
+pub async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, ClientError> {
     match client.query(Query::Records(query.clone().into())).await?.1 {
         Reply::Records(page) => Ok(page),
         _ => Err(ClientError::Unexpected),
@@ -288,7 +288,14 @@ async fn print(
         #[serde(skip_serializing_if = "Option::is_none")]
         key: Option<KeyId>,
     }
-    let mut query = RecordsQuery::new(Subject::Account(account), kinds);
+    let has_actions = account == AccountId::VENUE && kinds.contains(RecordKind::Action);
+    let asked = if has_actions { kinds.with(RecordKind::Reference) } else { kinds };
+    // A confirmation, a void and a reversal are actions whose only record is their reference.
+    let is_wanted = |event: &Event| match event {
+        Event::Moved(it) => kinds == asked || it.movement.funds.needs_reference(),
+        _ => true,
+    };
+    let mut query = RecordsQuery::new(Subject::Account(account), asked);
     query.past = range.after.map(|Cursor(place)| place);
     if let Some(day) = range.day {
         (query.from, query.to) = (day, day + Millis(DAY_MS - 1));
@@ -310,6 +317,10 @@ async fn print(
             remark!("Some blocks before {} were never recorded.", time_text(since));
         }
         for (at, Recorded { place, time, event }) in page.records.iter().enumerate() {
+            query.past = Some(*place);
+            if !is_wanted(event) {
+                continue;
+            }
             let is_by_a_key = RecordKind::of(event).is_some_and(|it| BY_A_KEY.contains(&it));
             let (cursor, key) =
                 (Cursor(*place), keys.get(at).and_then(|it| it.filter(|_| is_by_a_key)));
@@ -318,7 +329,6 @@ async fn print(
                 let by = key.map(|key| format!(" (by key {key})")).unwrap_or_default();
                 format!("{cursor}  {}  {}{by}", time_text(*time), describe(event, &markets))
             })?;
-            query.past = Some(*place);
         }
         match page.next {
             Some(_) => {}
