@@ -32,6 +32,8 @@ fn a_maker_earns_its_rebate_and_an_import_gives_tiers_once() {
          order sell 0.1 BTC 65000 => accepted
          order buy 0.1 BTC 65000 as2 => fee 2.6
          records show --kind fill => fee -0.65
-         statement => 0.65",
+         statement => 0.65
+         admin fee-tier 14 0 => put account 14 in fee tier 0
+         admin import accounts whole.csv !> line 3: its account is in fee tier 0 by now",
     );
 }

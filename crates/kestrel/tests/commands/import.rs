@@ -56,3 +56,22 @@ fn an_import_is_checked_whole_and_adds_nothing_twice() {
     let vault = &programs[0]["program"];
     assert_eq!(up.json(&format!("program show {}", vault["id"]))["deployer"], vault["deployer"]);
 }
+
+#[test]
+fn an_amount_is_credited_as_the_file_means_it_or_not_at_all() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let deposits = up.total("net_deposits");
+    for (text, result) in [
+        ("reference,owner,deposit,fee_tier\na,ONE,25,000,", "!> line 2: it has 5 cells"),
+        ("a,ONE,7\nreference,owner,deposit\nz,TWO,7", "!> line 1: it stands above the header"),
+        ("reference,owner,deposit\na,ONE,2.000", "!> `2.000` can be read in two ways"),
+        ("reference,owner,deposit\na,ONE,\"1.250,50\"\nb,TWO,2.000", "=> deposits of 3250.5"),
+    ] {
+        let [one, two] = [1, 2].map(|it| format!("0x{it:040x}"));
+        let text = text.replace("ONE", &one).replace("TWO", &two);
+        std::fs::write(dir.path().join("accounts.csv"), text).unwrap();
+        up.play(&format!("admin import accounts accounts.csv {result}"));
+    }
+    assert_eq!(up.total("net_deposits"), deposits + 3_250_500_000);
+}

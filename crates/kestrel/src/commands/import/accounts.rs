@@ -6,8 +6,11 @@ use crate::commands::key::{parse_public_key, public_text};
 use crate::output::describe_moved;
 use std::collections::HashMap;
 
-const COLUMNS: Columns =
-    Columns { required: &["reference", "owner"], optional: &["deposit", "fee_tier"] };
+const COLUMNS: Columns = Columns {
+    required: &["reference", "owner"],
+    optional: &["deposit", "fee_tier"],
+    texts: &["reference", "owner"],
+};
 const OWNERS_MAX: usize = 16;
 const QUESTIONS_AT_ONCE: usize = 64;
 
@@ -51,7 +54,33 @@ pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<It
         items.push(item.context("cannot check the file, so nothing was changed")?);
         progress.count_one();
     }
+    refuse_taken_tiers(client, &mut items).await?;
     Ok(items)
+}
+
+/// Tier 0 is that of an account which an interrupted run has only opened, but also of one that the
+/// operator has put there since. Only the records tell the two apart.
+async fn refuse_taken_tiers(client: &Client, items: &mut [Numbered<Item>]) -> Result<()> {
+    let unsure = |it: &Item| it.number.filter(|_| it.repeat && it.new_tier.is_some());
+    let rows = items.iter_mut().filter_map(|(_, it)| Some((unsure(it.as_ref().ok()?)?, it)));
+    let mut rows = HashMap::<_, _>::from_iter(rows);
+    let actions = RecordKinds::of(&[RecordKind::Action]);
+    let mut query = RecordsQuery::new(Subject::Account(AccountId::VENUE), actions);
+    while !rows.is_empty() {
+        let page = records::page(client, &query).await;
+        let page = page.context("cannot check the fee tiers, so nothing was changed")?;
+        for record in page.records {
+            if let Event::Administered(action) = record.event
+                && let Admin::SetFeeTier { account, .. } = *action
+                && let Some(row) = rows.remove(&account.0)
+            {
+                *row = Err(anyhow::anyhow!("its account is in fee tier 0 by now"));
+            }
+        }
+        let Some(next) = page.next else { break };
+        query.past = Some(next);
+    }
+    Ok(())
 }
 
 struct Opening {

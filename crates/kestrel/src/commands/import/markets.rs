@@ -17,6 +17,7 @@ const COLUMNS: Columns = Columns {
         "taker_fee",
         "position_max",
     ],
+    texts: &["name"],
 };
 
 pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<Item>>> {

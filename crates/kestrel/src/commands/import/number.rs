@@ -11,32 +11,47 @@ pub enum DecimalMark {
     Comma,
 }
 
+impl DecimalMark {
+    /// The mark of a file with these numbers: the one that some of them need, if none needs the other.
+    pub fn shown_by<'a>(numbers: impl Iterator<Item = &'a str>) -> Option<Self> {
+        let mut needed = numbers.filter_map(|text| match readings(digits_and_exponent(text).0) {
+            (Some(_), None) => Some(Self::Point),
+            (None, Some(_)) => Some(Self::Comma),
+            _ => None,
+        });
+        needed.next().filter(|first| needed.all(|it| it == *first))
+    }
+}
+
+/// The digits before and after the decimal mark.
+type Reading<'a> = Option<(String, &'a str)>;
+
+/// With a decimal point, and with a decimal comma.
+fn readings(digits: &str) -> (Reading<'_>, Reading<'_>) {
+    (split(digits, '.', ','), split(digits, ',', '.'))
+}
+
+fn digits_and_exponent(text: &str) -> (&str, i8) {
+    let unsigned = text.strip_prefix(['-', '−', '+']).unwrap_or(text);
+    let parts = unsigned.split_once(['e', 'E']).and_then(|it| Some((it.0, it.1.parse().ok()?)));
+    parts.unwrap_or((unsigned, 0))
+}
+
 /// The number, divided by 10 to the power of `places`, in the form 1234.5.
 ///
-/// Without a `mark`, it must make sense with only one. But a file whose cells are parted by commas
-/// comes from where a point is decimal.
-pub fn plain(
-    text: &str,
-    mut places: usize,
-    mark: Option<DecimalMark>,
-    file_has_commas: bool,
-) -> Result<String> {
-    let unsigned = text.strip_prefix(['-', '−', '+']).unwrap_or(text);
+/// Without a `mark`, it must have only one meaning.
+pub fn plain(text: &str, mut places: usize, mark: Option<DecimalMark>) -> Result<String> {
     let sign = if text.starts_with(['-', '−']) { "-" } else { "" };
-    let exponent = unsigned.split_once(['e', 'E']).and_then(|it| Some((it.0, it.1.parse().ok()?)));
-    let (digits, exponent): (_, i8) = exponent.unwrap_or((unsigned, 0));
+    let (digits, exponent) = digits_and_exponent(text);
     let text = text.escape_debug();
     ensure!(exponent <= 0, "`{text}` may have lost digits; save it without an exponent");
     places += usize::from(exponent.unsigned_abs());
-    let (with_point, with_comma) = (split(digits, '.', ','), split(digits, ',', '.'));
-    let parts = match (mark, with_point, with_comma) {
-        (Some(DecimalMark::Point), parts, _) | (Some(DecimalMark::Comma), _, parts) => parts,
-        (None, Some(one), Some(other))
-            if one != other && !(file_has_commas && digits.contains('.')) =>
-        {
+    let parts = match (mark, readings(digits)) {
+        (Some(DecimalMark::Point), (parts, _)) | (Some(DecimalMark::Comma), (_, parts)) => parts,
+        (None, (Some(one), Some(other))) if one != other => {
             bail!("`{text}` can be read in two ways; say which with --decimal-mark")
         }
-        (None, one, other) => one.or(other),
+        (None, (one, other)) => one.or(other),
     };
     let Some((whole, fraction)) = parts else { bail!("`{text}` is not a number such as 1234.5") };
     let whole = format!("{whole:0>width$}", width = places + 1);
@@ -45,7 +60,7 @@ pub fn plain(
 }
 
 /// The digits before and after `mark`, if any others stand in groups of three.
-fn split(text: &str, mark: char, grouping: char) -> Option<(String, &str)> {
+fn split(text: &str, mark: char, grouping: char) -> Reading<'_> {
     let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
     let parts_groups = |it: char| it == grouping || it.is_whitespace() || "_'’".contains(it);
     let groups = Vec::from_iter(whole.split(parts_groups));
@@ -64,18 +79,25 @@ mod tests {
 
     #[test]
     fn a_number_is_read_only_if_it_has_one_meaning() {
-        let read = |text, mark, commas| plain(text, 0, mark, commas).ok();
+        let read = |text, mark| plain(text, 0, mark).ok();
         for text in ["1234.5", "1,234.5", "1.234,5", "1234,5", "1\u{a0}234,5", "+1'234.5"] {
-            assert_eq!(read(text, None, false).as_deref(), Some("1234.5"), "{text}");
+            assert_eq!(read(text, None).as_deref(), Some("1234.5"), "{text}");
         }
-        assert_eq!(read("-1,5E-06", None, false).as_deref(), Some("-0.0000015"));
-        assert_eq!(read("0.001", None, false).as_deref(), Some("0.001"));
-        assert_eq!(read("1.234", None, true).as_deref(), Some("1.234"));
-        assert_eq!(read("1,234", Some(Point), false).as_deref(), Some("1234"));
-        assert_eq!(read("1,234", Some(Comma), true).as_deref(), Some("1.234"));
-        for text in ["1,234", "1.23457E+11", "1,23,4", "$5", "(5)", ".", "--1", "1e"] {
-            assert_eq!(read(text, None, true), None, "{text}");
+        assert_eq!(read("-1,5E-06", None).as_deref(), Some("-0.0000015"));
+        assert_eq!(read("0.001", None).as_deref(), Some("0.001"));
+        assert_eq!(read("1,234", Some(Point)).as_deref(), Some("1234"));
+        assert_eq!(read("1,234", Some(Comma)).as_deref(), Some("1.234"));
+        for text in ["1,234", "1.234", "1.23457E+11", "1,23,4", "$5", "(5)", ".", "--1", "1e"] {
+            assert_eq!(read(text, None), None, "{text}");
         }
-        assert_eq!([read("1.234", None, false), read("0.5", Some(Comma), true)], [None, None]);
+        assert_eq!(read("0.5", Some(Comma)), None);
+    }
+
+    #[test]
+    fn a_file_has_a_mark_only_if_its_numbers_agree_on_one() {
+        let mark = |numbers: &str| DecimalMark::shown_by(numbers.split(' '));
+        assert_eq!(mark("2.000 1.250,50 7"), Some(Comma));
+        assert_eq!(mark("2.000 0.001"), Some(Point));
+        assert_eq!([mark("2.000 7"), mark("2.000 0.5 0,5")], [None, None]);
     }
 }

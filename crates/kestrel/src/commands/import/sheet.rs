@@ -1,7 +1,7 @@
 //! A table as a spreadsheet saves it.
 
 use super::number::{DecimalMark, plain};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::{collections::BTreeMap, io::Read, path::PathBuf};
 
 const BYTES_MAX: u64 = 256 << 20;
@@ -24,6 +24,8 @@ pub struct SheetArgs {
 pub struct Columns {
     pub required: &'static [&'static str],
     pub optional: &'static [&'static str],
+    /// Those of them that hold no number.
+    pub texts: &'static [&'static str],
 }
 
 /// The cells of a row that are not empty, by column.
@@ -31,7 +33,6 @@ pub struct Columns {
 pub struct Row {
     cells: BTreeMap<&'static str, String>,
     mark: Option<DecimalMark>,
-    has_commas: bool,
 }
 
 impl Row {
@@ -71,7 +72,7 @@ impl Row {
         places: usize,
         parse: impl FnOnce(&str) -> Result<T>,
     ) -> Result<T> {
-        let number = plain(text, places, self.mark, self.has_commas);
+        let number = plain(text, places, self.mark);
         number.and_then(|it| parse(&it)).with_context(|| format!("in `{column}`"))
     }
 }
@@ -94,26 +95,29 @@ impl SheetArgs {
     fn parse(&self, text: &str, columns: &Columns) -> Result<Vec<Numbered<Row>>> {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
         for delimiter in *b",;\t" {
-            let mut lines = records(&text, delimiter);
             let has = |cells: &[String], column: &str| cells.iter().any(|it| name(it) == column);
             let is_header = |cells: &[String]| columns.required.iter().all(|it| has(cells, it));
-            let header = lines.by_ref().take(HEADER_WITHIN).find(|it| is_header(&it.1));
-            let Some((_, header)) = header else { continue };
-            let layout = self.layout(&header, columns)?;
-            let row = |cells: Vec<String>| {
-                let (mark, has_commas) = (self.decimal_mark, delimiter == b',');
-                let mut row = Row { cells: BTreeMap::new(), mark, has_commas };
-                for (at, cell) in cells.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
-                    let is_named = header.get(at).is_some_and(|it| !it.is_empty());
-                    ensure!(is_named, "`{}` is in a column without a name", cell.escape_debug());
-                    // Or a quote that is never closed would swallow all later rows unseen.
-                    ensure!(!cell.contains('\n'), "a cell has several lines, or an open quote");
-                    row.cells.extend(layout[at].map(|column| (column, cell)));
+            let header = records(&text, delimiter).take(HEADER_WITHIN).find(|it| is_header(&it.1));
+            let Some((header_line, titles)) = header else { continue };
+            let layout = self.layout(&titles, columns)?;
+            let is_number = |column: &str| !columns.texts.contains(&column);
+            let has_number = layout.iter().map(|it| it.is_some_and(is_number)).collect();
+            let header = Header { titles, layout, has_number, delimiter };
+            let mut rows = Vec::new();
+            for (line, cells) in records(&text, delimiter) {
+                if line < header_line && header.is_filled_by(&cells, columns.required) {
+                    let why = anyhow!("it stands above the header, which is on line {header_line}");
+                    rows.push((line, Err(why)));
+                } else if line > header_line && cells.iter().any(|it| !it.is_empty()) {
+                    rows.push((line, header.row(cells)));
                 }
-                Ok(row)
-            };
-            let used = lines.filter(|(_, cells)| cells.iter().any(|it| !it.is_empty()));
-            return Ok(used.map(|(line, cells)| (line, row(cells))).collect());
+            }
+            let cells = rows.iter().flat_map(|it| &it.1).flat_map(|row| &row.cells);
+            let numbers = cells.filter(|(column, _)| is_number(column));
+            let numbers = numbers.map(|(_, cell)| cell.trim_end_matches('%').trim());
+            let mark = self.decimal_mark.or_else(|| DecimalMark::shown_by(numbers));
+            rows.iter_mut().flat_map(|it| &mut it.1).for_each(|row| row.mark = mark);
+            return Ok(rows);
         }
         bail!("it must be CSV, with a row that names the columns {}", columns.required.join(", "))
     }
@@ -136,6 +140,59 @@ impl SheetArgs {
         }
         Ok(layout)
     }
+}
+
+/// The row that names the columns.
+struct Header {
+    titles: Vec<String>,
+    layout: Vec<Option<&'static str>>,
+    has_number: Vec<bool>,
+    delimiter: u8,
+}
+
+impl Header {
+    fn is_filled_by(&self, cells: &[String], columns: &[&str]) -> bool {
+        let filled = self.layout.iter().zip(cells).filter(|(_, cell)| !cell.is_empty());
+        columns.iter().all(|column| filled.clone().any(|(it, _)| *it == Some(column)))
+    }
+
+    fn row(&self, cells: Vec<String>) -> Result<Row> {
+        const QUOTE: &str = "a number with a comma in it needs quotes";
+        let (mut row, count) = (Row { cells: BTreeMap::new(), mark: None }, cells.len());
+        let may_split_numbers = self.delimiter == b',';
+        for (at, cell) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let is_named = self.titles.get(at).is_some_and(|it| !it.is_empty());
+            ensure!(is_named, "`{}` is in a column without a name", cell.escape_debug());
+            // Or a quote that is never closed would swallow all later rows unseen.
+            ensure!(!cell.contains('\n'), "a cell has several lines, or an open quote");
+            row.cells.extend(self.layout[at].map(|column| (column, cell.clone())));
+        }
+        ensure!(
+            !may_split_numbers || count == self.titles.len(),
+            "it has {count} cells and the header has {}; {QUOTE}",
+            self.titles.len()
+        );
+        // The count is right by chance if the row also leaves its last cell out.
+        for (at, pair) in cells.windows(2).enumerate().filter(|_| may_split_numbers) {
+            ensure!(
+                !self.has_number[at] || self.has_text(at + 1) || !is_split(&pair[0], &pair[1]),
+                "`{}` is read as two cells; {QUOTE}",
+                pair.join(",")
+            );
+        }
+        Ok(row)
+    }
+
+    fn has_text(&self, at: usize) -> bool {
+        self.layout[at].is_some() && !self.has_number[at]
+    }
+}
+
+/// Whether two cells make one number, and the second, as `050` does, makes little sense alone.
+fn is_split(first: &str, second: &str) -> bool {
+    matches!(second.as_bytes(), [b'0', b'0'..=b'9', ..])
+        && !first.is_empty()
+        && plain(&format!("{first},{second}"), 0, Some(DecimalMark::Point)).is_ok()
 }
 
 /// Each record's trimmed cells, with the line where it begins.
@@ -164,8 +221,10 @@ mod tests {
 
     fn read(text: &str) -> Result<Vec<Numbered<String>>> {
         let args = SheetArgs { file: "".into(), ignore: vec!["Note".into()], decimal_mark: None };
-        let rows =
-            args.parse(text, &Columns { required: &["name", "tick"], optional: &["top_fee"] })?;
+        let rows = args.parse(
+            text,
+            &Columns { required: &["name", "tick"], optional: &["top_fee"], texts: &["name"] },
+        )?;
         let show = |row: Row| {
             let number = |it: &str| Ok(it.parse::<f64>()?);
             let (tick, fee) = (row.number("tick", number)?, row.rate("top_fee", number)?);
@@ -197,7 +256,12 @@ mod tests {
             ("name,tick,note\nA,1,\"x\nB,2,y", "an open quote"),
             ("name;tick\nA;1.234", "--decimal-mark"),
             ("name,tick\nA,5%", "not a number"),
-            ("name,tick\nA", "`tick` is empty"),
+            ("name,tick\nA,", "`tick` is empty"),
+            ("name,tick\nA,2.000", "--decimal-mark"),
+            ("name,tick,note\nA,5,250.75,", "it has 4 cells and the header has 3"),
+            ("name,tick,top_fee,note\nA,5,250", "it has 3 cells and the header has 4"),
+            ("name,tick,top_fee\nA,65,000", "`65,000` is read as two cells"),
+            ("A,1\nname,tick\nZ,1", "above the header, which is on line 2"),
         ] {
             let error = read(text).and_then(|mut rows| rows.remove(0).1).unwrap_err();
             assert!(format!("{error:#}").contains(cause), "{text}: {error:#}");
