@@ -20,8 +20,6 @@ pub enum Way {
     Referenced(Reference),
     /// So it does, but finishing needs a file here.
     ReferencedHere(Reference),
-    /// Nothing could be noted.
-    Look,
 }
 
 /// A way, and the key to take it with.
@@ -69,12 +67,6 @@ impl std::fmt::Display for InDoubt {
                 "To settle it, run this from anywhere. The money moves only once",
                 Some(("--reference", it.to_string())),
             ),
-            Way::Look => {
-                return write!(
-                    f,
-                    "Run again, it could take effect twice: see `kestrel events` first"
-                );
-            }
         };
         write!(f, "{how}:\n\n  {}", command_line(self.advice.key_file.as_deref(), extra))
     }

@@ -48,10 +48,8 @@ pub struct Sender {
 enum Guard {
     /// It does none.
     Needless,
-    /// By a note, if one can be written: a full disk must not keep anyone from closing a position.
-    Note,
     /// By a note, or nothing is sent.
-    NoteOnly,
+    Note,
     /// By the reference in its line.
     Reference,
     /// By a note of its own, which only this place has.
@@ -204,10 +202,9 @@ impl Sender {
             sent.expires = within.map(|within| client.venue_time() + within).or(sent.expires);
             note = unsettled.write(&sent, note);
             ensure!(
-                note.is_some() || guard != Guard::NoteOnly,
-                "nothing was sent: no note of it can be written beside the key or under \
-                 XDG_STATE_HOME, so a second run could move the money twice. Give a --reference, \
-                 or a folder"
+                note.is_some() || guard != Guard::Note || matches!(sent.op, Op::RevokeKey(_)),
+                "nothing was sent: no note of it can be written, so a second run could repeat it. \
+                 Set XDG_STATE_HOME to a folder that can be written, or give money a --reference"
             );
             let advice = self.advice(&sent.op, note.as_ref(), guard);
             let send = async { client.submit(vec![sent.op.clone()], sent.expires).wait().await };
@@ -240,7 +237,7 @@ impl Sender {
             (Op::Move(it), _) if guard == Guard::Pending => ReferencedHere(it.reference.clone()),
             (Op::Move(it), _) => Referenced(it.reference.clone()),
             (_, Some(note)) => Noted(unsettled::id_of(note)),
-            (_, None) => Look,
+            (_, None) => Harmless,
         };
         Advice { way, key_file: Some(self.key_file.clone()) }
     }

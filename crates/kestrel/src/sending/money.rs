@@ -33,7 +33,7 @@ impl Sender {
         within: Option<Millis>,
     ) -> Result<Answered> {
         let (reference, guard) = match naming {
-            Naming::Given(None) | Naming::Pending(None) => (None, Guard::NoteOnly),
+            Naming::Given(None) | Naming::Pending(None) => (None, Guard::Note),
             Naming::Given(given) => (given, Guard::Reference),
             Naming::Pending(noted) => (noted, Guard::Pending),
         };
