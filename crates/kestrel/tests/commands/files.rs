@@ -127,3 +127,21 @@ fn init_writes_the_sites_and_warns_if_one_has_a_majority() {
     let copy = ClusterConfig::load(&dir.path().join("prod/hosts/a/cluster.toml")).unwrap();
     assert_eq!(copy.replicas[2].site.as_ref().unwrap().to_string(), "west");
 }
+
+#[test]
+fn a_damaged_log_is_printed_up_to_the_damage_and_then_the_command_fails() {
+    let dir = tempfile::tempdir().unwrap();
+    let saved = "tests/promises/backups/saved-5/folder/.";
+    let copy = std::process::Command::new("cp").args(["-r", saved]).arg(dir.path()).status();
+    assert!(copy.unwrap().success());
+    assert!(run(dir.path(), "log .").contains(r#""index""#));
+
+    let files = dir.path().join("log").read_dir().unwrap().map(|it| it.unwrap().path());
+    let path = files.max().unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    let after_the_checkpoint = bytes.len() * 6 / 7;
+    bytes[after_the_checkpoint] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let (succeeded, said) = outcome(kestrel(dir.path(), "log .").output().unwrap());
+    assert!(!succeeded && said.contains("the log is damaged after entry"));
+}

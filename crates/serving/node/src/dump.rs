@@ -1,9 +1,9 @@
 //! The `kestrel log` command.
 
 use crate::folder;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
-use kestrel_log::{Body, Log, LogEntry};
+use kestrel_log::{Body, Finding, Log, LogEntry};
 use kestrel_types::{Entry, Request};
 use std::io::{BufWriter, Write};
 use std::{path::PathBuf, sync::Arc};
@@ -52,7 +52,13 @@ pub fn run_log(args: LogArgs) -> Result<()> {
     loop {
         let entries = log.read(next, u64::MAX, BATCH_BYTES)?;
         if entries.is_empty() {
-            return Ok(out.flush()?);
+            out.flush()?;
+            ensure!(
+                recovered.finding != Finding::Damaged,
+                "the log is damaged after entry {}, so any later ones are not shown",
+                recovered.base.index + recovered.entries.len() as u64
+            );
+            return Ok(());
         }
         for LogEntry { index, term, body } in entries {
             let entry = match &body {
