@@ -16,6 +16,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
 
+/// The most that a slow disk adds to a wait for votes.
+pub(crate) const SYNC_WAIT_MAX: Duration = Duration::from_millis(1_500);
+
 /// Counts only the time in which this process ran. A replica that was itself starved or paused
 /// has learnt nothing about its peers from their silence.
 pub(crate) struct AwakeClock {
@@ -57,6 +60,7 @@ pub(crate) struct Election {
     /// Since a leader was last heard.
     pre_votes: u32,
     terms: u32,
+    term_began_at: Option<Duration>,
     rivals: Rivals,
     /// To the furthest voter.
     pub round_trip: Duration,
@@ -73,6 +77,7 @@ impl Election {
             first_turn_at: timing.heartbeat * 5,
             pre_votes: 0,
             terms: 0,
+            term_began_at: None,
             rivals: Rivals::default(),
             round_trip: Duration::ZERO,
         }
@@ -88,7 +93,7 @@ impl Election {
         self.last_leader = leader;
         self.loyal_until = now + self.timing.election * 2 / 3;
         self.first_turn_at = now + self.timing.election;
-        (self.pre_votes, self.terms) = (0, 0);
+        (self.pre_votes, self.terms, self.term_began_at) = (0, 0, None);
         self.rivals = Rivals::default();
     }
 
@@ -127,15 +132,17 @@ impl Election {
 
     /// A term began whose leader is not known.
     pub fn entered_term(&mut self, now: Duration) {
-        self.terms += 1;
+        (self.terms, self.term_began_at) = (self.terms + 1, Some(now));
         self.rivals = Rivals::default();
         self.await_votes(now);
     }
 
-    /// Leaves time for votes to be synced. Each failed term doubles it, for slow disks.
+    /// Leaves time for votes to be synced. The others may need as long as this replica did, and
+    /// each failed term doubles the rest.
     pub fn await_votes(&mut self, now: Duration) {
         let syncs = doubled(self.timing.election / 3, self.terms.saturating_sub(1));
-        self.wait(now, syncs + self.round_trip);
+        let own_sync = (now - self.term_began_at.unwrap_or(now)).min(SYNC_WAIT_MAX);
+        self.wait(now, syncs + own_sync + self.round_trip);
     }
 
     fn wait(&mut self, now: Duration, least: Duration) {

@@ -37,6 +37,8 @@ pub struct Consensus {
     ask_at: Duration,
     /// The term and the leader as of the last [`Consensus::react`].
     seen: (u64, Option<NodeId>),
+    /// The last term that is known to have begun with a handover.
+    handed_term: u64,
 }
 
 impl Consensus {
@@ -64,6 +66,7 @@ impl Consensus {
             pace: Pace::default(),
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
+            handed_term: 0,
             engine,
             config,
         };
@@ -219,6 +222,11 @@ impl Consensus {
             Says::Short(reported) => health = Some((reported, false)),
             _ => {}
         }
+        self.handed_term = self.handed_term.max(match says {
+            Says::TakeOver => term + 1,
+            Says::AskVote { ballot: Ballot::Handover, .. } => term,
+            _ => 0,
+        });
         let follows = says.follows();
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
         if term == engine.term() {
@@ -294,6 +302,11 @@ impl Consensus {
         assert!(!engine.is_leader() || self.rejoin.is_none(), "elected while in doubt");
         self.leading = engine.is_leader().then(|| Leading::new(&self.config, engine, &self.clock));
         self.seen = (term, leader);
+    }
+
+    /// Whether the present term began with a handover, as far as this replica saw.
+    pub fn was_handed_over(&self) -> bool {
+        self.handed_term == self.engine.term()
     }
 
     /// Notes that a peer's connection closed, after its last message. If it led, the election

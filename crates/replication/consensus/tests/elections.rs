@@ -268,3 +268,19 @@ fn nothing_remains_of_a_change_that_an_isolated_leader_proposed() {
         cluster.run(500);
     }
 }
+
+#[test]
+fn a_handover_on_slow_disks_reaches_its_successor_in_one_term() {
+    for sync_ms in [100, 250, 400] {
+        let mut cluster = Cluster::new(sync_ms);
+        let [leader, _, successor, ..] = cluster.roles();
+        let term = cluster.status(leader).term;
+        cluster.nodes.values_mut().for_each(|node| node.sync_ms = sync_ms);
+        cluster.run(3_000);
+        let now = cluster.now();
+        cluster.process(leader).consensus.hand_over(now, Some(NodeId(successor))).unwrap();
+        cluster.run(5_000);
+        let found = (cluster.leader(), cluster.status(leader).term);
+        assert_eq!(found, (Some(successor), term + 1), "with syncs of {sync_ms} ms");
+    }
+}

@@ -361,6 +361,7 @@ impl Logic for Orderer {
             }
             ToOrderer::Fitness(from, fitness) => {
                 if let Some(tenure) = &mut self.steering.tenure {
+                    let fitness = self.steering.fallen.amend(now.elapsed, from, fitness);
                     tenure.placement.hear_follower(now.elapsed, from, fitness);
                 }
             }

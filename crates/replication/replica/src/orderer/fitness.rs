@@ -17,6 +17,45 @@ const DOUBLINGS_MAX: u32 = 8;
 /// This long after a rest, the next is a short one again.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
+/// The time for which a replica that has lost the lead is not chosen again.
+#[derive(Default)]
+struct Rest {
+    until: Duration,
+    count: u32,
+}
+
+impl Rest {
+    fn begin(&mut self, now: Duration) {
+        if now > self.until + FORGIVEN_AFTER {
+            self.count = 0;
+        }
+        self.until = now + REST * (1 << self.count);
+        self.count = DOUBLINGS_MAX.min(self.count + 1);
+    }
+}
+
+/// The rests of leaders that went without handing over. One that crashed has forgotten its own.
+#[derive(Default)]
+pub(super) struct FallenLeaders {
+    last: Option<NodeId>,
+    rests: BTreeMap<NodeId, Rest>,
+}
+
+impl FallenLeaders {
+    pub fn see(&mut self, now: Duration, leader: NodeId, was_handed_over: bool) {
+        if let Some(last) = self.last.replace(leader).filter(|it| *it != leader && !was_handed_over)
+        {
+            self.rests.entry(last).or_default().begin(now);
+        }
+    }
+
+    /// What a follower says of itself, with what is known of it here.
+    pub fn amend(&self, now: Duration, id: NodeId, fitness: Fitness) -> Fitness {
+        let rests = self.rests.get(&id).is_some_and(|it| now < it.until);
+        Fitness { is_willing: fitness.is_willing && !rests, ..fitness }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Gauge {
     peers: BTreeMap<NodeId, (Duration, RoundTrips)>,
@@ -24,8 +63,7 @@ pub(super) struct Gauge {
     /// Since the last reading: the time, and the sum of the pauses' squares, in microseconds.
     watched: Duration,
     pauses_squared: u128,
-    rests_until: Duration,
-    rests: u32,
+    rest: Rest,
 }
 
 impl Gauge {
@@ -50,11 +88,7 @@ impl Gauge {
     }
 
     pub fn rest(&mut self, now: Duration) {
-        if now > self.rests_until + FORGIVEN_AFTER {
-            self.rests = 0;
-        }
-        self.rests_until = now + REST * (1 << self.rests);
-        self.rests = DOUBLINGS_MAX.min(self.rests + 1);
+        self.rest.begin(now);
     }
 
     /// How it has fared since the last call, unless it hears no majority.
@@ -75,7 +109,7 @@ impl Gauge {
                 usual: to_majority(|it| it.usual)?,
             },
             pause: Duration::from_micros(pause_us as u64),
-            is_willing: is_level && now >= self.rests_until,
+            is_willing: is_level && now >= self.rest.until,
         })
     }
 }
@@ -96,6 +130,25 @@ mod tests {
         let starved = read_after(&mut gauge, (0..=1_000).filter(|ms| ms % 100 <= 15));
         let sound = read_after(&mut gauge, (1_000..=2_000).step_by(20));
         assert_eq!([starved, sound].map(|it| it.pause.as_millis()), [36, 0]);
+    }
+
+    #[test]
+    fn a_leader_that_keeps_crashing_rests_ever_longer_although_it_is_willing() {
+        let chosen_at = |was_handed_over| {
+            let (mut fallen, fresh) =
+                (FallenLeaders::default(), Fitness { is_willing: true, ..Fitness::default() });
+            Vec::from_iter((0..200).step_by(5).filter(|second| {
+                let now = Duration::from_secs(*second);
+                let is_chosen = fallen.amend(now, NodeId(1), fresh).is_willing;
+                if is_chosen {
+                    fallen.see(now, NodeId(1), true);
+                    fallen.see(now, NodeId(2), was_handed_over);
+                }
+                is_chosen
+            }))
+        };
+        assert_eq!(chosen_at(false), [0, 15, 45, 105]);
+        assert_eq!(chosen_at(true).len(), 40, "one that hands over keeps its own count");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Moves the lead to where it serves clients best, holds it where an operator has put it, and says why.
 
-use super::{Orderer, fitness::Gauge, placement::*};
+use super::{Orderer, fitness::*, placement::*};
 use crate::board::{Board, Pen, Placing};
 use crate::{Now, peer::*, stage::World};
 use kestrel_consensus::Status;
@@ -37,6 +37,7 @@ pub(super) struct Tenure {
 
 pub(super) struct Steering {
     gauge: Gauge,
+    pub fallen: FallenLeaders,
     facts: Pen<Placing>,
     judge_at: Duration,
     /// The last that it was given.
@@ -46,8 +47,8 @@ pub(super) struct Steering {
 
 impl Steering {
     pub fn new(board: &Board) -> Self {
-        let (gauge, judge_at, mandate, tenure) = Default::default();
-        Self { gauge, facts: board.placing.take_pen(), judge_at, mandate, tenure }
+        let (gauge, fallen, judge_at, mandate, tenure) = Default::default();
+        Self { gauge, fallen, facts: board.placing.take_pen(), judge_at, mandate, tenure }
     }
 }
 
@@ -128,6 +129,9 @@ impl Orderer {
     pub(super) fn steer(&mut self, now: Duration, status: &Status, world: &mut dyn World) {
         self.steering.gauge.runs(now);
         self.follow_term(now, status);
+        if let Some(leader) = status.leader {
+            self.steering.fallen.see(now, leader, self.consensus.was_handed_over());
+        }
         if let Some(tenure) = &mut self.steering.tenure {
             match self.consensus.successor() {
                 None => (tenure.successor, tenure.is_relieved_by_operator) = (None, false),
