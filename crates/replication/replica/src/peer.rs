@@ -17,12 +17,13 @@ use std::{ops::Range, sync::Arc, time::Duration};
 const ANSWER_BYTES: u64 = 1 << 20;
 /// State and archive are not paced, so they count on only half of a gigabit link.
 const UNDER_WAY_BYTES_PER_MS: u64 = 64 << 10;
-/// An answer with this much more is still in time at 25 Mbit/s.
 const UNDER_WAY_BYTES_MAX: u64 = 4 << 20;
 /// A block with more than this goes in slices. Only rules 1 to 3 can make one.
 const BLOCK_BYTES_MAX: usize = 96 << 20;
 const SLICE_BYTES: usize = 8 << 20;
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for an answer doubles when a sound source is late, and follows how long answers take.
+/// The longest is enough for the largest answer at 5 Mbit/s.
+const PATIENCE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(16);
 /// How often a stage that fetches looks at its sources.
 pub(crate) const FETCH_POLL: Duration = Duration::from_millis(20);
 
@@ -273,15 +274,19 @@ pub(crate) struct Asker {
     board: Board,
     ticket: Ticket,
     source: Option<NodeId>,
-    /// With when it must have come.
+    /// With when the wait began.
     awaited: Option<(Ticket, Duration)>,
+    patience: Duration,
+    /// How long the awaited answer has taken, as of the last look.
+    waited: Duration,
     sources: Sources,
 }
 
 impl Asker {
     pub fn new(board: &Board, seed: u64) -> Self {
         let (board, sources) = (board.clone(), Sources::new(board));
-        Self { board, sources, ticket: Ticket::first(seed), source: None, awaited: None }
+        let (ticket, patience, waited) = (Ticket::first(seed), PATIENCE.start, Duration::ZERO);
+        Self { board, sources, ticket, source: None, awaited: None, patience, waited }
     }
 
     /// Picks the best source that `fits`, and says whether there is one.
@@ -315,7 +320,7 @@ impl Asker {
     }
 
     pub fn await_answer(&mut self, ticket: Ticket, now: Duration) {
-        self.awaited = Some((ticket, now + ANSWER_TIMEOUT));
+        (self.awaited, self.waited) = (Some((ticket, now)), Duration::ZERO);
     }
 
     /// How much more than one answer it takes to keep the way from the chosen source busy.
@@ -325,14 +330,28 @@ impl Asker {
 
     /// Whether this answer is the awaited one.
     pub fn accepts(&mut self, ticket: Ticket) -> bool {
-        self.awaited.take_if(|(awaited, _)| *awaited == ticket).is_some()
+        let is_awaited = self.awaited.take_if(|(awaited, _)| *awaited == ticket).is_some();
+        if is_awaited {
+            // Slowly, since a small answer says little about the next one.
+            self.set_patience((3 * self.waited).max(self.patience * 3 / 4));
+        }
+        is_awaited
+    }
+
+    fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience.clamp(PATIENCE.start, PATIENCE.end);
     }
 
     /// Whether an answer may still come. If the source has gone silent, it is dropped.
     pub fn is_waiting(&mut self, now: Duration) -> bool {
-        let Some((_, deadline)) = self.awaited else { return false };
+        let Some((_, since)) = self.awaited else { return false };
         let alive = self.source.is_some_and(|source| self.sources.is_sound(source, now));
-        if !alive || now >= deadline {
+        self.waited = now.saturating_sub(since);
+        let is_late = self.waited >= self.patience;
+        if alive && is_late {
+            self.set_patience(2 * self.patience);
+        }
+        if !alive || is_late {
             self.drop_source(now);
         }
         self.awaited.is_some()
@@ -364,6 +383,22 @@ mod tests {
         }
         fn to_link(&mut self, _: LinkId, _: FromReplica) {}
         fn to_all_links(&mut self, _: FromReplica) {}
+    }
+
+    #[test]
+    fn answers_that_always_take_five_seconds_are_soon_all_taken() {
+        let board = Board::default();
+        let (notes, mut asker) = (board.notes.take_pen(), Asker::new(&board, 0));
+        let taken = [0, 10, 20, 30, 40].map(Duration::from_secs).map(|asked_at| {
+            let hear = |now| notes.post(|it| it.0.insert(NodeId(2), (now, Note::default())));
+            hear(asked_at);
+            assert!(asker.choose(asked_at, |_| true));
+            asker.await_answer(Ticket(7), asked_at);
+            hear(asked_at + Duration::from_secs(5));
+            asker.is_waiting(asked_at + Duration::from_secs(5));
+            asker.accepts(Ticket(7))
+        });
+        assert_eq!(taken, [false, false, true, true, true]);
     }
 
     #[test]
