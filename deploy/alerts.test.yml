@@ -126,3 +126,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="KestrelNotScraped"}', value: 1 }]
+
+  # Withheld money that cannot be returned is a debt, although the fund is not negative.
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="kestrel"}', values: 1x8 }
+      - { series: 'up{job="kestrel-feeder"}', values: 0x8 }
+      - { series: kestrel_insurance_fund, values: 5x8 }
+      - { series: 'kestrel_trouble{name="bad_debt"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="withdrawals_held",replica="1"}', values: 1x8 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="KestrelAlarm"}', value: 1 }
+          - { labels: '{alertname="KestrelFeederDown"}', value: 1 }
+          - { labels: '{alertname="KestrelWithdrawalsHeld"}', value: 1 }

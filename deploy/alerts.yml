@@ -12,7 +12,7 @@ groups:
 
       # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
       - alert: KestrelAlarm
-        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|bad_debt|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down|backup_behind"}) == 1
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down|backup_behind|withdrawals_held"}) == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
@@ -66,6 +66,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $value }} markets have a stale mark, which rejects orders" }
 
+      - alert: KestrelFeederDown
+        expr: up{job="kestrel-feeder"} == 0
+        for: 30s
+        labels: { severity: warn }
+        annotations: { summary: "Feeder {{ $labels.instance }} does not answer" }
+
       - alert: KestrelFeederLate
         expr: kestrel_feeder_markets_late > 0
         for: 10s
@@ -105,6 +111,12 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Replica {{ $labels.replica }} finds the continuous backup behind; see kestrel status" }
+
+      - alert: KestrelWithdrawalsHeld
+        expr: max(kestrel_trouble{name="withdrawals_held"}) == 1
+        for: 1m
+        labels: { severity: warn }
+        annotations: { summary: "Withdrawals are held" }
 
       - alert: KestrelRulesWaiting
         expr: max(kestrel_trouble{name="rules_waiting"}) == 1

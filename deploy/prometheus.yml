@@ -15,3 +15,8 @@ scrape_configs:
     # Off loopback a gateway serves HTTPS. Save the cluster file's `authority` to a file, and add:
     # scheme: https
     # tls_config: { ca_file: /etc/prometheus/kestrel-authority.pem }
+
+  # Each feeder's `--health` address.
+  - job_name: kestrel-feeder
+    static_configs:
+      - targets: ["127.0.0.1:7390"]

@@ -16,6 +16,7 @@ from conftest import ROOT, Venue, eventually
 @pytest.fixture
 def prometheus(venue: Venue, tmp_path: Path) -> Iterator[str]:
     settings = (ROOT / "deploy/prometheus.yml").read_text().replace(": 5s", ": 2s")
+    settings = settings.partition("  - job_name: kestrel-feeder")[0]
     targets = f"targets: ['{venue.url.split('/')[2]}']"
     (tmp_path / "prometheus.yml").write_text(re.sub(r"targets: .*", targets, settings))
     shutil.copy(ROOT / "deploy/alerts.yml", tmp_path)

@@ -221,6 +221,38 @@ test("a receipt is found by its number, and only the operator is told why it rev
   }
 });
 
+test("a search waits for its turn, and for a call that has yet to settle", async () => {
+  for (const call of ["2", "3"]) {
+    await page.fill("#call", call);
+    await page.press("#call", "Enter");
+  }
+  assert.match(await search(page, "1"), /committed/);
+  const last = await page.locator("#receipts td").first().textContent();
+  const coming = String(Number(last.replaceAll(",", "")) + 30);
+  assert.match(await search(page, coming), /If it is queued|Outcome/);
+  await page.locator("#found td").first().waitFor();
+});
+
+test("a token needs no last slash, and one that is refused is said to be", async (t) => {
+  const bare = await newPage(t, operatorsPage.slice(0, -1));
+  await bare.locator("#receipts td").first().waitFor();
+  await bare.waitForFunction(() => !document.querySelector("#receipts-note").textContent);
+  const wrong = await newPage(t, operatorsPage.replace(/.{8}\/$/, "00000000/"));
+  await wrong.locator("#receipts-note", { hasText: "token is revoked" }).waitFor();
+});
+
+test("held withdrawals show in the header, the status and the metrics", async () => {
+  assert.equal(kestrel("admin", "withdrawals", "hold").status, 0);
+  try {
+    await shows("#health.slow", "Taking orders: withdrawals held");
+    await eventually(() => assert.match(kestrel("status").stdout, /TROUBLE withdrawals_held/));
+    assert.match(await metrics(), /^kestrel_trouble{name="withdrawals_held".* 1/m);
+  } finally {
+    assert.equal(kestrel("admin", "withdrawals", "release").status, 0);
+  }
+  await shows("#health.good", "Taking orders");
+});
+
 test("selected text stays, and its table goes on afterwards", async () => {
   const hash = page.locator("#replicas .hash").first();
   const selected = () => page.evaluate(() => String(getSelection()).trim());
@@ -377,6 +409,8 @@ test("in an outage nothing looks live", async () => {
     assert.ok(await isFaded(page, "#venue"), "the venue's figures");
     assert.match(await page.textContent("#market-note"), /^not updating, \d+ s old/);
   });
+  const { venue } = await (await fetch(`${base}/console/overview`)).json();
+  assert.ok(venue.oracle_age_ms >= venue.age_ms, "the mark is younger than the news of it");
   await screenshot("no-majority");
 });
 
@@ -392,4 +426,10 @@ test("it fetched nothing from outside, and threw nothing", () => {
     [],
   );
   assert.deepEqual(errors, []);
+});
+
+test("the link to another gateway takes the token along", async () => {
+  await page.click("#health a");
+  await page.waitForURL(`${otherGateway}/`);
+  assert.ok(operatorsPage.includes(await page.evaluate(() => sessionStorage.getItem("token"))));
 });

@@ -24,6 +24,11 @@ impl Machine {
         self.slow.queue_ends()
     }
 
+    /// Whether no money may leave the venue.
+    pub fn are_withdrawals_held(&self) -> bool {
+        self.withdrawals.check(false).is_err()
+    }
+
     /// What the insurance fund has, owes and once had.
     pub fn fund_vitals(&self) -> FundVitals {
         self.exchange.fund_vitals()

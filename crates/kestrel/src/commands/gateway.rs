@@ -42,13 +42,15 @@ fn routes(handle: Handle, account_data: AccountData) -> axum::Router {
     };
     kestrel_http::router(handle.clone(), account_data)
         .merge(kestrel_console::router(handle, messages))
+        .route("/t/{token}", get(without_token))
         .route("/t/{token}/", get(without_token))
         .route("/t/{token}/{*page}", get(without_token))
 }
 
 /// Leads from a base URL to the console and its pages, which take no token in their paths.
 async fn without_token(uri: Uri) -> Redirect {
-    let (token, page) = uri.path()["/t/".len()..].split_once('/').unwrap_or_default();
+    let path = &uri.path()["/t/".len()..];
+    let (token, page) = path.split_once('/').unwrap_or((path, ""));
     Redirect::temporary(&match page.trim_start_matches(['/', '\\']) {
         "" => format!("/#token={token}"),
         page => format!("/{page}"),

@@ -2,7 +2,7 @@
 
 use crate::failures::{Failures, Try};
 use crate::{FundPosition, receipts::Receipts, throughput::Throughput};
-use crate::{Market, Sight, Trouble, ask_gateway, outage, troubles};
+use crate::{Load, Market, Sight, Trouble, ask_gateway, outage, troubles};
 use crate::{market::Views, operators::Operators};
 use futures_util::future::join_all;
 use kestrel_gateway::Handle;
@@ -57,6 +57,8 @@ pub struct Seen {
     unanswered_since: Option<Instant>,
     /// Of the tries to trade through each other gateway.
     gateways: BTreeMap<u32, Failures>,
+    /// The highest that the other gateways told of.
+    pub others_load: Option<Load>,
     /// Of the comparisons of its clock with the venue's time.
     clock: Failures,
 }
@@ -274,12 +276,15 @@ impl Observer {
             let visit = |id| async move {
                 let serving =
                     async { ask_gateway(config, id).await.filter(|it| outage(it).is_none()) };
-                let (_, outcome) = observer.attempt(serving).await;
+                let (status, outcome) = observer.attempt(serving).await;
+                let loads = status.map(|it| Load::all(&format!("gateway-{id}"), &it));
                 let before = observer.seen.lock().gateways.get(&id).copied().unwrap_or_default();
-                (id, before.after(outcome, Instant::now()))
+                ((id, before.after(outcome, Instant::now())), loads.unwrap_or_default())
             };
-            let gateways = join_all(others.map(visit)).await;
-            self.seen.lock().gateways = gateways.into_iter().collect();
+            let (gateways, loads): (_, Vec<_>) =
+                join_all(others.map(visit)).await.into_iter().unzip();
+            self.seen.lock().gateways = gateways;
+            self.seen.lock().others_load = Load::highest(loads.concat());
             tokio::time::sleep(SECOND).await;
         }
     }
@@ -291,7 +296,7 @@ impl Seen {
         let (head, venue, seen_at) = self.venue.as_ref()?;
         let age = Duration::from_millis(head.time.0.saturating_sub(venue.oldest_mark?.0));
         // A poll is normally a second or so old, and a price has come since.
-        Some(age + seen_at.elapsed().saturating_sub(2 * SECOND))
+        Some(age + Some(seen_at.elapsed()).filter(|it| *it > 2 * SECOND).unwrap_or_default())
     }
 }
 

@@ -101,7 +101,9 @@ pub fn gather(observer: &Observer, messages: Messages) -> Overview {
         others: others.collect(),
         verdict: Verdict::new(&sight, &troubles),
         troubles,
-        capacity: Load::highest(Load::all("this gateway", status)),
+        capacity: Load::highest(
+            Load::all("this gateway", status).into_iter().chain(seen.others_load.clone()),
+        ),
         replicas: replicas.collect(),
         blocks: blocks.collect(),
         seconds: seen.throughput.seconds(),

@@ -51,6 +51,8 @@ impl Verdict {
             _ if tone == Tone::Bad => "In trouble".into(),
             _ => "Taking orders".into(),
         };
+        let is_held = troubles.iter().any(|it| it.name == "withdrawals_held");
+        grave.extend(is_held.then(|| "withdrawals held".into()));
         let headline = match outage.unwrap_or(grave.join(", ")) {
             cause if cause.is_empty() => state,
             cause => format!("{state}: {cause}"),

@@ -1,7 +1,15 @@
 // The call queue, and the latest receipts.
 
 import { byId, facts, fill, html, table, UNKNOWN, whole } from "./dom.js";
-import { load } from "./gateway.js";
+import { isTokenRefused, load } from "./gateway.js";
+
+/** The gateway makes one search a second, and answers others with this status meanwhile. */
+const BUSY = 429;
+const SEARCH_PATIENCE_MS = 10_000;
+
+/** The last call that is known to have settled. Calls settle in order. */
+let lastSettled = 0;
+const pause = () => new Promise((resolve) => setTimeout(resolve, 250));
 
 /** @param {Overview} overview */
 export function showCalls({
@@ -30,35 +38,51 @@ export function showCalls({
   );
   const hint = "To see why calls revert, open this page at the address of the operator's token.";
   fill("receipts", receiptTable(receipts, "This gateway has seen no call settle."));
-  fill("receipts-note", shows_reasons ? "" : hint);
+  const refusal = isTokenRefused ? "This page's token is revoked, or is not the operator's. " : "";
+  fill("receipts-note", shows_reasons ? "" : refusal + hint);
+  lastSettled = receipts[0]?.call ?? lastSettled;
 }
 
 const sought = /** @type {HTMLInputElement} */ (byId("call"));
 
-/** @param {string} text */
-async function find(text) {
-  const call = text.replace(/[\s,_]/g, "");
-  if (!call) return "";
-  if (!/^\d{1,19}$/.test(call)) return html("p", "bad", "Give a call's number, such as 1,204.");
-  try {
-    const receipt = await load(`calls/${call}`);
-    return receiptTable(
-      receipt ? [receipt] : [],
-      `Call ${call} is not among the archive's receipts of the last hour.`,
-    );
-  } catch (error) {
-    return html("p", "bad", `The search failed: ${/** @type {Error} */ (error).message}`);
+/** Counts the searches and edits, each of which ends the search before it. */
+let turns = 0;
+
+/** Shows a call's receipt, now or once it has settled. @param {string} call */
+async function find(call) {
+  const turn = ++turns;
+  /** @param {Node | string} content */
+  const show = (content) => turn === turns && byId("found").replaceChildren(content);
+  if (!call) return show("");
+  if (!/^\d{1,19}$/.test(call))
+    return show(html("p", "bad", "Give a call's number, such as 1,204."));
+  show(html("p", "empty", "Searching"));
+  let deadline = Date.now() + SEARCH_PATIENCE_MS;
+  while (turn === turns) {
+    const mayBeQueued = () => Number(call) > lastSettled;
+    const wasUnsettled = mayBeQueued();
+    try {
+      const receipt = await load(`calls/${call}`);
+      const missing = `Call ${call} is not among the archive's receipts of the last hour.`;
+      const outlook = wasUnsettled ? " If it is queued, its receipt will appear here." : "";
+      show(receiptTable(receipt ? [receipt] : [], missing + outlook));
+      if (receipt || !wasUnsettled) break;
+      while (turn === turns && mayBeQueued()) await pause();
+      deadline = Date.now() + SEARCH_PATIENCE_MS;
+    } catch (error) {
+      const { message, cause } = /** @type {Error} */ (error);
+      if (cause !== BUSY || Date.now() > deadline)
+        return show(html("p", "bad", `The search failed: ${message}`));
+      await pause();
+    }
   }
 }
 
-byId("search").addEventListener("submit", async (event) => {
+byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const text = sought.value;
-  byId("found").replaceChildren(html("p", "empty", "Searching"));
-  const found = await find(text);
-  if (text === sought.value) byId("found").replaceChildren(found);
+  find(sought.value.replace(/[\s,_]/g, ""));
 });
-sought.addEventListener("input", () => byId("found").replaceChildren());
+sought.addEventListener("input", () => find(""));
 
 /** @param {Receipt[]} receipts @param {string} whenEmpty */
 function receiptTable(receipts, whenEmpty) {

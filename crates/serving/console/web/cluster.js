@@ -1,6 +1,7 @@
 // The header, the troubles and the table of replicas.
 
 import { byId, bytes, facts, fill, html, table, UNKNOWN, whole } from "./dom.js";
+import { withToken } from "./gateway.js";
 
 /** The gateway reads the venue's figures about once a second. */
 const VENUE_AGE_MAX_MS = 4000;
@@ -55,7 +56,14 @@ export function showUnreachable(others) {
   if (document.body.classList.contains("stale")) return;
   document.body.classList.add("stale");
   showHealth("bad", "This gateway is not answering. Retrying.");
-  byId("health").append(...others.map((href) => Object.assign(html("a", "", href), { href })));
+  byId("health").append(...others.map(link));
+}
+
+/** A link that is followed takes the token along, and one that is copied does not. @param {string} href */
+function link(href) {
+  const element = Object.assign(html("a", "", href), { href });
+  element.addEventListener("click", () => Object.assign(element, { href: withToken(href) }));
+  return element;
 }
 
 /** @param {string} tone @param {string} text */

@@ -272,6 +272,7 @@ impl Executor {
         let (now, state_bytes) = (world.elapsed(), machine.state_bytes());
         self.queries.reached(machine.head().id, now);
         world.refuse_controls_of(machine.keys_without_controls());
+        vitals::raise_alarms(machine, &self.board);
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         self.payouts.offer(machine, world);
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));

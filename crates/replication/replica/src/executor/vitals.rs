@@ -1,6 +1,6 @@
 //! Takes the venue's vital signs, for the status.
 
-use crate::board::CallQueue;
+use crate::board::{Board, CallQueue};
 use kestrel_machine::Machine;
 use kestrel_types::{
     node_wire::{SlowCalls, Vitals},
@@ -25,6 +25,11 @@ pub(super) fn at_seal(machine: &Machine, slow_calls: Vec<SlowCalls>) -> Vitals {
         fund,
         slow_calls,
     }
+}
+
+pub(super) fn raise_alarms(machine: &Machine, board: &Board) {
+    let held = "no money can leave until `kestrel admin withdrawals release`";
+    board.alarm("withdrawals_held", machine.are_withdrawals_held().then(|| held.into()));
 }
 
 /// When the queued calls arrived. The state does not say, so after a restart waits count from then.
