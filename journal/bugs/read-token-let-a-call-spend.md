@@ -11,6 +11,6 @@
 **Calls.** We first refused those with a `spend` too. That stopped every bot that deposits as 0.4.0's manual and example show, and did not close the hole: a call without a `spend`
 pledged vault shares, which another account then seized. Now every call of an owner's wallet is guarded, but only while its account has an owner token, which no account of 0.4.0 had. That costs such a call one read of the account's keys.
 
-**Still open** for an account without an owner token, whose calls are as its orders are.
+An account without an owner token stayed exposed until [tokens got three kinds](read-token-let-foreign-actions-in.md).
 
-**Tests.** `test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name`, `test_known_read_token_lets_a_call_spend_while_there_is_no_owner_token` and `an_owners_wallet_and_token_run_its_program_until_it_is_handed_over`.
+**Tests.** `test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name` and `an_owners_wallet_and_token_run_its_program_until_it_is_handed_over`.

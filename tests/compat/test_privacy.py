@@ -35,7 +35,7 @@ def run(venue: Venue, wallet: int, *words: str) -> str:
 
 
 def new_token(venue: Venue, wallet: int) -> Any:
-    return loads(run(venue, wallet, "token", "new", "--json"))
+    return loads(run(venue, wallet, "token", "new", "--trade", "--json"))
 
 
 def prices(venue: Venue, wallet: int) -> list[str]:

@@ -183,7 +183,7 @@ def test_a_wallet_that_alone_owns_its_account_reads_trades_and_withdraws(venue: 
     body = {"action": typed, "nonce": typed["time"], "signature": signature}
     # Whoever has seen it must not be able to make it count again, or without a token.
     assert send(bare, body | {"vaultAddress": opened["address"]}).json()["status"] == "err"
-    assert send(bare, body).json()["status"] == "err"
+    assert send(bare, body).status_code == 401
     assert [send(it, body).json()["status"] for it in (url, other)] == ["ok", "ok"]
     assert send(url, body | {"nonce": typed["time"] + 1}).json()["status"] == "err"
     for amount, destination in [(1, Account.create().address), (0, None), (-1, None), (9e3, None)]:

@@ -12,8 +12,9 @@ from conftest import Venue, eventually, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.error import ClientError
+from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_usd_transfer_action
-from test_guards import signed
+from test_guards import buy, signed
 from test_privacy import run
 from test_rights import bound, command, owner_url, send
 from trading import GTC, now, rest
@@ -65,9 +66,13 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
         lambda sdk: sdk.sub_account_transfer(sub, True, 10**7),
     ]
     bare = re.sub("/t/.*", "", venue.url)
-    for url in (bare, venue.url, ann.opened["urls"][0], bob.url):
+    for url in (bare, venue.url, ann.opened["urls"][0]):
         sdk = Exchange(ann.wallet, url)
-        assert [action(sdk)["status"] for action in actions] == ["err"] * 5
+        for action in actions:
+            with pytest.raises(ClientError, match="401.*needs an owner token"):
+                action(sdk)
+    sdk = Exchange(ann.wallet, bob.url)
+    assert [action(sdk)["status"] for action in actions] == ["err"] * 5
     dressed_up = ann.opened["urls"][0].replace(f"/t/{ann.number}-", f"/t/{ann.number}-owner-")
     opening = signed(ann.key, {"type": "createSubAccount", "name": "third"}, now())
     assert send(dressed_up, opening).status_code == 401
@@ -84,39 +89,66 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
 
 def test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name(venue: Venue) -> None:
     ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
-    read = ann.opened["urls"][0]
+    trade = ann.opened["urls"][0]
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 150_000}
     deposit = call | {"args": {"deposit": {"amount": "9000000", "min_shares": 1}}, "spend": "9"}
     grant = {"type": "kestrelGrant", "program": 11, "until": now() + 3_600_000, "spend": "9"}
-    for action in (grant, deposit, call):
+    opening = {"type": "createSubAccount", "name": "desk"}
+    for action in (grant, deposit, call, opening):
         body = signed(ann.key, action, now())
-        for url in (read, venue.url):
+        for url in (trade, venue.url):
             assert "needs an owner token" in send(url, body).text
         first = send(ann.url, body).json()
         assert first["status"] == "ok"
-        assert send(read, body).json() == first
+        assert send(trade, body).json() == first
         assert send(bare, bound(ann.key, action, ann.opened["address"])).json()["status"] == "ok"
     agent = ann.sdk.approve_agent()[1]
     for key, unguarded in ((agent, call), (ann.key, {"type": "kestrelRevoke", "program": 11})):
-        assert send(read, signed(key, unguarded, now())).json()["status"] == "ok"
+        assert send(trade, signed(key, unguarded, now())).json()["status"] == "ok"
 
 
-def test_known_read_token_lets_a_call_spend_while_there_is_no_owner_token(venue: Venue) -> None:
+def test_a_trade_token_lets_no_owners_call_in(venue: Venue) -> None:
     wallet = Account.create()
     opening = ("open-account", "--owner", wallet.address, "--deposit", "50", "--gateway", "1")
-    read = command(venue, "admin", *opening)["urls"][0]
+    trade = command(venue, "admin", *opening)["urls"][0]
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 0}
-    body = signed(wallet.key.hex(), call | {"spend": "9"}, now())
-    assert send(read, body).json()["status"] == "ok"
+    for action in (call, call | {"spend": "9"}):
+        assert send(trade, signed(wallet.key.hex(), action, now())).status_code == 401
 
 
-def test_lists_tell_owner_tokens_from_read_tokens(venue: Venue) -> None:
-    read, owners = (
+def test_a_read_token_lets_no_action_in_and_finds_the_answers_of_resends(venue: Venue) -> None:
+    ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
+    asking = {"type": "kestrelNewToken", "secret": secrets.token_hex(32)}
+    own = send(bare, bound(ann.key, asking, ann.opened["address"])).json()["response"]["data"]
+    for made in (own, command(venue, "admin", "grant-token", str(ann.number))):
+        read = f"{bare}/t/{made['token']}/"
+        for action in (buy("2000"), {"type": "kestrelCancelAll"}):
+            body = signed(ann.key, action, now())
+            for url in (read, read.replace("-read-", "-")):
+                assert send(url, body).status_code == 401
+            first = send(ann.opened["urls"][0], body).json()
+            assert first["status"] == "ok" and send(read, body).json() == first
+            assert send(read, bound(ann.key, action, made["address"])).json()["status"] == "ok"
+
+
+def test_a_repeated_opening_makes_no_second_token(venue: Venue) -> None:
+    wallet = Account.create()
+    opening = ("admin", "open-account", "--owner", wallet.address, "--reference", "once")
+    first = command(venue, *opening)
+    revoke = {"type": "kestrelRevokeToken", "id": first["id"]}
+    assert "token" not in command(venue, *opening)
+    assert "ok" in send(venue.url, bound(wallet.key.hex(), revoke, first["address"])).text
+    assert command(venue, *opening)["repeat"]
+    assert venue.info(type="kestrelProfile", user=first["address"])["tokens"] == []
+
+
+def test_lists_tell_the_kinds_of_token_apart(venue: Venue) -> None:
+    read, trade, owners = (
         command(venue, "token", "new", *flags, "--key", venue.key(0))["id"]
-        for flags in ([], ["--owner"])
+        for flags in ([], ["--trade"], ["--owner"])
     )
     listed = run(venue, 0, "token", "list").split()
-    assert listed == ["token", "kind", str(read), "read", str(owners), "owner"]
+    assert listed == ["token", "kind", str(read), "read", str(trade), "trade", str(owners), "owner"]
     assert command(venue, "token", "list", "--owner", "--key", venue.key(0)) == [owners]
     profile = Customer(venue).read("kestrelProfile")
     assert len(profile["tokens"]) == 2 and profile["ownerTokens"] == profile["tokens"][1:]

@@ -66,7 +66,7 @@ class Bot:
         self.venue, self.key, self.wallet = venue, f"{name}.key", Account.create()
         venue.run("admin", "open-account", "--new-key", self.key, "--deposit", "50000")
         self.run("key", "add", self.wallet.address)
-        self.token = json.loads(self.run("token", "new", "--json"))
+        self.token = json.loads(self.run("token", "new", "--trade", "--json"))
         self.url: str = self.token["urls"][0]
 
     def run(self, *words: str) -> str:
@@ -210,7 +210,7 @@ def test_a_token_opens_only_what_is_shown_to_its_account(deployed: Deployment) -
 
 def test_revoking_ends_a_token_on_every_gateway_and_no_file_holds_it(deployed: Deployment) -> None:
     bot = Bot(deployed, "revoked")
-    user, spare = bot.wallet.address, json.loads(bot.run("token", "new", "--json"))
+    user, spare = bot.wallet.address, json.loads(bot.run("token", "new", "--trade", "--json"))
     with ExitStack() as stack:
         urls = [it.replace("https", "wss") + "/ws" for it in bot.token["urls"]]
         sockets = [stack.enter_context(closing(websocket.create_connection(it, 30))) for it in urls]

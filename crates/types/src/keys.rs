@@ -25,7 +25,7 @@ pub enum Role {
     Oracle,
     /// Runs the venue. Only on the venue's account.
     Operator,
-    /// Only reads its account, or every account if that is the venue's. A read token is its secret.
+    /// Only reads its account, or every account if that is the venue's. A token is its secret.
     Reader,
 }
 

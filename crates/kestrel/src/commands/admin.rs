@@ -59,10 +59,13 @@ pub enum AdminCommand {
         #[arg(value_parser = parse_public_key)]
         owner: PublicKey,
     },
-    /// Make a token for an account that only wallets own, and print it this once
+    /// Make a read token for an account that only wallets own, and print it this once
     GrantToken {
         /// The account
         account: AccountId,
+        /// Make a trade token, with which its wallets can also trade
+        #[arg(long)]
+        trade: bool,
     },
     /// Credit money that has arrived for an account
     Deposit {
@@ -462,8 +465,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::GrantOwner { account, owner: key } => {
             once(Admin::GrantOwner { account, key }).await
         }
-        AdminCommand::GrantToken { account } => {
-            return privacy::new_token(&sender, (account, false), &connect, output).await;
+        AdminCommand::GrantToken { account, trade } => {
+            let kind = kestrel_http::TokenKind::asked(trade, false);
+            return privacy::new_token(&sender, (account, kind), &connect, output).await;
         }
         AdminCommand::HoldTakers { market, setting: holds } => {
             set(Admin::HoldTakers { market: markets.find(&market)?.id, holds }).await
@@ -477,7 +481,7 @@ fn refuse_the_venue(command: &AdminCommand) -> Result<()> {
         AdminCommand::Deposit { account: AccountId::VENUE, .. } => anyhow::bail!(
             "account 0 is the venue itself, and takes no deposit; `kestrel admin insure` adds to its fund"
         ),
-        AdminCommand::GrantToken { account: AccountId::VENUE } => anyhow::bail!(
+        AdminCommand::GrantToken { account: AccountId::VENUE, .. } => anyhow::bail!(
             "account 0 is the venue itself, and its token reads every account; `kestrel token new` makes that"
         ),
         _ => Ok(()),

@@ -3,12 +3,18 @@
 use super::*;
 use crate::output::{facts, or_dash, table};
 use crate::sending::{Answered, Draft};
-use kestrel_net::{ClusterConfig, KeyFile, remark};
+use kestrel_client::ClientError;
+use kestrel_http::TokenKind;
+use kestrel_net::{ClusterConfig, remark};
 
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
-    /// Make a token, and print it this once. One made with the operator's key reads every account
+    /// Make a token that only reads, and print it this once. One made with the operator's key reads
+    /// every account, and lets every wallet trade
     New {
+        /// Make a trade token, with which a bot's wallet can also trade
+        #[arg(long, conflicts_with = "owner")]
+        trade: bool,
         /// Make an owner token, with which your owner wallets can also move money and approve agents
         #[arg(long)]
         owner: bool,
@@ -45,15 +51,15 @@ pub enum ViewerCommand {
 pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> Result<()> {
     let sender = Sender::trader(&connect).await?;
     match command {
-        TokenCommand::New { owner } => {
-            new_token(&sender, (sender.key.account, owner), &connect, output).await
+        TokenCommand::New { trade, owner } => {
+            let account = sender.key.account;
+            let kind = TokenKind::asked(trade || account == AccountId::VENUE, owner);
+            new_token(&sender, (account, kind), &connect, output).await
         }
         TokenCommand::List { owner } => {
             let mut tokens = live_tokens(&sender).await?;
-            tokens.retain(|&(_, is_owners)| is_owners || !owner);
-            let row = |&(id, is_owners): &(KeyId, bool)| {
-                [id.to_string(), if is_owners { "owner" } else { "read" }.into()]
-            };
+            tokens.retain(|&(_, kind)| kind == TokenKind::Owner || !owner);
+            let row = |&(id, kind): &(KeyId, TokenKind)| [id.to_string(), kind.name().into()];
             let ids = Vec::from_iter(tokens.iter().map(|it| it.0));
             output.print(&ids, || table(["token", "kind"], tokens.iter().map(row)))
         }
@@ -72,21 +78,21 @@ pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> R
 /// Makes a token of the sender's account or, with the operator's key, of one that only wallets own.
 pub async fn new_token(
     sender: &Sender,
-    (account, is_owners): (AccountId, bool),
+    (account, kind): (AccountId, TokenKind),
     connect: &ConnectArgs,
     output: Output,
 ) -> Result<()> {
     anyhow::ensure!(
-        !is_owners || account != AccountId::VENUE,
+        kind != TokenKind::Owner || account != AccountId::VENUE,
         "the venue's account has no owner token"
     );
-    match ask_for_token(sender, (account, is_owners), connect).await? {
+    match ask_for_token(sender, (account, kind), async { Ok(()) }, connect).await? {
         (answered, Some(token)) => answered.settle_after(|| output.print(&token, || token.text())),
         (answered, None) => answered.report(&Markets(Vec::new()), output),
     }
 }
 
-/// Reports the opening of an account that only wallets own, with a read token.
+/// Reports the opening of an account that only wallets own, with a trade token.
 /// The money has moved by now, so the command succeeds without it too.
 pub async fn report_with_token(
     opening: Answered,
@@ -99,7 +105,8 @@ pub async fn report_with_token(
     };
     let made = async {
         let sender = Sender::connect(connect, ClusterConfig::operator_key).await?;
-        ask_for_token(&sender, (account, false), connect).await
+        let is_first = check_first_token(&sender, account, &opening.sent.op);
+        ask_for_token(&sender, (account, TokenKind::Trade), is_first, connect).await
     };
     let why = match made.await {
         Ok((answered, Some(token))) => {
@@ -114,11 +121,28 @@ pub async fn report_with_token(
         Err(error) => format!("{error:#}"),
     };
     remark!(
-        "No token was made ({why}); `kestrel admin grant-token {account}` makes one. Without it, the \
+        "No token was made ({why}); `kestrel admin grant-token {account}` makes one. Without any, the \
          wallet cannot read the account, and acts only with the vaultAddress {}.",
         kestrel_http::account_address(&connect.config()?.id, account)
     );
     opening.report(&markets, output)
+}
+
+/// An opening can be repeated, and gives a token only while the account has had no key but its first owners.
+async fn check_first_token(sender: &Sender, account: AccountId, opening: &Op) -> Result<()> {
+    let Op::Move(movement) = opening else { return Ok(()) };
+    let Funds::OpenAccount { owners, .. } = &movement.funds else { return Ok(()) };
+    let (key, among) = (*owners.last().context("it has no owner")?, Among::Only(account));
+    let last = ask!(sender.client, Query::Holder { key, among }, Reply::Key(it) => it.id);
+    // No other query tells of a revoked key by its number.
+    let id = RequestId { key: KeyId(last.0 + 1), session: SessionId(0), seq: 1 };
+    match sender.client.query(Query::IsSpent { account, id }).await {
+        Ok(_) => anyhow::bail!("the account was opened before, and has had a token or a key since"),
+        Err(ClientError::Read(why)) if why == QueryError::Rejected(Reject::UnknownKey).into() => {
+            Ok(())
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// A new token, as it is shown.
@@ -141,24 +165,23 @@ impl Token {
     }
 }
 
-/// Gives no token if that was rejected.
+/// Gives no token if that was rejected. `check` must pass unless an earlier run has made the token.
 async fn ask_for_token(
     sender: &Sender,
-    (account, is_owners): (AccountId, bool),
+    (account, kind): (AccountId, TokenKind),
+    check: impl Future<Output = Result<()>>,
     connect: &ConnectArgs,
 ) -> Result<(Answered, Option<Token>)> {
     let (secret, config) =
-        (kestrel_http::Token { account, secret: rand::random(), is_owners }, connect.config()?);
-    let (key, is_own) = (PublicKey::Ed25519(secret.public()), account == sender.key.account);
-    let (meaning, op) = match is_own {
-        true => ("token new".into(), Op::AddKey(KeyGrant { key, role: Role::Reader }.into())),
-        false => (
-            format!("grant-token {account}"),
-            Op::Admin(Admin::GrantReader { account, key }.into()),
-        ),
+        (kestrel_http::Token { account, secret: rand::random(), kind }, connect.config()?);
+    let key = PublicKey::Ed25519(secret.public());
+    let op = match account == sender.key.account {
+        true => Op::AddKey(KeyGrant { key, role: Role::Reader }.into()),
+        false => Op::Admin(Admin::GrantReader { account, key }.into()),
     };
+    let meaning = format!("{} token of {account}", kind.name());
     let draft = Draft { secret: Some(secret.text()), ..Draft::new(op, None) };
-    let answered = sender.once_as(&meaning, async { Ok(draft) }).await?;
+    let answered = sender.once_as(&meaning, async { check.await.map(|()| draft) }).await?;
     if answered.rejection().is_some() {
         return Ok((answered, None));
     }
@@ -171,7 +194,8 @@ async fn ask_for_token(
         Some(&Event::KeyAdded(id)) => id,
         // Only the account itself was told the number.
         _ => {
-            let key = KeyFile::from_token(&token).context("the token's note is damaged")?.public();
+            let made = kestrel_http::Token::parse(&token).context("the token's note is damaged")?;
+            let key = PublicKey::Ed25519(made.public());
             ask!(sender.client, Query::Holder { key, among: Among::Only(account) }, Reply::Key(it) => it.id)
         }
     };
@@ -181,11 +205,11 @@ async fn ask_for_token(
     Ok((answered, Some(Token { id, token, address, urls })))
 }
 
-/// Each one's id, and whether it is an owner token.
-async fn live_tokens(sender: &Sender) -> Result<Vec<(KeyId, bool)>> {
+/// Each one's id and kind.
+async fn live_tokens(sender: &Sender) -> Result<Vec<(KeyId, TokenKind)>> {
     let keys = ask!(sender.client, Query::Keys(sender.key.account), Reply::Keys(it) => it);
     let tokens = keys.into_iter().filter(|(_, it)| it.role == Role::Reader);
-    Ok(tokens.map(|(id, it)| (id, kestrel_http::Token::is_owners_key(it.key))).collect())
+    Ok(tokens.map(|(id, it)| (id, TokenKind::of_key(it.key))).collect())
 }
 
 pub async fn viewer(command: ViewerCommand, Plain { output, connect }: Plain) -> Result<()> {

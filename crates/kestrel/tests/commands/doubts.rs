@@ -284,11 +284,13 @@ fn a_command_whose_output_fails_keeps_its_answer_and_a_rejection_fails_anyway() 
                 up.play(&format!("{line} => a repeat"));
             });
         }
-        assert!(up.follow_advice(&unshown("token new")).contains("token 1-"));
+        let owners = unshown("token new --owner");
+        assert!(up.follow_advice(&unshown("token new")).contains("token 1-read-"));
+        assert!(up.follow_advice(&owners).contains("token 1-owner-"));
         assert!(unshown("withdraw 2_000_000").contains("not enough margin"));
     }
     assert_eq!(up.json("account")["open_orders"], 2);
-    assert_eq!(up.json("token list").as_array().unwrap().len(), 2);
+    assert_eq!(up.json("token list").as_array().unwrap().len(), 4);
     assert!(up.notes().is_empty());
 }
 

@@ -3,7 +3,7 @@
 use crate::user::{User, now, until};
 use crate::venue::*;
 use kestrel_examples::{probe, twap};
-use kestrel_http::{Token, Wallet};
+use kestrel_http::{Token, TokenKind, Wallet};
 use kestrel_net::NodeName;
 use kestrel_types::*;
 use serde_json::{Value, json};
@@ -80,11 +80,14 @@ async fn an_owners_wallet_and_token_run_its_program_until_it_is_handed_over() {
     let quotes = probe::orders(program, &[1, 2].map(|id| place(id, Side::Buy, MARK - 1, 1_000)));
     owner.call(probe::call(program, &[quotes], Grant::default())).await;
     let wallet = Wallet::generate();
-    let [read, owners] =
-        [false, true].map(|is_owners| Token { account: owner.account, secret: [7; 32], is_owners });
+    let [trade, owners] = [TokenKind::Trade, TokenKind::Owner].map(|kind| Token {
+        account: owner.account,
+        secret: [7; 32],
+        kind,
+    });
     let reader = |token: &Token| (PublicKey::Ed25519(token.public()), Role::Reader);
     let keys =
-        [(PublicKey::Address(wallet.address().0), Role::Owner), reader(&read), reader(&owners)];
+        [(PublicKey::Address(wallet.address().0), Role::Owner), reader(&trade), reader(&owners)];
     owner.run(keys.map(|(key, role)| Op::AddKey(KeyGrant { key, role }.into())).into()).await;
 
     let base = format!("http://{}/t", venue.cluster.config().gateways[0].http);
@@ -94,19 +97,19 @@ async fn an_owners_wallet_and_token_run_its_program_until_it_is_handed_over() {
         let response = http.post(url).json(&body).send().await.unwrap();
         (response.status().as_u16(), response.json::<Value>().await.unwrap_or_default())
     };
-    let post = async |path: &str, body: Value| post_with(&read, path, body).await;
+    let post = async |path: &str, body: Value| post_with(&trade, path, body).await;
     let first_nonce = now().0;
     let send = async |token: &Token, nonce: u64, action: Value| {
         post_with(token, "exchange", wallet.sign(action, first_nonce + nonce)).await.1
     };
     let act = async |nonce, action: Value| {
-        let reply = send(&read, nonce, action).await;
+        let reply = send(&trade, nonce, action).await;
         assert_eq!(reply["status"], "ok", "{reply}");
     };
     let act_as_owner = async |nonce, action: Value| {
-        let refusal = send(&read, nonce, action.clone()).await;
+        let refusal = send(&trade, nonce, action.clone()).await;
         assert!(refusal.to_string().contains("needs an owner token"), "{refusal}");
-        for token in [&owners, &owners, &read] {
+        for token in [&owners, &owners, &trade] {
             let reply = send(token, nonce, action.clone()).await;
             assert_eq!(reply["status"], "ok", "{reply}");
         }

@@ -1,7 +1,7 @@
 //! Whose account data a caller may see. `docs/operators/security.md` has the same in words.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, Hex, exchange::Scope, shares::Party, tokens, venue::ask};
+use crate::{Api, Hex, TokenKind, exchange::Scope, shares::Party, tokens, venue::ask};
 use axum::extract::{ConnectInfo, FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
 use kestrel_gateway::{HttpConnection, KeyWatch};
@@ -62,17 +62,19 @@ pub struct Sender {
     pub party: Party,
     /// What gave it that scope. It may have been revoked, even while the action was on its way.
     token: Option<tokens::Name>,
-    /// Whether that is an owner token of a customer.
-    pub is_owner: bool,
 }
 
 impl Sender {
-    fn new(scope: Scope, brought: Option<Brought>, parts: &Parts) -> Self {
+    fn new(scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
         let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
             parts.extensions.get().expect("a gateway serves these routes");
-        let (token, is_owners) = brought.unzip();
-        let is_owner = is_owners == Some(true) && matches!(scope, Scope::Account(_));
-        Self { scope, party: Party::of(scope, connection.peer()), token, is_owner }
+        Self { scope, party: Party::of(scope, connection.peer()), token }
+    }
+
+    /// The kind of its token, if that is a customer's.
+    pub fn token_kind(&self) -> Option<TokenKind> {
+        let (_, key) = self.token.filter(|_| matches!(self.scope, Scope::Account(_)))?;
+        Some(TokenKind::of_key(PublicKey::Ed25519(key)))
     }
 
     /// Whether it has its scope from a token that counts no more.
@@ -92,15 +94,10 @@ fn stranger(parts: &Parts) -> Party {
     Sender::new(Scope::Named, None, parts).party
 }
 
-/// A request's token, and whether it is an owner token.
-type Brought = (tokens::Name, bool);
-
-async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<Brought>> {
+async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<tokens::Name>> {
     let path = Option::<Path<String>>::from_request_parts(parts, &()).await;
     let token = path.map_err(|_| ApiError::BadToken)?;
-    token
-        .map(|Path(token)| Ok((api.tokens.name_of(&token)?, tokens::is_owners(&token))))
-        .transpose()
+    token.map(|Path(token)| api.tokens.name_of(&token)).transpose()
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -109,9 +106,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
         let token = token_in(parts, api).await?;
         let sight = match token {
-            Some((name, _)) => {
-                Sight::Token(api.tokens.check(api, name, stranger(parts)).await?, name)
-            }
+            Some(name) => Sight::Token(api.tokens.check(api, name, stranger(parts)).await?, name),
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
@@ -134,7 +129,7 @@ impl FromRequestParts<Arc<Api>> for Sender {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
         let token = token_in(parts, api).await?;
-        let scope = match token.map(|it| it.0) {
+        let scope = match token {
             None => api.account_data.scope_of(&parts.headers),
             Some(name @ (AccountId::VENUE, _)) => {
                 match api.tokens.check(api, name, stranger(parts)).await {

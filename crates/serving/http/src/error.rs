@@ -1,5 +1,6 @@
 //! How a request fails, and the HTTP status that says whether it may have run.
 
+use crate::TokenKind;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, http::StatusCode};
 use kestrel_client::{ClientError, ReadError};
@@ -29,13 +30,21 @@ pub enum ApiError {
         "That account is private. Read it with its token in the base URL; see `kestrel token`."
     )]
     Hidden,
-    #[error("The read token is unknown or revoked.")]
+    #[error("The token is unknown or revoked.")]
     BadToken,
     #[error(
-        "The read token is revoked, so it only cancels, and finds the answers of actions that have \
+        "The token is revoked, so it only cancels, and finds the answers of actions that have \
          run. This attempt had no effect."
     )]
     RevokedToken,
+    #[error(
+        "This action could have been signed for another venue, so it needs {} token of your account in \
+         the base URL. kestrelNewToken makes one, and so does `kestrel token new --{}`. This attempt \
+         had no effect.",
+        if *.0 == TokenKind::Owner { "an owner" } else { "a trade" },
+        .0.name()
+    )]
+    NeedsToken(TokenKind),
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
     #[error(
@@ -99,7 +108,7 @@ impl ApiError {
             Self::NotNow(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
             Self::Hidden => StatusCode::FORBIDDEN,
-            Self::BadToken | Self::RevokedToken => StatusCode::UNAUTHORIZED,
+            Self::BadToken | Self::RevokedToken | Self::NeedsToken(_) => StatusCode::UNAUTHORIZED,
             Self::Busy | Self::Early | Self::TooManyFollowed | Self::Behind => {
                 StatusCode::TOO_MANY_REQUESTS
             }

@@ -32,7 +32,7 @@ pub use fuzzing::fuzz_signed;
 pub use hex_text::Hex;
 pub use shapes::trades_with_id;
 pub use signing::Wallet;
-pub use tokens::Token;
+pub use tokens::{Token, TokenKind};
 
 use access::{Caller, Sender};
 use axum::body::Bytes;

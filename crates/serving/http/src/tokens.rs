@@ -1,10 +1,10 @@
-//! Read tokens and owner tokens.
+//! Tokens, and their kinds.
 //!
 //! A token is the secret of a read-only key, and the venue has only the public half. So no log,
 //! backup or replica holds a token, and a gateway only while it reads the request's path.
 //!
-//! An owner token's key has a fixed beginning and then a hash of the token, in place of a public half.
-//! So it reads and ends as such a key does, lists can tell it apart, and no read token leads to one.
+//! The key of a read token or an owner token has a fixed beginning and then a hash of the token, in place
+//! of a public half. So lists can tell the kinds apart, and no token leads to one of another kind.
 
 use crate::error::{ApiError, Result};
 use crate::{Api, shares::Party, signing::keccak};
@@ -23,10 +23,52 @@ const NEWS_AGE_MAX: Duration = Duration::from_secs(1);
 /// A token's account and public key.
 pub type Name = (AccountId, [u8; 32]);
 
-/// What an owner token has after its account.
-const OWNERS_MARK: &str = "-owner-";
-/// How an owner token's key begins.
-const OWNERS_KEY_START: &[u8] = b"kestrel\0";
+/// Which of its account's unbound actions a token lets in. Each can do all that those before it can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TokenKind {
+    /// None.
+    Read,
+    /// Those that move no money and grant no right. The operator's tokens are of this kind.
+    Trade,
+    /// All.
+    Owner,
+}
+
+impl TokenKind {
+    const ALL: [Self; 3] = [Self::Read, Self::Trade, Self::Owner];
+
+    /// The least kind that can do what is asked for.
+    pub fn asked(trade: bool, owner: bool) -> Self {
+        match (trade, owner) {
+            (_, true) => Self::Owner,
+            (true, _) => Self::Trade,
+            _ => Self::Read,
+        }
+    }
+
+    /// That of the token which stands for a read-only key.
+    pub fn of_key(key: PublicKey) -> Self {
+        let has = |start| matches!(key, PublicKey::Ed25519(bytes) if bytes.starts_with(start));
+        Self::ALL.into_iter().find(|it| it.key_start().is_some_and(has)).unwrap_or(Self::Trade)
+    }
+
+    /// Its word in lists and in a token's text.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Trade => "trade",
+            Self::Owner => "owner",
+        }
+    }
+
+    fn key_start(self) -> Option<&'static [u8]> {
+        match self {
+            Self::Read => Some(b"kestrel\x01"),
+            Self::Trade => None,
+            Self::Owner => Some(b"kestrel\0"),
+        }
+    }
+}
 
 /// What a token's text says.
 pub struct Token {
@@ -34,48 +76,41 @@ pub struct Token {
     pub account: AccountId,
     /// Its secret.
     pub secret: [u8; 32],
-    /// Whether it also lets in the actions that move money or grant a right.
-    pub is_owners: bool,
+    /// What it lets in.
+    pub kind: TokenKind,
 }
 
 impl Token {
-    fn parse(text: &str) -> Option<Self> {
-        let is_owners = is_owners(text);
-        let (account, secret) = text.split_once(if is_owners { OWNERS_MARK } else { "-" })?;
-        Some(Self {
-            account: account.parse().ok()?,
-            secret: hex::FromHex::from_hex(secret).ok()?,
-            is_owners,
-        })
+    /// The token that a text spells, if it has the form of one.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (account, rest) = text.split_once('-')?;
+        let (kind, secret) = match rest.split_once('-') {
+            None => (TokenKind::Trade, rest),
+            Some(("read", secret)) => (TokenKind::Read, secret),
+            Some(("owner", secret)) => (TokenKind::Owner, secret),
+            Some(_) => return None,
+        };
+        let secret = hex::FromHex::from_hex(secret).ok()?;
+        Some(Self { account: account.parse().ok()?, secret, kind })
     }
 
     /// As it stands in a URL.
     pub fn text(&self) -> String {
-        match self.is_owners {
-            true => format!("{}{OWNERS_MARK}{}", self.account, hex::encode(self.secret)),
-            false => KeyFile::new(self.account, self.secret).token(),
+        match self.kind {
+            TokenKind::Trade => KeyFile::new(self.account, self.secret).token(),
+            kind => format!("{}-{}-{}", self.account, kind.name(), hex::encode(self.secret)),
         }
     }
 
     /// The public half of the read-only key that it stands for.
     pub fn public(&self) -> [u8; 32] {
-        if !self.is_owners {
+        let Some(start) = self.kind.key_start() else {
             return KeyFile::new(self.account, self.secret).public_bytes();
-        }
-        let mut key = keccak(&[b"Kestrel owner token", &self.secret]);
-        key[..OWNERS_KEY_START.len()].copy_from_slice(OWNERS_KEY_START);
+        };
+        let mut key = keccak(&[b"Kestrel ", self.kind.name().as_bytes(), b" token", &self.secret]);
+        key[..start.len()].copy_from_slice(start);
         key
     }
-
-    /// Whether a read-only key is an owner token's.
-    pub fn is_owners_key(key: PublicKey) -> bool {
-        matches!(key, PublicKey::Ed25519(bytes) if bytes.starts_with(OWNERS_KEY_START))
-    }
-}
-
-/// Whether a text is read as an owner token.
-pub fn is_owners(token: &str) -> bool {
-    token.contains(OWNERS_MARK)
 }
 
 /// Recent tokens.

@@ -25,7 +25,7 @@ pub use turn::{Line, Turn};
 use crate::error::{ApiError, Result, invalid};
 use crate::json::object;
 use crate::signing::Signed;
-use crate::{Api, Sender, vaults, venue::Venue};
+use crate::{Api, Sender, TokenKind, vaults, venue::Venue};
 use action::Action;
 use items::{Batch, has_orders};
 use kestrel_client::{Ack, ClientError, Refusal};
@@ -124,19 +124,20 @@ struct Checked {
 }
 
 impl Checked {
-    /// What only an owner may do must name this venue, or come with an owner token.
+    /// An action that does not name this venue must come with a token of a kind that vouches for it.
     /// A resend still finds its first answer.
     async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
-        self_service::check_meant_here(sender, signed)?;
+        if signed.vault_address.is_some() {
+            return Self::by_token(api, sender, signed).await;
+        }
+        self_service::check_unbound(sender, signed)?;
         let checked = Self::by_token(api, sender, signed).await?;
-        let is_meant_here = signed.vault_address.is_some() || sender.is_owner;
-        if is_meant_here
-            || !self_service::is_guarded(&api.venue, &checked.signer, &checked.batch.ops).await?
-        {
+        let needed =
+            self_service::token_needed(&api.venue, sender, &checked.signer, &checked.batch).await?;
+        if needed <= sender.token_kind().unwrap_or(TokenKind::Trade) {
             return Ok(checked);
         }
-        let refusal = ApiError::Invalid(self_service::NEEDS_OWNER_TOKEN.into());
-        checked.only_as_resend(&api.venue, refusal).await
+        checked.only_as_resend(&api.venue, ApiError::NeedsToken(needed)).await
     }
 
     /// Refuses it unless its nonce is spent. Sent as expired, it then only finds its first answer.

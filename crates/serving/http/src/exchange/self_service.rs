@@ -2,20 +2,18 @@
 //!
 //! The engine checks that the wallet is an owner. What only a gateway can check is that it meant this venue.
 
-use super::signer::{Signer, UNNAMED};
+use super::items::Batch;
+use super::signer::{Scope, Signer, UNNAMED};
 use crate::error::{ApiError, Result, invalid};
 use crate::json::{Json, object, text};
 use crate::signing::Signed;
 use crate::venue::{Venue, ask};
-use crate::{Hex, Sender, Token, vaults};
+use crate::{Hex, Sender, Token, TokenKind, vaults};
 use kestrel_types::{decimal::Scale, *};
 use serde::Deserialize;
 
 /// Hyperliquid's clients put an agent's last time into its name, after this.
 const VALID_UNTIL: &str = "valid_until ";
-pub const NEEDS_OWNER_TOKEN: &str = "This action could have been signed for another venue, so it needs \
-    an owner token of your account in the base URL. kestrelNewToken makes one, and so does \
-    `kestrel token new --owner`.";
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -48,6 +46,8 @@ pub enum OwnersAction {
     KestrelNewToken {
         secret: Secret,
         #[serde(default)]
+        trade: bool,
+        #[serde(default)]
         owner: bool,
     },
     KestrelRevokeToken {
@@ -73,17 +73,15 @@ pub fn is_about_tokens(kind: &str) -> bool {
     matches!(kind, "kestrelNewToken" | "kestrelRevokeToken")
 }
 
-/// Refuses such an action unless its signature names this venue, or an owner token vouches for that.
-pub fn check_meant_here(sender: Sender, signed: &Signed) -> Result<()> {
+/// Refuses an unbound action for which nothing that the sender has could vouch.
+pub fn check_unbound(sender: Sender, signed: &Signed) -> Result<()> {
     let kind = &*signed.kind()?;
-    if signed.vault_address.is_some() || !OwnersAction::KINDS.contains(&kind) {
-        Ok(())
-    } else if is_about_tokens(kind) {
+    if is_about_tokens(kind) {
         invalid(
             "Sign this with a vaultAddress: your account's, or the one that kestrelVenue gives.",
         )
-    } else if !sender.is_owner {
-        invalid(NEEDS_OWNER_TOKEN)
+    } else if sender.scope == Scope::Named && OwnersAction::KINDS.contains(&kind) {
+        Err(ApiError::NeedsToken(TokenKind::Owner))
     } else {
         Ok(())
     }
@@ -115,19 +113,37 @@ pub async fn was_redone(
     }
 }
 
-/// Whether an action must be meant for this venue, as it must if no trader's key may send it.
+/// The least kind of token that vouches for an unbound action.
 ///
-/// An owner's call can give away whatever the account holds in a program. But bots send those with
-/// read tokens, so they count only once the account keeps an owner token apart.
-pub async fn is_guarded(venue: &Venue, signer: &Signer, ops: &[Op]) -> Result<bool> {
-    if !matches!(ops, [Op::Call(_), ..]) {
-        return Ok(ops.iter().any(|op| !op.class().senders.include(Some(Role::Trader))));
-    }
-    if signer.key.role != Role::Owner || !venue.rules().await?.has_owners() {
-        return Ok(false);
-    }
-    let keys = Box::pin(venue.keys(signer.key.account)).await?;
-    Ok(keys.iter().any(|(_, it)| Token::is_owners_key(it.key)))
+/// An owner's call can give away whatever the account holds in a program. The operator's own bots may
+/// send those until the account keeps an owner token apart.
+pub async fn token_needed(
+    venue: &Venue,
+    sender: Sender,
+    signer: &Signer,
+    batch: &Batch,
+) -> Result<TokenKind> {
+    let is_owners = match &*batch.ops {
+        [Op::Call(_), ..] if batch.owners.is_none() => {
+            signer.key.role == Role::Owner
+                && (sender.token_kind().is_some()
+                    || Box::pin(has_owner_token(venue, signer.key.account)).await?)
+        }
+        ops => {
+            batch.owners.is_some()
+                || ops.iter().any(|op| !op.class().senders.include(Some(Role::Trader)))
+        }
+    };
+    Ok(TokenKind::asked(true, is_owners))
+}
+
+async fn has_owner_token(venue: &Venue, account: AccountId) -> Result<bool> {
+    Ok(venue.rules().await?.has_owners()
+        && venue
+            .keys(account)
+            .await?
+            .iter()
+            .any(|it| TokenKind::of_key(it.1.key) == TokenKind::Owner))
 }
 
 impl OwnersAction {
@@ -163,8 +179,9 @@ impl OwnersAction {
                     );
                 }
             }
-            Self::KestrelNewToken { secret, owner } => {
-                let key = PublicKey::Ed25519(token(account, secret, owner).public());
+            Self::KestrelNewToken { secret: Secret(secret), trade, owner } => {
+                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) };
+                let key = PublicKey::Ed25519(token.public());
                 return Ok(Op::AddKey(KeyGrant { key, role: Role::Reader }.into()));
             }
             Self::KestrelRevokeToken { id } => {
@@ -210,9 +227,12 @@ impl OwnersAction {
             (Self::CreateSubAccount { .. }, Event::AccountOpened(opened)) => {
                 Some(text(&object! {"type": "createSubAccount", "data": venue.address_of(*opened)}))
             }
-            (&Self::KestrelNewToken { secret, owner }, Event::KeyAdded(id)) => {
-                let (token, address) =
-                    (token(account, secret, owner).text(), venue.address_of(account));
+            (
+                &Self::KestrelNewToken { secret: Secret(secret), trade, owner },
+                Event::KeyAdded(id),
+            ) => {
+                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) }.text();
+                let address = venue.address_of(account);
                 let data =
                     object! {"id": id, "token": token, "account": account, "address": address};
                 Some(text(&object! {"type": "kestrelNewToken", "data": data}))
@@ -220,10 +240,6 @@ impl OwnersAction {
             _ => None,
         }
     }
-}
-
-fn token(account: AccountId, Secret(secret): Secret, is_owners: bool) -> Token {
-    Token { account, secret, is_owners }
 }
 
 /// The address zero only ends the agent of that name.

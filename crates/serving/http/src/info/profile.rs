@@ -3,7 +3,7 @@
 use super::{Answer, account};
 use crate::error::{Result, invalid};
 use crate::venue::{Venue, ask};
-use crate::{Caller, Hex, Token, json::object, shapes::money};
+use crate::{Caller, Hex, TokenKind, json::object, shapes::money};
 use kestrel_types::*;
 use serde_json::json;
 
@@ -75,8 +75,10 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let Some(account) = caller.account(user).await? else { return invalid("Unknown user.") };
     let (profile, keys) = tokio::try_join!(venue.profile(account), venue.keys(account))?;
     let tokens = keys.iter().filter(|it| it.1.role == Role::Reader);
-    let owners = tokens.clone().filter(|it| Token::is_owners_key(it.1.key));
-    let owners = Vec::from_iter(owners.map(|it| it.0));
+    let [traders, owners] = [TokenKind::Trade, TokenKind::Owner].map(|kind| {
+        let of_kind = tokens.clone().filter(|it| TokenKind::of_key(it.1.key) == kind);
+        Vec::from_iter(of_kind.map(|it| it.0))
+    });
     let tokens = Vec::from_iter(tokens.map(|it| it.0));
     let mut pending = Vec::new();
     if venue.rules().await?.has_sub_accounts() {
@@ -89,6 +91,7 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     Ok(Answer::of(object! {
         "status": profile.status,
         "tokens": tokens,
+        "tradeTokens": traders,
         "ownerTokens": owners,
         "pendingWithdrawals": Vec::from_iter(pending.into_iter().map(row)),
     }))
