@@ -1,7 +1,7 @@
 //! An acknowledged request, which stays unsettled until its answer has been shown.
 
 use super::doubt::{Advice, InDoubt, Way, answer};
-use super::{Note, Sent, remove};
+use super::{Note, Sent, money::is_made_up, remove};
 use crate::markets::Markets;
 use crate::output::{Output, describe, reader_left};
 use anyhow::{Result, anyhow, bail};
@@ -20,6 +20,10 @@ pub struct Answered {
     pub(super) advice: Advice,
 }
 
+pub(super) fn is_proposal(ack: &Ack) -> bool {
+    matches!(ack.update.events.first(), Some(Event::Proposed(_)))
+}
+
 impl Answered {
     pub(super) fn new(ack: Ack, sent: Sent, note: Option<Note<Sent>>, advice: Advice) -> Self {
         Self { ack, sent, is_old: false, note, advice }
@@ -35,7 +39,7 @@ impl Answered {
 
     /// Whether its operation waits for a second operator's key.
     pub fn is_proposed(&self) -> bool {
-        matches!(self.ack.update.events.first(), Some(Event::Proposed(_)))
+        is_proposal(&self.ack)
     }
 
     /// Whether its operation has had its effect.
@@ -125,6 +129,10 @@ impl Answered {
                 "This is a repeat: that was the earlier run's answer, and nothing new was done. \
                  To do it a second time, run the first command line once more.",
             );
+        }
+        // The command has failed, and may be retried. Only the note knows the reference that it must then use.
+        if self.is_proposed() && matches!(&self.advice.way, Way::Referenced(it) if is_made_up(it)) {
+            return shown;
         }
         // A note that stays makes the next run a repeat, and changes nothing about this one.
         if let Err(error) = remove(self.note) {

@@ -1,5 +1,6 @@
 //! Moving money in or out, once for its reference.
 
+use super::answered::is_proposal;
 use super::earlier::{Fate, ran_long_ago};
 use super::{Answered, Draft, Guard, Note, Sender, Sent, unsettled::Unsettled};
 use crate::output::describe_moved;
@@ -14,6 +15,10 @@ const MADE_UP: &str = "cli-";
 pub fn new_reference() -> Reference {
     let text = format!("{MADE_UP}{:024x}", rand::random::<u128>() >> 32);
     text.parse().expect("it is short and plain")
+}
+
+pub(super) fn is_made_up(reference: &Reference) -> bool {
+    reference.as_str().starts_with(MADE_UP)
 }
 
 /// Where a movement's reference comes from.
@@ -95,7 +100,10 @@ impl Sender {
     ) -> Result<Answered> {
         let Sent { key, op, may_be_under_way, .. } = note.content.clone();
         let is_own = key == self.key.id;
-        if is_own && let Fate::Ran(ack) = self.close(&note, guard).await? {
+        if is_own
+            && let Fate::Ran(ack) = self.close(&note, guard).await?
+            && !is_proposal(&ack)
+        {
             return self.first_answer(ack, note, guard).await;
         }
         let may_ask = self.key.role.reads(self.key.account, self.key.account);
@@ -116,8 +124,7 @@ impl Sender {
         within: Option<Millis>,
         unsettled: &Unsettled,
     ) -> Result<Answered> {
-        let was_in_doubt =
-            matches!(&op, Op::Move(it) if it.reference.as_str().starts_with(MADE_UP));
+        let was_in_doubt = matches!(&op, Op::Move(it) if is_made_up(&it.reference));
         let sent = Sent { may_be_under_way: was_in_doubt, ..self.sent(Draft::new(op, within)) };
         let answered = self.send(sent, within, unsettled, None, Guard::Reference).await?;
         if !was_in_doubt && answered.rejection().is_some_and(|it| it != Reject::ReferenceInUse) {

@@ -45,13 +45,17 @@ fn two_keys_run_a_guarded_venue_and_the_records_name_each() {
          admin approve 4 --key second.key --public-key {ops} => key 5 added
          cluster hand-over --key ops.key ~> done
          admin safeguards --daily-cap none !> proposal 5
+         admin deposit 1 70 --key cash.key !> proposal 6
+         admin deposit 1 70 --key cash.key !> proposal 6
+         admin approve 6 --key second.key => proposal 6 of key 3 is approved
+         admin deposit 1 70 --key cash.key => a repeat, which moved nothing
          records show --kind action --key ops.key => deposited 100 to account 1 (by key 3)
          records show --kind action --key ops.key => deposited 60 to account 1 (by key 4)
          records show --kind key --key ops.key => key 3 added (by key 0)"
     );
     let before = up.total("net_deposits");
     up.play(&script);
-    assert_eq!(up.total("net_deposits"), before + 660_000_000);
+    assert_eq!(up.total("net_deposits"), before + 730_000_000);
     let file = std::fs::read_to_string(dir.path().join("kestrel-data/cluster.toml")).unwrap();
     assert_eq!([cash, second, ops].map(|key| file.contains(&key)), [false, true, true]);
 }
