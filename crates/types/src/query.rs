@@ -161,6 +161,9 @@ pub enum Among {
     Only(AccountId),
     /// Those of which [`Query::ShownAccount`] shows this viewer anything.
     ShownTo(Option<AccountId>),
+    /// The one in which an address has used this nonce, or else that with the best claim. The reply's
+    /// `session_floor` is the nonce above which the answer is the same. Since rules 6.
+    Signed(SessionId),
 }
 
 impl Query {

@@ -168,6 +168,29 @@ impl Rules {
         self >= Self::FIRST_WITH_PERMISSIONS
     }
 
+    /// A key of a master is refused unless each sub-account can take it, and a sub-account cannot seem to
+    /// revoke what it has from its master. Before, such changes were acknowledged and dropped.
+    pub fn checks_keys_of_families(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A grant or an upgrade ends with the key that gave it, a restricted owner's upgrade waits, and an agent
+    /// ends at the close that reaches its time. Before, each was checked only when it was set up, or a close late.
+    pub fn ends_lapsed_rights(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// Every replica answers [`crate::Among::Signed`].
+    pub fn finds_used_nonces(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A change of the safeguards ends the proposals to change them, and half of the venue's keys are kept
+    /// for full keys to add. Before, an old proposal undid a later change, and one role could use up all keys.
+    pub fn guards_operators_changes(self) -> bool {
+        self >= Self(6)
+    }
+
     /// Operators' keys have [roles](crate::OperatorRole) and safeguards. Before, each could do everything alone.
     pub fn has_operator_roles(self) -> bool {
         self >= Self::FIRST_WITH_ROLES
@@ -481,6 +504,21 @@ impl Rules {
         self >= Self::FIRST_WITH_OWNERS
     }
 
+    /// An account without free margin gets gas on credit, to leave a program. Before, it was locked in.
+    pub fn lends_gas(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A pause only delays wake-ups. Before, it changed their times, and reverted those in the queue for good.
+    pub fn keeps_paused_wake_ups(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A receipt has no fills that another account made under a lasting grant. Before, they showed its position.
+    pub fn hides_granted_fills(self) -> bool {
+        self >= Self(6)
+    }
+
     /// Programs have the host calls `Defer` and `Tally`, and can handle a refusal in `Trade`.
     pub fn scripts_compose(self) -> bool {
         self >= Self(4)
@@ -496,6 +534,11 @@ impl Rules {
     /// A wallet's lease pulls no quotes that a later lease of that wallet covers.
     pub fn hands_leases_over(self) -> bool {
         self >= Self(5)
+    }
+
+    /// A step back moves the ends of grants, agents and proposals too. Before, they lasted longer, or came back.
+    pub fn moves_every_deadline(self) -> bool {
+        self >= Self(6)
     }
 
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.

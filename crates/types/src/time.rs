@@ -21,3 +21,24 @@ pub fn span_text(span: Millis) -> String {
     let tenths = span.0.saturating_add(ms / 20) / (ms / 10);
     format!("{}.{} {unit}", tenths / 10, tenths % 10)
 }
+
+/// A step back of the venue's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StepBack {
+    /// The time before it.
+    pub from: Millis,
+    /// The earlier time after it.
+    pub to: Millis,
+}
+
+impl StepBack {
+    /// Its length.
+    pub fn by(self) -> Millis {
+        self.from - self.to
+    }
+
+    /// Where a deadline goes, so that it keeps the time that it had left, or stays past.
+    pub fn deadline(self, at: Millis) -> Millis {
+        Millis(at.0.saturating_sub(self.by().0))
+    }
+}

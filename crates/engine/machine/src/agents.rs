@@ -38,6 +38,18 @@ impl KeyNotes {
         self.note_row(key, old);
     }
 
+    fn set_end(&mut self, key: KeyRef, until: Millis) {
+        if let Some(KeyNote::Agent { name, .. }) = self.rows.get(&(Letter, key)).cloned() {
+            self.set(key, Some(KeyNote::Agent { name, until: Some(until) }));
+        }
+    }
+
+    pub fn step_back(&mut self, step: StepBack) {
+        for (until, key) in self.ends.clone() {
+            self.set_end(key, step.deadline(until));
+        }
+    }
+
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         self.rows.load(key, value).map(|((_, key), old)| self.note_row(key, old))
     }
@@ -55,18 +67,11 @@ impl KeyNotes {
 impl Machine {
     /// Adds a key to an account, and passes it on. The caller tells the account.
     pub(crate) fn add_key(&mut self, account: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
-        let id = self.keys.add(account, grant, self.rules())?;
+        self.keys.check_new(account, grant, self.rules())?;
+        self.check_family_takes(account, grant)?;
+        let id = self.keys.add_unchecked(account, grant);
         self.pass_on(account, |it| Arrival::Key(it, grant));
         Ok(id)
-    }
-
-    /// A sub-account's owners are its master's.
-    pub(crate) fn check_may_change(
-        &self,
-        account: AccountId,
-        role: Option<Role>,
-    ) -> Result<(), Reject> {
-        if role == Some(Role::Owner) { self.check_no_sub_account(account) } else { Ok(()) }
     }
 
     /// Revokes a live key, and passes that on.
@@ -76,6 +81,10 @@ impl Machine {
         self.leases[account].run_out(key);
         self.tell_revoked(key);
         self.pass_on(account, |it| Arrival::Revocation(it, row.grant.key));
+    }
+
+    pub(crate) fn is_agent(&self, key: KeyRef) -> bool {
+        matches!(self.customers.key_notes.rows.get(&(Letter, key)), Some(KeyNote::Agent { .. }))
     }
 
     pub(crate) fn agents(&self, account: AccountId) -> impl Iterator<Item = (KeyRef, Agent)> {
@@ -92,6 +101,7 @@ impl Machine {
         if new.until.is_some_and(|until| until <= self.head.time) {
             return Err(Reject::TimeOutOfRange);
         }
+        self.check_agents_name(account, &new.name)?;
         let namesakes = Vec::from_iter(self.agents(account).filter(|it| it.1.name == new.name));
         let mut keys = Vec::from_iter(namesakes.iter().map(|(key, agent)| (*key, agent.key)));
         match new.key.filter(|_| keys.iter().all(|it| it.1 != new.key)) {
@@ -120,15 +130,15 @@ impl Machine {
     }
 
     pub(crate) fn set_agents_end(&mut self, key: KeyRef, until: Millis) {
-        let notes = &mut self.customers.key_notes;
-        if let Some(KeyNote::Agent { name, .. }) = notes.rows.get(&(Letter, key)).cloned() {
-            notes.set(key, Some(KeyNote::Agent { name, until: Some(until) }));
-        }
+        self.customers.key_notes.set_end(key, until);
     }
 
-    pub(crate) fn end_due_agents(&mut self) {
+    /// Ends the agents whose time has come by a close at this time.
+    pub(crate) fn end_due_agents(&mut self, time: Millis) {
+        let before = self.exchange.time();
+        let now = if self.rules().ends_lapsed_rights() { time.max(before) } else { before };
         while let Some(&(until, key)) = self.customers.key_notes.ends.first()
-            && until <= self.exchange.time()
+            && until <= now
         {
             self.end_key(key);
         }

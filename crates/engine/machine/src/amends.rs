@@ -106,6 +106,7 @@ impl Machine {
         self.run_held();
         self.slow.note_restore(&mut self.exchange, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
+        self.end_due_agents(self.head.time);
         self.deliver_arrivals();
         self.set_aside(restore.set_aside);
         self.begin_generation(restore.generation);

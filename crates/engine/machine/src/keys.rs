@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The most live keys of one account.
 const LIVE_KEYS_MAX: u32 = 64;
 /// The most keys that one account can ever have had.
-const KEYS_MAX: u32 = 4_096;
+pub(crate) const KEYS_MAX: u32 = 4_096;
 /// The floor of an address that the operator has vouched for, as if it had signed once.
 const VOUCHED: SessionId = SessionId(1);
 
@@ -95,6 +95,7 @@ pub(crate) struct Keys {
     /// Each key's row is kept with its sessions, since forgetting one raises its floor.
     pub sessions: Sharded<Sessions>,
     names: BTreeSet<KeyRef>,
+    live_names: BTreeSet<KeyRef>,
     by_public: BTreeMap<(PublicKey, AccountId), KeyId>,
     counts: BTreeMap<AccountId, Counts>,
     /// The time of the last restore.
@@ -115,6 +116,9 @@ impl Machine {
     /// Has the operator give a key to an account that cannot add one itself.
     pub(crate) fn grant_key(&mut self, account: AccountId, grant: KeyGrant) -> Result<(), Reject> {
         self.check_customer(account)?;
+        if self.rules().checks_keys_of_families() {
+            self.check_no_sub_account(account)?;
+        }
         if self.keys.has_owner(account, self.rules()) {
             return Err(Reject::NotPermitted);
         }
@@ -140,8 +144,8 @@ impl Keys {
 
     /// An account's live keys.
     pub fn live(&self, account: AccountId) -> impl Iterator<Item = (KeyId, KeyGrant)> {
-        let names = self.names.range((account, KeyId(0))..=(account, KeyId(u32::MAX)));
-        names.filter_map(|key| Some((key.1, self.get(*key).filter(|row| !row.revoked)?.grant)))
+        let names = self.live_names.range((account, KeyId(0))..=(account, KeyId(u32::MAX)));
+        names.filter_map(|key| Some((key.1, self.get(*key)?.grant)))
     }
 
     /// An account's key with this public half, live or revoked.
@@ -208,6 +212,15 @@ impl Keys {
         grant: KeyGrant,
         rules: Rules,
     ) -> Result<KeyId, Reject> {
+        self.check_new(account, grant, rules).map(|()| self.add_unchecked(account, grant))
+    }
+
+    pub fn check_new(
+        &self,
+        account: AccountId,
+        grant: KeyGrant,
+        rules: Rules,
+    ) -> Result<(), Reject> {
         let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
         if grant.role != Role::Reader && is_venue_role != (account == AccountId::VENUE) {
             return Err(Reject::NotPermitted);
@@ -216,11 +229,14 @@ impl Keys {
         {
             return Err(Reject::AlreadyInUse);
         }
+        self.check_room(account, 1)
+    }
+
+    /// Whether an account can have so many more keys.
+    pub fn check_room(&self, account: AccountId, more: u32) -> Result<(), Reject> {
         let Counts { ever, live, .. } = self.counts(account);
-        if live >= LIVE_KEYS_MAX || ever >= KEYS_MAX {
-            return Err(Reject::TableFull);
-        }
-        Ok(self.add_unchecked(account, grant))
+        let fits = live + more <= LIVE_KEYS_MAX && ever + more <= KEYS_MAX;
+        if fits { Ok(()) } else { Err(Reject::TableFull) }
     }
 
     pub fn add_unchecked(&mut self, account: AccountId, grant: KeyGrant) -> KeyId {
@@ -264,6 +280,7 @@ impl Keys {
     fn set(&mut self, key: KeyRef, row: KeyRow, is_noted: bool) {
         let old = self.sessions[key.0].set_key(key, row, is_noted);
         self.names.insert(key);
+        _ = if row.revoked { self.live_names.remove(&key) } else { self.live_names.insert(key) };
         if let Some(old) = old.filter(|old| old.grant.key != row.grant.key) {
             self.by_public.remove(&(old.grant.key, key.0));
         }

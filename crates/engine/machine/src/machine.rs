@@ -242,12 +242,11 @@ impl Machine {
         self.is_past_head = false;
         self.work_towards_close(time);
         self.run_held();
+        self.end_due_agents(time);
         self.deliver_arrivals();
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         if self.exchange.time() < self.head.time {
-            let by = self.head.time - self.exchange.time();
-            self.leases.iter_mut().for_each(|leases| leases.step_back(by));
-            self.slow.step_back(by);
+            self.step_back(StepBack { from: self.head.time, to: self.exchange.time() });
         }
         self.collect_owed();
         self.drop_internal_debts();

@@ -236,6 +236,7 @@ impl Machine {
                 claims.retain(|((account, _), _)| self.shown_account(*account, *viewer).is_ok());
                 self.best_claim(claims.into_iter())?
             }
+            Query::Holder { key, among: Among::Signed(nonce) } => self.home_of(*key, *nonce)?,
             Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
             Query::Payees(address) => Reply::Accounts(self.payees(*address)),
             Query::Viewers(account) => Reply::Accounts(self.slow.viewers(self.known(*account)?)),
@@ -315,6 +316,28 @@ impl Machine {
             [.., second, best] if rank(second) == rank(best) => Err(Reject::AlreadyInUse),
             _ => self.key_reply(claims.pop()),
         }
+    }
+
+    /// A nonce runs once in each account, so a resend must go where it went first, wherever its wallet is now.
+    fn home_of(&self, address: PublicKey, nonce: SessionId) -> Result<Reply, Reject> {
+        let mut claims = Vec::from_iter(self.keys.claims(address));
+        claims.retain(|((account, _), _)| self.check_no_sub_account(*account).is_ok());
+        let sessions = &self.keys.sessions;
+        let remembered = claims.iter().find(|(key, _)| sessions[key.0].remembers(*key, nonce));
+        let forgotten = claims.iter().filter(|it| nonce <= it.1.floor).min_by_key(|it| it.1.floor);
+        let used = remembered.or(forgotten);
+        let mut reply = match used {
+            Some(used) => self.key_reply(Some(*used))?,
+            None => self.best_claim(self.keys.claims(address))?,
+        };
+        if let Reply::Key(KeyInfo { account, session_floor, .. }) = &mut reply {
+            let others = claims.iter().filter(|(key, _)| key.0 != *account);
+            let highest =
+                others.filter_map(|(key, row)| Some(sessions[key.0].highest(*key)?.max(row.floor)));
+            *session_floor =
+                used.map_or(highest.max().unwrap_or_default(), |_| SessionId(u64::MAX));
+        }
+        Ok(reply)
     }
 
     fn is_proven(&self, (key, row): &(KeyRef, KeyRow)) -> bool {

@@ -6,6 +6,7 @@ use crate::{
     keys::{Keys, permits, trades},
     numbering::{Numbering, likely_ids},
     sessions::{Admission, Admitting, PREFETCH_AHEAD, Slot},
+    sub_accounts::Arrival,
 };
 use kestrel_exchange::{Exchange, Foresight, LookAhead, Output, prefetch};
 use kestrel_types::*;
@@ -306,6 +307,10 @@ impl Machine {
                 }
                 self.note_holding_markets();
             }
+            Op::Grant { .. } | Op::Manage { .. } => {
+                self.run_op(account, op, None)?;
+                self.slow.note_signer((account, key), op);
+            }
             _ => self.run_op(account, op, None)?,
         }
         Ok(())
@@ -316,6 +321,10 @@ impl Machine {
             self.exchange.note_oracles(self.keys.oracles());
             self.exchange.forget_oracle(id);
             self.operators.forget(id);
+        }
+        let was_owner = self.keys.get((account, id)).is_some_and(|it| it.grant.role == Role::Owner);
+        if was_owner && self.rules().ends_lapsed_rights() {
+            self.customers.arrivals.push(Arrival::OwnerGone((account, id)));
         }
         self.customers.key_notes.set((account, id), None);
         self.emit(account, Event::KeyRevoked(id));
@@ -356,13 +365,15 @@ impl Machine {
                 self.slow.grant([account, *program], grant.as_deref(), &self.exchange, out)?
             }
             Op::AddKey(grant) => {
-                self.check_may_change(account, Some(grant.role))?;
+                if grant.role == Role::Owner {
+                    self.check_no_sub_account(account)?;
+                }
                 let id = self.add_key(account, **grant)?;
                 self.emit(account, Event::KeyAdded(id));
             }
             Op::RevokeKey(id) => {
                 let key = (account, *id);
-                self.check_may_change(account, self.keys.get(key).and_then(|it| it.role()))?;
+                self.check_may_revoke(key)?;
                 self.keys.check_revocable(key, rules)?;
                 self.end_key(key);
             }

@@ -21,6 +21,8 @@ pub(crate) enum Arrival {
     Money(AccountId, Atoms, TransferReason),
     Key(AccountId, KeyGrant),
     Revocation(AccountId, PublicKey),
+    /// The end of the grants and upgrades of an owner's key that has been revoked.
+    OwnerGone(crate::keys::KeyRef),
 }
 
 /// Checks the name of a sub-account or an agent.
@@ -133,27 +135,33 @@ impl Machine {
         self.customers.arrivals.iter().map(amount).sum()
     }
 
-    /// Ends the agents whose time has come, and gives each account what waits for it.
+    /// Gives each account what waits for it.
     pub(crate) fn deliver_arrivals(&mut self) {
-        self.end_due_agents();
-        for arrival in std::mem::take(&mut self.customers.arrivals) {
-            match arrival {
-                Arrival::Money(account, amount, reason) => {
-                    self.exchange.receive_transfer(account, amount);
-                    self.emit(account, Event::Transfer { amount: amount.into(), reason });
+        while !self.customers.arrivals.is_empty() {
+            std::mem::take(&mut self.customers.arrivals)
+                .into_iter()
+                .for_each(|it| self.deliver(it));
+        }
+    }
+
+    fn deliver(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Money(account, amount, reason) => {
+                self.exchange.receive_transfer(account, amount);
+                self.emit(account, Event::Transfer { amount: amount.into(), reason });
+            }
+            Arrival::Key(account, grant) => {
+                if let Ok(id) = self.keys.add(account, grant, self.rules()) {
+                    self.emit(account, Event::KeyAdded(id));
                 }
-                Arrival::Key(account, grant) => {
-                    if let Ok(id) = self.keys.add(account, grant, self.rules()) {
-                        self.emit(account, Event::KeyAdded(id));
-                    }
+            }
+            Arrival::Revocation(account, public) => {
+                if let Some((key, _)) = self.keys.find(account, public).filter(|it| !it.1.revoked) {
+                    self.end_key(key);
                 }
-                Arrival::Revocation(account, public) => {
-                    if let Some((key, _)) =
-                        self.keys.find(account, public).filter(|it| !it.1.revoked)
-                    {
-                        self.end_key(key);
-                    }
-                }
+            }
+            Arrival::OwnerGone(key) => {
+                self.slow.end_what_was_signed(key, &mut self.exchange, &mut self.outbox.open.raw)
             }
         }
     }

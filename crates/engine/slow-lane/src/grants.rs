@@ -74,6 +74,14 @@ impl Snapshot {
         Ok(())
     }
 
+    pub fn step_grants_back(&self, step: StepBack) {
+        let mut all = self.grants.write();
+        for (key, mut row) in (**all).clone() {
+            row.left.until = step.deadline(row.left.until);
+            all.set(key, Some(row));
+        }
+    }
+
     /// Says whether it was live. No rate limit holds this back, so it looks at no other grant.
     pub fn revoke_grant(&self, key: GrantKey, now: Millis) -> bool {
         let old = self.grants.write().set(key, None);
@@ -112,6 +120,7 @@ impl Host<'_> {
             Ok(row) => row,
             Err(reason) => return Reply::Acted(Err(reason)),
         };
+        let before = self.block.output.mark();
         let traded = self.one_by_one(batch, work_left, |host, op, traded| {
             let (order, left) = match host.within_grant(op, &mut row.left) {
                 Ok(allowed) => allowed,
@@ -125,6 +134,10 @@ impl Host<'_> {
             own.for_each(|fill| left.0 = left.0.saturating_sub(fill.lots.0));
             Ok(result)
         });
+        let sender = self.block.agenda.calls[self.block.calls.len()].sender;
+        if key.0 != sender && self.snapshot.rules.hides_granted_fills() {
+            self.block.output.hide_fills(before);
+        }
         self.block.errands.set_grant(key, row);
         Reply::Traded(traded)
     }

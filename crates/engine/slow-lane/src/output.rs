@@ -152,6 +152,16 @@ impl BlockOutput {
         self.fills.push((self.parted + at) as u32);
     }
 
+    /// Takes the fills since a mark out of it again.
+    pub(crate) fn hide_fills(&mut self, since: OutputMark) {
+        self.fills.truncate(since.fills as usize);
+    }
+
+    /// Has one of the calls go without its refund, and gives that.
+    pub(crate) fn keep_refund(&mut self, call: usize) -> Atoms {
+        Atoms(std::mem::take(&mut self.payouts[call].refund).into())
+    }
+
     /// Ends the call that began at `before`.
     #[inline]
     pub(crate) fn end_call(&mut self, before: OutputMark, sender: AccountId, ended: &Ended) {

@@ -50,6 +50,9 @@ pub(crate) struct Queued {
     pub is_traders: bool,
     #[serde(skip)]
     pub is_restricted: bool,
+    /// Whether it is a wake-up that is to wait for the end of a pause, at no cost.
+    #[serde(skip)]
+    pub is_put_off: bool,
 }
 
 pub(crate) fn fee(price: u64, gas: Gas, late: Gas) -> Atoms {
@@ -60,8 +63,8 @@ pub(crate) fn fee(price: u64, gas: Gas, late: Gas) -> Atoms {
 impl Queued {
     #[inline]
     pub fn new(id: CallId, sender: AccountId, price: u64, call: Call) -> Self {
-        let (gas_min, is_expired, is_traders, is_restricted) = Default::default();
-        Self { id, sender, price, call, gas_min, is_expired, is_traders, is_restricted }
+        let (gas_min, is_expired, is_traders, is_restricted, is_put_off) = Default::default();
+        Self { id, sender, price, call, gas_min, is_expired, is_traders, is_restricted, is_put_off }
     }
 
     pub fn mark_as_traders(&mut self, is_allowed: bool) {

@@ -93,7 +93,7 @@ impl Snapshot {
     pub fn prepare(&self, queued: &Queued, meter: &mut Meter) -> Result<Code, Revert> {
         let call = &queued.call;
         let is_paused = queued.program().is_some_and(|id| self.paused.contains(&id));
-        if queued.is_expired || is_paused {
+        if queued.is_expired || is_paused || queued.is_put_off {
             // It had a place in the queue, and gets a receipt.
             meter.charge(Gas(gas::START).min(meter.left()))?;
             return Err(if queued.is_expired { Revert::Expired } else { Revert::Paused });

@@ -60,7 +60,11 @@ fn growth([old, new]: [&Option<WakeRow>; 2]) -> (Atoms, i32) {
 #[derive(Default)]
 pub(crate) struct WakeUps {
     pub rows: Tracked<WakeRow>,
-    /// By deployer and time.
+    /// By program, time and name.
+    by_program: BTreeSet<(AccountId, Millis, u64)>,
+    /// The programs whose wake-ups get no turn.
+    held: BTreeSet<AccountId>,
+    /// The earliest of each other program, by deployer and time.
     in_order: BTreeSet<(AccountId, Millis, WakeKey)>,
     /// Each deployer, by the time of its earliest.
     deployers: BTreeSet<(Millis, AccountId)>,
@@ -96,13 +100,42 @@ impl WakeUps {
         let (escrow, bytes) = growth(rows);
         self.escrow += escrow;
         self.bytes += i64::from(bytes);
+        let (program, name) = key;
+        self.reorder([deployer, program], |it| {
+            if let Some(old) = old {
+                it.by_program.remove(&(program, old.wake_up.at, name));
+            }
+            it.by_program.extend(new.as_ref().map(|new| (program, new.wake_up.at, name)));
+        });
+    }
+
+    /// Gives turns to all programs but these.
+    pub fn hold(&mut self, held: BTreeSet<AccountId>) {
+        for program in &self.held ^ &held {
+            let Some((_, first)) = self.first_of(program) else { continue };
+            self.reorder([self.rows[&first].deployer, program], |it| {
+                _ = it.held.remove(&program) || it.held.insert(program);
+            });
+        }
+        self.held = held;
+    }
+
+    fn first_of(&self, program: AccountId) -> Option<(Millis, WakeKey)> {
+        let first = self.by_program.range((program, Millis::ZERO, 0)..).next();
+        first.filter(|it| it.0 == program).map(|&(_, at, name)| (at, (program, name)))
+    }
+
+    /// Makes a change to one program, and moves it and its deployer to their new places.
+    fn reorder(&mut self, [deployer, program]: [AccountId; 2], change: impl FnOnce(&mut Self)) {
         if let Some((at, _)) = self.earliest_of(deployer) {
             self.deployers.remove(&(at, deployer));
         }
-        if let Some(old) = old {
-            self.in_order.remove(&(deployer, old.wake_up.at, key));
+        if let Some((at, key)) = self.first_of(program) {
+            self.in_order.remove(&(deployer, at, key));
         }
-        self.in_order.extend(new.as_ref().map(|new| (deployer, new.wake_up.at, key)));
+        change(self);
+        let first = self.first_of(program).filter(|_| !self.held.contains(&program));
+        self.in_order.extend(first.map(|(at, key)| (deployer, at, key)));
         self.deployers.extend(self.earliest_of(deployer).map(|(at, _)| (at, deployer)));
     }
 }

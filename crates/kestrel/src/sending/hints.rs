@@ -8,6 +8,10 @@ pub fn hint(op: &Op, reason: Reject) -> Option<&'static str> {
         Reject::NotPending => Some(
             "`kestrel admin withdrawals show ACCOUNT REQUEST` says whether it was confirmed or voided.",
         ),
+        Reject::AlreadyInUse | Reject::TableFull if matches!(op, Op::AddKey(_)) => Some(
+            "The account, its master and its sub-accounts must all have room for the key, and none may \
+             have revoked it or have it in another role.",
+        ),
         Reject::NotPermitted => why_not_permitted(op),
         _ => None,
     }
@@ -24,7 +28,8 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
                  stops a program."
             }
             Admin::GrantOwner { .. } | Admin::GrantReader { .. } => {
-                "That takes the custody role, and a customer's account that has no owner but wallets."
+                "That takes the custody role, and a customer's account that is no sub-account and has no \
+                 owner but wallets."
             }
             _ => ROLES,
         },
@@ -39,6 +44,9 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
             Funds::SubAccountTransfer { .. } => "That takes an owner's key of its master.",
             _ => ROLES,
         },
+        Op::RevokeKey(_) => {
+            "That takes an owner's key. A master's owners and tokens are revoked in the master."
+        }
         Op::OpenSubAccount(_) => "That takes an owner's key, and a sub-account can open none.",
         _ => return None,
     })

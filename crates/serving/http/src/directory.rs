@@ -27,6 +27,9 @@ fn with_account(Hex(mut address): Hex<20>, account: AccountId) -> Hex<20> {
     Hex(address)
 }
 
+/// The account that an action names, if any, and its nonce.
+pub type Signing = (Option<AccountId>, SessionId);
+
 /// The keys that have been looked up, each under the account that was named for it, if any was.
 /// A key keeps its number for ever, and the engine checks revocation itself.
 pub struct Directory {
@@ -44,6 +47,11 @@ impl Default for Directory {
 impl Directory {
     pub fn known(&self, account: Option<AccountId>, key: PublicKey) -> Option<KeyInfo> {
         self.keys.lock().get(&(account, key)).copied()
+    }
+
+    /// The same for a signer. Without an account, a nonce that it may have used in another needs a look-up.
+    pub fn known_signer(&self, (account, nonce): Signing, address: PublicKey) -> Option<KeyInfo> {
+        self.known(account, address).filter(|home| account.is_some() || nonce > home.session_floor)
     }
 
     /// Notes where an address has just acted without naming an account, or that it no longer can.
@@ -74,19 +82,34 @@ impl Venue {
         if let Some(known) = account.and_then(|_| self.directory.known(account, key)) {
             return Ok(Some(known));
         }
-        let found = match self.holder(key, account.map(Among::Only)).await {
-            Err(error) if error.rejection() == Some(Reject::AlreadyInUse) => {
-                return invalid(
-                    "Several accounts have this address. Put your token into the base URL; \
-                     see `kestrel token`.",
-                );
-            }
-            found => found?.filter(|it| account.is_none_or(|account| it.account == account)),
-        };
+        let found = self.sole_holder(key, account.map(Among::Only)).await?;
+        let found = found.filter(|it| account.is_none_or(|account| it.account == account));
         if let (Some(_), Some(found)) = (account, found) {
             self.directory.keys.lock().put((account, key), found);
         }
         Ok(found)
+    }
+
+    /// The same for a signer, whose resend goes to the account in which it ran.
+    pub async fn signer(
+        &self,
+        (account, nonce): Signing,
+        address: PublicKey,
+    ) -> Result<Option<KeyInfo>> {
+        match account.is_none() && self.rules().await?.finds_used_nonces() {
+            true => self.sole_holder(address, Some(Among::Signed(nonce))).await,
+            false => self.key(account, address).await,
+        }
+    }
+
+    async fn sole_holder(&self, key: PublicKey, among: Option<Among>) -> Result<Option<KeyInfo>> {
+        match self.holder(key, among).await {
+            Err(error) if error.rejection() == Some(Reject::AlreadyInUse) => invalid(
+                "Several accounts have this address. Put your token into the base URL; \
+                 see `kestrel token`.",
+            ),
+            found => found,
+        }
     }
 
     /// An account's live keys.

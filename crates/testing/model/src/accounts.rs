@@ -9,6 +9,8 @@ pub enum Deferred {
     Credit(i128, TransferReason),
     Key(KeyGrant),
     Revocation(PublicKey),
+    /// Of what a revoked owner's key has granted and announced.
+    End(KeyId),
 }
 
 fn check_name(name: &str, least: usize) -> Result<(), Reject> {
@@ -76,6 +78,9 @@ impl Model {
         need(agent.until.is_none_or(|it| it > self.now.exchange.now), Reject::TimeOutOfRange)?;
         let mut namesakes = self.agents_of(who);
         namesakes.retain(|it| it.1.name == agent.name);
+        let masters = self.now.exchange.master(who).map_or(Vec::new(), |it| self.agents_of(it));
+        let is_masters = masters.iter().any(|it| it.1.name == agent.name);
+        need(!is_masters || !namesakes.is_empty(), Reject::NotPermitted)?;
         let same = namesakes.iter().find(|it| it.1.key == agent.key).map(|it| it.0);
         let new =
             agent.key.filter(|_| same.is_none()).map(|key| KeyGrant { key, role: Role::Trader });
@@ -111,8 +116,38 @@ impl Model {
         self.deferred.extend(heirs.map(|who| (who, change)));
     }
 
+    fn check_sub_accounts_room(&self, master: AccountId, sub: AccountId) -> Result<(), Reject> {
+        let coming =
+            self.keys.live(master).into_iter().filter(|it| !self.keys.has_had(sub, it.1.key));
+        self.keys.check_room(sub, coming.count())
+    }
+
+    /// Whether a key of a sub-account is its master's owner or reader.
+    pub(crate) fn is_masters_to_revoke(&self, who: AccountId, key: KeyId) -> bool {
+        let masters = self.now.exchange.master(who).map_or(Vec::new(), |it| self.keys.live(it));
+        let mut masters = masters.iter().filter(|it| it.1.role != Role::Trader);
+        masters.any(|it| self.keys.live(who).contains(&(key, it.1)))
+    }
+
     pub(crate) fn add_key(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
-        let id = self.keys.add(who, grant)?;
+        self.keys.check_adding(who, grant)?;
+        if let Some(master) = self.now.exchange.master(who) {
+            need(
+                self.keys.live(master).iter().all(|it| it.1.key != grant.key),
+                Reject::AlreadyInUse,
+            )?;
+            self.check_sub_accounts_room(master, who)?;
+        }
+        for sub in self.now.exchange.with_sub_accounts(who).into_iter().skip(1) {
+            if self.keys.has_had(sub, grant.key) {
+                let is_alike = self.keys.live(sub).iter().any(|it| it.1 == grant);
+                let is_agent = self.agents_of(sub).iter().any(|it| it.1.key == Some(grant.key));
+                need(is_alike && !is_agent, Reject::AlreadyInUse)?;
+            } else {
+                self.check_sub_accounts_room(who, sub)?;
+            }
+        }
+        let id = self.keys.grant(who, grant);
         self.pass_on(who, Deferred::Key(grant));
         Ok(id)
     }
@@ -125,15 +160,17 @@ impl Model {
         self.pass_on(who, Deferred::Revocation(self.keys.public(who, key)));
     }
 
-    pub(crate) fn do_what_waits(&mut self) {
+    pub(crate) fn do_what_waits(&mut self, time: Millis) {
         let live =
             self.agents.iter().filter(|((who, key), _)| self.keys.role_of(*who, *key).is_some());
         let mut ended: Vec<_> = live.filter_map(|(key, it)| Some((it.until?, *key))).collect();
-        ended.retain(|it| it.0 <= self.now.exchange.now);
+        ended.retain(|it| it.0 <= self.now.exchange.now.max(time));
         ended.sort();
         ended.into_iter().for_each(|(_, (who, key))| self.revoke(who, key));
-        for (who, change) in std::mem::take(&mut self.deferred) {
+        while !self.deferred.is_empty() {
+            let (who, change) = self.deferred.remove(0);
             match change {
+                Deferred::End(key) => self.now.end_with_key(who, key),
                 Deferred::Credit(amount, reason) => self.now.exchange.credit(who, amount, reason),
                 Deferred::Key(grant) => {
                     _ = self

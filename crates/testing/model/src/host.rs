@@ -99,7 +99,10 @@ impl<'a> Host<'a> {
         let Lanes { expiries, paused, exchange, .. } = self.boundary;
         let is_expired = expiries.get(id).is_some_and(|at| *at < exchange.now);
         self.program = call.target.program();
-        if is_expired || self.program.is_some_and(|it| paused.contains(&it)) {
+        if is_expired
+            || self.queued.is_put_off
+            || self.program.is_some_and(|it| paused.contains(&it))
+        {
             self.meter.charge(call.gas_limit.min(kestrel_types::Gas(2_000)))?;
             return Err(if is_expired { Revert::Expired } else { Revert::Paused });
         }
@@ -417,7 +420,7 @@ impl<'a> Host<'a> {
         if self.now.exchange.ceilings(who).ops_per_block_max.is_some() {
             return Reply::Acted(Err(Reject::AccountRestricted));
         }
-        let mut traded = Traded::default();
+        let (mut traded, told) = (Traded::default(), self.fills.len());
         for op in ops {
             let first = traded.fills.len();
             let result = match self.now.granted_order(who, id, op) {
@@ -433,6 +436,9 @@ impl<'a> Host<'a> {
             if is_refused(op, result, &mut traded) && strict {
                 break;
             }
+        }
+        if who != self.queued.sender {
+            self.fills.truncate(told);
         }
         Reply::Traded(traded)
     }

@@ -243,14 +243,26 @@ impl Keys {
     }
 
     pub fn add(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+        self.check_adding(who, grant).map(|()| self.grant(who, grant))
+    }
+
+    pub fn check_adding(&self, who: AccountId, grant: KeyGrant) -> Result<(), Reject> {
         let is_venue_role = matches!(grant.role, Role::Oracle | Role::Operator);
         let fits = grant.role == Role::Reader || is_venue_role == (who == AccountId::VENUE);
         need(fits, Reject::NotPermitted)?;
         need(!self.has_had(who, grant.key), Reject::AlreadyInUse)?;
-        let has_room = self.live(who).len() < LIVE_KEYS_MAX
-            && self.all.get(&who).map_or(0, BTreeMap::len) < KEYS_MAX;
-        need(has_room, Reject::TableFull)?;
-        Ok(self.grant(who, grant))
+        self.check_room(who, 0)
+    }
+
+    /// Whether there is room for one key besides so many that are `coming`.
+    pub fn check_room(&self, who: AccountId, coming: usize) -> Result<(), Reject> {
+        let has_room = self.live(who).len() + coming < LIVE_KEYS_MAX
+            && self.all.get(&who).map_or(0, BTreeMap::len) + coming < KEYS_MAX;
+        need(has_room, Reject::TableFull)
+    }
+
+    pub fn ever(&self, who: AccountId) -> usize {
+        self.all[&who].len()
     }
 
     pub fn check_revoking(&self, who: AccountId, id: KeyId) -> Result<(), Reject> {

@@ -256,9 +256,16 @@ impl Model {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
         self.now.exchange.end_leases(time);
         self.run_held();
-        self.do_what_waits();
+        self.do_what_waits(time);
         let step_back = self.last.time.0.saturating_sub(time.0);
         self.now.expiries.values_mut().for_each(|at| at.0 = at.0.saturating_sub(step_back));
+        self.now
+            .grants
+            .values_mut()
+            .for_each(|it| it.until.0 = it.until.0.saturating_sub(step_back));
+        let agents = self.agents.values_mut().flat_map(|it| &mut it.until);
+        agents.for_each(|at| at.0 = at.0.saturating_sub(step_back));
+        self.operators.step_back(step_back, time);
         self.now.exchange.close(time);
         self.follow_time(time);
         self.now.exchange.collect_what_is_owed();

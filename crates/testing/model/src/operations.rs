@@ -63,10 +63,7 @@ impl Model {
             Op::OpenSubAccount(name) => self.open_sub_account(who, name)?,
             Op::ApproveAgent(agent) => self.approve_agent(who, agent)?,
             Op::RevokeKey(key) => {
-                need(
-                    !is_sub_account || self.keys.role_of(who, *key) != Some(Role::Owner),
-                    Reject::NotPermitted,
-                )?;
+                need(!self.is_masters_to_revoke(who, *key), Reject::NotPermitted)?;
                 self.keys.check_revoking(who, *key)?;
                 self.revoke(who, *key);
             }
@@ -102,9 +99,13 @@ impl Model {
                     exchange.check_status(who, AccountStatus::NoWithdrawals)?;
                 }
                 self.manage(who, *program, action)?;
+                if let Announce(_) = **action {
+                    self.now.title(*program).announcer = Some(request.id.key);
+                }
             }
             Op::Grant { program, grant } => {
-                self.now.grant(who, *program, grant.as_deref().cloned())?
+                self.now.grant(who, *program, grant.as_deref().cloned())?;
+                self.now.givers.insert((who, *program), request.id.key);
             }
             Op::Move(movement) => self.movement(request, movement)?,
             Op::Call(call) => {

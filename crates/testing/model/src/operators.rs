@@ -20,6 +20,11 @@ pub struct Operators {
 }
 
 impl Operators {
+    pub fn step_back(&mut self, by: u64, now: Millis) {
+        self.proposals.iter_mut().for_each(|it| it.expires.0 = it.expires.0.saturating_sub(by));
+        self.totals.values_mut().for_each(|it| it.0 = it.0.min(now.0 / DAY_MS));
+    }
+
     pub fn forget(&mut self, key: KeyId) {
         self.proposals.retain(|it| it.key != key);
     }
@@ -187,6 +192,9 @@ impl Model {
         if matches!(op, Op::Admin(it) if matches!(**it, Admin::SetSafeguards(Some(_)))) {
             need(is_guarded || full.len() >= 2, Reject::NeedsSecondKey)?;
         }
+        if matches!(op, Op::AddKey(_)) && self.roles_of(request.id.key).len() < 4 {
+            need(self.keys.ever(VENUE) < 2_048, Reject::TableFull)?;
+        }
         let result_at = self.now.exchange.events.len();
         self.perform(request, op, None)?;
         Ok(!matches!(self.now.exchange.events[result_at].1, Event::Rejected { .. }))
@@ -258,6 +266,10 @@ impl Model {
         let mut amounts =
             new.into_iter().flat_map(|it| [it.daily_cap, it.approval_above]).flatten();
         need(amounts.all(|it| (0..=10i128.pow(24)).contains(&it.0)), Reject::AmountOutOfRange)?;
+        if self.operators.safeguards != new {
+            let sets = |op: &Op| matches!(op, Op::Admin(it) if matches!(**it, Admin::SetSafeguards(Some(_))));
+            self.operators.proposals.retain(|it| !sets(&it.op));
+        }
         self.operators.safeguards = new;
         self.operators.proposals.retain(|_| new.is_some());
         self.now.exchange.tell(VENUE, Event::Done);

@@ -19,6 +19,8 @@ pub struct Title {
     pub delay: Millis,
     pub upgrades: u32,
     pub upgrade: Option<Announced>,
+    /// The key of the last announcement.
+    pub announcer: Option<KeyId>,
 }
 
 #[derive(Clone)]
@@ -53,7 +55,7 @@ impl Title {
 
 impl Program {
     pub fn ownership(&self) -> Ownership {
-        let Title { owner, is_old, is_paused, delay, upgrades, ref upgrade } = self.title;
+        let Title { owner, is_old, is_paused, delay, upgrades, ref upgrade, .. } = self.title;
         Ownership {
             owner,
             reader: if is_old { Some(self.deployer) } else { owner },
@@ -161,6 +163,22 @@ impl Lanes {
         }
     }
 
+    /// Follows the revocation of an owner's key.
+    pub fn end_with_key(&mut self, who: AccountId, key: KeyId) {
+        for (program, _) in self.live_grants(who) {
+            if *self.givers.get(&(who, program)).unwrap_or(&key) == key {
+                self.grant(who, program, None).expect("nothing refuses it");
+            }
+        }
+        for id in self.program_ids() {
+            let Title { upgrade, announcer, .. } = self.title(id);
+            if upgrade.as_ref().is_some_and(|it| it.queued.sender == who) && *announcer == Some(key)
+            {
+                self.stop_upgrade(id, false);
+            }
+        }
+    }
+
     /// Begins a restore.
     pub fn end_upgrades_and_grants(&mut self) {
         for id in self.program_ids() {
@@ -174,8 +192,13 @@ impl SlowLane {
     pub fn queue_upgrades(&mut self, now: &mut Lanes) {
         for id in now.program_ids() {
             let was_paused = now.paused.contains(&id) || self.snapshot.paused.contains(&id);
-            let (counts, time) =
-                (!was_paused && now.exchange.can_close_all(id), now.exchange.program_time());
+            let is_active =
+                |it| now.exchange.check_status(it, AccountStatus::NoWithdrawals).is_ok();
+            let may_upgrade = now.programs[&id].title.owner.is_some_and(is_active);
+            let (counts, time) = (
+                may_upgrade && !was_paused && now.exchange.can_close_all(id),
+                now.exchange.program_time(),
+            );
             let Some(upgrade) = now.title(id).upgrade.as_mut().filter(|it| it.left.0 > 0) else {
                 continue;
             };

@@ -162,7 +162,8 @@ impl Model {
     fn venue(&self) -> VenueInfo {
         let (exchange, accounts) = (&self.now.exchange, self.now.exchange.account_ids());
         let cash: i128 = self.now.programs.values().map(|program| program.cash).sum();
-        let escrow: i128 = self.slow.queue.iter().map(|queued| queued.escrow()).sum();
+        let paid_in = self.slow.queue.iter().filter(|it| !it.is_on_credit);
+        let escrow: i128 = paid_in.chain(&self.slow.put_off).map(|queued| queued.escrow()).sum();
         let mut escrow = escrow + self.now.memory.deposits();
         for (id, program) in &self.now.programs {
             let wake_ups =

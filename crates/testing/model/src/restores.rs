@@ -37,7 +37,7 @@ impl Model {
     pub fn restore(&mut self, entry: &Restore) {
         self.run_held();
         self.now.end_upgrades_and_grants();
-        self.do_what_waits();
+        self.do_what_waits(self.now.exchange.now);
         let (accounts, exchange) = (self.now.exchange.account_ids().len(), &mut self.now.exchange);
         (0..entry.set_aside).for_each(|_| _ = exchange.open_account());
         exchange.generation = exchange.generation.max(entry.generation.0.into()).min(127);
@@ -273,6 +273,9 @@ impl Model {
 
     /// Revokes a key without any check, and says whether it was live.
     pub(crate) fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
+        if self.keys.role_of(who, id) == Some(Role::Owner) {
+            self.deferred.push((who, crate::accounts::Deferred::End(id)));
+        }
         let (was_live, exchange) = (self.keys.strike(who, id), &mut self.now.exchange);
         if was_live {
             if who == AccountId::VENUE {
@@ -366,6 +369,7 @@ impl Model {
         grant: KeyGrant,
     ) -> Result<(), Reject> {
         self.check_customer(who)?;
+        need(self.now.exchange.master(who).is_none(), Reject::NotPermitted)?;
         let owns = |it: &KeyGrant| {
             it.role == Role::Owner
                 && matches!(it.key, PublicKey::Ed25519(_))

@@ -46,9 +46,10 @@ impl Lanes {
         Ok(())
     }
 
-    /// The time, program and name of a deployer's earliest wake-up, if that is due.
-    fn due(&self, deployer: AccountId) -> Option<(Millis, AccountId, u64)> {
-        let own = self.programs.iter().filter(|it| it.1.deployer == deployer);
+    /// The time, program and name of a deployer's earliest wake-up, if that is due and its program is not `waiting`.
+    fn due(&self, deployer: AccountId, waiting: &[AccountId]) -> Option<(Millis, AccountId, u64)> {
+        let own =
+            self.programs.iter().filter(|it| it.1.deployer == deployer && !waiting.contains(it.0));
         let all =
             own.flat_map(|(id, program)| program.wake_ups.values().map(|it| (it.at, *id, it.name)));
         all.min().filter(|it| it.0 <= self.exchange.program_time())
@@ -128,21 +129,26 @@ impl Lanes {
 
 impl SlowLane {
     pub fn queue_wake_ups(&mut self, now: &mut Lanes) {
-        let earliest = |who| Some((now.due(who)?.0, who));
+        let has_some = |id| self.put_off.iter().any(|it| it.sender == id);
+        let is_in_queue = |id| self.queue.iter().any(|it| it.sender == id);
+        let mut waiting = now.program_ids();
+        waiting.retain(|&id| now.is_stopped(id) || (has_some(id) && is_in_queue(id)));
+        self.put_off.sort_by_key(|it| (it.sender, it.id));
+        for again in Vec::from_iter(self.put_off.extract_if(.., |it| !waiting.contains(&it.sender)))
+        {
+            let (id, ahead, call) = (again.sender, self.queue.len() as u32, self.push(again));
+            now.exchange.tell(id, Event::Queued { call, ahead });
+        }
+        let earliest = |who| Some((now.due(who, &waiting)?.0, who));
         let mut deployers =
             Vec::from_iter(now.exchange.account_ids().into_iter().filter_map(earliest));
         deployers.sort();
         let mut line = VecDeque::from_iter(deployers.into_iter().take(TURNS).map(|it| it.1));
         for _ in 0..TURNS {
             let Some(deployer) = line.pop_front() else { return };
-            let ((_, id, name), time) =
-                (now.due(deployer).expect("it is in line"), now.exchange.program_time());
+            let (_, id, name) = now.due(deployer, &waiting).expect("it is in line");
             let wake_up = now.programs[&id].wake_ups[&name].clone();
-            if now.is_stopped(id) {
-                now.program_mut(id)
-                    .wake_ups
-                    .insert(name, WakeUp { at: time + Millis(1_000), ..wake_up });
-            } else if self.has_room_for(&call_of(id, &wake_up)) {
+            if self.has_room_for(&call_of(id, &wake_up)) {
                 now.program_mut(id).wake_ups.remove(&name);
                 now.memory.add(deployer, -(memory_of(&wake_up) as i64));
                 let (ahead, call) = (self.queue.len() as u32, self.push(call_of(id, &wake_up)));
@@ -150,7 +156,7 @@ impl SlowLane {
             } else {
                 return;
             }
-            line.extend(now.due(deployer).map(|_| deployer));
+            line.extend(now.due(deployer, &waiting).map(|_| deployer));
         }
     }
 

@@ -25,6 +25,8 @@ pub struct Lanes {
     pub memory: crate::memory::Memory,
     /// By account and program. Some may have run out.
     pub grants: BTreeMap<(AccountId, AccountId), LastingGrant>,
+    /// The key that gave each, if that is known.
+    pub givers: BTreeMap<(AccountId, AccountId), KeyId>,
     pub delay_min: Millis,
 }
 
@@ -39,6 +41,7 @@ impl Lanes {
             expiries,
             memory,
             grants,
+            givers: BTreeMap::new(),
             delay_min: Millis(DAY_MS),
         }
     }
@@ -83,6 +86,9 @@ pub struct Queued {
     pub is_traders: bool,
     /// Whether its program may write only if it checks keys.
     pub is_restricted: bool,
+    pub is_on_credit: bool,
+    /// Set while a wake-up gets its receipt of `Paused`.
+    pub is_put_off: bool,
     price: u64,
     /// The most gas that it has been given up at.
     overran: Gas,
@@ -91,6 +97,12 @@ pub struct Queued {
 #[derive(Clone)]
 pub struct SlowLane {
     pub queue: VecDeque<Queued>,
+    /// The wake-ups that a pause has taken out of it.
+    pub put_off: Vec<Queued>,
+    /// Each account, and a program that it has called.
+    pub called: std::collections::BTreeSet<(AccountId, AccountId)>,
+    /// Each family's unpaid fees, by its master.
+    unpaid: BTreeMap<AccountId, i128>,
     pub gas_fees: i128,
     pub last_call: u64,
     /// The last boundary, a copy of its state, and how many calls were queued at it.
@@ -123,8 +135,18 @@ fn load<'a>(calls: impl Iterator<Item = &'a Queued>) -> (u64, u64) {
 
 impl Queued {
     pub fn new(sender: AccountId, call: Call, price: u64) -> Self {
-        let (id, is_traders, is_restricted, overran) = Default::default();
-        Self { id, sender, call, is_traders, is_restricted, price, overran }
+        let (id, is_traders, is_restricted, is_on_credit, is_put_off, overran) = Default::default();
+        Self {
+            id,
+            sender,
+            call,
+            is_traders,
+            is_restricted,
+            is_on_credit,
+            is_put_off,
+            price,
+            overran,
+        }
     }
 
     pub fn escrow(&self) -> i128 {
@@ -135,7 +157,18 @@ impl Queued {
 impl SlowLane {
     pub fn new(now: &Lanes) -> Self {
         let (queue, snapshot) = (VecDeque::new(), now.clone());
-        Self { queue, gas_fees: 0, last_call: 0, boundary: Boundary(0), snapshot, ready: 0 }
+        let (put_off, called, unpaid) = Default::default();
+        Self {
+            queue,
+            put_off,
+            called,
+            unpaid,
+            gas_fees: 0,
+            last_call: 0,
+            boundary: Boundary(0),
+            snapshot,
+            ready: 0,
+        }
     }
 
     pub fn ready(&self) -> u32 {
@@ -192,17 +225,54 @@ impl SlowLane {
         };
         need(fits && has_room, Reject::QueueFull)?;
         let result_at = now.exchange.events.len();
-        now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas)?;
-        let (ahead, call) = (self.queue.len() as u32, self.push(new));
+        let paid = now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas);
+        paid.or_else(|why| need(self.gets_credit(now, &new), why))?;
+        self.called.extend(call.target.program().map(|it| (sender, it)));
+        let (ahead, call) =
+            (self.queue.len() as u32, self.push(Queued { is_on_credit: paid.is_err(), ..new }));
         now.exchange.events.insert(result_at, (sender, Event::Queued { call, ahead }));
         Ok(())
+    }
+
+    fn gets_credit(&self, now: &Lanes, Queued { sender, call, .. }: &Queued) -> bool {
+        let family = |who| now.exchange.master(who).unwrap_or(who);
+        let is_known = |id| {
+            self.called.contains(&(*sender, id))
+                || now.programs[&id].deployer == *sender
+                || now.programs[&id].title.is_old
+                || self.called.iter().filter(|it| it.0 == *sender).count() >= 256
+        };
+        call.grant.spend.0 == 0
+            && call.target.program().is_some_and(is_known)
+            && !self.queue.iter().any(|it| it.is_on_credit && family(it.sender) == family(*sender))
+            && self.unpaid.get(&family(*sender)).is_none_or(|it| *it < 5_000_000)
+    }
+
+    fn collect(&mut self, now: &mut Lanes, sender: AccountId, fee: i128) {
+        let unpaid = self.unpaid.entry(now.exchange.master(sender).unwrap_or(sender)).or_default();
+        *unpaid += fee;
+        if now.exchange.move_margin(sender, -*unpaid, TransferReason::Gas).is_ok() {
+            self.gas_fees += std::mem::take(unpaid);
+        }
     }
 
     /// Runs the first `calls` calls, one at a time.
     pub fn settle(&mut self, now: &mut Lanes, calls: u32) {
         let mut late = LateWrites::default();
-        let settled: Vec<Queued> = self.queue.drain(..calls as usize).collect();
+        let mut settled: Vec<Queued> = self.queue.drain(..calls as usize).collect();
+        for wake_up in settled.iter_mut().filter(|it| it.call.target == Target::Program(it.sender))
+        {
+            if self.snapshot.paused.contains(&wake_up.sender)
+                || self.put_off.iter().any(|it| it.sender == wake_up.sender)
+            {
+                self.put_off.push(Queued { overran: Gas::ZERO, ..wake_up.clone() });
+                (wake_up.is_put_off, wake_up.price) = (true, 0);
+            }
+        }
         let receipts: Vec<_> = settled.iter().map(|call| self.run(now, &mut late, call)).collect();
+        for (queued, receipt) in settled.iter().zip(&receipts).filter(|it| it.0.is_on_credit) {
+            self.collect(now, queued.sender, receipt.fee.0);
+        }
         let upgrades = settled.iter().zip(&receipts).filter_map(|(queued, receipt)| {
             match queued.call.target {
                 Target::Upgrade(program, _) => Some((program, receipt.outcome.is_ok())),
@@ -218,10 +288,12 @@ impl SlowLane {
         now.paused.iter().for_each(|program| now.exchange.pull_orders(*program));
         now.exchange.finish_pulls();
         for (queued, receipt) in settled.iter().zip(receipts) {
-            self.gas_fees += receipt.fee.0;
-            let unused = queued.escrow() - receipt.fee.0;
-            let returned = now.exchange.move_margin(queued.sender, unused, TransferReason::Gas);
-            returned.expect("a sender can always be paid");
+            if !queued.is_on_credit {
+                self.gas_fees += receipt.fee.0;
+                let unused = queued.escrow() - receipt.fee.0;
+                let returned = now.exchange.move_margin(queued.sender, unused, TransferReason::Gas);
+                returned.expect("a sender can always be paid");
+            }
             now.exchange.tell(queued.sender, Event::Receipt(receipt.into()));
         }
     }

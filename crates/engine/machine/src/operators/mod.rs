@@ -9,6 +9,8 @@ use kestrel_exchange::AMOUNT_MAX;
 use kestrel_types::*;
 
 const VENUE: AccountId = AccountId::VENUE;
+/// Once the venue has had so many keys, only full keys can add more.
+const KEYS_FOR_ANY_ROLE: u32 = crate::keys::KEYS_MAX / 2;
 
 fn check(holds: bool, otherwise: Reject) -> Result<(), Reject> {
     holds.then_some(()).ok_or(otherwise)
@@ -103,6 +105,10 @@ impl Machine {
     fn run_for(&mut self, key: KeyId, op: &Op) -> Result<bool, Reject> {
         let result_at = self.outbox.open.raw.events.len();
         match op {
+            Op::AddKey(_) if self.rules().guards_operators_changes() => {
+                let is_full_key = OperatorRole::are_all(&self.operators.roles(key));
+                check(is_full_key || self.keys.ever(VENUE) < KEYS_FOR_ANY_ROLE, Reject::TableFull)?;
+            }
             Op::RevokeKey(id) => self.check_spare(|it| it.id == *id)?,
             Op::Admin(admin) => match **admin {
                 Admin::Approve(id) => return self.approve(key, id),
@@ -170,6 +176,11 @@ impl Machine {
             amounts.all(|it| (Atoms::ZERO..=AMOUNT_MAX).contains(&it)),
             Reject::AmountOutOfRange,
         )?;
+        if new != self.operators.safeguards() && self.rules().guards_operators_changes() {
+            // Each has both amounts, and would put back the one that it was not meant to change.
+            self.operators
+                .drop_proposals(|it| matches!(it.op.authority(|_| None).1, Gravity::Sets(Some(_))));
+        }
         self.operators.set_safeguards(new);
         Ok(Event::Done)
     }

@@ -155,6 +155,18 @@ impl Operators {
         Ok(proposal)
     }
 
+    /// What a key has moved on a day that is now to come counts for the present one.
+    pub fn step_back(&mut self, step: StepBack) {
+        for (key, ProposalRow(it)) in (*self.proposals).clone() {
+            let expires = step.deadline(it.expires);
+            self.proposals.set(key, Some(ProposalRow(Proposal { expires, ..it })));
+        }
+        for (key, total) in (*self.totals).clone() {
+            let day = total.day.min(step.to.0 / DAY_MS);
+            self.totals.set(key, Some(TotalRow { day, ..total }));
+        }
+    }
+
     pub fn drop_proposals(&mut self, is_dropped: impl Fn(&Proposal) -> bool) {
         let dropped = self.proposals.values().filter(|it| is_dropped(&it.0));
         for id in Vec::from_iter(dropped.map(|it| it.0.id)) {

@@ -262,6 +262,10 @@ impl Sessions {
         })
     }
 
+    pub fn remembers(&self, key: KeyRef, session: SessionId) -> bool {
+        self.key(key).is_some_and(|key| key.find(session).is_ok())
+    }
+
     /// The highest of a key's sessions, if any request of it has ever run.
     pub fn highest(&self, key: KeyRef) -> Option<SessionId> {
         self.key(key)?.highest()

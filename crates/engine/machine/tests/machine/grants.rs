@@ -1,6 +1,6 @@
 //! A lasting grant lets a program do what it says, and no more.
 
-use crate::{upgrades::sandbox, venue::*};
+use crate::{operators::add, restores::reloaded, upgrades::sandbox, venue::*};
 use kestrel_examples::probe::*;
 use kestrel_types::*;
 
@@ -87,6 +87,35 @@ fn a_grant_ends_with_its_revocation_its_time_an_upgrade_or_a_restore() {
         assert_eq!(venue.seconds(4).pop().unwrap().outcome, REFUSED);
         assert_eq!(venue.ask(Query::Grants(CAROL)), Reply::Grants(vec![]));
     }
+}
+
+#[test]
+fn a_revoked_keys_grants_end_in_the_whole_family_and_those_of_other_keys_stay() {
+    let ((mut venue, kept), sub) = (trusted(), AccountId(6));
+    let thiefs = venue.deploy(deploy(&[]));
+    venue.send(CAROL, [add(9, Role::Owner), Op::OpenSubAccount("desk".into())]);
+    venue.close();
+    for account in [CAROL, sub] {
+        let events = venue.send_with(account, KeyId(1), [grant(thiefs, START + Millis(30_000))]);
+        assert_eq!(rejection(&events), None);
+    }
+    let mut venue = reloaded(venue);
+    venue.accepts(CAROL, Op::RevokeKey(KeyId(1)));
+    assert_eq!(venue.ask(Query::Grants(sub)), Reply::Grants(vec![]));
+    assert_eq!(venue.script(thiefs, &[take_granted(1)]).outcome, REFUSED);
+    assert!(venue.script(kept, &[take_granted(1)]).outcome.is_ok());
+}
+
+#[test]
+fn a_receipt_shows_no_other_accounts_fills_under_a_grant() {
+    let (mut venue, program) = trusted();
+    venue.send(ALICE, [limit(1, Side::Sell, MARK, 2)]);
+    for sender in [BOB, CAROL] {
+        let buy = orders(CAROL, &[immediate(Side::Buy, MARK, 1)]).granted();
+        venue.queue_script(sender, program, &[buy]);
+    }
+    assert_eq!(Vec::from_iter(venue.settle().iter().map(|it| it.fills.len())), [0, 1]);
+    assert_eq!(venue.position(CAROL), 2);
 }
 
 #[test]

@@ -282,3 +282,24 @@ fn entries_that_may_not_have_been_committed_grant_no_role_and_loosen_nothing() {
     office.restore(backup, Some(&committed), &Findings::default());
     assert_eq!(office.info(), before);
 }
+
+#[test]
+fn a_waiting_change_of_the_safeguards_cannot_undo_a_later_one() {
+    let mut office = Office::guarded();
+    office.expect(FOUNDER, limits(250, 200), "proposal 1");
+    office.expect(CASHIER, deposit(150), "proposal 2");
+    office.expect(FOUNDER, limits(0, 100), "Done");
+    office.expect(SECOND, approve(1), "UnknownProposal");
+    office.expect(SECOND, approve(2), "Done");
+}
+
+#[test]
+fn one_role_cannot_use_up_the_venues_keys() {
+    let mut office = Office::new();
+    for first in (5..4_105).step_by(100) {
+        let churn = |it| [add(it, Role::Oracle), Op::RevokeKey(KeyId(it))];
+        office.0.send_with(VENUE, KeyId(LISTER), (first..first + 100).flat_map(churn));
+    }
+    office.expect(LISTER, add(9_000, Role::Oracle), "TableFull");
+    office.expect(FOUNDER, add(9_000, Role::Oracle), "KeyAdded");
+}

@@ -131,6 +131,75 @@ fn an_agent_trades_in_every_sub_account_moves_no_money_and_ends_in_all() {
 }
 
 #[test]
+fn a_masters_key_is_refused_unless_it_will_work_in_every_sub_account() {
+    let mut venue = family();
+    venue.send(SUB, [5, 6, 7].map(|it| add(it, Role::Trader)));
+    venue.accepts(SUB, Op::RevokeKey(KeyId(2)));
+    for op in [add(5, Role::Owner), add(6, Role::Trader), agent(Some(key(6)), None)] {
+        venue.refuses(ALICE, op, Reject::AlreadyInUse);
+    }
+    venue.accepts(ALICE, add(7, Role::Trader));
+
+    // All in one block, before the master's key has arrived.
+    venue.send(ALICE, [add(8, Role::Owner)]);
+    assert_eq!(rejection(&venue.send(SUB, [add(8, Role::Trader)])), Some(Reject::AlreadyInUse));
+    venue.send(SUB, (100..164).map(|it| add(it, Role::Trader)));
+    venue.refuses(ALICE, add(9, Role::Owner), Reject::TableFull);
+    assert_eq!(venue.keys(SUB)[63], key(8));
+}
+
+#[test]
+fn a_sub_account_cannot_seem_to_revoke_its_masters_token_or_agent() {
+    let mut venue = family();
+    venue.send(ALICE, [add(5, Role::Reader), agent(Some(key(6)), None)]);
+    venue.close();
+    for op in [Op::RevokeKey(KeyId(1)), agent(None, None), agent(Some(key(7)), None)] {
+        venue.refuses(SUB, op, NotPermitted);
+    }
+    venue.send(SUB, [Op::RevokeKey(KeyId(2)), add(8, Role::Reader), Op::RevokeKey(KeyId(3))]);
+    assert_eq!(venue.keys(SUB), [key(1), key(5)]);
+}
+
+#[test]
+fn a_sub_account_gets_no_owner_of_its_own_and_can_lose_one_that_it_had() {
+    let (mut venue, sub) = (Venue::under(Rules(5), 0), BOB);
+    let owners = vec![PublicKey::Address([7; 20])];
+    let grant = |account, number| admin(Admin::GrantOwner { account, key: key(number) });
+    venue.accepts(OPERATOR, admin(Admin::OpenAccount { owners, deposit: FUNDS }));
+    let mut opening =
+        venue.request(ALICE, KeyId(0), ["a", "b"].map(|it| Op::OpenSubAccount(it.into())));
+    opening.id.session = SessionId(START.0);
+    venue.run(&opening);
+    venue.close();
+    venue.accepts(OPERATOR, grant(sub, 5));
+    venue.seal(0);
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    venue.refuses(OPERATOR, grant(CAROL, 5), NotPermitted);
+    venue.accepts(OPERATOR, grant(ALICE, 6));
+    venue.close();
+    assert_eq!(rejection(&venue.send_with(sub, KeyId(2), [Op::RevokeKey(KeyId(1))])), None);
+}
+
+#[test]
+fn a_wallets_nonce_leads_to_the_account_in_which_it_ran() {
+    let (mut venue, wallet) = (Venue::new(1), PublicKey::Address([7; 20]));
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: wallet, role: Role::Trader }.into())]);
+    for nonce in 10..210 {
+        let mut request = venue.request(ALICE, KeyId(1), [Op::CancelAll { market: None }]);
+        request.id.session = SessionId(2 * nonce);
+        venue.run(&request);
+    }
+    venue.send(ALICE, [Op::RevokeKey(KeyId(1))]);
+    venue.send(OPERATOR, [admin(Admin::OpenAccount { owners: vec![wallet], deposit: FUNDS })]);
+    let homes = [20, 418, 417, 419].map(|nonce| {
+        let query = Query::Holder { key: wallet, among: Among::Signed(SessionId(nonce)) };
+        let Reply::Key(home) = venue.ask(query) else { unreachable!() };
+        (home.account, home.session_floor.0)
+    });
+    assert_eq!(homes, [(ALICE, u64::MAX), (ALICE, u64::MAX), (BOB, 418), (BOB, 418)]);
+}
+
+#[test]
 fn an_address_names_the_master_and_gets_money_only_where_the_operator_put_it() {
     let (mut venue, wallet) = (Venue::new(1), PublicKey::Address([7; 20]));
     venue.send(ALICE, [Op::AddKey(KeyGrant { key: wallet, role: Role::Owner }.into())]);

@@ -1,6 +1,6 @@
 //! New code takes effect only after everyone could leave, and together with its migration.
 
-use crate::venue::*;
+use crate::{operators::add, restores::reloaded, venue::*};
 use kestrel_examples::{compute, output, probe::*};
 use kestrel_types::*;
 
@@ -73,6 +73,31 @@ fn code_changes_after_the_delay_and_only_for_that_program() {
         [program, old_copy, new_copy].map(|it| venue.runs_a_probe(it)),
         [false, true, false]
     );
+}
+
+#[test]
+fn a_restricted_owners_upgrade_waits_until_the_restriction_ends() {
+    let (mut venue, program) = sandbox();
+    venue.announce(program, idle_code(MIGRATE));
+    let upgrades = [AccountStatus::NoWithdrawals, AccountStatus::Active].map(|status| {
+        venue.accepts(AccountId::VENUE, admin(Admin::SetAccountStatus { account: ALICE, status }));
+        venue.seconds(7);
+        venue.ownership(program).upgrades
+    });
+    assert_eq!(upgrades, [0, 1]);
+}
+
+#[test]
+fn an_upgrade_is_called_off_with_the_key_that_announced_it_and_with_no_other() {
+    for (revoked, upgrades) in [(0, 0), (1, 1)] {
+        let (mut venue, program) = sandbox();
+        venue.announce(program, idle_code(MIGRATE));
+        let mut venue = reloaded(venue);
+        venue.send(ALICE, [add(9, Role::Owner), Op::RevokeKey(KeyId(revoked))]);
+        venue.seconds(7);
+        let now = venue.ownership(program);
+        assert_eq!((now.upgrades, now.upgrade), (upgrades, None));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Calls that programs schedule to themselves.
 
-use crate::{owners::with_probe, upgrades::*, venue::*};
+use crate::{owners::with_probe, restores::reloaded, upgrades::*, venue::*};
 use kestrel_examples::{output, probe::*};
 use kestrel_types::*;
 
@@ -76,4 +76,36 @@ fn a_wake_up_waits_out_the_operators_pause_and_an_upgrade() {
     (0..9).for_each(|_| drop(venue.seal(0)));
     let outputs = Vec::from_iter(venue.seconds(3).into_iter().map(|it| it.outcome.unwrap().len()));
     assert_eq!(outputs, [0, 0], "both the migration and the wake-up ran the new code");
+}
+
+#[test]
+fn a_pause_only_delays_wake_ups_whether_or_not_they_are_queued() {
+    // How long they slip before the pause, and how many the queue passes during it.
+    for (slips, passed) in [(0, 0), (3, 1), (3, 2), (6, 1), (6, 4)] {
+        let (mut venue, program) = with_probe();
+        let first = venue.next_time(program) + Millis(1_000);
+        let steps = [1, 2, 3, 4].map(|n: u8| {
+            wake(
+                9 - u64::from(n),
+                first + Millis(1_000 * u64::from(n)),
+                200_000,
+                &vec![context(); n.into()],
+            )
+        });
+        venue.script(program, &steps);
+        (0..slips).for_each(|_| drop(venue.seal(0)));
+        let pause = |paused| admin(Admin::PauseProgram { program, paused });
+        venue.accepts(AccountId::VENUE, pause(true));
+        (0..5).for_each(|_| drop(venue.seal(0)));
+        venue.seal(passed);
+        let mut venue = reloaded(venue);
+        venue.accepts(AccountId::VENUE, pause(false));
+        venue.seal(0);
+
+        let mut ran = venue.seconds(4);
+        ran.retain(|it| it.outcome.is_ok());
+        let order = Vec::from_iter(ran.iter().map(|it| output::<Vec<Seen>>(it).unwrap().len()));
+        assert_eq!(order, [1, 2, 3, 4], "{slips} and {passed}");
+        assert_eq!(venue.account(program).collateral, FUNDS - ran.iter().map(|it| it.fee).sum());
+    }
 }

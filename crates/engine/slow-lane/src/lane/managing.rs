@@ -151,10 +151,7 @@ impl SlowLane {
     pub fn note_restore(&mut self, exchange: &mut Exchange, out: &mut Output) {
         let stages = self.snapshot.owners.read().stages.clone();
         for program in stages.into_keys() {
-            let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
-            if self.call_off(program, exchange, out) {
-                tell(program, owner, ProgramChange::CalledOff, out);
-            }
+            self.stop_upgrade(program, exchange, out);
         }
         let mut grants = self.snapshot.grants.write();
         while let Some((&key, _)) = grants.first_key_value() {

@@ -1,17 +1,19 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
+mod credit;
 mod dry_run;
 mod holdings;
 mod managing;
 mod overrun;
 mod records;
 mod settling;
+mod signers;
 mod stays;
 mod traders;
 mod upgrades;
 mod waking;
 
-use crate::{block::*, output::*, queue::*, snapshot::*, storage::*, *};
+use crate::{block::*, output::*, queue::*, snapshot::*, storage::*, tracked::Tracked, *};
 use bytes::Bytes;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::*;
@@ -32,6 +34,11 @@ pub struct SlowLane {
     traders: traders::TradersCalls,
     woken: waking::Woken,
     called: holdings::Called,
+    givers: Tracked<signers::GiverRow>,
+    announcers: Tracked<signers::AnnouncerRow>,
+    credits: Tracked<credit::CreditRow>,
+    unpaid: Tracked<credit::UnpaidRow>,
+    put_off: Tracked<waking::PutOffRow>,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -78,6 +85,11 @@ impl SlowLane {
             traders: <_>::default(),
             woken: <_>::default(),
             called: <_>::default(),
+            givers: <_>::default(),
+            announcers: <_>::default(),
+            credits: <_>::default(),
+            unpaid: <_>::default(),
+            put_off: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(
@@ -166,7 +178,11 @@ impl SlowLane {
             return Err(Reject::QueueFull);
         }
         let result_at = out.events.len();
-        exchange.debit(sender, queued.escrow(), TransferReason::Gas, out)?;
+        if let Err(short) = exchange.debit(sender, queued.escrow(), TransferReason::Gas, out)
+            && !self.give_credit(&queued, exchange)
+        {
+            return Err(short);
+        }
         let result = Event::Queued { call: queued.id, ahead: self.queued_calls() };
         out.events.insert(result_at, (sender, result));
         self.row.last_call = queued.id;
@@ -204,6 +220,7 @@ impl SlowLane {
         }
         self.stays.mark_expired(&mut calls, exchange.time());
         self.traders.mark(&mut calls);
+        self.mark_put_off(&mut calls);
         self.plan = Plan::new(
             self.snapshot.clone(),
             calls,
@@ -268,6 +285,8 @@ impl SlowLane {
         if let Some(grant) = grant {
             self.check_not_upgrading(program)?;
             self.snapshot.give_grant((by, program), grant, exchange)?;
+        } else {
+            self.givers.set((by, program), None);
         }
         let is_change =
             grant.is_some() || self.snapshot.revoke_grant((by, program), exchange.time());
@@ -351,6 +370,7 @@ impl SlowLane {
         venue.cash += self.snapshot.programs.read().total_cash();
         venue.escrow += self.queue.escrow() + self.snapshot.memory.read().deposits();
         venue.escrow += self.snapshot.owners.read().escrow() + self.snapshot.wake_ups.read().escrow;
+        venue.escrow += self.escrow_put_off() - self.escrow_on_credit();
         venue.queued_calls += self.queued_calls();
     }
 
@@ -359,6 +379,7 @@ impl SlowLane {
         self.queue.bytes()
             + (self.snapshot.viewers.read().bytes() + self.called.bytes()) as u64
             + self.snapshot.wake_ups.read().bytes as u64
+            + (self.givers.bytes() + self.unpaid.bytes() + self.put_off.bytes()) as u64
             + (self.snapshot.owners.read().bytes() + self.snapshot.grants.read().bytes()) as u64
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
     }

@@ -1,6 +1,7 @@
 //! The slow lane's state as records: listing them, and loading them.
 
 use super::{SlowLane, holdings::CalledRow, overrun::OverrunRow, stays::*, traders::TraderRow};
+use super::{credit::*, signers::*, waking::PutOffRow};
 use crate::{
     Plan, block::Block, grants::GrantRow, memory::MemoryRow, owners::*, programs::*, queue::*,
     storage::StorageRow, viewers::ViewersRow, wake_ups::WakeRow,
@@ -48,6 +49,11 @@ pub struct Changes {
     wake_ups: Edits<WakeRow>,
     grants: Edits<GrantRow>,
     called: Edits<CalledRow>,
+    givers: Edits<GiverRow>,
+    announcers: Edits<AnnouncerRow>,
+    credits: Edits<CreditRow>,
+    unpaid: Edits<UnpaidRow>,
+    put_off: Edits<PutOffRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -70,6 +76,11 @@ impl Changes {
         self.wake_ups.net(sink);
         self.grants.net(sink);
         self.called.net(sink);
+        self.givers.net(sink);
+        self.announcers.net(sink);
+        self.credits.net(sink);
+        self.unpaid.net(sink);
+        self.put_off.net(sink);
     }
 }
 
@@ -90,6 +101,11 @@ impl SlowLane {
             wake_ups: self.snapshot.wake_ups.write().rows.take_edits(),
             grants: self.snapshot.grants.write().take_edits(),
             called: self.called.take_edits(),
+            givers: self.givers.take_edits(),
+            announcers: self.announcers.take_edits(),
+            credits: self.credits.take_edits(),
+            unpaid: self.unpaid.take_edits(),
+            put_off: self.put_off.take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
@@ -113,6 +129,11 @@ impl SlowLane {
             wake_ups: self.snapshot.wake_ups.read().rows.all(),
             grants: self.snapshot.grants.read().all(),
             called: self.called.all(),
+            givers: self.givers.all(),
+            announcers: self.announcers.all(),
+            credits: self.credits.all(),
+            unpaid: self.unpaid.all(),
+            put_off: self.put_off.all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
@@ -158,6 +179,11 @@ impl SlowLane {
             }
             WakeRow::TABLE => self.snapshot.wake_ups.write().load(key, value)?,
             GrantRow::TABLE => self.snapshot.grants.write().load(key, value)?,
+            GiverRow::TABLE => self.givers.load(key, value)?,
+            AnnouncerRow::TABLE => self.announcers.load(key, value)?,
+            CreditRow::TABLE => self.credits.load(key, value)?,
+            UnpaidRow::TABLE => self.unpaid.load(key, value)?,
+            PutOffRow::TABLE => self.put_off.load(key, value)?,
             CalledRow::TABLE => {
                 let (account, row) = CalledRow::decode(key, value)?;
                 self.called.load(account, row?);

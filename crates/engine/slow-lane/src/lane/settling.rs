@@ -158,6 +158,8 @@ impl SlowLane {
         block.truncate(exchange, count);
         exchange.finish_ladders();
 
+        self.collect_credits(exchange, &mut block.output);
+        self.keep_put_off(count);
         self.pay_out(exchange, block.output.payouts());
         let head = self.queue_ends().map(|(head, _)| head);
         self.stays.forget_settled(head);

@@ -124,12 +124,15 @@ impl SlowLane {
         }
     }
 
-    /// The venue's time has stepped back. Each queued call keeps the time that it had left.
-    pub fn step_back(&mut self, by: Millis) {
+    /// The venue's time has stepped back. Each queued call and each grant keeps the time that it had left.
+    pub fn step_back(&mut self, step: StepBack) {
+        if self.row.rules.moves_every_deadline() {
+            self.snapshot.step_grants_back(step);
+        }
         if self.row.rules.expires_calls_at_settling() {
             let Stays { expiries, edits, .. } = &mut self.stays;
             for (call, at) in expiries {
-                let old = std::mem::replace(at, Millis(at.0.saturating_sub(by.0)));
+                let old = std::mem::replace(at, step.deadline(*at));
                 edits.0.note(*call, Some(ExpiryRow(old)), Some(ExpiryRow(*at)));
             }
         }

@@ -90,9 +90,23 @@ impl SlowLane {
         true
     }
 
+    /// Calls off an upgrade without its owner's asking.
+    pub(super) fn stop_upgrade(
+        &mut self,
+        program: AccountId,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) {
+        let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
+        if self.call_off(program, exchange, out) {
+            tell(program, owner, ProgramChange::CalledOff, out);
+        }
+    }
+
     fn end_upgrade(&mut self, program: AccountId, keeps_code: bool) -> Option<UpgradeRow> {
         let row = self.snapshot.owners.write().upgrades.set(program, None)?;
         self.snapshot.owners.write().stages.set(program, None);
+        self.announcers.set((row.call.sender, program), None);
         let [code, input] = bytes_of(&row.call.call);
         self.add_memory(program, if keeps_code { -input } else { -input - code });
         Some(row)
@@ -127,7 +141,7 @@ impl SlowLane {
         let (stages, now) = (self.snapshot.owners.read().stages.clone(), exchange.program_time());
         for (program, stage) in stages {
             let Stage::Waiting { mut left, at } = stage else { continue };
-            if self.exits_are_open(program, exchange) {
+            if self.exits_are_open(program, exchange) && self.owner_may_upgrade(program, exchange) {
                 left.0 = left.0.saturating_sub(now.0.saturating_sub(at.0));
             }
             let stage = if left > Millis::ZERO {
@@ -140,6 +154,12 @@ impl SlowLane {
             };
             self.snapshot.owners.write().stages.set(program, Some(stage));
         }
+    }
+
+    fn owner_may_upgrade(&self, program: AccountId, exchange: &Exchange) -> bool {
+        let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
+        exchange.controls().status(owner) == AccountStatus::Active
+            || !self.row.rules.ends_lapsed_rights()
     }
 
     fn exits_are_open(&self, program: AccountId, exchange: &Exchange) -> bool {

@@ -3,8 +3,12 @@
 use super::SlowLane;
 use crate::{queue::Queued, wake_ups::WakeRow};
 use kestrel_exchange::Output;
-use kestrel_types::*;
-use std::collections::VecDeque;
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 const TURNS_MAX: usize = 1_024;
 /// Of all the wake-ups in the queue: their number, their gas, and their late gas.
@@ -35,6 +39,16 @@ impl Woken {
     }
 }
 
+/// A wake-up that was in the queue when its program was paused. It keeps its escrow.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PutOffRow(Arc<Queued>);
+
+impl Row for PutOffRow {
+    const TABLE: u8 = 0x9b;
+    /// Its program, and the number that it had.
+    type Key = (AccountId, CallId);
+}
+
 fn plus(sum: Share, more: Share) -> Share {
     std::array::from_fn(|at| sum[at] + more[at])
 }
@@ -47,7 +61,64 @@ impl SlowLane {
         own.take(PAGE_MAX as usize).map(|(_, row)| row.wake_up.clone()).collect()
     }
 
+    fn put_off_of(&self, program: AccountId) -> impl Iterator<Item = (AccountId, CallId)> {
+        self.put_off.range((program, CallId(0))..=(program, CallId(u64::MAX))).map(|it| *it.0)
+    }
+
+    pub(super) fn escrow_put_off(&self) -> Atoms {
+        self.put_off.values().map(|row| row.0.escrow()).sum()
+    }
+
+    /// The places of the wake-ups among the queue's first calls.
+    fn woken_among(&self, calls: usize) -> impl Iterator<Item = usize> {
+        let places = self.woken.0.iter().filter_map(|it| Some(self.queue_place(it.0)? as usize));
+        places.take_while(move |at| *at < calls)
+    }
+
+    /// Marks those of a block's wake-ups whose program is paused, or has earlier ones that are put off.
+    pub(super) fn mark_put_off(&self, calls: &mut [Arc<Queued>]) {
+        for at in self.woken_among(calls.len()).filter(|_| self.row.rules.keeps_paused_wake_ups()) {
+            let program = calls[at].sender;
+            if self.stays.paused.contains(&program) || self.put_off_of(program).next().is_some() {
+                let call = Arc::make_mut(&mut calls[at]);
+                (call.is_put_off, call.price) = (true, 0);
+            }
+        }
+    }
+
+    /// Keeps those that were marked among the calls that have settled, before they leave the queue.
+    pub(super) fn keep_put_off(&mut self, settled: usize) {
+        let marked = self.woken_among(settled).filter(|at| self.plan.calls()[*at].is_put_off);
+        for call in Vec::from_iter(marked.map(|at| self.queue.calls()[at].clone())) {
+            // Paying out counts all escrow that is not refunded.
+            self.row.fees -= call.escrow();
+            self.put_off.set((call.sender, call.id), Some(PutOffRow(call)));
+        }
+    }
+
+    fn queue_wake_up(&mut self, queued: Queued, out: &mut Output) {
+        let (program, ahead) = (queued.sender, self.queued_calls());
+        out.events.push((program, Event::Queued { call: self.push(queued), ahead }));
+    }
+
+    /// Queues again what was put off and can now run in its order. Gives the programs that must go on waiting.
+    fn queue_put_off(&mut self, out: &mut Output) -> BTreeSet<AccountId> {
+        let mut held = BTreeSet::clone(&self.stays.paused);
+        held.extend(self.snapshot.owners.read().queued().map(|it| it.0));
+        let in_queue = self.woken_among(usize::MAX).map(|at| self.queue.calls()[at].sender);
+        held.extend(in_queue.filter(|program| self.put_off_of(*program).next().is_some()));
+        for key in Vec::from_iter(self.put_off.keys().filter(|it| !held.contains(&it.0)).copied()) {
+            let PutOffRow(call) = self.put_off.set(key, None).expect("it was just found");
+            self.queue_wake_up(Arc::unwrap_or_clone(call), out);
+        }
+        held
+    }
+
     pub(super) fn queue_wake_ups(&mut self, now: Millis, out: &mut Output) {
+        if self.row.rules.keeps_paused_wake_ups() {
+            let held = self.queue_put_off(out);
+            self.snapshot.wake_ups.write().hold(held);
+        }
         let wake_ups = self.snapshot.wake_ups.clone();
         let mut wake_ups = wake_ups.write();
         let mut deployers = VecDeque::from_iter(wake_ups.due_deployers(now).take(TURNS_MAX));
@@ -61,6 +132,7 @@ impl SlowLane {
             }
             deployers.push_back(deployer);
             let row = wake_ups.rows[&key].clone();
+            // Only before rules 6, since when such a program is held.
             if self.stays.paused.contains(&program) || self.is_upgrade_queued(program) {
                 let wake_up = WakeUp { at: now + PUT_OFF_BY, ..row.wake_up };
                 wake_ups.set(key, Some(WakeRow { deployer, wake_up }));
@@ -73,8 +145,7 @@ impl SlowLane {
             }
             wake_ups.set(key, None);
             self.add_memory(program, -i64::from(row.bytes()));
-            let ahead = self.queued_calls();
-            out.events.push((program, Event::Queued { call: self.push(queued), ahead }));
+            self.queue_wake_up(queued, out);
         }
     }
 }

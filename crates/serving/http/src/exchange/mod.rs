@@ -241,7 +241,7 @@ impl Checked {
             return unnamed.refuse();
         }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {
-            if !self.signer.find_new_home(venue).await? {
+            if !self.signer.find_new_home(venue, self.nonce).await? {
                 return invalid(statuses::rejection(Reject::NotPermitted));
             }
             submitted = self.submit(venue).await;

@@ -4,6 +4,7 @@
 //! venue that knows the wallet. An action therefore has to name its account on this venue.
 
 use crate::Hex;
+use crate::directory::Signing;
 use crate::error::{Result, invalid};
 use crate::signing::{Dialect, Reading, Signed};
 use crate::venue::{Venue, ask};
@@ -79,17 +80,13 @@ fn guess(
     Ok((guesses, None))
 }
 
-async fn look_up(
-    venue: &Venue,
-    account: Option<AccountId>,
-    guesses: &[Guess],
-) -> Result<(KeyInfo, Guess)> {
+async fn look_up(venue: &Venue, signing: Signing, guesses: &[Guess]) -> Result<(KeyInfo, Guess)> {
     let _turn = venue.look_up_turn().await?;
-    let known = |it: &Guess| Some((venue.directory.known(account, it.address.into())?, *it));
+    let known = |it: &Guess| Some((venue.directory.known_signer(signing, it.address.into())?, *it));
     if let Some(found) = guesses.iter().find_map(known) {
         return Ok(found);
     }
-    let keys = guesses.iter().map(|it| venue.key(account, it.address.into()));
+    let keys = guesses.iter().map(|it| venue.signer(signing, it.address.into()));
     let keys = futures_util::future::try_join_all(keys).await?;
     match keys.into_iter().zip(guesses).find_map(|(key, it)| Some((key?, *it))) {
         Some(found) => Ok(found),
@@ -110,11 +107,13 @@ impl Signer {
                 && signed.kind().is_ok_and(|it| super::self_service::is_about_tokens(&it))
         });
         let last = &DIALECTS[account.unwrap_or_default().0 as usize % DIALECTS.len()];
-        let (first, known) =
-            (Dialect(last.load(Relaxed)), |it: Hex<20>| venue.directory.known(account, it.into()));
+        let signing = (account, SessionId(signed.nonce));
+        let (first, known) = (Dialect(last.load(Relaxed)), |it: Hex<20>| {
+            venue.directory.known_signer(signing, it.into())
+        });
         let (key, Guess { dialect, reading, address }) = match guess(signed, first, known)? {
             (guesses, Some(key)) => (key, guesses[guesses.len() - 1]),
-            (guesses, None) => Box::pin(look_up(venue, account, &guesses)).await?,
+            (guesses, None) => Box::pin(look_up(venue, signing, &guesses)).await?,
         };
         if dialect != first {
             last.store(dialect.0, Relaxed);
@@ -151,12 +150,12 @@ impl Signer {
     }
 
     /// Moves it to the best claim to its address, if it named no account and that is now another's.
-    pub async fn find_new_home(&mut self, venue: &Venue) -> Result<bool> {
+    pub async fn find_new_home(&mut self, venue: &Venue, nonce: u64) -> Result<bool> {
         if self.is_named {
             return Ok(false);
         }
         self.note_home(venue, false);
-        let home = venue.key(None, self.address.into()).await?;
+        let home = venue.signer((None, SessionId(nonce)), self.address.into()).await?;
         Ok(home.is_some_and(|it| std::mem::replace(&mut self.key, it).account != it.account))
     }
 }

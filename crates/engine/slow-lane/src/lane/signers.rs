@@ -1,0 +1,69 @@
+//! Which owner's key gave each lasting grant and announced each upgrade, so that they end with it.
+
+use super::SlowLane;
+use crate::tracked::Tracked;
+use kestrel_exchange::{Exchange, Output};
+use kestrel_types::{table::Row, *};
+use serde::{Deserialize, Serialize};
+
+/// There is none for what was signed before rules 6.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SignerRow<const TABLE: u8>(KeyId);
+
+impl<const TABLE: u8> Row for SignerRow<TABLE> {
+    const TABLE: u8 = TABLE;
+    /// The key's account, and the program.
+    type Key = (AccountId, AccountId);
+}
+
+pub(super) type GiverRow = SignerRow<0x97>;
+pub(super) type AnnouncerRow = SignerRow<0x98>;
+
+fn signed_in<const TABLE: u8>(
+    rows: &Tracked<SignerRow<TABLE>>,
+    account: AccountId,
+) -> Vec<(AccountId, KeyId)> {
+    let own = rows.range((account, AccountId(0))..=(account, AccountId(u32::MAX)));
+    own.map(|(&(_, program), row)| (program, row.0)).collect()
+}
+
+impl SlowLane {
+    /// Notes the key of an operation that has just succeeded.
+    pub fn note_signer(&mut self, (account, key): (AccountId, KeyId), op: &Op) {
+        match op {
+            _ if !self.row.rules.ends_lapsed_rights() => {}
+            Op::Grant { program, grant: Some(_) } => {
+                self.givers.set((account, *program), Some(SignerRow(key)));
+                // Giving a grant has dropped the dead ones.
+                for (other, _) in signed_in(&self.givers, account) {
+                    if !self.snapshot.grants.read().contains_key(&(account, other)) {
+                        self.givers.set((account, other), None);
+                    }
+                }
+            }
+            Op::Manage { program, action } if matches!(**action, Manage::Announce(_)) => {
+                self.announcers.set((account, *program), Some(SignerRow(key)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends the grants and upgrades of a revoked owner's key. A grant whose key is unknown may be one of them.
+    pub fn end_what_was_signed(
+        &mut self,
+        (account, key): (AccountId, KeyId),
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) {
+        for (program, _) in self.grants(account, exchange.time()) {
+            if self.givers.get(&(account, program)).is_none_or(|giver| giver.0 == key) {
+                self.grant([account, program], None, exchange, out).expect("the program exists");
+            }
+        }
+        for (program, announcer) in signed_in(&self.announcers, account) {
+            if announcer == key {
+                self.stop_upgrade(program, exchange, out);
+            }
+        }
+    }
+}
