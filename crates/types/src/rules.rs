@@ -347,6 +347,21 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A stop for the whole position closes one that is larger than any order, in parts. Before, it left the rest.
+    pub fn closes_in_parts(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// An exit that is placed behind a held entry is held too. Before, it rested, and went with the position before.
+    pub fn holds_exits_behind_entries(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A wallet's order that directly follows a cancel takes the cancelled one's place in its bracket.
+    pub fn hands_brackets_on(self) -> bool {
+        self >= Self(6)
+    }
+
     /// There is [`Op::Modify`].
     pub fn has_modify(self) -> bool {
         self >= Self::FIRST_WITH_MODIFY

@@ -12,6 +12,24 @@ pub(crate) fn likely_ids(
     places.map(move |(at, _)| ClientOrderId::numbered(update, at))
 }
 
+/// If a cancel at this place of such a request is the first half of a modify that always places, gives the order that
+/// it names, and the one that follows it.
+#[inline(always)]
+pub(crate) fn succession(
+    ops: &[Op],
+    at: usize,
+    update: Option<UpdateSeq>,
+) -> Option<(&OrderRef, Order)> {
+    match (update?, &ops[at..]) {
+        (update, [Op::Cancel(name), Op::Place { order, .. }, ..])
+            if order.client_id == ClientOrderId::TO_BE_NUMBERED =>
+        {
+            Some((name, Order { client_id: ClientOrderId::numbered(update, at + 1), ..*order }))
+        }
+        _ => None,
+    }
+}
+
 /// Holds one numbered operation at a time, and reuses its memory.
 #[derive(Default)]
 pub(crate) struct Numbering(Option<Op>);

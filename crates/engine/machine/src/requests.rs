@@ -4,7 +4,7 @@ use crate::{
     Machine,
     decoding::{Requests, Section, Sorted, foresee},
     keys::{Keys, permits, trades},
-    numbering::{Numbering, likely_ids},
+    numbering::{Numbering, likely_ids, succession},
     sessions::{Admission, Admitting, PREFETCH_AHEAD, Slot},
     sub_accounts::Arrival,
 };
@@ -212,6 +212,12 @@ impl Machine {
         for (at, op) in request.ops.iter().enumerate().skip(ops_done) {
             let op = numbering.op(op, at, numbers);
             ahead.prepare(&mut self.exchange, account, op);
+            if let Some((name, heir)) = succession(&request.ops, at, numbers)
+                && bar.is_none()
+                && trades(role)
+            {
+                self.exchange.hand_bracket_on(account, name, &heir);
+            }
             let (before, out) = (self.exchange.last_order(), &mut self.outbox.open.raw);
             if !(is_plain && trades(role) && self.exchange.apply_plainly(account, op, out)) {
                 role = self.run_in_full(request, (at, op), role, &mut bar, call_before);

@@ -11,6 +11,7 @@ pub(crate) struct Brackets(BTreeMap<ClientOrderId, ClientOrderId>);
 impl Brackets {
     /// Takes a request and its answer, before that answer's events.
     pub fn answered(&mut self, ops: &[Op], answer: &Update) {
+        self.follow_heirs(ops, answer);
         for (at, op) in ops.iter().enumerate() {
             let Op::Bracket(bracket) = op else { continue };
             for events in answer.per_op().skip(at) {
@@ -20,6 +21,24 @@ impl Brackets {
                 {
                     self.0.insert(order.client_id, bracket.entry);
                 }
+            }
+        }
+    }
+
+    /// A wallet's numbered order takes the place of an entry that it has just cancelled.
+    fn follow_heirs(&mut self, ops: &[Op], answer: &Update) {
+        if self.0.is_empty() {
+            return;
+        }
+        for ((first, next), op) in
+            answer.per_op().zip(answer.per_op().skip(1)).zip(ops.iter().skip(1))
+        {
+            if let (Event::Cancelled { client_id, .. }, Event::Placed { order, .. }) =
+                (&first[0], &next[0])
+                && matches!(op, Op::Place { order: sent, .. } if sent.client_id != order.client_id)
+            {
+                let entries = self.0.values_mut().filter(|entry| *entry == client_id);
+                entries.for_each(|entry| *entry = order.client_id);
             }
         }
     }

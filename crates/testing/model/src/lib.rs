@@ -192,6 +192,11 @@ impl Model {
 
     fn run(&mut self, request: &Request, ordinal: u32) {
         let Request { account, id, .. } = *request;
+        let is_wallets = self.keys.is_address(account, id.key);
+        let asks_for_id =
+            |op: &Op| matches!(op, Op::Place { order, .. } if order.client_id.0 == u64::MAX);
+        let is_numbered =
+            Vec::from_iter(request.ops.iter().map(|op| is_wallets && asks_for_id(op)));
         let mut request = request.clone();
         for (at, op) in (0..).zip(&mut request.ops) {
             let (first, ids) = match op {
@@ -213,7 +218,13 @@ impl Model {
         }
         self.now.exchange.begin_request(request);
         let (call_before, mut bracket) = (self.slow.last_call, Ok(()));
-        for op in &request.ops {
+        for (at, op) in request.ops.iter().enumerate() {
+            if let [Op::Cancel(name), Op::Place { order, .. }, ..] = &request.ops[at..]
+                && is_numbered[at + 1]
+                && bracket.and(self.check_request(request, op)).is_ok()
+            {
+                self.now.exchange.bequeath(account, name, *order);
+            }
             let op = &match *op {
                 Op::ExpireCall { call: None, at } if self.slow.last_call > call_before => {
                     Op::ExpireCall { call: Some(CallId(self.slow.last_call)), at }

@@ -4,15 +4,19 @@ use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
 
 impl Model {
-    pub(crate) fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
+    pub(crate) fn check_request(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
         let (who, key) = (request.account, request.id.key);
         need(
             request.expires.is_none_or(|expires| self.now.exchange.now <= expires),
             Reject::Expired,
         )?;
         need(request.expires != Some(EXPIRES_AT_RULES_4), Reject::Expired)?;
-        need(self.keys.get(who, key).is_some_and(|key| key.allows(op)), Reject::NotPermitted)?;
-        match self.keys.role_of(who, key) {
+        need(self.keys.get(who, key).is_some_and(|key| key.allows(op)), Reject::NotPermitted)
+    }
+
+    pub(crate) fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
+        self.check_request(request, op)?;
+        match self.keys.role_of(request.account, request.id.key) {
             Some(Role::Operator) => self.operate(request, op),
             _ => self.perform(request, op, None),
         }

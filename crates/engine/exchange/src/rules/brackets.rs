@@ -1,5 +1,6 @@
 //! Exits that close only what their entry has opened. See `docs/traders/rules.md`.
 
+use super::entry::Incoming;
 use crate::limits::check;
 use crate::state::{LiveBracket, StakeKey};
 use crate::{Engine, Output};
@@ -33,6 +34,20 @@ impl Engine {
         self.shards[order].bracket_with_exit(order).is_some_and(|it| it.open == Lots::ZERO)
     }
 
+    /// What its bracket has open, if an order is an exit. The sum is true once its account's fills are booked.
+    #[inline(always)]
+    pub(super) fn bound_on_exit(&self, key: StakeKey, id: ClientOrderId) -> Option<Lots> {
+        let bracket = self.shards[key].bracket_with_exit_id(key, id)?;
+        self.rules.bounds_exits().then_some(bracket.open)
+    }
+
+    /// Whether its position or its bracket may let it trade less than its size.
+    #[inline(always)]
+    pub(super) fn is_exit(&self, order: &Resting) -> bool {
+        order.flags.reduce_only()
+            || self.bound_on_exit((order.account, order.market), order.client_id).is_some()
+    }
+
     /// The live entry of the bracket of which this order is an exit.
     pub(super) fn entry_of(&self, exit: &Resting) -> Option<Slot> {
         let shard = &self.shards[exit];
@@ -41,7 +56,7 @@ impl Engine {
 
     /// Ends the entry of an order that is about to fire, and cuts the order to what it is to close.
     pub(super) fn prepare_exit(&mut self, slot: Slot, out: &mut Output) {
-        let exit @ Resting { account, client_id, market, id, price, .. } = self.books.get(slot);
+        let exit @ Resting { account, .. } = self.books.get(slot);
         if let Some(entry) = self.entry_of(&exit) {
             self.evict(entry, RemoveReason::Bracket, out);
         }
@@ -56,9 +71,44 @@ impl Engine {
             None => return,
         };
         if Lots::ZERO < lots && lots < exit.lots {
-            self.resize_order(slot, lots);
-            out.emit(account, || Event::Replaced { client_id, market, order_id: id, price, lots });
+            self.resize_exit(slot, lots, out);
         }
+    }
+
+    /// Whether it is a stop for a whole position that is larger than any order.
+    #[inline(always)]
+    pub(super) fn closes_a_part(&self, incoming: &Incoming) -> bool {
+        let Incoming { account, stake, order, fired, .. } = *incoming;
+        fired.is_some()
+            && order.lots == Lots::WHOLE_POSITION
+            && order.reduce_only
+            && self.rules.closes_in_parts()
+            && self.position(stake).closable(order.side) > order.lots
+            && (self.bound_on_exit((account, order.market), order.client_id))
+                .is_none_or(|open| open > order.lots)
+    }
+
+    /// Raises such a stop to its next part, if it is still live.
+    #[cold]
+    pub(super) fn prepare_next_part(
+        &mut self,
+        account: AccountId,
+        id: ClientOrderId,
+        out: &mut Output,
+    ) {
+        let Some(slot) = self.find_named(account, id) else { return };
+        let stop = self.books.get(slot);
+        let lots = self.order_tradable(&stop, Lots::WHOLE_POSITION).unwrap_or_default();
+        if lots > stop.lots {
+            self.resize_exit(slot, lots, out);
+            out.filled_so_far(account, &stop.order(), stop.filled, None);
+        }
+    }
+
+    fn resize_exit(&mut self, slot: Slot, lots: Lots, out: &mut Output) {
+        let Resting { account, client_id, market, id, price, .. } = self.books.get(slot);
+        self.resize_order(slot, lots);
+        out.emit(account, || Event::Replaced { client_id, market, order_id: id, price, lots });
     }
 
     /// Call it when a stake's exits on a side are all doomed, so that no entry goes on without its own.

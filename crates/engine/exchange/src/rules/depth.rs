@@ -70,7 +70,7 @@ impl Engine {
                 let (all, lots) =
                     (added.entry(order.account).or_default(), wanted.min(order.lots.0.into()));
                 let before = std::mem::replace(all, *all + Lots(lots as u64));
-                if self.would_pull_after(&order, before) || !self.is_surely_fit(&order, *all) {
+                if self.may_not_fill(&order, before) || !self.is_surely_fit(&order, *all) {
                     return None;
                 }
                 wanted -= lots;
@@ -80,6 +80,11 @@ impl Engine {
             }
         }
         Some(market.mark)
+    }
+
+    /// Whether its bracket may keep an order from filling, or protection once so many of its stake's lots have.
+    fn may_not_fill(&self, order: &Resting, before: Lots) -> bool {
+        self.would_pull_after(order, before) || self.is_exit(order)
     }
 
     /// The sides that have an order through the mark, by market.
@@ -178,7 +183,7 @@ impl Engine {
             };
             let (order, previous) = (self.books.get(slot), last.replace(slot));
             let before = added.get(&order.account).copied().unwrap_or_default();
-            let is_pulled = self.would_pull_after(&order, before);
+            let is_pulled = self.may_not_fill(&order, before);
             if order.id > newest || is_pulled && self.block.work.take(Phase::Samples) {
                 continue;
             }

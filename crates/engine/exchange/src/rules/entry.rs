@@ -208,14 +208,17 @@ impl Engine {
         out: &mut Output,
     ) -> Result<Left, Reject> {
         let order = incoming.order;
+        // Its last fill would tell everybody that it has ended.
+        let kept = Lots(self.closes_a_part(incoming).into());
+        let goes_on = (kept > Lots::ZERO).then_some(RemoveReason::WorkLimit);
         let attempt = |this: &mut Self, out: &mut Output| {
             let id = accept(this, out);
-            this.take(incoming, id, out)
+            this.take(incoming, id, kept, out)
         };
         if order.tif == TimeInForce::FillOrKill {
             // Only matching knows which makers can afford to trade, so it tries and undoes.
             let all = |this: &mut Self, out: &mut Output| match attempt(this, out) {
-                matched @ Matched { left: Lots::ZERO, .. } => Ok(matched),
+                matched if matched.left == kept => Ok(matched),
                 matched => Err(matched),
             };
             let matched =
@@ -226,10 +229,13 @@ impl Engine {
                     if waits { Reject::StalePrice } else { self.why_killed(incoming, failed.stop) }
                 })?;
             self.count_in_vain(incoming, matched.passed);
-            return Ok((Lots::ZERO, None));
+            return Ok((kept, goes_on));
         }
         let Matched { left, stop, passed, .. } = attempt(self, out);
         self.count_in_vain(incoming, passed);
+        if left == kept && goes_on.is_some() {
+            return Ok((kept, goes_on));
+        }
         // Left to rest beyond the band, it would only trade there a moment later.
         let is_immediate = order.tif.is_immediate();
         let is_banded = self.within_band(order) != order.price
@@ -238,7 +244,7 @@ impl Engine {
                 self.books.crossed(order.market, order.side, order.price).is_some()
             });
         let stop = stop.or(is_banded.then_some(RemoveReason::PriceBand));
-        Ok((left, stop.or(is_immediate.then_some(RemoveReason::Unfilled))))
+        Ok((left, stop.or(is_immediate.then_some(RemoveReason::Unfilled)).or(goes_on)))
     }
 
     /// A deployed program expects `CannotFill`, and would revert on any other reason.
@@ -248,12 +254,12 @@ impl Engine {
             Some(RemoveReason::WorkLimit) => Reject::TooManyMatches,
             Some(RemoveReason::StalePrice) => Reject::StalePrice,
             Some(RemoveReason::MarginShort) => Reject::MarginShort,
-            Some(RemoveReason::ReduceOnly) => Reject::WouldIncrease,
+            Some(RemoveReason::ReduceOnly | RemoveReason::Bracket) => Reject::WouldIncrease,
             _ => Reject::CannotFill,
         }
     }
 
-    fn take(&mut self, incoming: &Incoming, id: OrderId, out: &mut Output) -> Matched {
+    fn take(&mut self, incoming: &Incoming, id: OrderId, kept: Lots, out: &mut Output) -> Matched {
         let Order { client_id, market, side, lots, tif, reduce_only, .. } = *incoming.order;
         let steps_max = match (self.action, incoming.fired) {
             (Some(action), _) => action.steps.map_or(ORDER_STEPS, |it| it as u32),
@@ -262,7 +268,7 @@ impl Engine {
             (_, None) if self.block.work.is_spent(Phase::Takers) => ORDER_STEPS_WHEN_BUSY,
             _ => ORDER_STEPS,
         };
-        let order = Some(TakingOrder { id, client_id, tag: incoming.extras.tag, tif });
+        let order = Some(TakingOrder { id, client_id, tag: incoming.extras.tag, tif, kept });
         let (stake, limit) = (incoming.stake, self.within_band(incoming.order));
         let account = incoming.account;
         let taker = Taker {

@@ -2,12 +2,43 @@
 
 use super::entry::Incoming;
 use crate::limits::check;
-use crate::state::{AccountShard, HeldOrder};
+use crate::state::{AccountShard, HeldOrder, StakeKey};
 use crate::{Engine, Output};
-use kestrel_book::{Flags, ORDERS_MAX};
+use kestrel_book::{Flags, ORDERS_MAX, Resting};
 use kestrel_types::*;
 
+/// A shard that would have to look at more orders leaves the question to the whole engine.
+const ENTRY_LOOKS: usize = 16;
+
+impl Incoming<'_> {
+    /// Whether it is held if its stake has a held entry.
+    #[inline(always)]
+    pub fn waits_for_entries(&self, rules: Rules) -> bool {
+        self.order.reduce_only
+            && self.replaces.is_none()
+            && self.extras.trigger.is_none()
+            && rules.holds_exits_behind_entries()
+    }
+}
+
 impl AccountShard {
+    /// False only if an exit's stake surely has no held entry. No order up to `unheld` is held, and the books
+    /// have seen those up to `filed`.
+    #[inline(never)]
+    pub(super) fn may_have_held_entry(
+        &self,
+        exit: &Incoming,
+        [unheld, filed]: [OrderId; 2],
+    ) -> bool {
+        let last = self.stakes.orders(exit.stake).last();
+        let newest = std::iter::successors(last, |&slot| self.orders.previous_in_group(slot));
+        let recent = newest.map(|slot| self.orders.get(slot)).take_while(|it| it.id > unheld);
+        recent.enumerate().any(|(looks, Resting { id, side, flags, .. })| {
+            let is_entry = side != exit.order.side && !flags.reduce_only();
+            looks == ENTRY_LOOKS || is_entry && (flags.is_held() || id > filed)
+        })
+    }
+
     /// Whether an order is held even if it reaches no other.
     #[inline(always)]
     pub(super) fn is_held_in_any_book(&self, incoming: &Incoming) -> bool {
@@ -25,7 +56,22 @@ impl Engine {
             && self.market_row(order.market).risk.holds_takers
             && self.is_requested(incoming)
             && (self.shards[incoming.account].is_held_in_any_book(incoming)
-                || self.books.crossed(order.market, order.side, order.price).is_some())
+                || self.books.crossed(order.market, order.side, order.price).is_some()
+                || incoming.waits_for_entries(self.rules) && self.has_held_entry(incoming))
+    }
+
+    fn has_held_entry(&mut self, exit: &Incoming) -> bool {
+        self.first_held_entry((exit.account, exit.order.market), exit.order.side).is_some()
+    }
+
+    /// A stake's oldest order that waits for its turn, and would open what exits on this side close.
+    pub(super) fn first_held_entry(
+        &mut self,
+        (account, market): StakeKey,
+        exits: Side,
+    ) -> Option<OrderId> {
+        let books = &self.books;
+        self.held.first_entry((account, market, exits.opposite()), |it| books.is_at(it.slot, it.id))
     }
 
     /// Accepts an order, and leaves its matching for its turn.

@@ -59,9 +59,7 @@ impl Engine {
         {
             return Some(first);
         }
-        let ((account, market), books) = (self.key_of(stake), &self.books);
-        let key = (account, market, side.opposite());
-        let entry = self.held.first_entry(key, |it| books.is_at(it.slot, it.id));
+        let entry = self.first_held_entry(self.key_of(stake), side);
         let is_spared = |it: Resting| {
             entry.is_some_and(|entry| it.id > entry) && (it.flags.waiting() || it.flags.is_held())
                 || it.flags.waiting() && self.entry_of(&it).is_some()

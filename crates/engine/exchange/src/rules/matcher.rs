@@ -167,7 +167,10 @@ impl Engine {
     #[inline(always)]
     fn start_run(&mut self, taker: &Taker, left: Lots) -> Option<Run> {
         let Taker { account, stake, market, side, .. } = *taker;
-        if !self.is_trusted(market) || self.unbooked.ignores_bounds {
+        let is_bounded = taker.order.is_some_and(|it| {
+            it.kept > Lots::ZERO || self.bound_on_exit((account, market), it.client_id).is_some()
+        });
+        if !self.is_trusted(market) || self.unbooked.ignores_bounds || is_bounded {
             return None;
         }
         let (budget, party) = (self.free_at_worst(account), self.party_of(taker, left));
@@ -218,7 +221,7 @@ impl Engine {
     pub(super) fn can_take_unbooked(&mut self, held: &Resting) -> bool {
         let (stake, shard) = (StakeId(held.group), &self.shards[held]);
         let is_special = self.unbooked.ignores_bounds
-            || held.flags.reduce_only()
+            || self.is_exit(held)
             || shard.doom_of(held).is_some()
             || shard.accounts[held.account].has_isolated_or_exits
                 && (shard.stakes.is_isolated(stake)
@@ -236,7 +239,7 @@ impl Engine {
     ) -> Option<Due> {
         let line = &self.shards[resting].accounts[resting.account];
         let due = match line.is_metered | line.is_protected | line.has_isolated_or_exits {
-            _ if resting.flags.reduce_only() || self.doom_of(resting).is_some() => None,
+            _ if self.is_exit(resting) || self.doom_of(resting).is_some() => None,
             true => self.check_special_maker(&{ *resting }, (&{ *offer.0 }, &{ *offer.1 })),
             false => Some(Due::Later),
         };

@@ -26,6 +26,15 @@ pub(super) struct TakingOrder {
     pub client_id: ClientOrderId,
     pub tag: Option<OrderTag>,
     pub tif: TimeInForce,
+    /// How many of its lots it does not trade.
+    pub kept: Lots,
+}
+
+impl Taker {
+    #[inline(always)]
+    pub fn kept(&self) -> Lots {
+        self.order.map_or(Lots::ZERO, |it| it.kept)
+    }
 }
 
 #[derive(Default)]
@@ -50,16 +59,20 @@ impl Engine {
     ) -> Matched {
         self.scouts.books.note_taken(taker.market, taker.side, taker.lots);
         let mut matched = Matched { left: taker.lots, ..Matched::default() };
-        while matched.left > Lots::ZERO && matched.stop.is_none() {
+        while matched.left > taker.kept() && matched.stop.is_none() {
             if matched.last_passed.is_none() {
                 self.take_by_bounds(taker, steps_max, &mut matched, out);
             }
             if matched.left == Lots::ZERO {
                 break;
             }
-            if self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left) == Lots::ZERO
+            // An exit may rest before its entry has filled.
+            if let Err(why) = self.taker_tradable(taker, matched.left)
+                && (why != RemoveReason::Bracket
+                    || matched.left < taker.lots
+                    || self.next_to_meet(taker, None).is_some())
             {
-                matched.stop = Some(RemoveReason::ReduceOnly);
+                matched.stop = Some(why);
                 break;
             }
             let Some(slot) = self.next_to_meet(taker, matched.last_passed) else {
@@ -106,15 +119,35 @@ impl Engine {
         taker.order.is_none() && self.action.is_none() && !self.is_fund(owner)
     }
 
-    /// How much of an order its position lets it trade.
+    /// How many of some lots an order's position and its bracket let it trade, and why it goes if that is none.
     #[inline]
-    fn tradable(&self, stake: StakeId, side: Side, reduce_only: bool, lots: Lots) -> Lots {
-        if reduce_only { self.position(stake).closable(side).min(lots) } else { lots }
+    fn tradable(
+        &self,
+        (stake, id): (StakeId, Option<ClientOrderId>),
+        side: Side,
+        reduce_only: bool,
+        lots: Lots,
+    ) -> Result<Lots, RemoveReason> {
+        let some = |lots, why_none| if lots == Lots::ZERO { Err(why_none) } else { Ok(lots) };
+        let lots = match reduce_only {
+            true => some(self.position(stake).closable(side).min(lots), RemoveReason::ReduceOnly)?,
+            false => lots,
+        };
+        let open = id.and_then(|id| self.bound_on_exit(self.key_of(stake), id));
+        open.map_or(Ok(lots), |open| some(open.min(lots), RemoveReason::Bracket))
+    }
+
+    /// The same for a live order.
+    #[inline(always)]
+    pub(super) fn order_tradable(&self, order: &Resting, lots: Lots) -> Result<Lots, RemoveReason> {
+        let name = (StakeId(order.group), Some(order.client_id));
+        self.tradable(name, order.side, order.flags.reduce_only(), lots)
     }
 
     #[inline(always)]
-    fn maker_tradable(&self, maker: &Resting) -> Lots {
-        self.tradable(StakeId(maker.group), maker.side, maker.flags.reduce_only(), maker.lots)
+    fn taker_tradable(&self, taker: &Taker, left: Lots) -> Result<Lots, RemoveReason> {
+        let name = (taker.stake, taker.order.map(|it| it.client_id));
+        self.tradable(name, taker.side, taker.reduce_only, left - taker.kept())
     }
 
     /// What a party may trade without a trusted mark: on a stale one, what shrinks its position.
@@ -139,14 +172,14 @@ impl Engine {
         self.catch_up(self.books.owner(slot));
         let resting = self.books.get(slot);
         self.unbooked.met_exactly.extend(self.unbooked.is_lazy.then_some(resting.account));
-        let (offered, doom) = (self.maker_tradable(&resting), self.why_dead(&resting));
+        let tradable = self.order_tradable(&resting, resting.lots);
+        let (offered, doom) = (tradable.unwrap_or_default(), self.why_dead(&resting));
         let is_dust = doom.is_some() || self.is_dust(taker.market, offered, resting.price);
         if is_dust {
             self.excuse_step(matched);
         }
         let is_own = self.controls.is_among(resting.account, self.controls.kin_of(taker.account));
-        if let Some(reason) = (doom.or(is_own.then_some(RemoveReason::SelfTrade)))
-            .or((offered == Lots::ZERO).then_some(RemoveReason::ReduceOnly))
+        if let Some(reason) = doom.or(is_own.then_some(RemoveReason::SelfTrade)).or(tradable.err())
         {
             self.evict(slot, reason, out);
             if reason == RemoveReason::ReduceOnly {
@@ -154,8 +187,7 @@ impl Engine {
             }
             return;
         }
-        let mut lots =
-            self.tradable(taker.stake, taker.side, taker.reduce_only, matched.left).min(offered);
+        let mut lots = self.taker_tradable(taker, matched.left).unwrap_or_default().min(offered);
         let is_trusted = self.is_trusted(taker.market);
         if !is_trusted {
             lots = lots.min(self.tradable_in_doubt(taker.stake, taker.side));
@@ -270,8 +302,10 @@ impl Engine {
         if self.is_protected(resting.account) {
             matched.met += self.count_quote_fill(resting, deal, out);
         }
-        if maker.lots_left > Lots::ZERO && self.maker_tradable(resting) == Lots::ZERO {
-            self.evict(slot, RemoveReason::ReduceOnly, out);
+        if maker.lots_left > Lots::ZERO
+            && let Err(why) = self.order_tradable(resting, maker.lots_left)
+        {
+            self.evict(slot, why, out);
         }
     }
 

@@ -68,9 +68,8 @@ impl Engine {
         }
         let tagged = tag.and_then(|tag| self.shards[account].find_tagged(account, tag));
         // One order would else have two parts in brackets.
-        let names = |it: LiveBracket, id| it.orders.ids().any(|own| own == id);
-        let has_id = |it| {
-            names(it, order.client_id) && (self.rules.bounds_exits() || names(it, old.client_id))
+        let has_id = |it: LiveBracket| {
+            it.names(order.client_id) && (self.rules.bounds_exits() || it.names(old.client_id))
         };
         let is_free = self.find_named(account, order.client_id).is_none()
             && tagged.is_none_or(|it| it == slot)
@@ -80,11 +79,23 @@ impl Engine {
         let placed = |order_id| Event::Placed { order, order_id, extras: Some(extras.into()) };
         self.enter(&Incoming { replaces: Some(slot), ..new }, placed, out)?;
         out.removed_live(&old, RemoveReason::Superseded);
-        self.shard_mut(account).change_brackets((account, order.market), |all| {
-            let ids = all.iter_mut().flat_map(|it| it.orders.ids_mut());
-            ids.filter(|id| **id == old.client_id).for_each(|id| *id = order.client_id);
-        });
+        self.shard_mut(account).rename_in_brackets(&old, order.client_id);
         Ok(())
+    }
+
+    /// Gives an order's place in its bracket to an `heir`. The one is about to be cancelled, and the other placed.
+    pub fn hand_bracket_on(&mut self, account: AccountId, name: &OrderRef, heir: &Order) {
+        let Some(slot) = self.find_order(account, name) else { return };
+        let (old, shard) = (self.books.get(slot), &self.shards[account]);
+        let names_heir = |it: LiveBracket| it.names(heir.client_id);
+        if (old.market, old.side) == (heir.market, heir.side)
+            && shard.doom_of(&old).is_none()
+            && shard.find_named(account, heir.client_id).is_none()
+            && !shard.brackets_of((account, old.market)).any(names_heir)
+            && self.rules.hands_brackets_on()
+        {
+            self.shard_mut(account).rename_in_brackets(&old, heir.client_id);
+        }
     }
 }
 

@@ -78,8 +78,9 @@ impl Engine {
             sweepers.into_iter().map(|it| u64::from(self.shards[it].accounts[it].open_orders));
         let may_sweep = open.sum::<u64>() + ids <= self.block.work.left(Phase::Removals).into();
         let start = self.venue.last_order;
+        let unheld = self.held.left().first().map_or(start, |it| OrderId(it.id.0 - 1));
         (self.piece.terms, self.piece.end) =
-            (PieceTerms { filed: start, may_sweep }, OrderId(start.0 + ids));
+            (PieceTerms { filed: start, unheld, may_sweep }, OrderId(start.0 + ids));
         self.piece.shards.iter_mut().for_each(|it| it.declined.clear());
         (self.piece.ungathered, self.piece.has_filed) = (ALL_SHARDS, false);
         true

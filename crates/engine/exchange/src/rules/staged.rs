@@ -56,8 +56,10 @@ impl BookSide for Staged<'_> {
     const IS_DIRECT: bool = false;
 
     #[inline(always)]
-    fn takes(&self, _: &ShardMut, _: &Incoming) -> bool {
-        true
+    fn takes(&self, shard: &ShardMut, incoming: &Incoming) -> bool {
+        !incoming.waits_for_entries(shard.common.rules)
+            || shard.is_held_in_any_book(incoming)
+            || !shard.may_have_held_entry(incoming, [self.terms.unheld, self.terms.filed])
     }
 
     #[inline(always)]
@@ -150,6 +152,12 @@ impl<'a> Accepting<'a> {
     #[inline(always)]
     pub fn owes(&self, account: AccountId) -> bool {
         self.0.shard.common.owes(account)
+    }
+
+    /// Whether an account has a bracket in any market.
+    #[inline(always)]
+    pub fn has_brackets(&self, account: AccountId) -> bool {
+        self.0.shard.has_brackets(account)
     }
 
     /// Whether an account exists.

@@ -145,6 +145,7 @@ impl Engine {
         let triggered = |order_id| Event::Triggered { client_id, market, order_id };
         let is_new = !extras.trigger.is_some_and(Firing::is_unfinished);
         self.block.is_firing_older = self.is_older_than_doubt(&waiting);
+        let is_part = self.closes_a_part(incoming);
         let is_forbidden = !self.controls.status(account).allows(incoming.order);
         if let Some(reason) =
             self.doom_of(&waiting).or(is_forbidden.then_some(RemoveReason::Operator))
@@ -166,6 +167,9 @@ impl Engine {
                 }
                 _ => self.evict(slot, RemoveReason::Unfilled, out),
             }
+        }
+        if is_part {
+            self.prepare_next_part(account, client_id, out);
         }
         self.block.is_firing_older = false;
         self.return_vacated();

@@ -14,6 +14,12 @@ pub struct LiveBracket {
     pub open: Lots,
 }
 
+impl LiveBracket {
+    pub fn names(&self, id: ClientOrderId) -> bool {
+        self.orders.ids().any(|own| own == id)
+    }
+}
+
 /// A stake's brackets, oldest first. The log keeps each version, so those share what has not changed.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<LiveBracket>", into = "Vec<LiveBracket>")]
@@ -23,6 +29,11 @@ pub struct Brackets {
 }
 
 impl Brackets {
+    #[inline(never)]
+    fn with_exit(&self, id: ClientOrderId) -> Option<LiveBracket> {
+        self.iter().find(|it| it.orders.exits().any(|exit| exit == id))
+    }
+
     fn iter(&self) -> impl Iterator<Item = LiveBracket> {
         self.orders.iter().zip(&*self.open).map(|(&orders, &open)| LiveBracket { orders, open })
     }
@@ -60,6 +71,11 @@ impl Engine {
 }
 
 impl AccountShard {
+    #[inline(always)]
+    pub(crate) fn has_brackets(&self, account: AccountId) -> bool {
+        self.brackets.has_any_of(account)
+    }
+
     /// Oldest first.
     #[inline(always)]
     pub(crate) fn brackets_of(&self, key: StakeKey) -> impl Iterator<Item = LiveBracket> {
@@ -82,8 +98,16 @@ impl AccountShard {
     /// The bracket of which this order is an exit.
     #[inline]
     pub(crate) fn bracket_with_exit(&self, order: &Resting) -> Option<LiveBracket> {
-        let mut all = self.brackets_of((order.account, order.market));
-        all.find(|it| it.orders.exits().any(|id| id == order.client_id))
+        self.bracket_with_exit_id((order.account, order.market), order.client_id)
+    }
+
+    #[inline(always)]
+    pub(crate) fn bracket_with_exit_id(
+        &self,
+        key: StakeKey,
+        id: ClientOrderId,
+    ) -> Option<LiveBracket> {
+        self.brackets.get(&key)?.0.with_exit(id)
     }
 
     /// The live order that a stake's bracket means by an id.
@@ -111,6 +135,15 @@ impl ShardMut<'_> {
         self.brackets.set(key, Versioned::stored(new));
         self.review_brackets_later(key);
         self.bound_bracket_log();
+    }
+
+    pub(crate) fn rename_in_brackets(&mut self, old: &Resting, new: ClientOrderId) {
+        if self.has_brackets(old.account) {
+            self.change_brackets((old.account, old.market), |all| {
+                let ids = all.iter_mut().flat_map(|it| it.orders.ids_mut());
+                ids.filter(|id| **id == old.client_id).for_each(|id| *id = new);
+            });
+        }
     }
 
     /// A version can take 7 KB, and a request pays nothing for one.

@@ -32,6 +32,8 @@ pub struct Piece {
 pub struct PieceTerms {
     /// Later orders have yet to meet their books.
     pub filed: OrderId,
+    /// No order up to this one is held.
+    pub unheld: OrderId,
     /// Whether the block's removals surely suffice for all its cancel-alls.
     pub may_sweep: bool,
 }

@@ -199,3 +199,36 @@ fn under_rules_5_a_bracket_ends_when_the_review_of_another_removes_its_entry() {
     supersede(&mut desk, 5, "sell 2@80 reduce stop=89 #1");
     desk.script("close => 1 removed 2 Bracket, 1 removed 1 Bracket");
 }
+
+#[test]
+fn two_exits_together_sell_only_what_their_entry_bought() {
+    for take_profit in ["10@102 reduce profit=100", "10@102 profit=100", "30@102 reduce", "30@102"]
+    {
+        let mut desk = bracketed();
+        desk.script(&format!("1 cancel #2\n 1 sell {take_profit} #2\n 3 sell 10@95\n close"));
+        desk.script("2 cancel-all\n 2 buy 7@80\n mark 0 89\n close\n mark 0 101\n 3 buy 30@102");
+        assert_eq!((desk.held(1), desk.account(1).open_orders), (20, 0), "{take_profit}");
+    }
+}
+
+#[test]
+fn an_exit_that_is_made_larger_takes_only_what_its_entry_bought() {
+    let mut desk = bracketed();
+    desk.script("1 cancel #2\n 1 sell 10@102 reduce profit=100 #2\n 3 sell 4@95\n close");
+    desk.script("1 replace 15@80 #2 => 1 replaced 10, 2 Maker 4@80, 1 Taker 4@80, 1 traded 4, 1 removed 11 Bracket");
+}
+
+#[test]
+fn a_stop_for_the_whole_position_closes_one_that_is_larger_than_any_order() {
+    let largest = Lots::WHOLE_POSITION;
+    for tif in ["ioc", "fok", ""] {
+        let mut desk = Desk::new(FREE, &[101], &[100 * RICH; 2]);
+        for id in 0..3 {
+            desk.script(&format!("2 sell {largest}@101 #9\n 1 buy {largest}@101"));
+            desk.script(&format!("2 buy {largest}@88 #{id}"));
+        }
+        desk.script(&format!("1 sell {largest}@88 reduce stop=90 {tif}"));
+        desk.script("mark 0 89\n close\n mark 0 95\n close\n close\n close");
+        assert_eq!((desk.held(1), desk.account(1).open_orders), (0, 0), "{tif}");
+    }
+}

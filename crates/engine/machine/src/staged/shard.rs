@@ -8,7 +8,7 @@ use crate::sessions::{Admission, Admitting, PREFETCH_AHEAD, Sessions};
 use crate::{
     keys::trades,
     leases::Leases,
-    numbering::{Numbering, likely_ids},
+    numbering::{Numbering, likely_ids, succession},
     streams::ShardStreams,
 };
 use foldhash::HashSet;
@@ -188,7 +188,9 @@ impl ShardRun<'_> {
         for (done, op) in request.ops.iter().enumerate() {
             self.exchange.look_ahead(ahead);
             let op = self.answers.numbering.op(op, done, numbers);
-            if self.exchange.accept(account, op, at, self.events) {
+            let hands_on = succession(&request.ops, done, numbers).is_some()
+                && self.exchange.has_brackets(account);
+            if !hands_on && self.exchange.accept(account, op, at, self.events) {
                 echo_if_rejected(account, op, self.events);
             } else if let Op::CancelOnDisconnect(lease) = op
                 && self.leases.has_room_for(request, lease.as_deref(), markets)

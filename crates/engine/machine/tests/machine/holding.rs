@@ -249,6 +249,18 @@ fn a_stop_behind_a_held_entry_outlives_the_position_before_it() {
 }
 
 #[test]
+fn a_limit_exit_behind_a_held_entry_outlives_the_position_before_it() {
+    let (close, exit) = (immediate(Side::Sell, 990, 2), reducing(limit(3, Side::Sell, 1_100, 3)));
+    for (entry, left) in [
+        (immediate(Side::Buy, 1_001, 3), &[3][..]),
+        (limit(9, Side::Buy, 1_001, 3), &[3]),
+        (immediate(Side::Buy, 995, 3), &[]),
+    ] {
+        assert_eq!(left_to_bob(&[(BOB, &[close.clone(), entry, exit.clone()])]), left);
+    }
+}
+
+#[test]
 fn a_held_exit_goes_only_with_the_position_that_its_entry_opened() {
     let (buy, sell) = (immediate(Side::Buy, 1_001, 2), immediate(Side::Sell, 990, 2));
     let exit = |id| reducing(limit(id, Side::Sell, 1_100, 2));

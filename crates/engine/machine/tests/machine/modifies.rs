@@ -66,3 +66,27 @@ fn a_rejected_bracket_places_none_of_its_orders() {
     );
     assert_eq!(venue.account(ALICE).open_orders, 0);
 }
+
+#[test]
+fn a_wallets_cancel_and_place_keep_an_order_in_its_bracket() {
+    let story = |rules, moved: usize| {
+        let mut venue = Venue::under(rules, 2);
+        let grant = KeyGrant { key: PublicKey::Address([7; 20]), role: Role::Trader };
+        venue.send(ALICE, [Op::AddKey(grant.into()), limit(9, Side::Buy, MARK, 5)]);
+        venue.send(BOB, [immediate(Side::Sell, MARK, 5), limit(1, Side::Buy, MARK - 1, 5)]);
+        let (side, id) = (Side::Buy, ClientOrderId::TO_BE_NUMBERED);
+        let bracket = Bracket { market: MARKET, side, entry: id, exit: id, other_exit: None };
+        let Op::Place { order, .. } = immediate(Side::Sell, MARK - 1, 5) else { unreachable!() };
+        let extras = OrderExtras { tag: None, trigger: Some(Trigger::TakeProfit(Ticks(MARK))) };
+        let exit =
+            Op::Place { order: Order { reduce_only: true, ..order }, extras: Some(extras.into()) };
+        let ops = [Op::Bracket(bracket.into()), limit(id.0, side, MARK - 10, 5), exit];
+        let told = venue.send_with(ALICE, KeyId(1), ops.clone());
+        let Event::Placed { order: old, .. } = told[moved] else { panic!("{told:?}") };
+        venue.send_with(ALICE, KeyId(1), [Op::cancel(old.client_id), ops[moved].clone()]);
+        let account = venue.account(ALICE);
+        (account.open_orders, account.positions[0].lots.0)
+    };
+    assert_eq!([1, 2].map(|moved| story(Rules(5), moved)), [(1, 5), (1, 0)]);
+    assert_eq!([1, 2].map(|moved| story(Rules::NEWEST, moved)), [(2, 5); 2]);
+}

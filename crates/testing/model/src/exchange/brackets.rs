@@ -3,6 +3,7 @@
 use super::*;
 
 const STAKE_BRACKETS_MAX: usize = 128;
+pub const LARGEST: i128 = (1 << 36) - 1;
 
 /// A bracket, and what its entry has opened.
 pub type Tied = (Bracket, i128);
@@ -19,6 +20,45 @@ impl Exchange {
     fn bracket_of(&self, Live { owner, order, .. }: Live) -> Option<Tied> {
         let all = self.brackets_in(owner, order.market);
         all.into_iter().find(|it| it.0.exits().any(|id| id == order.client_id))
+    }
+
+    pub(super) fn open_for(&self, exit: Live) -> Option<i128> {
+        self.bracket_of(exit).map(|(_, open)| open)
+    }
+
+    /// What a stop for the whole position has to close, if it is one.
+    pub(super) fn whole_for(&self, stop: Live) -> Option<i128> {
+        (stop.order.reduce_only && stop.lots() == LARGEST).then(|| self.left_to_close(stop))
+    }
+
+    fn left_to_close(&self, exit: Live) -> i128 {
+        let position = self.stake(exit.owner, exit.order.market).closable(exit.order.side);
+        position.min(self.open_for(exit).unwrap_or(position))
+    }
+
+    pub(super) fn raise_after_a_part(&mut self, stop: Live) {
+        let Some(stop) = self.as_it_is(&stop) else { return };
+        let Order { client_id, market, price, .. } = stop.order;
+        let lots = Lots(self.left_to_close(stop).min(LARGEST) as u64);
+        if lots != stop.order.lots {
+            self.resize(stop, lots);
+            self.tell(
+                stop.owner,
+                Event::Replaced { client_id, market, order_id: stop.id, price, lots },
+            );
+            self.tell_filled(stop, None);
+        }
+    }
+
+    /// Comes before a wallet's cancel that is followed by a numbered place.
+    pub fn bequeath(&mut self, who: AccountId, name: &OrderRef, heir: Order) {
+        let is_taken = self.find(who, &OrderRef::Id(heir.client_id)).is_some()
+            || self.is_in_a_bracket(who, heir.market, heir.client_id);
+        if let Some(old) = self.find(who, name).filter(|it| it.doomed().is_none() && !is_taken)
+            && (old.order.market, old.order.side) == (heir.market, heir.side)
+        {
+            self.rename_in_brackets(old, heir.client_id);
+        }
     }
 
     pub(super) fn has_live_entry(&self, exit: Live) -> bool {
@@ -91,17 +131,13 @@ impl Exchange {
 
     /// Makes a trigger that is about to fire no larger than what it is to close.
     pub(super) fn cut_to_size(&mut self, exit: Live) -> Live {
-        let (who, Order { client_id, market, side, price, lots, reduce_only, .. }) =
-            (exit.owner, exit.order);
+        let (who, Order { client_id, market, price, lots, .. }) = (exit.owner, exit.order);
         let most = match self.bracket_of(exit) {
             Some((bracket, open)) => {
                 self.remove_from_bracket(who, market, bracket.entry);
                 open
             }
-            None if reduce_only && lots.0 == (1 << 36) - 1 => {
-                self.stake(who, market).closable(side)
-            }
-            None => 0,
+            None => self.whole_for(exit).unwrap_or(0),
         };
         if (1..lots.0.into()).contains(&most) {
             let lots = Lots(most as u64);

@@ -184,7 +184,8 @@ impl Exchange {
             }
             let (lots, added) = (live.lots().min(wanted), added.entry(live.owner).or_default());
             let deal = Deal { market: id, price: live.order.price, lots: lots + *added };
-            let is_pulled = *added > 0 && self.would_pull_quotes(live, *added);
+            let is_pulled =
+                *added > 0 && self.would_pull_quotes(live, *added) || self.open_for(live).is_some();
             if looks.is_empty() {
                 break;
             } else if is_pulled && self.passed_in_samples < SAMPLES_PASSED_MAX {

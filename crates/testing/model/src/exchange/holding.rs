@@ -44,6 +44,12 @@ impl Exchange {
         is_immediate(&order) || self.reaches_any(order)
     }
 
+    pub(super) fn follows_a_held_entry(&self, Live { owner, order, .. }: Live) -> bool {
+        let is_entry =
+            |it: &Live| it.is_held() && !it.order.reduce_only && it.order.side != order.side;
+        order.reduce_only && self.orders_in(owner, order.market).iter().any(is_entry)
+    }
+
     /// Doomed orders count too.
     pub(super) fn reaches_any(&self, order: Order) -> bool {
         self.within(order.market, order.side, order.price).next().is_some()

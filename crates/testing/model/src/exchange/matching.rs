@@ -118,8 +118,12 @@ impl Exchange {
                 }
                 _ => break None,
             };
-            if self.room(taker, market) == 0 {
-                break Some(RemoveReason::ReduceOnly);
+            if self.closes_a_part && taker.order.is_some_and(|live| live.lots() == 1) {
+                break Some(RemoveReason::WorkLimit);
+            }
+            let idle = self.why_idle(taker, market);
+            if idle == Some(RemoveReason::ReduceOnly) || idle.is_some() && sweep.value > 0 {
+                break idle;
             }
             let rests = taker.order.is_some_and(|live| !orders::is_immediate(&live.order));
             let is_held_near = !passed.is_empty() && self.is_trusted(market) && !is_failing;
@@ -131,6 +135,9 @@ impl Exchange {
                 break (!passed.is_empty()).then_some(RemoveReason::StalePrice);
             };
             drop(reached);
+            if idle.is_some() {
+                break idle;
+            }
             if self.steps == last_step {
                 break Some(RemoveReason::WorkLimit);
             }
@@ -163,7 +170,7 @@ impl Exchange {
     fn meet(&mut self, taker: Party, resting: Live) -> Meeting {
         let (market, maker) = (resting.order.market, Party::with_order(resting, FillKind::Maker));
         let own = self.are_kin(maker.who, taker.who).then_some(RemoveReason::SelfTrade);
-        let idle = (self.room(maker, market) == 0).then_some(RemoveReason::ReduceOnly);
+        let idle = self.why_idle(maker, market);
         let is_pulled = resting.is_quote() && self.pulls_due.contains(&maker.who);
         let pulled = is_pulled.then_some(RemoveReason::Protection);
         if let Some(reason) = resting.doomed().or(pulled).or(own).or(idle) {
@@ -211,10 +218,9 @@ impl Exchange {
         self.trade(maker, taker, deal);
         self.count_towards_protection(resting, deal);
         if let Some(left) = self.as_it_is(&resting)
-            && maker.is_reduce_only()
-            && self.stake(maker.who, market).lots == 0
+            && let Some(reason) = self.why_idle(maker, market)
         {
-            self.remove(left, RemoveReason::ReduceOnly);
+            self.remove(left, reason);
         }
         Meeting::Traded(self.market(market).value(deal.lots, deal.price))
     }
@@ -243,11 +249,17 @@ impl Exchange {
     /// The most that a party can trade.
     fn room(&self, party: Party, market: MarketId) -> i128 {
         let closable = self.stake(party.who, market).closable(party.side);
-        match party.order {
-            None => closable,
-            Some(live) if live.order.reduce_only => live.lots().min(closable),
-            Some(live) => live.lots(),
-        }
+        let Some(live) = party.order else { return closable };
+        let own = live.lots() - i128::from(self.closes_a_part && party.kind == FillKind::Taker);
+        let bounds = [live.order.reduce_only.then_some(closable), self.open_for(live)];
+        bounds.into_iter().flatten().fold(own, i128::min)
+    }
+
+    /// Why a party's order goes, if it can trade nothing.
+    fn why_idle(&self, party: Party, market: MarketId) -> Option<RemoveReason> {
+        let is_bracket = party.order.is_some_and(|live| !self.has_nothing_to_reduce(live));
+        let reason = if is_bracket { RemoveReason::Bracket } else { RemoveReason::ReduceOnly };
+        (self.room(party, market) == 0).then_some(reason)
     }
 
     pub(super) fn fee(&self, party: Party, deal: Deal) -> i128 {

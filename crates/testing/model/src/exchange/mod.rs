@@ -94,6 +94,8 @@ pub struct Exchange {
     is_on_trial: bool,
     /// Whether a trigger is that is older than its pool's doubt.
     is_older_than_doubt: bool,
+    /// Whether the trigger that fires is for a position that is larger than any order.
+    closes_a_part: bool,
     /// Whether a liquidation or the fund is.
     is_liquidating: bool,
     /// What the last resting order's protection counts for, as orders met.

@@ -221,7 +221,9 @@ impl Exchange {
             (new.extras.trigger.is_some(), new.order.tif == TimeInForce::FillOrKill);
         let may_hold = !waits && source == Source::Operation && self.may_hold(new.order);
         let awaits_position = may_hold && old.is_none() && self.has_nothing_to_reduce(new);
-        let is_held = awaits_position || may_hold && self.would_take(new.order);
+        let is_held = awaits_position
+            || may_hold
+                && (self.would_take(new.order) || old.is_none() && self.follows_a_held_entry(new));
         if !waits {
             let is_quote =
                 source == Source::Operation && !new.order.reduce_only && !is_immediate(&new.order);
@@ -258,16 +260,19 @@ impl Exchange {
     ) -> Result<(), Reject> {
         let Sweep { stopped, met, passed, .. } = self.match_order(source, new);
         let left = self.as_it_is(&new);
+        let is_filled = left.is_none_or(|left| self.closes_a_part && left.lots() == 1);
+        let waits = self.closes_a_part && !is_immediate(&new.order);
+        let stopped = stopped.or(waits.then_some(RemoveReason::WorkLimit));
         let is_cut_short = source != Source::Operation
             && matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit));
-        if let Some(saved) = saved.filter(|_| left.is_some()) {
+        if let Some(saved) = saved.filter(|_| !is_filled) {
             *self = Self { steps: self.steps, removals: self.removals, dust: self.dust, ..saved };
             self.count_in_vain(new.owner, met);
             return Err(match stopped {
                 _ if is_cut_short => Reject::StalePrice,
                 _ if !self.is_in_request() => Reject::CannotFill,
                 Some(RemoveReason::WorkLimit) => Reject::TooManyMatches,
-                Some(RemoveReason::ReduceOnly) => Reject::WouldIncrease,
+                Some(RemoveReason::ReduceOnly | RemoveReason::Bracket) => Reject::WouldIncrease,
                 Some(RemoveReason::StalePrice) => Reject::StalePrice,
                 Some(RemoveReason::MarginShort) => Reject::MarginShort,
                 _ => Reject::CannotFill,
@@ -439,7 +444,7 @@ impl Exchange {
     }
 
     /// Tells what an order has traded, as it is replaced or removed.
-    fn tell_filled(&mut self, live: Live, removed: Option<RemoveReason>) {
+    pub(super) fn tell_filled(&mut self, live: Live, removed: Option<RemoveReason>) {
         let (Order { client_id, market, .. }, lots) = (live.order, live.filled);
         if lots > Lots::ZERO {
             let event = Event::FilledSoFar(FilledSoFar { client_id, market, lots, removed }.into());

@@ -146,8 +146,12 @@ impl Exchange {
             live = self.cut_to_size(live);
         }
         let steps = self.steps;
+        self.closes_a_part = self.whole_for(live) > Some(brackets::LARGEST);
         if let Some(reason) = live.doomed().or_else(|| self.enter_triggered(live)) {
             self.remove(live, reason);
+        }
+        if std::mem::take(&mut self.closes_a_part) {
+            self.raise_after_a_part(live);
         }
         self.clear_leftovers();
         self.steps - steps

@@ -24,7 +24,7 @@ impl World {
     }
 
     pub fn brackets_act(&mut self) {
-        let (who, is_wallets) = (self.trader(), self.chance(10));
+        let (who, is_wallets) = (self.trader(), self.chance(20));
         let [entry, exit, other] = [(); 3]
             .map(|()| ClientOrderId(if is_wallets { u64::MAX } else { self.range(10..300) }));
         let order = Order { client_id: entry, ..self.order() };
@@ -53,6 +53,12 @@ impl World {
             ops = vec![Op::Supersede(
                 Modify { name, order, extras: OrderExtras { tag, trigger } }.into(),
             )];
+        }
+        if is_wallets && self.chance(50) {
+            let old = self.amendment(who);
+            let entry = Order { side: old.side.opposite(), ..old };
+            let heirs = [Op::place(Order { client_id: exit, ..old }), self.exit_of(entry, exit)];
+            ops = vec![Op::cancel(old.client_id), self.pick(&heirs)];
         }
         self.log.send(who, KeyId(first_key(who).0 + 2 * u32::from(is_wallets)), ops);
     }

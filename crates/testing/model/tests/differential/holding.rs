@@ -75,7 +75,7 @@ fn a_position_ends_without_the_stop_of_a_held_entry() {
     let entry = Op::place(order(3, Side::Buy, 1_002, 10));
     log.ops(2, [exit(2, stop), entry, exit(4, stop), exit(5, None)]);
     let seen = log.agree();
-    assert_eq!((seen["Taker"], seen["Removed:ReduceOnly"]), (3, 2));
+    assert_eq!((seen["Taker"], seen["Removed:ReduceOnly"]), (3, 1));
 }
 
 #[test]
