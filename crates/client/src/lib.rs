@@ -46,7 +46,7 @@ pub use itinerary::{GREETING_WITHIN, Itinerary, RETURN_WITHIN, STAGGER, Sites};
 pub use kestrel_schema::Schema;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};
 pub use pulse::Pulse;
-pub use schemas::{Decoded, SchemaRead};
+pub use schemas::{Decoded, SchemaRead, Schemas};
 pub use scout::Scout;
 pub use session::{Identity, Notice, Session, SessionError};
 pub use socket::tune_socket;

@@ -56,21 +56,25 @@ impl Client {
         command: Option<&str>,
         before: Option<SchemaRead>,
     ) -> Result<Decoded, ClientError> {
-        Decoded::of(it, command, before, self.rules().await?, |query| self.query(query)).await
+        let schemas =
+            Schemas::of(it, before, self.rules().await?, |query| self.query(query)).await?;
+        Ok(schemas.decode(it, command))
     }
 }
 
-impl Decoded {
-    /// [`Client::decode`], with any way to ask queries.
+/// The schemas that are known to fit a receipt's programs.
+#[derive(Debug, Default)]
+pub struct Schemas(BTreeMap<AccountId, Option<Schema>>);
+
+impl Schemas {
+    /// The first half of [`Client::decode`], with any way to ask queries.
     pub async fn of<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
         receipt: &Receipt,
-        command: Option<&str>,
         before: Option<SchemaRead>,
         rules: Rules,
         ask: impl Fn(Query) -> F,
     ) -> Result<Self, E> {
-        let output = receipt.program.zip(receipt.outcome.as_ref().ok().filter(|it| !it.is_empty()));
-        let mut programs = Vec::from_iter(output.map(|it| it.0));
+        let mut programs = Vec::from_iter(output_of(receipt).map(|it| it.0));
         programs.extend(receipt.events.iter().map(|it| it.0));
         let mut schemas = BTreeMap::new();
         for id in programs {
@@ -78,12 +82,23 @@ impl Decoded {
                 schemas.insert(id, schema_at(id, receipt.settled, before, &ask).await?);
             }
         }
-        let (schema, mut budget) = (|id| schemas.get(&id)?.as_ref(), Budget::default());
-        let result = output.and_then(|(id, bytes)| schema(id)?.decode_output(command, bytes).ok());
+        Ok(Self(schemas))
+    }
+
+    /// The second half, which can take some milliseconds.
+    pub fn decode(&self, receipt: &Receipt, command: Option<&str>) -> Decoded {
+        let (schema, mut budget) = (|id| self.0.get(&id)?.as_ref(), Budget::default());
+        let result = output_of(receipt)
+            .and_then(|(id, bytes)| schema(id)?.decode_output(command, bytes).ok());
         let events = receipt.events.iter();
         let events = events.map(|(id, bytes)| schema(*id)?.event.decode(bytes, &mut budget).ok());
-        Ok(Self { result, events: events.collect() })
+        Decoded { result, events: events.collect() }
     }
+}
+
+fn output_of(receipt: &Receipt) -> Option<(AccountId, &[u8])> {
+    let bytes = receipt.outcome.as_ref().ok().filter(|it| !it.is_empty())?;
+    Some((receipt.program?, bytes))
 }
 
 /// The present schema, if it is sure to be that of the calls which settled at this boundary.

@@ -23,7 +23,7 @@ pub struct LinkVersions {
 
 impl LinkVersions {
     /// This build's.
-    pub const SPOKEN: Self = Self { newest: LinkVersion(5), oldest: LinkVersion(4) };
+    pub const SPOKEN: Self = Self { newest: LinkVersion(6), oldest: LinkVersion(4) };
 
     /// The highest version in both ranges.
     pub fn agree(self, other: Self) -> Option<LinkVersion> {

@@ -22,6 +22,11 @@ pub struct Ladder {
 }
 
 impl Ladder {
+    /// See [`crate::Op::weight`].
+    pub fn weight(&self) -> u32 {
+        1 + self.levels().min(LADDER_LEVELS_MAX) as u32
+    }
+
     /// On both sides together.
     pub fn levels(&self) -> usize {
         self.bids.len() + self.asks.len()

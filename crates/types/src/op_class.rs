@@ -148,6 +148,15 @@ impl Op {
         }
     }
 
+    /// How many plain operations it stands for, in rate limits and under overload.
+    #[inline]
+    pub fn weight(&self) -> u32 {
+        match self {
+            Self::Quote(ladder) => ladder.weight(),
+            _ => 1,
+        }
+    }
+
     /// Its kind.
     #[inline]
     pub fn class(&self) -> OpClass<'_> {

@@ -151,6 +151,9 @@ pub enum Query {
     /// An account's shares in the funds among [`PAGE_MAX`] programs, from this one on. Gives
     /// [`Reply::Holdings`].
     Holdings { account: AccountId, from: AccountId },
+    /// As [`Query::Key`], and whether this session of the key has a lease. A gateway asks it at a
+    /// logon. Gives [`Reply::Logon`].
+    Logon { account: AccountId, key: PublicKey, session: crate::SessionId },
 }
 
 /// The accounts in which to look for a key.
@@ -190,7 +193,13 @@ impl Query {
         use Query::*;
         matches!(
             self,
-            Key { .. } | Holder { .. } | StreamEnd(_) | FirstAnswer(_) | Rules | BlockTime(_)
+            Key { .. }
+                | Logon { .. }
+                | Holder { .. }
+                | StreamEnd(_)
+                | FirstAnswer(_)
+                | Rules
+                | BlockTime(_)
         )
     }
 
@@ -218,6 +227,7 @@ impl Query {
             Profile(_) | Payees(_) | WithdrawalRequest { .. } | PendingWithdrawals { .. } => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
+            Logon { .. } => 6,
         })
     }
 }
@@ -293,6 +303,10 @@ pub enum Reply {
     },
     Trace(Box<crate::CallTrace>),
     Holdings(crate::funds::HoldingsPage),
+    Logon {
+        key: KeyInfo,
+        has_lease: bool,
+    },
 }
 
 impl Reply {

@@ -556,6 +556,17 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A close ends every overdue lease, and one that a `Disconnect` ends is remembered like those.
+    /// Every replica answers [`crate::Query::Logon`], so gateways know which sessions have a lease.
+    pub fn holds_sessions_to_leases(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A mass quote must fit in what is left of the rate limit. It used to need only 1 of that.
+    pub fn fits_ladders_in_the_rate(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
     pub fn time_steps_back(self) -> bool {
         self >= Self(2)

@@ -1,7 +1,7 @@
 //! Cancel on disconnect. See `docs/traders/rules.md`.
 //!
 //! A gateway says when a connection ends. A gateway can die too, so the wish is a lease, which
-//! also ends unless its session renews it. One that has run out is remembered, as requests that
+//! also ends unless its session renews it. One that has ended is remembered, as requests that
 //! were sent under it may yet arrive.
 //!
 //! A native session takes its lease to another gateway. A wallet cannot, as each lease that it signs is a
@@ -23,13 +23,13 @@ use std::ops::RangeInclusive;
 const WITHIN: RangeInclusive<Millis> = Millis(500)..=Millis(60_000);
 const PER_ACCOUNT_MAX: usize = 64;
 const MARKETS_MAX: usize = 256;
-/// The operations' worth of leases that one close ends.
+/// The operations' worth of leases that one close ended before rules 6.
 const CLOSE_WORK: u32 = 5_000;
 const MARKETS_PER_UNIT: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LeaseRow {
-    /// None once it has run out.
+    /// None once it has ended.
     until: Option<Millis>,
     /// The request that last renewed it.
     seq: u64,
@@ -88,6 +88,11 @@ impl Leases {
         Ok(())
     }
 
+    /// Whether a session has one, which may have ended.
+    pub fn has(&self, session: SessionRef) -> bool {
+        self.rows.contains_key(&session)
+    }
+
     /// Whether a session has one that has not run out.
     pub fn is_running(&self, session: SessionRef) -> bool {
         self.rows.get(&session).is_some_and(|row| row.until.is_some())
@@ -127,10 +132,10 @@ impl Leases {
         }
     }
 
-    /// Whether [`Self::set`] needs nothing else: it renews or gives up a lease, or is rejected.
+    /// Whether [`Self::set`] needs nothing else: it renews a running lease, gives one up, or is rejected.
     pub fn has_room_for(&self, request: &Request, lease: Option<&Lease>, markets: usize) -> bool {
         lease.is_none_or(|it| check(it, markets).is_err())
-            || self.rows.contains_key(&session_of(request.account, request.id))
+            || self.is_running(session_of(request.account, request.id))
     }
 
     /// Takes, renews or gives up the lease of a request's session, in a venue with so many markets.
@@ -190,8 +195,13 @@ impl Machine {
         let (account, markets) = (request.account, self.exchange.market_count());
         if !self.leases[account].has_room_for(request, lease, markets) {
             // It pays for its end, which is never refused.
-            self.exchange.count_walk(account)?;
-            self.leases[account].make_room(account)?;
+            let is_new = !self.leases[account].has(session_of(account, request.id));
+            if is_new || self.rules().holds_sessions_to_leases() {
+                self.exchange.count_walk(account)?;
+            }
+            if is_new {
+                self.leases[account].make_room(account)?;
+            }
         }
         self.leases[account].set(request, lease, markets, self.head.time)?;
         self.emit(account, Event::Done);
@@ -206,19 +216,22 @@ impl Machine {
             // The quotes of one that has run out are gone, and any there now are a successor's.
             if row.until.is_some() {
                 self.pull_quotes_of(session);
+                self.leases[session.0.0].set_end(session, None);
             }
-            self.leases[session.0.0].put(session, None);
+            if !self.rules().holds_sessions_to_leases() {
+                self.leases[session.0.0].put(session, None);
+            }
         }
     }
 
     pub(crate) fn end_overdue_leases(&mut self, now: Millis) {
-        let mut work = 0;
+        let (mut work, ends_all) = (0_u32, self.rules().holds_sessions_to_leases());
         while let Some(&(until, session)) =
             self.leases.iter().filter_map(|it| it.by_time.first()).min()
             && until <= now
-            && work < CLOSE_WORK
+            && (ends_all || work < CLOSE_WORK)
         {
-            work += self.pull_quotes_of(session);
+            work = work.saturating_add(self.pull_quotes_of(session));
             self.leases[session.0.0].set_end(session, None);
         }
     }
@@ -247,11 +260,12 @@ fn uncovered(own: &[MarketId], others: &[&[MarketId]], count: usize) -> Option<V
     } else if others.iter().any(|it| it.is_empty()) {
         return None;
     }
-    let covered: HashSet<_> = others.iter().copied().flatten().collect();
+    let mut covered = vec![false; count];
+    others.iter().copied().flatten().for_each(|it| covered[usize::from(it.0)] = true);
     let mut left = match own {
         [] => (0..count as u16).map(MarketId).collect(),
         listed => listed.to_vec(),
     };
-    left.retain(|it| !covered.contains(it));
+    left.retain(|it| !covered[usize::from(it.0)]);
     (!left.is_empty()).then_some(left)
 }

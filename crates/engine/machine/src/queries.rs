@@ -123,6 +123,12 @@ impl Machine {
             Query::Key { .. } | Query::Keys(_) | Query::Holder { .. } | Query::IsSpent { .. } => {
                 self.look_up_rights(query)?
             }
+            Query::Logon { account, key, session } => {
+                let found = Query::Key { account: Some(*account), key: *key };
+                let Reply::Key(key) = self.look_up_rights(&found)? else { unreachable!() };
+                let has_lease = self.leases[*account].has(((*account, key.id), *session));
+                Reply::Logon { key, has_lease }
+            }
             Query::Permissions(_) | Query::Viewers(_) | Query::Payees(_) => {
                 self.look_up_rights(query)?
             }

@@ -36,11 +36,14 @@ impl<'a> Decoder<'a> {
             Type::Array(item, length) => self.sequence(item, *length as usize),
             Type::Tuple(types) => types.iter().map(|it| self.value(it)).collect(),
             Type::Struct(fields) => {
+                fields.iter().try_for_each(|(name, _)| self.budget.spend_on(name))?;
                 fields.iter().map(|(name, of)| Ok((name.as_str(), self.value(of)?))).collect()
             }
             Type::Enum(variants) => {
                 let number = self.take(1)?[0];
-                match variants.iter().find(|it| it.0 == number) {
+                let variant = variants.iter().find(|it| it.0 == number);
+                variant.map_or(Ok(()), |(_, name, _)| self.budget.spend_on(name))?;
+                match variant {
                     Some((_, name, Type::Unit)) => Ok(json!(name)),
                     Some((_, name, of)) => Ok(Value::from_iter([(name, self.value(of)?)])),
                     None => Err(Error::new(format!("no variant has the number {number}"))),

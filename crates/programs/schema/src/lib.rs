@@ -122,6 +122,11 @@ pub struct Budget(u32);
 impl Budget {
     const VALUES_MAX: u32 = 100_000;
 
+    /// A field's or variant's name takes a copy, and a place in an object.
+    fn spend_on(&mut self, name: &str) -> Result<()> {
+        (0..=name.len() / 8).try_for_each(|_| self.spend())
+    }
+
     fn spend(&mut self) -> Result<()> {
         let spent = || Error::new(format!("there are over {} values", Self::VALUES_MAX));
         self.0 = self.0.checked_sub(1).ok_or_else(spent)?;

@@ -99,3 +99,12 @@ fn no_schema_makes_unbounded_work() {
     let error = of(json!({"list": long})).encode(&json!(vec![json!({}); 1_000])).unwrap_err();
     assert_eq!(error.to_string(), "`[2].text`: the input passes 65536 bytes");
 }
+
+#[test]
+fn names_count_as_values_so_that_one_byte_cannot_stand_for_megabytes() {
+    let nested = (0..19).fold(json!("unit"), |it, _| json!({"struct": [["n".repeat(64), it]]}));
+    let decode =
+        |count: u32| of(json!({"array": [nested, count]})).decode(&[], &mut Budget::default());
+    assert!(decode(500).unwrap().to_string().len() < 1 << 20);
+    assert!(decode(600).is_err());
+}

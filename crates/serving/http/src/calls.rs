@@ -2,9 +2,10 @@
 
 use crate::error::{Result, invalid};
 use crate::hex_text::{HexBytes, to_text};
+use crate::json::{Json, text};
 use crate::venue::{Venue, ask};
 use crate::{Caller, shapes};
-use kestrel_client::Decoded;
+use kestrel_client::{Decoded, Schemas};
 use kestrel_schema::Schema;
 use kestrel_types::{decimal::Scale, *};
 use serde::Deserialize;
@@ -102,40 +103,60 @@ pub async fn dry_run(
     sender: AccountId,
     wire: CallWire,
     is_traced: bool,
-) -> Result<Value> {
+) -> Result<Json> {
     let (venue, command) =
         (&caller.api.venue, wire.args.as_ref().and_then(|it| it.command.clone()));
     let call = wire.into_call(venue).await?;
     // The program that a dry run deploys does not exist, so its schema cannot be asked for.
     let exists = matches!(call.target, Target::Program(_));
-    let decode = async |it: &Receipt| match exists {
-        true => decode(venue, it, command.as_deref()).await,
-        false => Ok(Decoded::default()),
+    let schemas_of = async |it: &Receipt| match exists {
+        true => schemas_of(venue, it).await,
+        false => Ok(Schemas::default()),
     };
     if !is_traced {
         let (_, it) = ask!(venue, Query::DryRun { sender, call }, Reply::DryRun(it) => it)?;
-        return Ok(receipt(&it, &decode(&it).await?));
+        let schemas = schemas_of(&it).await?;
+        return Ok(
+            aside(caller, move || receipt(&it, &schemas.decode(&it, command.as_deref()))).await
+        );
     }
     let reader = if caller.is_operator() { TraceReader::Operator } else { TraceReader::Sender };
     let query = Query::Trace { sender, call: call.into(), reader };
     let (_, trace) = ask!(venue, query, Reply::Trace(it) => it)?;
     let so_far = trace.with_events_so_far();
-    let decoded = decode(&so_far).await?;
-    let mut answer = receipt(&trace.receipt, &decoded);
-    answer["trace"] = json!({
-        "isCut": trace.is_cut,
-        "steps": trace.steps,
-        "events": events(&so_far, &decoded),
-        "panic": trace.panic,
-    });
-    Ok(answer)
+    let schemas = schemas_of(&so_far).await?;
+    let word = move || {
+        let decoded = schemas.decode(&so_far, command.as_deref());
+        let mut answer = receipt(&trace.receipt, &decoded);
+        answer["trace"] = json!({
+            "isCut": trace.is_cut,
+            "steps": trace.steps,
+            "events": events(&so_far, &decoded),
+            "panic": trace.panic,
+        });
+        answer
+    };
+    Ok(aside(caller, word).await)
 }
 
-pub async fn decode(venue: &Venue, receipt: &Receipt, command: Option<&str>) -> Result<Decoded> {
-    Decoded::of(receipt, command, None, venue.rules().await?, |query| venue.query(query)).await
+pub async fn decoded(caller: &Caller, it: Receipt, command: Option<String>) -> Result<Json> {
+    let schemas = schemas_of(&caller.api.venue, &it).await?;
+    Ok(aside(caller, move || receipt(&it, &schemas.decode(&it, command.as_deref()))).await)
 }
 
-pub fn receipt(receipt: &Receipt, decoded: &Decoded) -> Value {
+async fn schemas_of(venue: &Venue, receipt: &Receipt) -> Result<Schemas> {
+    Schemas::of(receipt, None, venue.rules().await?, |query| venue.query(query)).await
+}
+
+/// A program's author decides how long decoding takes. So callers take turns at it, on threads that
+/// serve nobody's orders.
+async fn aside(caller: &Caller, word: impl FnOnce() -> Value + Send + 'static) -> Json {
+    let turn = caller.api.decoders.wait(caller.sender.party).await;
+    let worded = tokio::task::spawn_blocking(move || (text(&word()), turn));
+    worded.await.expect("a panic ends the process").0
+}
+
+fn receipt(receipt: &Receipt, decoded: &Decoded) -> Value {
     let mut answer = shapes::receipt(receipt);
     answer["events"] = events(receipt, decoded);
     if let Some(result) = &decoded.result {

@@ -83,6 +83,8 @@ struct Api {
     /// Requests that wait to learn whose their token is.
     strangers: Shares,
     reads: Shares,
+    /// Turns at decoding a receipt.
+    decoders: Shares,
     actions: Shares,
     cancels: Shares,
     checks: exchange::Checks,
@@ -108,6 +110,7 @@ pub fn router(handle: Handle, account_data: AccountData) -> Router {
         tokens: tokens::Tokens::default(),
         strangers: Shares::new(STRANGERS_MAX),
         reads: Shares::new(READS_MAX),
+        decoders: Shares::new(2),
         actions: Shares::new(ACTIONS_MAX),
         cancels: Shares::new(ACTIONS_MAX),
         checks: exchange::Checks::new(tokio::runtime::Handle::current().metrics().num_workers()),

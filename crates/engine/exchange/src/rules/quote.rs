@@ -117,7 +117,7 @@ impl ShardMut<'_> {
         work: &mut u32,
     ) -> Result<Plan, Reject> {
         let levels = ladder.levels();
-        self.count_ops(account, 1 + levels.min(LADDER_LEVELS_MAX) as u32)?;
+        self.count_ladder(account, ladder)?;
         self.common.known_market(ladder.market)?;
         let prices = ladder.bids.iter().rev().chain(&ladder.asks).map(|level| level.price);
         let is_valid = levels <= LADDER_LEVELS_MAX

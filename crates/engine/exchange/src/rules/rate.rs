@@ -86,6 +86,15 @@ impl ShardMut<'_> {
         check(is_within, Reject::RateLimit)
     }
 
+    /// Counts a mass quote, of which even the last part must start within the limit.
+    pub(super) fn count_ladder(&mut self, id: AccountId, ladder: &Ladder) -> Result<(), Reject> {
+        if !self.common.rules.fits_ladders_in_the_rate() {
+            return self.count_ops(id, ladder.weight());
+        }
+        self.note_ops(id, ladder.weight() - 1);
+        self.count_ops(id, 1)
+    }
+
     #[inline(always)]
     pub(crate) fn note_ops(&mut self, id: AccountId, count: u32) {
         if self.common.action.is_none() {

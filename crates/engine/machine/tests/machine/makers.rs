@@ -340,3 +340,55 @@ fn changes_of_viewers_count_towards_the_rate_limit_which_the_operator_can_raise(
     });
     assert_eq!(refused, [[0, 0], [6, 3]]);
 }
+
+#[test]
+fn a_session_that_was_cut_off_keeps_no_quote_until_it_renews_its_lease() {
+    for (rules, renews, stays) in
+        [(Rules::NEWEST, false, false), (Rules::NEWEST, true, true), (Rules(5), false, true)]
+    {
+        let mut venue = with_offer_under(rules, false);
+        let request = venue.request(ALICE, KeyId(0), [lease(60_000)]);
+        venue.run(&request);
+        venue.send(ALICE, [Op::Disconnect { session: request.id.session, seq: request.id.seq }]);
+        let renewal = renews.then(|| lease(60_000));
+        venue.send(ALICE, renewal.into_iter().chain([limit(2, Side::Sell, 1_001, 10)]));
+        assert_eq!(offers_a_second_later(&mut venue), stays, "{rules} {renews}");
+    }
+}
+
+#[test]
+fn a_lease_ends_on_time_however_many_others_do() {
+    for (rules, trades) in [(Rules::NEWEST, 0), (Rules(5), 1)] {
+        let mut venue = Venue::under(rules, 7);
+        venue.send(ALICE, [limit(1, Side::Sell, 1_001, 10)]);
+        let wide = Lease { within: Millis(500), markets: vec![MARKET; 256] };
+        for (account, session) in (2..=7).flat_map(|it| (100..164).map(move |id| (it, id))) {
+            let op = Op::CancelOnDisconnect(Some(wide.clone().into()));
+            let mut request = venue.request(AccountId(account), KeyId(0), [op]);
+            request.id.session = SessionId(session);
+            venue.run(&request).expect("it runs");
+        }
+        run_in(&mut venue, (0, 100), lease(600));
+        let head = venue.machine.head();
+        venue.apply(Entry::Close { block: head.id.next().number, time: head.time + Millis(700) });
+        let taker = venue.request(BOB, KeyId(0), [immediate(Side::Buy, 1_001, 1)]);
+        venue.run(&taker).expect("it runs");
+        let block = venue.machine.head().id.next().number;
+        venue.apply(Entry::Close { block, time: head.time + Millis(800) });
+        assert_eq!(venue.feed.trades.len(), trades, "{rules}");
+    }
+}
+
+#[test]
+fn a_mass_quote_must_fit_in_what_is_left_of_the_rate_limit() {
+    for (rules, levels, placed) in [(Rules::NEWEST, 4, 4), (Rules::NEWEST, 5, 0), (Rules(5), 5, 5)]
+    {
+        let mut venue = Venue::under(rules, 1);
+        let limits = Limits { ops_per_block_max: 5, ..Limits::default() };
+        venue.send(AccountId::VENUE, [admin(Admin::SetLimits(limits))]);
+        let bids = (0..levels).map(|it| Level { price: Ticks(999 - it), lots: Lots(5) }).collect();
+        let ladder = Ladder { market: MARKET, first_id: ClientOrderId(1), bids, asks: Vec::new() };
+        venue.send(ALICE, [Op::Quote(ladder.into())]);
+        assert_eq!(venue.account(ALICE).open_orders, placed, "{rules} {levels}");
+    }
+}

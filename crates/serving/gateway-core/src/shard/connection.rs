@@ -87,7 +87,7 @@ pub(super) struct Connection {
     pub is_sender: bool,
     /// Whether it is there for [one request](super::singles).
     pub is_single: bool,
-    /// Whether it has ever asked for cancel on disconnect.
+    /// Whether its session had a lease at its logon, or it has asked for one since.
     pub has_lease: bool,
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,

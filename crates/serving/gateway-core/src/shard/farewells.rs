@@ -26,6 +26,13 @@ pub(super) struct Farewell {
 }
 
 impl Shard {
+    /// Takes what a logon's look-up says of the session's lease, and leaves what it says of the key.
+    pub(super) fn note_lease(&mut self, conn: ConnId, reply: Reply) -> Reply {
+        let Reply::Logon { key, has_lease } = reply else { return reply };
+        self.connections.all[conn].has_lease = has_lease;
+        Reply::Key(key)
+    }
+
     /// Call it before a connection is detached through its client's doing.
     pub(super) fn say_farewell(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.all.get(conn).filter(|it| !it.is_single) else {
@@ -33,7 +40,10 @@ impl Shard {
         };
         let Some(caller) = connection.caller().filter(|_| connection.has_lease) else { return };
         let seq = connection.last_seq;
-        self.send_stand_in(Farewell { caller, seq, tries: 0, repeats: 0, is_too_low: false });
+        // A client that only probes a gateway logs on in its session too.
+        if seq > 0 {
+            self.send_stand_in(Farewell { caller, seq, tries: 0, repeats: 0, is_too_low: false });
+        }
     }
 
     fn send_stand_in(&mut self, farewell: Farewell) {

@@ -19,6 +19,7 @@ pub(super) struct Flight {
     pub conn: ConnId,
     pub seq: u64,
     pub admitted: Duration,
+    /// By their [weight](kestrel_types::Op::weight).
     pub ops: u32,
     /// Whether it goes first under overload.
     pub urgent: bool,
@@ -37,6 +38,9 @@ pub(super) struct InFlight {
     unsent: Ticket,
     /// Those before this one wait only for a second replica, and are no load.
     loads_from: Ticket,
+    /// The loads of connections that have ended, which the leader may still have: since when, their
+    /// operations, and whether they are urgent.
+    abandoned: VecDeque<(Duration, u32, bool)>,
     ops: u64,
     urgent_ops: u64,
     bytes: usize,
@@ -75,6 +79,11 @@ impl InFlight {
         ticket >= self.loads_from
     }
 
+    fn load(&mut self, ops: u32, urgent: bool) {
+        self.ops += u64::from(ops);
+        self.urgent_ops += u64::from(ops) * u64::from(urgent);
+    }
+
     fn unload(&mut self, ops: u32, urgent: bool) {
         self.ops -= u64::from(ops);
         self.urgent_ops -= u64::from(ops) * u64::from(urgent);
@@ -91,8 +100,7 @@ impl InFlight {
     }
 
     pub fn admit(&mut self, flight: Flight) -> Ticket {
-        self.ops += u64::from(flight.ops);
-        self.urgent_ops += u64::from(flight.ops) * u64::from(flight.urgent);
+        self.load(flight.ops, flight.urgent);
         self.bytes += flight.bytes.len();
         self.flights.push_back(Some(flight));
         self.first + self.flights.len() as u64 - 1
@@ -112,8 +120,24 @@ impl InFlight {
         Some(flight)
     }
 
+    /// The same for one whose connection has ended. It stays a load if it was forwarded.
+    pub fn abandon(&mut self, ticket: Ticket, now: Duration) {
+        let stays = self.is_load(ticket) && ticket < self.unsent;
+        if let Some(Flight { ops, urgent, .. }) = self.release(ticket).filter(|_| stays) {
+            self.load(ops, urgent);
+            self.abandoned.push_back((now, ops, urgent));
+        }
+    }
+
+    pub fn forget_abandoned_before(&mut self, time: Duration) {
+        while let Some((_, ops, urgent)) = self.abandoned.pop_front_if(|it| it.0 < time) {
+            self.unload(ops, urgent);
+        }
+    }
+
     /// Has everything forwarded again, and returns how many requests that repeats.
     pub fn rewind(&mut self) -> u64 {
+        self.forget_abandoned_before(Duration::MAX);
         let sent = std::mem::replace(&mut self.unsent, self.first) - self.first;
         self.flights.range(..sent as usize).flatten().count() as u64
     }

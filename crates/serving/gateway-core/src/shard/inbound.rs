@@ -72,7 +72,7 @@ impl Shard {
             ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
             ToGateway::Request { seq, resend, ops, .. } => {
                 let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
-                return self.request(conn, Incoming { seq, resend, ops: &ops, body });
+                return self.request_or_park(conn, Incoming { seq, resend, ops: &ops, body });
             }
             read @ (ToGateway::Query { .. }
             | ToGateway::Subscribe { .. }

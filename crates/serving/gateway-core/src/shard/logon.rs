@@ -44,12 +44,12 @@ impl Shard {
     }
 
     fn look_up_key(&mut self, conn: ConnId, credentials: Credentials) {
-        let Credentials { account, key, .. } = credentials;
+        let Credentials { account, key, session, .. } = credentials;
         let proving = Proving { credentials, revoked: Vec::new() };
         self.connections.all[conn].phase = Phase::Proving(Box::new(proving));
         // The look-up covers the open block, and the feed everything after: no revocation is missed.
         self.join(conn, Stream::Account(account), Position::Aside);
-        self.read(conn, Purpose::Key { account, key });
+        self.read(conn, Purpose::Key { account, key, session });
     }
 
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {

@@ -14,6 +14,7 @@ mod older;
 mod overtaken;
 mod owning;
 mod pages;
+mod parked;
 mod publish;
 mod reads;
 mod recent;
@@ -62,6 +63,7 @@ pub struct Shard {
     route: Route,
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
+    parked: parked::Parked,
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
     admission: admission::Admission,
@@ -179,6 +181,7 @@ impl Shard {
             self.admission.tick(&self.settings, now);
             self.connections.list_put_off(now);
             self.excuse_executed();
+            self.admit_parked();
             self.release_replies();
             self.tend_checks();
             self.reads.wake();
@@ -263,7 +266,11 @@ impl Shard {
         let Some(connection) = self.connections.all.get_mut(conn) else { return };
         connection.phase = Phase::Closing;
         connection.overtaken.clear(&mut self.overtaken_bytes);
-        connection.pending.drain(..).for_each(|(_, ticket)| _ = self.in_flight.release(ticket));
+        connection
+            .pending
+            .drain(..)
+            .for_each(|(_, ticket)| self.in_flight.abandon(ticket, self.now));
+        self.parked.forget(conn);
         connection.streams.drain(..).for_each(|stream| self.streams.leave(stream, conn));
         self.block_watchers.remove(&conn);
         self.backlogged.remove(&conn);

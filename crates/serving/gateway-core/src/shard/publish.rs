@@ -275,6 +275,7 @@ impl Shard {
         if head.id.lane == Lane::Fast {
             self.connections.list_receipts();
         }
+        self.admit_parked();
         self.release_replies();
         self.watch();
         for conn in &self.block_watchers {

@@ -40,6 +40,7 @@ pub(super) enum Purpose {
     Key {
         account: AccountId,
         key: [u8; 32],
+        session: SessionId,
     },
     /// Whether an account is a program of the client's.
     Owner(AccountId),
@@ -248,7 +249,12 @@ impl Shard {
                 self.resume(conn, stream, round, after);
                 return None;
             }
-            Purpose::Key { account, key } => {
+            Purpose::Key { account, key, session }
+                if self.route.rules.holds_sessions_to_leases() =>
+            {
+                (open, Query::Logon { account, key: PublicKey::Ed25519(key), session })
+            }
+            Purpose::Key { account, key, .. } => {
                 (open, Query::Key { account: Some(account), key: PublicKey::Ed25519(key) })
             }
             Purpose::Start { stream: Stream::Book(market), .. } => {
@@ -331,7 +337,10 @@ impl Shard {
             }
             Purpose::Owner(program) => self.owner_found(conn, program, result),
             Purpose::Resume { .. } => unreachable!("it puts no query"),
-            Purpose::Key { .. } => self.welcome_in_turn(conn, result),
+            Purpose::Key { .. } => {
+                let result = result.map(|(head, reply)| (head, self.note_lease(conn, reply)));
+                self.welcome_in_turn(conn, result)
+            }
             Purpose::Start { stream, round } => self.stream_found(conn, stream, round, result),
             Purpose::History { stream, round } => self.page_found(conn, stream, round, result),
             Purpose::FirstAnswer { lead, from } => self.first_answer(conn, lead, from, result),

@@ -23,6 +23,16 @@ pub(super) struct Incoming<'a> {
     pub body: &'a [u8],
 }
 
+impl Incoming<'_> {
+    pub fn is_urgent(&self) -> bool {
+        self.ops.iter().all(|op| op.class().purpose.is_urgent())
+    }
+
+    pub fn weight(&self) -> u32 {
+        self.ops.iter().map(Op::weight).sum()
+    }
+}
+
 impl Shard {
     pub(super) fn request(&mut self, conn: ConnId, request: Incoming) -> Result<(), Goodbye> {
         let Incoming { seq, resend, ops, body } = request;
@@ -35,7 +45,7 @@ impl Shard {
             self.connections.all[conn].has_lease |= asks_for_lease;
             return Ok(());
         }
-        let sharers = self.sharers_of(conn);
+        let (others_ops, others_bytes) = self.load_of_sharers(conn);
         let connection = &mut self.connections.all[conn];
         let caller = connection.caller().filter(|caller| caller.role != Role::Reader);
         if caller.is_some()
@@ -44,11 +54,11 @@ impl Shard {
         {
             self.connections.senders += 1;
         }
-        let urgent = ops.iter().all(|op| op.class().purpose.is_urgent());
-        self.admission.offered(ops.len());
-        let own_ops = connection.ops_in_flight + ops.len() as u64;
+        let (urgent, weight) = (request.is_urgent(), request.weight());
+        self.admission.offered(weight as usize);
+        let own_ops = connection.ops_in_flight + u64::from(weight);
         let own_bytes = connection.bytes_in_flight + body.len();
-        let is_full = self.lacks_bytes_for(own_bytes * sharers) || self.reads.is_full();
+        let is_full = self.lacks_bytes_for(own_bytes + others_bytes) || self.reads.is_full();
         let is_too_new = Rules::needed_for(ops) > self.route.rules;
         let is_farewell = self.stand_ins.contains_key(&conn);
         let admitted = match caller {
@@ -65,7 +75,7 @@ impl Shard {
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
             _ if ops.iter().any(|op| self.route.shortage.refuses(op)) => Err(Refusal::RecordsFull),
-            _ if is_full || !self.has_room(urgent, own_ops * sharers as u64) => {
+            _ if is_full || !self.has_room(urgent, own_ops + others_ops) => {
                 Err(Refusal::Overloaded)
             }
             Some(caller) => Ok(caller),
@@ -86,7 +96,8 @@ impl Shard {
         } else {
             self.scratch.extend_from_slice(body);
         }
-        let (ops, bytes) = (ops.len() as u32, SmallVec::from_slice(&self.scratch));
+        self.stats.counters.ops += ops.len() as u64;
+        let (ops, bytes) = (weight, SmallVec::from_slice(&self.scratch));
         self.connections.all[conn].bytes_in_flight += bytes.len();
         let (admitted, exposed) = (self.now, resend || is_farewell);
         let flight = Flight { conn, seq, admitted, ops, urgent, exposed, bytes };
@@ -96,7 +107,6 @@ impl Shard {
         connection.has_lease |= asks_for_lease;
         self.count_brought(conn, ops);
         self.stats.counters.requests += 1;
-        self.stats.counters.ops += u64::from(ops);
         if self.route.leadership == Leadership::NoMajority {
             self.doubt(conn, seq, Doubt::NoMajority);
         }
@@ -123,6 +133,7 @@ impl Shard {
         let connection = &self.connections.all[conn];
         let is_excess = !resend
             && connection.is_sender
+            && !self.parked.has(conn)
             && seq > connection.last_seq
             && ops.any(|op| !op.class().purpose.is_urgent())
             && !self.has_room(false, connection.ops_in_flight + count as u64);
@@ -135,8 +146,9 @@ impl Shard {
     }
 
     /// The second half of the room is shared out equally, so that no client can take it from the others.
-    fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
-        let (all, half) = (self.in_flight.bytes(), self.settings.in_flight_bytes_max / 2);
+    pub(super) fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
+        let all = self.in_flight.bytes() + self.parked.bytes;
+        let half = self.settings.in_flight_bytes_max / 2;
         all > 2 * half || all > half && own_bytes > half / self.connections.senders.max(1)
     }
 
@@ -147,7 +159,7 @@ impl Shard {
         self.now.saturating_sub(oldest).max(lag)
     }
 
-    fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
+    pub(super) fn has_room(&mut self, urgent: bool, own_ops: u64) -> bool {
         let load = Load {
             age: self.age(),
             ops: self.in_flight.ops(urgent),
@@ -157,12 +169,14 @@ impl Shard {
         self.admission.admits(&self.settings, self.now, load)
     }
 
-    /// Counts as finished what the leader must have executed, while no second replica has.
+    /// Counts as finished what the leader must have executed, while no second replica has or no
+    /// connection awaits it.
     pub(super) fn excuse_executed(&mut self) {
         let waited = |flight: &Flight| self.now.saturating_sub(flight.admitted);
         let is_brief = self.in_flight.oldest().is_some_and(|it| waited(it) < SECOND_WAIT_MAX);
+        let executed = EXECUTED_AFTER + Duration::from_millis(self.route.lag_ms.into());
+        self.in_flight.forget_abandoned_before(self.now.saturating_sub(executed));
         if self.route.awaits_second && is_brief {
-            let executed = EXECUTED_AFTER + Duration::from_millis(self.route.lag_ms.into());
             while let Some(ops) = self.in_flight.excuse(|flight| waited(flight) >= executed) {
                 self.admission.finished(ops);
             }

@@ -116,6 +116,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Profile(account)
         | Query::WithdrawalRequest { account, .. }
         | Query::Key { account: Some(account), .. }
+        | Query::Logon { account, .. }
         | Query::Orders { account, .. }
         | Query::Order { account, .. }
         | Query::OrderTimes { account, .. }

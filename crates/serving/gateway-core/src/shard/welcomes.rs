@@ -36,6 +36,13 @@ pub(super) struct Brought {
     ops: u32,
 }
 
+impl Brought {
+    /// Whether so many more operations would be charged to the credit.
+    pub fn covers(self, ops: u32, now: Duration) -> bool {
+        self.until.is_none_or(|until| now <= until) && self.ops + ops <= BROUGHT_OPS_MAX
+    }
+}
+
 impl Shard {
     /// Takes the look-up of a connection's key. The venue's own keys, and wrong ones, do not queue.
     pub(super) fn welcome_in_turn(&mut self, conn: ConnId, result: QueryResult) {

@@ -116,3 +116,21 @@ fn a_session_is_told_of_although_the_gateway_is_full() {
     rig.run_ms(1_000);
     assert_eq!(ops_that_ran(&rig), [order(), FAREWELL]);
 }
+
+#[test]
+fn a_connection_that_goes_on_with_a_leased_session_is_told_of_once_it_has_sent_a_request() {
+    let (mut rig, maker, taker) = maker_and_taker(Settings::default());
+    // Their old connections end unseen, as with a gateway that dies.
+    for user in [maker, taker] {
+        rig.users[user].conn = None;
+    }
+    for sends in [false, true] {
+        [maker, taker].into_iter().for_each(|user| rig.reconnect(user));
+        [maker, taker].into_iter().filter(|_| sends).for_each(|user| _ = rig.submit(user, order()));
+        rig.run_ms(500);
+        [maker, taker].into_iter().for_each(|user| rig.disconnect(user));
+        rig.run_ms(500);
+    }
+    let farewell = Op::Disconnect { session: SessionId(7), seq: 2 };
+    assert_eq!(ops_that_ran(&rig), [order(), order(), farewell]);
+}

@@ -6,6 +6,7 @@ mod fan_out;
 mod farewells;
 mod half_dead;
 mod lookups;
+mod overload;
 mod rig;
 mod rights;
 mod rollback;

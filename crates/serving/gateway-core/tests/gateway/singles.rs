@@ -5,6 +5,10 @@ use kestrel_gateway_core::{ConnId, Settings};
 use kestrel_types::{client_wire::*, *};
 
 fn submit(rig: &mut Rig, account: u32, session: u64, op: Op) -> ConnId {
+    submit_all(rig, account, session, &[op])
+}
+
+fn submit_all(rig: &mut Rig, account: u32, session: u64, ops: &[Op]) -> ConnId {
     let key = KeyInfo {
         account: AccountId(account),
         id: KeyId(0),
@@ -12,7 +16,6 @@ fn submit(rig: &mut Rig, account: u32, session: u64, op: Op) -> ConnId {
         session_floor: SessionId(0),
         last_update: UpdateSeq(0),
     };
-    let ops = &[op][..];
     let body = codec::encode(&(None::<Millis>, ops));
     rig.gateway.shard.submit(rig.now, (key, SessionId(session), 1), ops, &body)
 }
@@ -50,4 +53,17 @@ fn a_flood_of_single_requests_gets_no_quiet_account_refused() {
     let [more, quiet] = [1, 2].map(|account| submit(&mut rig, account, 501, order()));
     assert_eq!(answers(&rig, more), [FromGateway::Refused { seq: 1, why: Refusal::Overloaded }]);
     assert_eq!(answers(&rig, quiet), []);
+}
+
+#[test]
+fn an_accounts_share_counts_each_single_request_at_its_own_size() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
+    rig.capacity = 0;
+    let cancels = vec![Op::cancel(ClientOrderId(1)); 200];
+    (1..=20).for_each(|session| _ = submit_all(&mut rig, 1, session, &cancels));
+    (1..=60).for_each(|session| _ = submit(&mut rig, 2, session, order()));
+    rig.run_ms(400);
+    let small = submit_all(&mut rig, 2, 61, &cancels);
+    let large = submit_all(&mut rig, 1, 61, &cancels[..1]);
+    assert_eq!([small, large].map(|conn| answers(&rig, conn).len()), [0, 1]);
 }

@@ -205,6 +205,15 @@ impl Venue {
                     last_update: UpdateSeq(self.history(account).len() as u64),
                 })
             }
+            Query::Logon { account, key, session } => {
+                let found = self.answer(Query::Key { account: Some(account), key })?;
+                let Reply::Key(key) = found else { unreachable!() };
+                let has_lease = self.ran.iter().any(|it| {
+                    (it.account, it.id.session) == (account, session)
+                        && matches!(it.ops[0], Op::CancelOnDisconnect(Some(_)))
+                });
+                Reply::Logon { key, has_lease }
+            }
             Query::Ownership(program) => Reply::Ownership(Ownership {
                 reader: self.owners.get(&program).copied(),
                 ..<_>::default()
@@ -285,6 +294,8 @@ pub struct Replica {
     pub times_read: usize,
     /// Its feed is so many blocks late, as on a thin line.
     pub feed_lag: usize,
+    /// What it tells of its own lag.
+    pub lag_ms: u32,
     /// The most items that it puts in a page of history, if fewer than asked for.
     pub page_max: Option<u32>,
     /// The next block to vouch for.
@@ -390,6 +401,7 @@ impl Replica {
             serves: true,
             executed: head.id,
             rules: self.rules,
+            lag_ms: self.lag_ms,
             ..Pulse::default()
         };
         self.outbox.push_back(FromReplica::Pulse(pulse));

@@ -9,7 +9,7 @@ use crate::venue::{ask, holding};
 use crate::{Caller, Hex, json::object};
 use kestrel_types::*;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 /// A user's events in a range of times.
 #[derive(Deserialize)]
@@ -113,17 +113,19 @@ pub async fn receipt(
     caller: &Caller,
     user: Hex<20>,
     call: CallId,
-    command: Option<&str>,
-) -> Result<Value> {
+    command: Option<String>,
+) -> Result<Answer> {
     // The queue is asked first, so that a call that settles in between is not missed by both.
     let (_, place) = ask!(caller.api.venue, Query::QueuePlace(call), Reply::QueuePlace(it) => it)?;
     if let Some(ahead) = place {
-        return Ok(json!({"call": call, "status": "queued", "ahead": ahead}));
+        return Ok(Answer::of(json!({"call": call, "status": "queued", "ahead": ahead})));
     }
     let found = match past(caller, user).await? {
         Some(past) => past.receipt(call).await?,
         None => None,
     };
-    let Some(receipt) = found else { return Ok(json!({"call": call, "status": "unknown"})) };
-    Ok(calls::receipt(&receipt, &calls::decode(&caller.api.venue, &receipt, command).await?))
+    let Some(receipt) = found else {
+        return Ok(Answer::of(json!({"call": call, "status": "unknown"})));
+    };
+    Ok(Answer::Json(calls::decoded(caller, receipt, command).await?.into()))
 }

@@ -235,6 +235,13 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::UserNonFundingLedgerUpdates(range) => {
             return history::transfers(caller, Topic::Ledger, range).await;
         }
+        Info::KestrelDryRun { user, call, trace } => {
+            let Some(sender) = caller.account(user).await? else { return invalid("Unknown user.") };
+            Answer::Json(Box::pin(calls::dry_run(caller, sender, call, trace)).await?.into())
+        }
+        Info::KestrelReceipt { user, call, command } => {
+            history::receipt(caller, user, call, command).await?
+        }
         own => Answer::of(read_own(caller, own).await?),
     };
     Ok(whole.into())
@@ -270,13 +277,6 @@ async fn read_own(caller: &Caller, info: Info) -> Result<Value> {
         Info::UserVaultEquities { user } => vaults::equities(caller, user).await?,
         Info::KestrelBoundaries => market::boundaries(venue),
         Info::KestrelMarks => market::marks(venue).await?,
-        Info::KestrelDryRun { user, call, trace } => {
-            let Some(sender) = caller.account(user).await? else { return invalid("Unknown user.") };
-            Box::pin(calls::dry_run(caller, sender, call, trace)).await?
-        }
-        Info::KestrelReceipt { user, call, command } => {
-            history::receipt(caller, user, call, command.as_deref()).await?
-        }
         Info::KestrelHistory { stream, after, after_time, limit } => {
             caller.check_may_read(stream).await?;
             venue.check_cursor(stream, StreamCursor { after, time: after_time }).await?;

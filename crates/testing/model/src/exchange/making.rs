@@ -8,7 +8,6 @@ use crate::inherit::Reader;
 const ORDERS_LOOKED_AT_MAX: usize = 2_000;
 const LEASES_MAX: usize = 64;
 const LEASE_MARKETS_MAX: usize = 256;
-const LEASES_WORK: usize = 5_000;
 
 /// A protection, and what has filled under it.
 #[derive(Clone, Copy, Debug)]
@@ -202,8 +201,10 @@ impl Exchange {
             need((500..=60_000).contains(&within.0), Reject::TimeOutOfRange)?;
             need(markets.len() <= LEASE_MARKETS_MAX, Reject::SettingOutOfRange)?;
             markets.iter().try_for_each(|market| self.check_market(*market))?;
-            if !self.leases.contains_key(&session) {
+            if self.leases.get(&session).is_none_or(|it| it.ends.is_none()) {
                 self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
+            }
+            if !self.leases.contains_key(&session) {
                 let others = || self.leases.iter().filter(|it| it.0.0 == who);
                 if others().count() == LEASES_MAX {
                     let run_out = others().filter(|it| it.1.ends.is_none()).map(|it| *it.0);
@@ -239,7 +240,6 @@ impl Exchange {
         self.tell(session.0, Event::Done);
         if self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
             self.cut_off(session);
-            self.leases.remove(&session);
         }
     }
 
@@ -255,21 +255,13 @@ impl Exchange {
         }
     }
 
-    /// Ends the leases that have run out by this close. Each costs what it looks at.
+    /// Ends the leases that have run out by this close.
     pub fn end_leases(&mut self, time: Millis) {
         let mut due: Vec<_> =
             self.leases.iter().filter_map(|(session, it)| Some((it.ends?, *session))).collect();
         due.sort();
-        let mut spent = 0;
         for (_, session) in due.into_iter().filter(|(ends, _)| *ends <= time) {
-            if spent < LEASES_WORK {
-                let looked_at = match self.markets_to_pull(session) {
-                    Some(markets) if markets.is_empty() => self.stake_count(session.0),
-                    markets => markets.map_or(0, |it| it.len()),
-                };
-                spent += 1 + looked_at / 8 + self.successors(session).concat().len() / 8;
-                self.cut_off(session);
-            }
+            self.cut_off(session);
         }
     }
 

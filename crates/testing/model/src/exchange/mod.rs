@@ -285,7 +285,11 @@ impl Exchange {
         let per_stakes =
             |market: &Option<_>| market.map_or_else(|| self.stake_count(who) / 8, |_| 0);
         let admitted = match op {
-            Op::Quote(ladder) => self.admit_ops(who, 1 + ladder.levels().min(LADDER_LEVELS_MAX)),
+            Op::Quote(ladder) => {
+                self.count_ops(who, 1 + ladder.levels().min(LADDER_LEVELS_MAX));
+                let limit = self.limits_of(who).ops_per_block_max as usize;
+                need(self.in_action || self.account(who).ops_in_block <= limit, Reject::RateLimit)
+            }
             Op::Protect { market, .. } => self.admit_ops(who, 1 + per_stakes(market)),
             Op::CancelAll { market } => {
                 self.count_ops(who, per_stakes(market));

@@ -1,0 +1,59 @@
+//! Whatever form a flood takes, it counts against the window.
+
+use crate::rig::*;
+use kestrel_gateway_core::Settings;
+use kestrel_types::{client_wire::*, *};
+
+/// A venue that executes nothing, and a user whose first order has waited for too long.
+fn stuck() -> (Rig, usize) {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
+    rig.activate(Rules::NEWEST);
+    let [waiting, user] = [1, 2].map(|account| rig.log_on(account, 0, Updates::AnswersOnly));
+    rig.capacity = 0;
+    rig.submit(waiting, order());
+    rig.run_ms(400);
+    (rig, user)
+}
+
+#[test]
+fn a_mass_quote_counts_by_its_levels() {
+    let (mut rig, user) = stuck();
+    let bids = vec![Level { price: Ticks(1), lots: Lots(1) }; 500];
+    let ladder = Ladder { market: MarketId(0), first_id: ClientOrderId(1), bids, asks: Vec::new() };
+    (0..50).for_each(|_| _ = rig.submit(user, Op::Quote(ladder.clone().into())));
+    rig.run_ms(100);
+    assert_eq!(rig.venue.queue.len(), 1 + 4);
+}
+
+#[test]
+fn resends_beyond_the_window_wait_at_the_gateway_and_all_run_in_order() {
+    let (mut rig, user) = stuck();
+    let (User { session, conn, .. }, mut bytes) = (&mut rig.users[user], Vec::new());
+    for _ in 0..100 {
+        let ops = vec![order(); 100];
+        let (seq, ops) = (session.submit(&ops, None, ()), ops.into());
+        frame::put(&ToGateway::Request { seq, resend: true, expires: None, ops }, &mut bytes);
+    }
+    session.wrote(session.output().len());
+    rig.gateway.shard.receive(rig.now, conn.unwrap(), &bytes);
+    rig.submit(user, Op::cancel(ClientOrderId(1)));
+    rig.run_ms(100);
+    assert_eq!(rig.venue.queue.len(), 1 + 20);
+    rig.capacity = 1;
+    rig.run_ms(3_000);
+    assert!(rig.venue.ran[1..].iter().map(|it| it.id.seq).eq(1..=101));
+    assert_eq!(rig.users[user].session.unanswered().len(), 0);
+}
+
+#[test]
+fn a_client_gets_no_new_window_by_leaving_its_requests_behind() {
+    let (mut rig, _) = stuck();
+    rig.replicas.get_mut(&NODES[0]).unwrap().lag_ms = 2_000;
+    for _ in 0..5 {
+        let user = rig.add(session(2, 0, Updates::AnswersOnly));
+        (0..30).for_each(|_| _ = rig.users[user].session.submit(&vec![order(); 100], None, ()));
+        rig.run_ms(250);
+        rig.disconnect(user);
+    }
+    assert!(rig.venue.queue.len() <= 1 + 20 + 4 * 5, "{}", rig.venue.queue.len());
+}

@@ -1,0 +1,13 @@
+# A mass quote passed the rate limit and overload control as one operation
+
+**Found by** independent tests of an owner's ceilings, and of makers under load.
+
+**How it showed.** An account with a ceiling of 5 operations placed 500 orders in a block. Thirty makers' ladders were never refused, and a quiet maker's cancel waited 9 to 20 s.
+
+**Cause.** The engine asked only whether anything was left of the limit. The gateway's window counted operations, whatever their size.
+
+**Fix.** Both use one weight, which is 1 plus the levels. Under rules 6 a mass quote must fit in the rate limit whole.
+
+**Cost.** A ladder that is larger than its account's limit never runs.
+
+**Tests.** `a_mass_quote_must_fit_in_what_is_left_of_the_rate_limit` and `a_mass_quote_counts_by_its_levels`.
