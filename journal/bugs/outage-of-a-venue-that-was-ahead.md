@@ -10,7 +10,7 @@
 
 A second time in each close would have needed no file, but it changes the log's format, and so would have left venues under rules 1 to 4 with the fault. Asking peers does not help when all have restarted.
 
-**Limit.** Clocks that were 8 h slow, and were set during the restart, look like an outage of 8 h. Counting that would put the venue 5.6 h ahead. So clocks that have gained
+**Limit,** since [narrowed](long-outage-passed-for-a-set-clock.md). Clocks that were 8 h slow, and were set during the restart, look like an outage of 8 h. Counting that would put the venue 5.6 h ahead. So clocks that have gained
 over a minute and have reached the venue's time count as set. A real outage that is longer than both then counts only by what it exceeds the error.
 
 **Tests.** `an_outage_counts_across_restarts_while_the_venue_is_ahead` and `slow_clocks_that_were_set_during_a_restart_are_no_outage`.

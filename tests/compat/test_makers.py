@@ -15,6 +15,7 @@ from typing import Any
 import pytest
 import websocket
 from conftest import ROOT, Venue, eventually, running
+from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import IOC, now, status, statuses
 
@@ -24,8 +25,8 @@ NONCES = itertools.count(now())
 
 
 class Maker:
-    def __init__(self, venue: Venue, gateway: int = 0) -> None:
-        self.venue, self.wallet = venue, venue.exchange(0).wallet
+    def __init__(self, venue: Venue, gateway: int = 0, wallet: int = 0) -> None:
+        self.venue, self.wallet = venue, Account.from_key(venue.wallets[wallet]["private_key"])
         url = venue.urls[gateway].replace("http", "ws", 1) + "/ws"
         self.socket: Any = websocket.create_connection(url, 30)
 

@@ -31,7 +31,7 @@ const MARKETS_PER_UNIT: usize = 8;
 pub(crate) struct LeaseRow {
     /// None once it has ended.
     until: Option<Millis>,
-    /// The request that last renewed it.
+    /// The request that last renewed it, or the last that is known to be of a connection that has ended.
     seq: u64,
     markets: Vec<MarketId>,
 }
@@ -134,8 +134,10 @@ impl Leases {
 
     /// Whether [`Self::set`] needs nothing else: it renews a running lease, gives one up, or is rejected.
     pub fn has_room_for(&self, request: &Request, lease: Option<&Lease>, markets: usize) -> bool {
+        // One that is due at zero has ended, and only waits to pull a late quote.
+        let row = self.rows.get(&session_of(request.account, request.id));
         lease.is_none_or(|it| check(it, markets).is_err())
-            || self.is_running(session_of(request.account, request.id))
+            || row.is_some_and(|row| row.until > Some(Millis(0)))
     }
 
     /// Takes, renews or gives up the lease of a request's session, in a venue with so many markets.
@@ -194,8 +196,16 @@ impl Machine {
     ) -> Result<(), Reject> {
         let (account, markets) = (request.account, self.exchange.market_count());
         if !self.leases[account].has_room_for(request, lease, markets) {
+            let ended = self.leases[account].rows.get(&session_of(account, request.id));
+            // After an outage, word of a connection's end can overtake its last requests.
+            if ended.is_some_and(|row| request.id.seq <= row.seq)
+                && self.rules().holds_sessions_to_leases()
+            {
+                self.emit(account, Event::Done);
+                return Ok(());
+            }
             // It pays for its end, which is never refused.
-            let is_new = !self.leases[account].has(session_of(account, request.id));
+            let is_new = ended.is_none();
             if is_new || self.rules().holds_sessions_to_leases() {
                 self.exchange.count_walk(account)?;
             }
@@ -213,14 +223,13 @@ impl Machine {
         self.emit(session.0.0, Event::Done);
         if let Some(row) = self.leases[session.0.0].rows.get(&session).filter(|row| row.seq <= seq)
         {
+            let ended = LeaseRow { until: None, seq, markets: row.markets.clone() };
             // The quotes of one that has run out are gone, and any there now are a successor's.
             if row.until.is_some() {
                 self.pull_quotes_of(session);
-                self.leases[session.0.0].set_end(session, None);
             }
-            if !self.rules().holds_sessions_to_leases() {
-                self.leases[session.0.0].put(session, None);
-            }
+            let ended = self.rules().holds_sessions_to_leases().then_some(ended);
+            self.leases[session.0.0].put(session, ended);
         }
     }
 

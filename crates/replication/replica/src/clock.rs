@@ -10,6 +10,7 @@
 mod ahead;
 mod steady;
 
+pub use ahead::Boot;
 pub(crate) use ahead::{Ahead, AheadWriter, WriteAhead};
 pub(crate) use steady::SteadyClock;
 

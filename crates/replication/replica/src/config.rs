@@ -58,6 +58,8 @@ pub struct Config {
     pub is_new_venue: bool,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
     pub clock_error_ms: i64,
+    /// The host's, by which it tells an outage from clocks that were set while it was down.
+    pub boot: Option<crate::Boot>,
     /// Times the calls of slow blocks, for reports only. With one, reading the records starts
     /// threads, and gives up when it takes too long.
     pub stopwatch: Option<Stopwatch>,
@@ -104,6 +106,7 @@ impl Config {
             refuses_to_wait_in_vain: false,
             is_new_venue: false,
             clock_error_ms: 0,
+            boot: None,
             stopwatch: None,
             keeps_candles: false,
         }

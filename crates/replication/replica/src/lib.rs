@@ -49,6 +49,7 @@ mod stage;
 mod wrong;
 
 pub use backup::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
+pub use clock::Boot;
 pub use config::{Config, RecordsConfig};
 pub use executor::Evidence;
 pub use kestrel_consensus::Now;
@@ -134,7 +135,13 @@ pub fn open(
     let relief = room::Relief::new(&board, archive.reader());
     let log_reader = log.reader();
     let mut stages: Vec<Stage> = vec![
-        orderer::Orderer::new(consensus, clock::Ahead::read(&*disk), &config, &board).into(),
+        orderer::Orderer::new(
+            consensus,
+            clock::Ahead::read(&*disk, config.boot.clone()),
+            &config,
+            &board,
+        )
+        .into(),
         clock::AheadWriter(disk.clone()).into(),
         decoder::Decoder::new(log.reader(), config.workers.clone()).into(),
         executor::Executor::new(&config, &board).into(),

@@ -295,6 +295,23 @@ impl Venue {
         Ok(rules)
     }
 
+    /// Gives a refusal that the rules `heard` may have caused, unless this gateway may have missed an
+    /// activation. The same action may then have run through another.
+    pub async fn confirm_refusal(&self, heard: Rules, refusal: ApiError) -> ApiError {
+        if heard >= Rules::NEWEST || !matches!(refusal, ApiError::Invalid(_)) {
+            return refusal;
+        }
+        let present = async {
+            let _turn = self.look_up_turn().await?;
+            ask!(self, Query::Rules, Reply::Rules(it) => it)
+        };
+        match present.await {
+            Ok((_, rules)) if rules <= heard => refusal,
+            Ok(_) => ClientError::Read(QueryError::Unavailable.into()).into(),
+            Err(error) => error,
+        }
+    }
+
     /// A turn at the gateway's memory.
     pub async fn long_list_turn(&self, party: Party) -> Result<Share> {
         let waited = tokio::time::timeout(TURN_PATIENCE, self.long_lists.wait(party));

@@ -124,6 +124,7 @@ impl ReplicaArgs {
             refuses_to_wait_in_vain: true,
             is_new_venue: self.new_venue,
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
+            boot: this_boot(),
             stopwatch: Some(elapsed),
             keeps_candles: true,
             ..Config::new(consensus)
@@ -336,4 +337,14 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         runtime.shutdown_background();
     }
     result
+}
+
+/// Only Linux tells of it.
+fn this_boot() -> Option<kestrel_replica::Boot> {
+    let uptime = || {
+        let text = std::fs::read_to_string("/proc/uptime").ok()?;
+        std::time::Duration::try_from_secs_f64(text.split(' ').next()?.parse().ok()?).ok()
+    };
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(kestrel_replica::Boot { id, uptime })
 }

@@ -392,3 +392,14 @@ fn a_mass_quote_must_fit_in_what_is_left_of_the_rate_limit() {
         assert_eq!(venue.account(ALICE).open_orders, placed, "{rules} {levels}");
     }
 }
+
+#[test]
+fn a_renewal_that_word_of_its_connections_end_has_overtaken_revives_nothing() {
+    let mut venue = with_offer(false);
+    venue.send(ALICE, [lease(60_000)]);
+    let late = venue.request(ALICE, KeyId(0), [limit(2, Side::Sell, 1_001, 10), lease(60_000)]);
+    run_in(&mut venue, (0, 100), Op::Disconnect { session: late.id.session, seq: late.id.seq });
+    venue.run(&late).expect("it runs");
+    venue.seal(0);
+    assert_eq!(venue.account(ALICE).open_orders, 0);
+}

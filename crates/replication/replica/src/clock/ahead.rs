@@ -10,7 +10,23 @@ use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
 const FILE: &str = "time_ahead";
+/// When the host started, by the voters' clocks. Setting those moves it, and an outage does not.
+const BOOT_FILE: &str = "time_ahead_boot";
+/// How much is counted of what may be an outage or a correction. No lease outlasts 70% of it.
+const DOUBTFUL_MS_MAX: u64 = 90_000;
 const WRITE_EVERY: Duration = Duration::from_secs(1);
+
+/// One run of a host, from its start.
+#[derive(Clone, Debug)]
+pub struct Boot {
+    /// No other run of any host has it.
+    pub id: String,
+    /// How long it has lasted so far.
+    pub uptime: fn() -> Option<Duration>,
+}
+
+/// A boot's id, and when it began.
+type Booted = (String, Millis);
 
 /// One moment, by both times.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -23,14 +39,27 @@ pub(crate) struct Sighting {
 }
 
 impl Sighting {
-    /// The time since then, unless the venue has stepped back or the clocks seem to have been set.
-    fn age(&self, committed: &Cursor, clocks: Millis) -> Option<Duration> {
+    /// The time since then, unless the venue has stepped back. `boots` are the host's then and now.
+    fn age(
+        &self,
+        committed: &Cursor,
+        clocks: Millis,
+        boots: Option<(Booted, Booted)>,
+    ) -> Option<Duration> {
         let (block, time) = self.block;
         let has_stepped_back = committed.block >= block && committed.time < time;
         let age = clocks.0.saturating_sub(self.clocks.0);
         // Taking slow clocks that were set for an outage would put the venue ahead by most of their error.
-        let were_set = age > super::LEAP_MS_MAX as u64 && clocks + STEP_BACK_MIN >= time;
-        (!has_stepped_back && !were_set).then(|| Duration::from_millis(age))
+        let may_be_set = age > super::LEAP_MS_MAX as u64 && clocks + STEP_BACK_MIN >= time;
+        let age = match boots.filter(|_| may_be_set) {
+            Some((then, now)) if then.0 == now.0 => {
+                age.saturating_sub(now.1.0.saturating_sub(then.1.0))
+            }
+            Some(_) => age.min(DOUBTFUL_MS_MAX),
+            None if may_be_set => return None,
+            None => age,
+        };
+        (!has_stepped_back).then(|| Duration::from_millis(age))
     }
 }
 
@@ -39,14 +68,23 @@ impl Sighting {
 pub(crate) struct Ahead {
     /// What an earlier process left, until the time is known.
     inherited: Option<Sighting>,
+    booted_before: Option<Booted>,
+    boot: Option<Boot>,
     has_file: bool,
     write_at: Duration,
 }
 
 impl Ahead {
-    pub fn read(disk: &dyn Disk) -> Self {
-        let inherited = small_file::read(disk, FILE);
-        Self { inherited, has_file: inherited.is_some(), write_at: Duration::ZERO }
+    pub fn read(disk: &dyn Disk, boot: Option<Boot>) -> Self {
+        let (inherited, booted_before) =
+            (small_file::read(disk, FILE), small_file::read(disk, BOOT_FILE));
+        let (has_file, write_at) = (inherited.is_some(), Duration::ZERO);
+        Self { inherited, booted_before, boot, has_file, write_at }
+    }
+
+    fn booted(&self, now: Now) -> Option<Booted> {
+        let Boot { id, uptime } = self.boot.clone()?;
+        Some((id, Millis(now.wall.0.saturating_sub(uptime()?.as_millis() as u64))))
     }
 
     /// Must come before consensus is given the time.
@@ -56,7 +94,8 @@ impl Ahead {
         }
         let committed = consensus.committed_position().cursor;
         if let Some(last) = self.inherited.take()
-            && let Some(age) = last.age(&committed, now.wall)
+            && let boots = self.booted_before.take().zip(self.booted(now))
+            && let Some(age) = last.age(&committed, now.wall, boots)
         {
             consensus.recall_time(now, last.venue, age);
         }
@@ -67,13 +106,13 @@ impl Ahead {
         (now.elapsed >= self.write_at).then(|| {
             (self.has_file, self.write_at) = (true, now.elapsed + WRITE_EVERY);
             let block = (committed.block, committed.time);
-            WriteAhead(Some(Sighting { block, venue, clocks: now.wall }))
+            WriteAhead(Some((Sighting { block, venue, clocks: now.wall }, self.booted(now))))
         })
     }
 }
 
-/// Without a sighting, the file goes.
-pub(crate) struct WriteAhead(Option<Sighting>);
+/// Without a sighting, the files go.
+pub(crate) struct WriteAhead(Option<(Sighting, Option<Booted>)>);
 
 /// Writes the file, so that the orderer never waits for it.
 pub(crate) struct AheadWriter(pub Arc<dyn Disk>);
@@ -82,6 +121,12 @@ impl Logic for AheadWriter {
     type Mail = WriteAhead;
 
     fn handle(&mut self, WriteAhead(sighting): WriteAhead, _: &mut dyn World) -> Result<()> {
+        let (sighting, booted) = sighting.unzip();
+        match booted.flatten() {
+            Some(booted) => small_file::write_if_room(&*self.0, BOOT_FILE, &booted)?,
+            None if self.0.read(BOOT_FILE)?.is_some() => self.0.remove(BOOT_FILE)?,
+            None => {}
+        }
         Ok(match sighting {
             Some(sighting) => small_file::write_if_room(&*self.0, FILE, &sighting),
             None => self.0.remove(FILE),
@@ -96,16 +141,19 @@ mod tests {
     use kestrel_disk::SimDisk;
     use kestrel_log::{Log, Options, Position, Witness};
     use kestrel_types::{Genesis, NodeId};
+    use std::cell::Cell;
 
     const HOUR: u64 = 3_600_000;
 
     /// The disk and the memory of a lone voter's host.
-    struct Host([Arc<SimDisk>; 2]);
+    struct Host([Arc<SimDisk>; 2], &'static str);
+
+    thread_local!(static UPTIME_MS: Cell<u64> = const { Cell::new(0) });
 
     impl Host {
         /// Its venue has run at hour 9, and then for 3 s with clocks at hour 1. Gives the venue's time too.
         fn ahead() -> (Self, u64) {
-            let host = Self([0, 1].map(|seed| Arc::new(SimDisk::new(seed))));
+            let host = Self([0, 1].map(|seed| Arc::new(SimDisk::new(seed))), "first boot");
             host.run(9 * HOUR);
             let time = host.run(HOUR);
             (host, time)
@@ -119,8 +167,11 @@ mod tests {
             let (mut log, found) =
                 Log::open(disk.clone(), Witness::on(memory), Options::new(id, from)).unwrap();
             let mut consensus = Consensus::new(config, found, &Position::default(), Now::default());
-            let (mut ahead, mut writer) = (Ahead::read(&*disk), AheadWriter(disk));
+            let uptime = || Some(Duration::from_millis(UPTIME_MS.get()));
+            let boot = Some(Boot { id: self.1.into(), uptime });
+            let (mut ahead, mut writer) = (Ahead::read(&*disk, boot), AheadWriter(disk));
             for ms in 0..3_000 {
+                UPTIME_MS.set(UPTIME_MS.get() + 1);
                 let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(from + ms) };
                 if let Some(write) = ahead.tick(&mut consensus, now) {
                     writer.handle(write, &mut Idle).unwrap();
@@ -153,12 +204,23 @@ mod tests {
     }
 
     #[test]
+    fn an_outage_that_outlasts_the_error_counts_and_after_a_reboot_still_ends_every_lease() {
+        const OUTAGE: u64 = 8 * HOUR;
+        for (boot, counted) in [("first boot", OUTAGE * 69 / 100), ("second boot", 60_000)] {
+            let (mut host, before) = Host::ahead();
+            host.1 = boot;
+            UPTIME_MS.set(UPTIME_MS.get() + OUTAGE);
+            assert!(host.run(HOUR + 3_000 + OUTAGE) > before + counted, "{boot}");
+        }
+    }
+
+    #[test]
     fn a_file_from_before_a_step_back_is_passed_over() {
         let (block, venue) = (BlockNumber(5), Millis(9 * HOUR));
         let sighting = Sighting { block: (block, venue), venue, clocks: Millis(HOUR) };
         let counts = |block| {
             let cursor = Cursor { block: BlockNumber(block), time: Millis(HOUR), ..<_>::default() };
-            sighting.age(&cursor, Millis(HOUR + 5_000)).is_some()
+            sighting.age(&cursor, Millis(HOUR + 5_000), None).is_some()
         };
         assert_eq!([4, 6].map(counts), [true, false]);
     }

@@ -134,7 +134,14 @@ impl Shard {
     ) -> Result<(), ReadError> {
         let connection = &self.connections.all[conn];
         let at_least = at_least.max(connection.seen);
-        *query = connection.vet(*query, self.route.rules)?;
+        // A gateway that is out of touch knows only that the rules are no older than those it has heard of.
+        let is_in_touch = self.open.is_some() && self.route.leadership == Leadership::Led;
+        let may_pass_later =
+            !is_in_touch && connection.vet((*query).clone(), Rules::NEWEST).is_ok();
+        *query = match connection.vet(*query, self.route.rules) {
+            Err(_) if may_pass_later => return Err(QueryError::Unavailable.into()),
+            vetted => vetted?,
+        };
         let is_private = secret_of(&query).is_some();
         // One that waits holds its place for seconds, so those get none of the second half.
         let waits = at_least.number.0 > self.closed.number.0 + SOON_BLOCKS_MAX;

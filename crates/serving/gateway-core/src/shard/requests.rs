@@ -70,6 +70,9 @@ impl Shard {
                 self.doubt(conn, seq, Doubt::RulesNotActive);
                 return Ok(());
             }
+            Some(_) if is_too_new && self.route.leadership != Leadership::Led => {
+                Err(Refusal::NoMajority)
+            }
             Some(_) if is_too_new => Err(Refusal::RulesNotActive),
             Some(_) if resend && is_full => return Err(Goodbye::Overloaded),
             Some(caller) if resend => Ok(caller),

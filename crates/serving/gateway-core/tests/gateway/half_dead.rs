@@ -148,3 +148,18 @@ fn a_gateway_whose_feed_falls_ever_further_behind_does_not_serve_until_it_is_lev
     let lags = Vec::from_iter(0..35);
     assert_eq!([&lags[..15], &lags[15..], &[0]].map(&mut serves_after), [true, false, true]);
 }
+
+#[test]
+fn a_gateway_that_may_have_missed_an_activation_refuses_no_read_by_the_old_rules() {
+    let (mut rig, guest) = rig_with_guest();
+    let refusal = |rig: &mut Rig| {
+        let query = Query::Schema(AccountId(1)).into();
+        let query = ToGateway::Query { id: 0, at_least: BlockId::default(), query };
+        let Notice::Reply { result, .. } = ask(rig, guest, &query) else { panic!() };
+        result.unwrap_err()
+    };
+    assert_eq!(refusal(&mut rig), QueryError::RulesNotActive.into());
+    rig.replicas.values_mut().for_each(|it| it.is_frozen = true);
+    rig.run_ms(400);
+    assert_eq!(refusal(&mut rig), QueryError::Unavailable.into());
+}

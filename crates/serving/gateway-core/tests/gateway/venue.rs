@@ -68,6 +68,7 @@ pub struct Venue {
     passed: BTreeMap<(AccountId, KeyId, SessionId), u64>,
     streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
     revoked: BTreeSet<(AccountId, KeyId)>,
+    leased: BTreeSet<(AccountId, SessionId)>,
     /// By program. Any action of an owner gives its program up.
     pub owners: BTreeMap<AccountId, AccountId>,
     /// Blocks before this one are in no feed any more.
@@ -95,6 +96,7 @@ impl Venue {
             passed: BTreeMap::new(),
             streams: BTreeMap::new(),
             revoked: BTreeSet::new(),
+            leased: BTreeSet::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
             session_floor: SessionId(0),
@@ -123,6 +125,9 @@ impl Venue {
             });
         }
         *passed = id.seq;
+        if matches!(request.ops[0], Op::CancelOnDisconnect(Some(_))) {
+            self.leased.insert((account, id.session));
+        }
         let events = request.ops.iter().map(|op| match op {
             &Op::Manage { program, .. } if self.owners.remove(&program).is_some() => {
                 Event::ProgramChanged(
@@ -208,10 +213,7 @@ impl Venue {
             Query::Logon { account, key, session } => {
                 let found = self.answer(Query::Key { account: Some(account), key })?;
                 let Reply::Key(key) = found else { unreachable!() };
-                let has_lease = self.ran.iter().any(|it| {
-                    (it.account, it.id.session) == (account, session)
-                        && matches!(it.ops[0], Op::CancelOnDisconnect(Some(_)))
-                });
+                let has_lease = self.leased.contains(&(account, session));
                 Reply::Logon { key, has_lease }
             }
             Query::Ownership(program) => Reply::Ownership(Ownership {

@@ -74,6 +74,7 @@ impl Admitted {
                 .await
                 .into());
         }
+        let heard = venue.handle.rules();
         // The steps before and after the answer are boxed, so that what waits for a block is small.
         let checked = ticket.run(|| Box::pin(Checked::brought_by(api, sender, &signed))).await;
         drop(signed);
@@ -83,7 +84,7 @@ impl Admitted {
         };
         let outcome = match turn.take(|| checked.map(submit)).await {
             Ok((ack, checked)) => Box::pin(checked.response(venue, ack.await)).await,
-            Err(error) => Err(error),
+            Err(error) => Err(Box::pin(venue.confirm_refusal(heard, error)).await),
         };
         match outcome {
             Err(ApiError::Invalid(why)) => {

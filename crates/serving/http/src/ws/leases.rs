@@ -202,10 +202,11 @@ impl Session {
     /// So if it may have some, the lease is taken again, and ended once more behind them. Otherwise
     /// it may have run out long ago, and any quotes there now are a successor's.
     fn disconnect(mut self, turn: Turn, may_have_quotes_under_way: bool) {
-        let end = Op::Disconnect { session: self.leased.session, seq: u64::MAX };
+        let (session, so_far) = (self.leased.session, self.last_seq);
+        let end = |seq| Op::Disconnect { session, seq };
         let renewal = may_have_quotes_under_way.then(|| self.renewal());
-        let ahead = renewal.clone().map(|renewal| self.request(vec![end.clone(), renewal]));
-        self.request(renewal.into_iter().chain([end]).collect()).insist(ahead, turn);
+        let ahead = renewal.clone().map(|renewal| self.request(vec![end(so_far), renewal]));
+        self.request(renewal.into_iter().chain([end(u64::MAX)]).collect()).insist(ahead, turn);
     }
 }
 

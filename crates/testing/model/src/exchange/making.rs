@@ -201,7 +201,12 @@ impl Exchange {
             need((500..=60_000).contains(&within.0), Reject::TimeOutOfRange)?;
             need(markets.len() <= LEASE_MARKETS_MAX, Reject::SettingOutOfRange)?;
             markets.iter().try_for_each(|market| self.check_market(*market))?;
-            if self.leases.get(&session).is_none_or(|it| it.ends.is_none()) {
+            let has_ended = |it: &Leased| matches!(it.ends, None | Some(Millis(0)));
+            if self.leases.get(&session).is_some_and(|it| has_ended(it) && id.seq <= it.seq) {
+                self.tell(who, Event::Done);
+                return Ok(());
+            }
+            if self.leases.get(&session).is_none_or(has_ended) {
                 self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
             }
             if !self.leases.contains_key(&session) {
@@ -240,6 +245,7 @@ impl Exchange {
         self.tell(session.0, Event::Done);
         if self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
             self.cut_off(session);
+            self.leases.get_mut(&session).expect("it has one").seq = seq;
         }
     }
 

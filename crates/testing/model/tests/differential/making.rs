@@ -79,7 +79,7 @@ impl World {
 }
 
 #[test]
-fn more_leases_than_an_account_has_and_a_close_ends() {
+fn more_leases_than_an_account_has_which_all_end_at_one_close() {
     let mut log = venue(4);
     for (account, session) in (1..=4).flat_map(|account| (0..66).map(move |it| (account, it))) {
         let lease = Lease { within: Millis(560 - session % 60), markets: vec![MARKET; 256] };
@@ -93,7 +93,7 @@ fn more_leases_than_an_account_has_and_a_close_ends() {
         log.close(600, 0);
     }
     let seen = log.agree();
-    assert_eq!((seen["TableFull"], seen["Removed:Disconnected"]), (8, 8));
+    assert_eq!((seen["TableFull"], seen["Removed:Disconnected"]), (8, 4));
 }
 
 #[test]

@@ -1,0 +1,143 @@
+"""Makers with leases quote, move and die at random, through outages and hung gateways.
+
+It judges as a client would: once a maker is gone and its time has passed, no taker can fill it.
+`SEEDS=100` runs more rounds.
+"""
+
+import itertools
+import json
+import os
+import random
+import socket
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from typing import Any
+
+import pytest
+import websocket
+from conftest import Venue, eventually
+from test_makers import ETH, REPLICAS, Maker, frozen
+from test_native import NATIVE
+from trading import IOC, rest, status
+
+MAKERS, LIVE, TAKER = range(6), 6, 7
+SHORT_MS, LONG_MS = 1_000, 60_000
+PRICE, TICKS = 2_400, 240_000
+FAULTS = [REPLICAS, ["gateway-1"], REPLICAS[:3], [*REPLICAS[2:], "gateway-2"], []]
+IDS = itertools.count(1)
+varints = NATIVE["varints"]
+
+
+class Native:
+    """It keeps its session, and resends what it has not seen answered."""
+
+    def __init__(self, venue: Venue, number: int, within: int, links: ExitStack) -> None:
+        self.gateways = tomllib.loads((venue.dir / "cluster.toml").read_text())["gateway"]
+        self.key, self.links = tomllib.loads(venue.key(number).read_text()), links
+        self.session, self.seq = time.time_ns() // 1_000_000 << 20, 0
+        self.lease, self.unanswered = varints(19, 1, within, 0), dict[int, bytes]()
+        self.connect(number % 2, renews=True)
+        self.client.receive(NATIVE["ANSWERED"])
+        self.unanswered.clear()
+
+    def connect(self, gateway: int, renews: bool) -> None:
+        def log_on() -> Any:
+            host, port = self.gateways[gateway]["address"].split(":")
+            link = self.links.enter_context(socket.create_connection((host, int(port)), 30))
+            with suppress(ConnectionError):
+                secret = bytes.fromhex(self.key["secret"])
+                return NATIVE["Client"](link, self.key["account"], secret, self.session)
+
+        self.client: Any = eventually(log_on)
+        for seq, op in list(self.unanswered.items())[-3:]:
+            self.client.send(varints(1, seq, True, 0, 1) + op)
+        self.renew() if renews else self.quote()
+
+    def send(self, op: bytes) -> None:
+        self.seq += 1
+        self.unanswered[self.seq] = op
+        self.client.send(varints(1, self.seq, False, 0, 1) + op)
+
+    def renew(self) -> None:
+        self.send(self.lease)
+
+    def quote(self) -> None:
+        self.send(varints(0, next(IDS), ETH, 0, TICKS, 100, 0, 0, 0))
+
+    def close(self) -> None:
+        self.client.link.shutdown(socket.SHUT_WR)
+
+
+class Wallet:
+    """It signs a lease for each socket, and quotes only once that is accepted."""
+
+    def __init__(self, venue: Venue, number: int, within: int, links: ExitStack) -> None:
+        self.venue, self.number, self.within, self.links = venue, number, within, links
+        self.connect(number % 2, renews=True)
+
+    def connect(self, gateway: int, renews: bool) -> None:
+        def is_accepted() -> bool:
+            self.renew()
+            posts = (json.loads(it) for it in iter(self.maker.socket.recv, ""))
+            return "ok" in str(next(it for it in posts if it["channel"] == "post")["data"])
+
+        self.maker = self.links.enter_context(closing(Maker(self.venue, gateway, self.number)))
+        eventually(is_accepted)
+
+    def send(self, kind: str, **fields: Any) -> None:
+        # The gateway closes a socket whose lease it cannot renew.
+        with suppress(OSError, websocket.WebSocketConnectionClosedException):
+            self.maker.send(self.maker.sign(kind, **fields))
+
+    def renew(self) -> None:
+        self.send("kestrelCancelOnDisconnect", withinMs=self.within)
+
+    def quote(self) -> None:
+        self.send(
+            "kestrelQuote", quotes=[{"asset": ETH, "bids": [[str(PRICE), "0.01"]], "asks": []}]
+        )
+
+    def close(self) -> None:
+        self.maker.close()
+
+
+def live_and_die(maker: Native | Wallet, within: int, rng: random.Random) -> None:
+    for _ in range(rng.randrange(3, 16)):
+        time.sleep(rng.uniform(0, 0.3))
+        if rng.random() < 0.2:
+            # A wallet's old lease rightly stands until its socket closes.
+            if rng.random() < 0.5 or isinstance(maker, Wallet):
+                maker.close()
+            maker.connect(rng.randrange(2), renews=rng.random() < 0.3)
+        for step in rng.choices([maker.quote, maker.renew], [3, 1], k=2):
+            step()
+    if within == LONG_MS or rng.random() < 0.5:
+        maker.close()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", len(FAULTS)))))
+def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None:
+    rng, live, taker = random.Random(seed), venue.exchange(LIVE), venue.exchange(TAKER)
+    venue.command("admin", "limits", "--price-age-ms", "600000")
+    with ExitStack() as links:
+        withins = rng.choices([SHORT_MS, LONG_MS], k=len(MAKERS))
+        kinds: list[type[Native | Wallet]] = [Native, Wallet]
+        makers = [rng.choice(kinds)(venue, it, withins[it], links) for it in MAKERS]
+        for maker in makers:
+            maker.renew()
+            maker.quote()
+        with ThreadPoolExecutor(len(MAKERS)) as pool:
+            rngs = [random.Random(rng.random()) for _ in MAKERS]
+            lives = pool.map(live_and_die, makers, withins, rngs)
+            eventually(lambda: venue.info(type="l2Book", coin="ETH")["levels"][0])
+            time.sleep(rng.uniform(0, 1))
+            with frozen(venue, *FAULTS[seed % len(FAULTS)]):
+                time.sleep(rng.uniform(0.5, 2))
+            list(lives)
+        venue.command("cluster", "wait")
+        time.sleep(2 * SHORT_MS / 1_000)
+        rest(live, "ETH", True, 0.01, [PRICE - 1])
+        filled = status(taker.order("ETH", False, 5, PRICE - 1, IOC))["filled"]
+        assert (filled["totalSz"], float(filled["avgPx"])) == ("0.01", PRICE - 1)
