@@ -31,3 +31,5 @@ and only the rate that is told is cut. A day then costs 7,200 at each of five in
 
 Intervals of a few seconds are how demonstrations and tests see funding at all, and no venue settles that often. So below a minute each still pays as an hour, and the command says so.
 A separate setting for the period lost: the default would have had to follow the interval, which is the bug, or else change what every such script pays.
+
+Both choices [proved to be bugs](bugs/funding-by-the-minute-was-untold.md), and rules 6 replace them.

@@ -18,6 +18,8 @@ No client can tell, since a request is acknowledged after its close. Keys and re
 It first seemed that no transfer would have to end a piece. One from a sub-account to its master does: the master sends it, and it needs the margin of an account that another shard may be changing.
 An account has 2,000 transfers a day.
 
+The choice was wrong for money: [a client could tell](bugs/top-up-came-after-the-price.md). Under rules 6 every transfer ends the piece.
+
 ## Statuses and ceilings
 
 An order reads one dense row by its account's slot, which has the status, the ceilings and the family already combined with the master's. The rare change does the combining.

@@ -103,3 +103,12 @@ def test_only_a_single_modify_that_repeats_its_cloid_gives_a_new_oid(venue: Venu
         assert (live["clientOrderId"], live["price"]) == (cloid, 2301)
         kept.append(live["id"] == old)
     assert kept == [True, False]
+
+
+def test_a_cloid_that_ccxt_gives_a_whole_bracket_names_its_entry(venue: Venue) -> None:
+    client, cloid = connect(venue, 1), f"0x{7:032x}"
+    exits = {"takeProfit": {"triggerPrice": 160}, "stopLoss": {"triggerPrice": 120}}
+    entry = client.create_order(SOL, "limit", "buy", 1, 130, {**exits, "clientOrderId": cloid})
+    orders = sorted((int(it["id"]), it["clientOrderId"]) for it in client.fetch_open_orders(SOL))
+    assert [name for _, name in orders] == [cloid, None, None]
+    client.cancel_order(entry["id"], SOL)

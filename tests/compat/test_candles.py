@@ -118,18 +118,18 @@ def test_both_clients_follow_a_candle(venue: Venue) -> None:
 
 def test_funding_history_has_every_interval_once(venue: Venue) -> None:
     info, start = venue.exchange(0).info, now()
-    rest(venue.exchange(3), "ETH", True, 200, [2510])
+    rest(venue.exchange(3), "ETH", True, 200, [2572])
     venue.command("admin", "limits", "--funding-interval-ms", "1000")
 
     def paid() -> list[Any]:
-        return [it for it in info.funding_history("ETH", start) if it["fundingRate"] == "0.0005"]
+        return [it for it in info.funding_history("ETH", start) if it["fundingRate"] == "0.000001"]
 
     rows = eventually(lambda: it if len(it := paid()) >= 3 else None)[:3]
-    assert {(it["coin"], it["premium"]) for it in rows} == {("ETH", "0.004")}
+    assert {(it["coin"], it["premium"]) for it in rows} == {("ETH", "0.0288")}
     assert len({it["time"] // 1000 for it in rows}) == 3
     assert info.funding_history("ETH", rows[1]["time"], rows[1]["time"]) == [rows[1]]
     first = connect(venue, 0).fetch_funding_rate_history("ETH/USDC:USDC", rows[0]["time"])[0]
-    assert (first["timestamp"], first["fundingRate"]) == (rows[0]["time"], 0.0005)
+    assert (first["timestamp"], first["fundingRate"]) == (rows[0]["time"], 0.000001)
 
 
 def test_bad_requests_for_candles_are_told_why(venue: Venue) -> None:

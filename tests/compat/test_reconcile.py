@@ -18,10 +18,10 @@ def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
         venue.command("admin", "limits", "--funding-interval-ms", "1000")
         short.update_leverage(7, "ETH", is_cross=False)
         # Deep bids above the mark make longs pay.
-        bids = rest(maker, "ETH", True, 50, [2513.3])
+        bids = rest(maker, "ETH", True, 50, [2613.3])
         for step in range(3):
-            rest(maker, "ETH", False, 1.3337, [2520.1 + step])
-            long.order("ETH", True, 1.3337, 2530, IOC)
+            rest(maker, "ETH", False, 1.3337, [2620.1 + step])
+            long.order("ETH", True, 1.3337, 2630, IOC)
             short.order("ETH", False, 0.7771, 2500, IOC)
             await_funding(info, user)
         long.order("ETH", False, 2.0001, 2500, IOC)
@@ -30,7 +30,7 @@ def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
         venue.command("admin", "deposit", str(venue.wallets[2]["account"]), "0.000007")
         venue.command("admin", "price", "ETH", "2491.17")
         cancel(maker, "ETH", bids)
-        eventually(lambda: venue.info(type="metaAndAssetCtxs")[1][1]["funding"] == "0.0")
+        eventually(lambda: venue.info(type="metaAndAssetCtxs")[1][1]["premium"] == "0.0")
 
         for wallet, trader in enumerate((maker, long, short)):
             address, client = trader.wallet.address, connect(venue, wallet)

@@ -88,7 +88,7 @@ def test_every_folder_has_what_clients_were_told_through_faults(tmp_path: Path) 
     with running(tmp_path) as venue:
         run(venue, "admin limits --funding-interval-ms 1000")
         trade(venue, 2**64 - 1)
-        run(venue, "order buy 1 BTC 65100 --id 5", "account-3")
+        run(venue, "order buy 1 BTC 67600 --id 5", "account-3")
         venue.kill_leader()
         eventually(lambda: lines(venue, "records show 1 --kind funding"))
         run(venue, "admin limits --funding-interval-ms 100000000000000")

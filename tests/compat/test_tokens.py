@@ -246,15 +246,15 @@ def test_both_clients_reconcile_a_run_with_funding_through_a_token(deployed: Dep
     bots = [Bot(deployed, name) for name in ("funded", "funding")]
     maker, long = (Exchange(it.wallet, it.url) for it in bots)
     # Deep bids above the mark make longs pay.
-    bids = rest(maker, "ETH", True, 50, [2513.3])
+    bids = rest(maker, "ETH", True, 50, [2613.3])
     for step in range(2):
-        rest(maker, "ETH", False, 1.3337, [2520.1 + step])
-        long.order("ETH", True, 1.3337, 2530, IOC)
+        rest(maker, "ETH", False, 1.3337, [2620.1 + step])
+        long.order("ETH", True, 1.3337, 2630, IOC)
         await_funding(long.info, long.wallet.address)
     long.order("ETH", False, 0.7771, 2500, IOC)
     bots[1].run("withdraw", "12.345678")
     cancel(maker, "ETH", bids)
-    eventually(lambda: long.info.meta_and_asset_ctxs()[1][1]["funding"] == "0.0")
+    eventually(lambda: long.info.meta_and_asset_ctxs()[1][1]["premium"] == "0.0")
 
     for bot, info in zip(bots, (maker.info, long.info), strict=True):
         user = bot.wallet.address

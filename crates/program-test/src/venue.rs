@@ -347,6 +347,13 @@ impl Venue {
         self.refresh_marks();
     }
 
+    /// Has an hour's funding paid at this interval, so that a test need not run for hours.
+    pub fn fund_hourly_every(&mut self, interval: Millis) {
+        self.ledger.machine.fund_an_hour_each_time();
+        let limits = SomeLimits { funding_interval: Some(interval), ..<_>::default() };
+        self.admin(Admin::Amend(Amendment::Limits(limits)));
+    }
+
     /// Lets time pass, all within the open block.
     pub fn skip_time(&mut self, time: Millis) {
         self.ledger.machine.skip_program_time(time);

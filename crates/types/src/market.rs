@@ -77,10 +77,10 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// How much time one funding pays for. An interval under a minute is for trials, and
-    /// stands for an hour.
+    /// How much time one funding pays for.
     pub fn funding_span(&self, rules: crate::Rules) -> Millis {
-        match rules.funds_by_the_hour() && self.funding_interval >= Millis(60_000) {
+        let is_long = self.funding_interval >= Millis(60_000);
+        match rules.pays_the_rate_told() || rules.funds_by_the_hour() && is_long {
             true => self.funding_interval.min(Millis(crate::DAY_MS)),
             false => Self::default().funding_interval,
         }

@@ -154,6 +154,9 @@ pub enum Query {
     /// As [`Query::Key`], and whether this session of the key has a lease. A gateway asks it at a
     /// logon. Gives [`Reply::Logon`].
     Logon { account: AccountId, key: PublicKey, session: crate::SessionId },
+    /// The most that an account could buy and sell as a taker at a market's mark. Gives
+    /// [`Reply::LargestTrades`].
+    LargestTrades { account: AccountId, market: MarketId },
 }
 
 /// The accounts in which to look for a key.
@@ -228,6 +231,7 @@ impl Query {
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
             Logon { .. } => 6,
+            LargestTrades { .. } => 6,
         })
     }
 }
@@ -307,6 +311,8 @@ pub enum Reply {
         key: KeyInfo,
         has_lease: bool,
     },
+    /// The purchase and the sale, each with its initial margin.
+    LargestTrades([(Lots, Atoms); 2]),
 }
 
 impl Reply {
@@ -381,9 +387,9 @@ pub struct AccountSummary {
     pub id: AccountId,
     /// Its live keys with an owner's rights.
     pub owners: Vec<PublicKey>,
-    /// As in [`AccountInfo`].
+    /// That of all its pools, cross and isolated.
     pub collateral: Atoms,
-    /// As in [`AccountInfo`].
+    /// That of all its pools.
     pub equity: Atoms,
     /// The markets in which it is long or short.
     pub positions: u32,
@@ -417,6 +423,16 @@ pub struct AccountInfo {
 }
 
 impl AccountInfo {
+    /// The collateral of all its pools.
+    pub fn total_collateral(&self) -> Atoms {
+        self.collateral + self.positions.iter().filter_map(|it| it.isolated).sum()
+    }
+
+    /// The equity of all its pools.
+    pub fn total_equity(&self) -> Atoms {
+        self.equity + self.positions.iter().filter_map(PositionInfo::isolated_equity).sum()
+    }
+
     /// The same, but for all that tells of its orders other than the margin that they need.
     pub fn without_orders(mut self) -> Self {
         self.positions.retain(|it| it.lots.0 != 0 || it.isolated.is_some());
@@ -446,6 +462,13 @@ pub struct PositionInfo {
     pub leverage: u16,
     /// Collateral set aside, if the position is isolated.
     pub isolated: Option<Atoms>,
+}
+
+impl PositionInfo {
+    /// The equity of its own pool, if it is isolated.
+    pub fn isolated_equity(&self) -> Option<Atoms> {
+        Some(self.isolated? + self.unrealised + self.funding)
+    }
 }
 
 /// The funding that an account has earned in a market under rules that keep a ledger, or paid if

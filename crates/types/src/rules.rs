@@ -162,6 +162,11 @@ impl Rules {
         self >= Self::FIRST_WITH_SUB_ACCOUNTS
     }
 
+    /// A transfer arrives at its place in the log. Before, its money was in neither account until the close.
+    pub fn credits_transfers_at_once(self) -> bool {
+        self >= Self(6)
+    }
+
     /// An account keeps, or can be given, an owner who can log on. Before, an address counted as
     /// one, although it can change no keys.
     pub fn needs_native_owners(self) -> bool {
@@ -196,6 +201,11 @@ impl Rules {
         self >= Self::FIRST_WITH_ROLES
     }
 
+    /// A reversal adds what it recovered to its key's daily total. Before, it added all that it tried for.
+    pub fn counts_what_is_recovered(self) -> bool {
+        self >= Self(6)
+    }
+
     /// There are [fee tiers](crate::FeesInfo).
     pub fn has_fee_tiers(self) -> bool {
         self >= Self::FIRST_WITH_TIERS
@@ -222,10 +232,27 @@ impl Rules {
         self >= Self::FIRST_FOR_MAKERS
     }
 
+    /// An empty ladder cancels every quote in its market. Before, it left those that were not post-only.
+    pub fn empties_ladders_of_all_quotes(self) -> bool {
+        self >= Self(6)
+    }
+
     /// Only a taking order waits for the close, as a live order, and the digest of fills ignores their order.
     /// Before, its whole request waited, with its session's later ones.
     pub fn holds_orders(self) -> bool {
         self >= Self(5)
+    }
+
+    /// A held isolated order borrows its margin as it arrives. Before, each counted on the same free money,
+    /// and could then rest without any.
+    pub fn backs_held_orders(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// No replace of a resting post-only order is held. Before, one that reached only pending cancels was, and could
+    /// then be refused when its original had gone.
+    pub fn keeps_refused_originals(self) -> bool {
+        self >= Self(6)
     }
 
     /// A request's operations use up [order ids](Op::order_ids) whatever their results. Before, only an
@@ -251,16 +278,33 @@ impl Rules {
         self >= Self(5)
     }
 
+    /// Every interval pays its part of the hourly rate, in whole millionths and within half the backstop rate.
+    /// Before, a short one paid an hour's, a long one had no bound, and a small rate was paid but told as zero.
+    pub fn pays_the_rate_told(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A withdrawal leaves its share of any debt behind, and a pool that doubt may have bankrupted gives
     /// next to nothing away. Before, the last to withdraw bore both.
     pub fn shares_debt(self) -> bool {
         self >= Self(5)
     }
 
+    /// Money is taken back from isolated pools too, and a family has its late money in common. Before, only cross
+    /// pools paid, and each account had its own.
+    pub fn reaches_all_pools(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A takeover, what stopped a fill-or-kill order, and an account's limit that would have no
     /// effect are told as such. Before, they passed for a sale, a thin book and a success.
     pub fn tells_true_outcomes(self) -> bool {
         self >= Self(5)
+    }
+
+    /// A takeover ends once its pool has its backstop margin. Before, it took every position.
+    pub fn stops_takeovers(self) -> bool {
+        self >= Self(6)
     }
 
     /// Every operation but a cancel counts towards its account's rate limit. Before, calls and

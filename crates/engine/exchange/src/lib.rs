@@ -22,6 +22,7 @@ mod rules;
 mod seam;
 mod state;
 
+pub use export::value_at_liquidation;
 pub use export::{Appraiser, BadRecord, Changes, Mirror, Money, TABLES, VIEW_DEPTH, View};
 pub use foresight::{Foresight, LookAhead};
 pub use kestrel_book::{Arrival, HINT_DISTANCE, prefetch, prefetch_all_of, prefetch_line};

@@ -11,8 +11,9 @@ impl Machine {
         let ids = self.exchange.account_ids().starting_at(from_slot).take(ACCOUNTS_PER_PAGE);
         let (mut page, mut work) = (Vec::new(), 0);
         for id in Vec::from_iter(ids) {
-            let AccountInfo { collateral, equity, open_orders, positions, .. } =
-                self.exchange.account_for_owner(id)?;
+            let info = self.exchange.account(id)?;
+            let (collateral, equity) = (info.total_collateral(), info.total_equity());
+            let AccountInfo { open_orders, positions, .. } = info;
             let keys = Vec::from_iter(self.keys.live(id).map(|(_, grant)| grant));
             page.push(AccountSummary {
                 id,

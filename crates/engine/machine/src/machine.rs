@@ -231,6 +231,11 @@ impl Machine {
         self.exchange.advance_program_time(by);
     }
 
+    /// For test benches: has every interval pay an hour's funding.
+    pub fn fund_an_hour_each_time(&mut self) {
+        self.exchange.fund_an_hour_each_time();
+    }
+
     /// The rules in force.
     pub fn rules(&self) -> Rules {
         self.exchange.rules()

@@ -202,6 +202,9 @@ impl Machine {
             Query::Memory(account) => Reply::Memory(self.slow.memory_of(self.known(*account)?)),
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
+            Query::LargestTrades { account, market } => {
+                Reply::LargestTrades(self.exchange.largest_trades(*account, *market)?)
+            }
             Query::Funded(account) => Reply::Funded(self.exchange.funding_of(*account)?),
             Query::Contexts => Reply::Contexts(self.exchange.contexts()),
             Query::Rules => Reply::Rules(self.rules()),

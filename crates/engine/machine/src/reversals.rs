@@ -47,11 +47,14 @@ impl Machine {
     ) -> Result<AccountId, Reject> {
         let (account, due) = self.unrecovered(deposit)?;
         self.answer_done(AccountId::VENUE, run);
-        let (mut left, reason) = (due, TransferReason::DepositReversed);
-        for member in self.exchange.controls().with_sub_accounts(account) {
-            left -= self.exchange.take_back(member, left, reason, &mut self.outbox.open.raw);
-            self.slow.note_withdrawal(member);
+        let mut family = self.exchange.controls().with_sub_accounts(account);
+        if self.rules().reaches_all_pools() {
+            family = self.exchange.controls().family_of(account).collect();
+            family.sort_by_key(|it| *it != account);
         }
+        let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
+        let left = due - self.exchange.take_back(&family, due, reason, out);
+        family.into_iter().for_each(|it| self.slow.note_withdrawal(it));
         self.add_recovered(deposit, due - left);
         if run == Run::Again {
             // What it recovered the first time may have come from a deposit that is yet to be sent again.

@@ -1,7 +1,7 @@
 //! Sub-accounts and transfers. See `docs/traders/rules.md`.
 //!
-//! Whatever a request gives to another account arrives at the close. So shards can still accept a piece's
-//! requests side by side, and no client can tell, since it is acknowledged only after that close.
+//! Keys and revocations reach sub-accounts at the close, so that shards can still accept a piece's requests side by
+//! side. Money arrives at once, since a price or an order later in its block may depend on it.
 
 use crate::Machine;
 use crate::side_table::{Letter, SIDE_TABLES};
@@ -123,8 +123,16 @@ impl Machine {
         self.slow.note_withdrawal(from);
         self.emit(sender, Event::Done);
         self.emit(from, Event::Transfer { amount: (-amount).into(), reason: reason(to) });
-        self.customers.arrivals.push(Arrival::Money(to, amount, reason(from)));
+        match self.rules().credits_transfers_at_once() {
+            true => self.receive_money(to, amount, reason(from)),
+            false => self.customers.arrivals.push(Arrival::Money(to, amount, reason(from))),
+        }
         Ok(())
+    }
+
+    fn receive_money(&mut self, account: AccountId, amount: Atoms, reason: TransferReason) {
+        self.exchange.receive_transfer(account, amount);
+        self.emit(account, Event::Transfer { amount: amount.into(), reason });
     }
 
     /// The transfers that have left one account, and have yet to reach the other.
@@ -146,10 +154,7 @@ impl Machine {
 
     fn deliver(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Money(account, amount, reason) => {
-                self.exchange.receive_transfer(account, amount);
-                self.emit(account, Event::Transfer { amount: amount.into(), reason });
-            }
+            Arrival::Money(account, amount, reason) => self.receive_money(account, amount, reason),
             Arrival::Key(account, grant) => {
                 if let Ok(id) = self.keys.add(account, grant, self.rules()) {
                     self.emit(account, Event::KeyAdded(id));

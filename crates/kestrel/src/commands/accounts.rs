@@ -90,7 +90,7 @@ async fn list(sender: &Sender, connect: &ConnectArgs, output: Output) -> Result<
     let all = sender.client.profile(sender.key.account).await?.sub_accounts.into_iter().map(read);
     let all = futures_util::future::try_join_all(all).await?;
     let row = |Named { name, info }: &Named| {
-        [info.id.to_string(), name.clone(), money(info.equity), money(info.withdrawable)]
+        [info.id.to_string(), name.clone(), money(info.total_equity()), money(info.withdrawable)]
     };
     output.print(&all, || table(["account", "name", "equity", "withdrawable"], all.iter().map(row)))
 }

@@ -71,7 +71,7 @@ fn halted_dust_locks_nothing_and_the_least_order_sets_no_funding() {
          withdraw 999999 {ANN} => withdrawal
          order buy 0.00015 BTC 67600 => accepted
          order buy 1 BTC 65520 => accepted
-         admin limits --funding-interval-ms 1000 => done
-         markets --json ~> \"funding_rate\":1000,"
+         admin limits --funding-interval-ms 3600 => done
+         markets --json ~> \"funding_rate\":1,"
     ));
 }

@@ -78,7 +78,7 @@ async fn two_days_with_funding_isolated_margin_and_a_liquidation_add_up_to_the_a
     maker.run(vec![place(1, Side::Sell, MARK + 3, 137)]).await;
     taker.run(vec![place(1, Side::Buy, MARK + 3, 37)]).await;
     small.run(vec![place(1, Side::Buy, MARK + 3, 100)]).await;
-    maker.run(vec![place(2, Side::Buy, MARK + 7, 2_000)]).await;
+    maker.run(vec![place(2, Side::Buy, MARK + 407, 2_000)]).await;
     fund_every(&venue, Millis(1_000)).await;
     until_told(&venue, 3, "funding", |it| RecordKind::of(it) == Some(RecordKind::Funding)).await;
     fund_every(&venue, NEVER).await;
@@ -169,7 +169,7 @@ async fn funding_that_a_long_round_has_yet_to_pay_is_in_the_closing_equity() {
     .await;
     venue.traders[0].run(vec![place(1, Side::Sell, MARK, 37)]).await;
     venue.traders[1]
-        .run(vec![place(1, Side::Buy, MARK, 37), place(2, Side::Buy, MARK + 7, 2_000)])
+        .run(vec![place(1, Side::Buy, MARK, 37), place(2, Side::Buy, MARK + 407, 2_000)])
         .await;
     fund_every(&venue, Millis(1_000)).await;
     until_told(&venue, 1, "funding", |it| RecordKind::of(it) == Some(RecordKind::Funding)).await;

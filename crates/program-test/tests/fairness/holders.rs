@@ -238,8 +238,7 @@ fn a_visitor_drops_in(release: Release, random: &mut Random) -> Verdict {
     let shares = world.deposit(visitor, amount).expect("the vault is open");
     let assets = world.assets();
     if funding {
-        let limits = Limits { funding_interval: Millis(1_000), ..Limits::default() };
-        world.venue.admin(Admin::SetLimits(limits));
+        world.venue.fund_hourly_every(Millis(1_000));
         world.quote(world.maker, 0, 10_000_000, PAR * 101 / 100);
         world.quote(world.maker, 0, -10_000_000, PAR * 101 / 100 + 1);
     } else {

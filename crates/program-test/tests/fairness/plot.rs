@@ -50,10 +50,8 @@ impl<'a> Plot<'a> {
         let all_shares = holder_shares + world.deposit(insider, amount).unwrap();
         world.wait(TWO_DAYS);
         let interval = if means.funding { random.random_range(1_000..6_000) } else { u64::MAX };
-        world.venue.admin(Admin::SetLimits(Limits {
-            funding_interval: Millis(interval),
-            ..Limits::default()
-        }));
+        world.venue.admin(Admin::SetLimits(Limits::default()));
+        world.venue.fund_hourly_every(Millis(interval));
         let (market_factor, peak, worst_loss) = (1.0, STAKE as f64, 0.0);
         Self {
             world,

@@ -154,10 +154,7 @@ fn thousands_of_other_programs_neither_hide_the_vault_nor_damp_the_funding() {
         world.deposit(world.alice, DEPOSIT);
         deploy_crowd(&mut world, lots);
         world.take(0, 295_000);
-        world.venue.admin(Admin::SetLimits(Limits {
-            funding_interval: Millis(1_000),
-            ..Limits::default()
-        }));
+        world.venue.fund_hourly_every(Millis(1_000));
         world.quote(0, 1_000_000, 1_040);
         (0..12).for_each(|_| world.venue.next_boundary());
         // What the vault's closing gained is no part of the budget.
@@ -176,9 +173,7 @@ fn funding_that_no_review_has_seen_leaves_no_room_for_resting_orders() {
     deploy_crowd(&mut world, 0);
     world.take(0, 180_000);
     world.run(world.manager, trade(1, 20_000, 1_040, false));
-    world
-        .venue
-        .admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    world.venue.fund_hourly_every(Millis(1_000));
     world.venue.next_boundary();
     world.quote(0, 1_000_000, 1_040);
     world.venue.next_boundary();

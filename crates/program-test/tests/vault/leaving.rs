@@ -55,8 +55,7 @@ fn a_short_visit_takes_no_funding() {
     world.deposit(world.alice, 100_000);
     world.take(0, -196);
     world.quote(0, 1_000_000_000, 1_010);
-    let limits = Limits { funding_interval: Millis(5_000), ..Limits::default() };
-    world.venue.admin(Admin::SetLimits(limits));
+    world.venue.fund_hourly_every(Millis(5_000));
     let shares = world.deposit(world.bob, 900_000);
     let before = world.equity();
     (0..5).for_each(|_| world.venue.next_boundary());

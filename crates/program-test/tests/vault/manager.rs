@@ -232,8 +232,7 @@ fn the_manager_cannot_open_a_position_whose_next_funding_would_pass_the_budget()
 fn funding_takes_no_more_than_the_budget_although_nobody_watches() {
     for (side, interval_ms) in [(1, 1_000), (1, 5_000), (-1, 2_000)] {
         let mut world = funded();
-        let limits = Limits { funding_interval: Millis(interval_ms), ..Limits::default() };
-        world.venue.admin(Admin::SetLimits(limits));
+        world.venue.fund_hourly_every(Millis(interval_ms));
         world.take(0, side * 295_000);
         world.quote(0, side * 1_000_000_000, (1_000 + side * 40) as u32);
         (0..interval_ms / 100).for_each(|_| world.venue.next_boundary());

@@ -6,7 +6,6 @@ use kestrel_types::*;
 /// What an account gets at the close.
 #[derive(Clone, Copy, Debug)]
 pub enum Deferred {
-    Credit(i128, TransferReason),
     Key(KeyGrant),
     Revocation(PublicKey),
     /// Of what a revoked owner's key has granted and announced.
@@ -171,7 +170,6 @@ impl Model {
             let (who, change) = self.deferred.remove(0);
             match change {
                 Deferred::End(key) => self.now.end_with_key(who, key),
-                Deferred::Credit(amount, reason) => self.now.exchange.credit(who, amount, reason),
                 Deferred::Key(grant) => {
                     _ = self
                         .keys

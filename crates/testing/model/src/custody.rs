@@ -1,6 +1,6 @@
 //! Withdrawals in two steps and reversals, as `docs/operators/customers.md` gives them, and transfers.
 
-use crate::{Model, accounts::Deferred, exchange::check_amount, exchange::need};
+use crate::{Model, exchange::check_amount, exchange::need};
 use kestrel_types::{AccountStatus::NoWithdrawals, *};
 
 const VENUE: AccountId = AccountId::VENUE;
@@ -132,14 +132,12 @@ impl Model {
         under: Reference,
         again: bool,
     ) -> Result<AccountId, Reject> {
-        let ((account, due), exchange, mut taken) =
-            (self.unrecovered(deposit)?, &mut self.now.exchange, 0);
-        for who in exchange.with_sub_accounts(account) {
-            let amount =
-                exchange.account_info(who).expect("it exists").withdrawable.0.min(due - taken);
-            exchange.take_out(who, amount, TransferReason::DepositReversed);
-            taken += amount;
-        }
+        let ((account, due), exchange) = (self.unrecovered(deposit)?, &mut self.now.exchange);
+        let mut family = exchange.with_sub_accounts(exchange.master(account).unwrap_or(account));
+        family.sort_by_key(|it| *it != account);
+        let taken = exchange.gather(&family, due, |exchange, who, amount| {
+            exchange.take_out(who, amount, TransferReason::DepositReversed)
+        });
         exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
         let owed = if again { due - taken } else { 0 };
         exchange.withdrawals.debts.owe_venue(account, owed);
@@ -221,7 +219,7 @@ impl Model {
         exchange.admit_ops(sender, 1)?;
         exchange.check_can_pay(from, amount)?;
         exchange.credit(from, -amount, reason(to));
-        self.deferred.push((to, Deferred::Credit(amount, reason(from))));
+        exchange.credit(to, amount, reason(from));
         Ok(())
     }
 }

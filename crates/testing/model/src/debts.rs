@@ -71,14 +71,12 @@ impl Exchange {
 
     /// Gives what it paid to other accounts.
     fn collect_from(&mut self, who: AccountId) -> i128 {
-        let free = |this: &Self| this.account_info(who).expect("it exists").withdrawable.0;
         let owed = self.withdrawals.debts.to_venue.remove(&who).unwrap_or(0);
-        let amount = owed.min(free(self));
         let reason = match self.withdrawals.two_step {
             true => TransferReason::WithdrawalRequested,
             false => TransferReason::Withdrawal,
         };
-        self.take_out(who, amount, reason);
+        let amount = self.gather(&[who], owed, |this, who, part| this.take_out(who, part, reason));
         self.withdrawals.taken_again += amount;
         self.withdrawals.debts.owe_venue(who, owed - amount);
         let mut paid = 0;
@@ -86,7 +84,7 @@ impl Exchange {
             let (debt, is_internal) = self.withdrawals.debts.between[&pair];
             let reason =
                 if is_internal { TransferReason::SubAccount } else { TransferReason::Transfer };
-            let amount = debt.min(free(self));
+            let amount = self.gather(&[who], debt, |_, _, _| {});
             self.credit(who, -amount, reason(receiver));
             self.credit(receiver, amount, reason(who));
             self.withdrawals.debts.lower(pair, amount);

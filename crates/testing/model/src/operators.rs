@@ -173,7 +173,10 @@ impl Model {
         }
         if self.run_for_operator(request, op)? && self.operators.safeguards.is_some() && amount > 0
         {
-            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + amount);
+            let is_reversal =
+                matches!(op, Op::Move(it) if matches!(it.funds, Funds::ReverseDeposit(_)));
+            let moved = if is_reversal { amount - self.amount_of(op) } else { amount };
+            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + moved);
             self.operators.totals.insert(key, total);
         }
         Ok(())

@@ -217,7 +217,7 @@ fn part(exchange: &Engine, id: StakeId) -> Option<Part> {
         exposure: market.value(stake.exposure(), market.mark),
         doubt: if is_doubted { exchange.doubt_of_position(id, market) } else { Doubt::default() },
         funding: position.funding(market).min(Atoms::ZERO),
-        funding_due: market.funding_due(exchange.funding_span(), position.lots, None),
+        funding_due: exchange.funding_due(slot.market, position.lots, None),
         size: position.size(),
     })
 }

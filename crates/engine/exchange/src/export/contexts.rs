@@ -22,7 +22,7 @@ impl Engine {
                     .premium_sum
                     .checked_div(market.premium_samples)
                     .map(|it| Ppm(it as i32)),
-                next_rate: market.next_funding(self.funding_span()).0,
+                next_rate: self.funding_now(info.id).rate,
                 impact: impact(Side::Buy).zip(impact(Side::Sell)),
                 info,
             }

@@ -26,6 +26,7 @@
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
 //! | `0x14` | `n`, account, `0xffff` | [`crate::state::LateMoney`]; for account 0, the sums |
+//! | `0x14` | `y`, account 0, market | What rounding has left of its funding rates |
 //! | `0x14` | `o`, account, `0xffff` | What it owes the venue |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
@@ -197,6 +198,7 @@ impl Plain for crate::state::Guard {}
 impl Plain for Funded {}
 impl Plain for ExitDoom {}
 impl Plain for crate::state::LateMoney {}
+impl Plain for i64 {}
 impl Plain for Atoms {}
 impl Plain for Millis {}
 impl Plain for Levying {}

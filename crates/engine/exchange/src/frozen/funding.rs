@@ -2,7 +2,6 @@
 
 use super::Frozen;
 use crate::frozen::limits::*;
-use crate::limits::HOUR;
 use crate::math::{self, MILLION};
 use crate::state::counted_lots;
 use kestrel_types::*;
@@ -68,10 +67,10 @@ impl Frozen {
                 paying.extend((!waits).then_some(id));
             }
         }
+        let rates = Vec::from_iter(paying.iter().map(|&id| i64::from(self.funding_now(id).rate.0)));
         self.move_marks(|markets| {
-            for &id in &paying {
+            for (&id, rate) in paying.iter().zip(rates) {
                 let market = markets.market(id);
-                let rate = i64::from(market.next_funding(HOUR).0.0);
                 market.funding_rate = Ppm(rate as i32);
                 market.funding_index += market.value(rate, market.mark).0;
                 (market.premium_sum, market.premium_samples) = (0, 0);

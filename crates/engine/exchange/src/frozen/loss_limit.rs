@@ -8,7 +8,6 @@ use super::Frozen;
 use super::trade::{Deal, Party};
 use crate::Output;
 use crate::frozen::limits::*;
-use crate::limits::HOUR;
 use crate::math;
 use crate::state::{Market, Meter, Pool};
 use kestrel_abi::Totals;
@@ -111,8 +110,8 @@ impl Frozen {
     fn costs(&self, party: &Party, deal: &Deal, fee: Atoms) -> (Atoms, Atoms) {
         let (market, held) = (self.market_row(deal.market), self.position(party.stake).lots);
         let bought = math::sign(party.side) * deal.lots.0 as i64;
-        let due =
-            market.funding_due(HOUR, held + bought, None) - market.funding_due(HOUR, held, None);
+        let due = self.funding_due(deal.market, held + bought, None)
+            - self.funding_due(deal.market, held, None);
         (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
     }
 
@@ -135,7 +134,7 @@ impl Frozen {
         for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
             let (id, position) = (self.key_of(stake).1, self.position(stake));
             let market = self.market_row(id);
-            owed += market.funding_due(HOUR, position.lots, self.premium(id))
+            owed += self.funding_due(id, position.lots, self.premium(id))
                 - position.funding(market).min(Atoms::ZERO);
             count += 1;
         }

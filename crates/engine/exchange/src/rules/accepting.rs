@@ -227,6 +227,9 @@ impl<B: BookSide> Acceptor<'_, B> {
             Route::Held(_) => self.shard.link_order(new, extras, None),
             _ => self.shard.add_counted(new, extras),
         };
+        if is_held && self.shard.stakes.is_isolated(stake) {
+            self.shard.borrow_for(new);
+        }
         self.books.add(
             &mut self.shard,
             (slot, new),
@@ -248,7 +251,7 @@ impl<B: BookSide> Acceptor<'_, B> {
         }
         let route = Route::Book(match order.tif {
             _ if B::IS_DIRECT => IfCrossing::Hold,
-            _ if is_modify => IfCrossing::Refuse,
+            _ if is_modify || self.shard.is_never_held(incoming) => IfCrossing::Refuse,
             TimeInForce::PostOnly => IfCrossing::RefuseIfLive,
             _ => IfCrossing::Hold,
         });

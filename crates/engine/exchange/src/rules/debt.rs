@@ -55,6 +55,22 @@ impl Engine {
         }
     }
 
+    /// The accounts that have their late money in common with this one.
+    fn sharing_late_money(&self, account: AccountId) -> Vec<AccountId> {
+        match self.rules.reaches_all_pools() {
+            true => self.controls.family_of(account).collect(),
+            false => vec![account],
+        }
+    }
+
+    fn shared_late_money(&self, account: AccountId) -> LateMoney {
+        let all = self.sharing_late_money(account).into_iter().map(|it| self.late_money(it));
+        all.fold(LateMoney::default(), |sum, it| LateMoney {
+            amount: sum.amount + it.amount,
+            credit: sum.credit + it.credit,
+        })
+    }
+
     fn forget_late_money(&mut self, account: AccountId) {
         let LateMoney { amount, credit } = self.late_money(account);
         self.add_late_money(account, -amount, -credit);
@@ -62,7 +78,7 @@ impl Engine {
 
     /// A credit pays no share of older money.
     fn usable_credit(&self, account: AccountId, rate: Rate) -> Atoms {
-        let late = self.late_money(account);
+        let late = self.shared_late_money(account);
         late.credit.min(rate.of(late.amount.min(self.money_held())))
     }
 
@@ -78,16 +94,17 @@ impl Engine {
 
     /// Call it before money that leaves an account comes off the net deposits.
     pub(super) fn use_late_money(&mut self, account: AccountId, amount: Atoms) {
-        if !self.late_money.has_any_of(account) {
+        let late = self.shared_late_money(account).amount;
+        if late == Atoms::ZERO {
             return;
         }
-        let left = self.late_money(account).amount - amount;
+        let left = late - amount;
         let rate = self.debt_rate().filter(|_| amount <= self.money_held());
         // Rounding down lets it leave whole in any number of pieces.
         let credit = rate.map_or(Atoms::ZERO, |rate| {
             self.usable_credit(account, rate) - math::pro_rata_down(rate.debt, amount, rate.base)
         });
-        self.forget_late_money(account);
+        self.sharing_late_money(account).into_iter().for_each(|it| self.forget_late_money(it));
         if left.min(credit) > Atoms::ZERO {
             self.add_late_money(account, left, credit);
         }

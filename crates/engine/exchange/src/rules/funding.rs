@@ -77,12 +77,17 @@ impl Engine {
                 paying.extend((!waits).then_some(id));
             }
         }
-        let span = self.funding_span();
+        let fundings = Vec::from_iter(paying.iter().map(|&id| (id, self.funding_now(id))));
+        for &(id, funding) in &fundings {
+            let (key, carry) = ((AccountId::VENUE, id), Some(funding.carry).filter(|it| *it != 0));
+            if self.funding_carry.get(&key) != carry.as_ref() {
+                self.funding_carry.set(key, carry);
+            }
+        }
         self.revalue(|markets| {
-            for &id in &paying {
-                let market = markets.market(id);
-                let (rate, paid) = market.next_funding(span);
-                market.funding_rate = rate;
+            for (id, funding) in fundings {
+                let (market, paid) = (markets.market(id), funding.per_lot);
+                market.funding_rate = funding.rate;
                 market.risk.last_funding = LastFunding {
                     paid,
                     premium_sum: std::mem::take(&mut market.premium_sum),

@@ -2,7 +2,7 @@
 
 use super::entry::Incoming;
 use crate::limits::check;
-use crate::state::{AccountShard, HeldOrder, StakeKey};
+use crate::state::{AccountShard, HeldOrder, Reads, Shard, StakeKey};
 use crate::{Engine, Output};
 use kestrel_book::{Flags, ORDERS_MAX, Resting};
 use kestrel_types::*;
@@ -47,6 +47,16 @@ impl AccountShard {
     }
 }
 
+impl<S: Reads> Shard<'_, S> {
+    /// Whether an order is refused rather than held. Its turn could refuse it too, once its original has left the book.
+    #[inline(always)]
+    pub(super) fn is_never_held(&self, incoming: &Incoming) -> bool {
+        incoming.order.tif == TimeInForce::PostOnly
+            && incoming.replaces.is_some_and(|it| !self.orders.get(it).flags.is_held())
+            && self.common.rules.keeps_refused_originals()
+    }
+}
+
 impl Engine {
     /// Whether an order without a trigger is held, if it passes its checks.
     #[inline(always)]
@@ -83,6 +93,7 @@ impl Engine {
     ) -> Result<(), Reject> {
         if incoming.replaces.is_some() {
             self.check_entry(incoming)?;
+            check(!self.shard(incoming.account).is_never_held(incoming), Reject::WouldCross)?;
         } else {
             self.check_entry_but_position(incoming)?;
             check(self.order_count < ORDERS_MAX, Reject::TableFull)?;
@@ -92,6 +103,9 @@ impl Engine {
         let held = incoming.resting(id, Flags::new(incoming.order, extras).held());
         let slot = self.add_held(held, extras);
         self.held.push(HeldOrder::new(slot, &held, incoming.extras.tag));
+        if self.is_isolated(incoming.stake) {
+            self.borrow_for(&held);
+        }
         Ok(())
     }
 

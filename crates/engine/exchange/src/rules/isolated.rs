@@ -1,11 +1,11 @@
 //! An isolated stake takes from its account's cross pool when an order comes in, and never later.
-//! What it takes for an order that rests is only borrowed, and goes back if that does not fill. So
-//! the cross pool pays for none of its losses.
+//! What it takes for an order that rests or is held is only borrowed, and goes back if that does not
+//! fill. So the cross pool pays for none of its losses.
 
 use super::trade::Doubts;
 use crate::limits::BACKED_ORDERS;
 use crate::math;
-use crate::state::{Effect, Pool, StakeId, counted_lots};
+use crate::state::{Effect, Party, Pool, StakeId, counted_lots};
 use crate::state::{Reads, Shard, ShardMut};
 use kestrel_book::{Books, Resting};
 use kestrel_types::*;
@@ -83,19 +83,26 @@ impl ShardMut<'_> {
         (self.free_up_to(account, amount + doubt) - doubt).max(Atoms::ZERO)
     }
 
-    /// Borrows for an order that has just come to rest.
+    /// Borrows for an order that has just come to rest, or been held.
     #[cold]
     pub(crate) fn borrow_for(&mut self, order: &Resting) {
         let (stake, key) = (StakeId(order.group), (order.account, order.market));
-        let standing = self.standing(Pool::Isolated(stake));
-        if counted_lots(order) == 0 || standing.is_below_maintenance() {
+        let (standing, is_held) = (self.standing(Pool::Isolated(stake)), order.flags.is_held());
+        let may_borrow = !is_held || self.common.rules.backs_held_orders();
+        if !may_borrow || counted_lots(order) == 0 || standing.is_below_maintenance() {
             return;
         }
-        let need = self.need_of_orders(stake);
-        let lack = self.margin_of(stake, self.position(stake).size()) + need - standing.equity;
-        let own = self.margin_of(stake, order.lots)
-            + self.maker_fee_on(order.market, counted_lots(order))
-            + self.cost_of_resting(order);
+        let (need, margin) = (self.need_of_orders(stake), self.margin_of(stake, order.lots));
+        let (lack, own) = match is_held {
+            // Its price is only a limit, and each fill takes what it costs.
+            true => (-standing.free(), margin),
+            false => (
+                self.margin_of(stake, self.position(stake).size()) + need - standing.equity,
+                margin
+                    + self.maker_fee_on(order.market, counted_lots(order))
+                    + self.cost_of_resting(order),
+            ),
+        };
         let borrowed = self.borrowed.get(&key).copied().unwrap_or_default();
         let left = need - borrowed - self.absorbed.get(&key).copied().unwrap_or_default();
         let amount = self.spared(stake, lack.min(own).min(left), Doubts::Counted);
@@ -121,7 +128,7 @@ impl ShardMut<'_> {
     #[cold]
     pub(crate) fn keep_for_fill(
         &mut self,
-        stake: StakeId,
+        &Party { stake, kind, .. }: &Party,
         most: Atoms,
         closed: Option<(Lots, Atoms)>,
     ) {
@@ -133,7 +140,12 @@ impl ShardMut<'_> {
             let [part, whole] = [lots, held + lots].map(|it| Atoms(it.0.into()));
             lack = lack.min(cost - math::pro_rata((own + cost).max(Atoms::ZERO), part, whole));
         }
-        self.write_off(stake, (borrowed - self.need_of_orders(stake)).max(lack).min(most));
+        // What is left of a taker's order is not open, but may still need its loan.
+        let unneeded = match kind == FillKind::Taker && self.common.rules.backs_held_orders() {
+            true => Atoms::ZERO,
+            false => borrowed - self.need_of_orders(stake),
+        };
+        self.write_off(stake, unneeded.max(lack).min(most));
     }
 
     /// What its owner takes out is the borrowed money first. It has chosen anew what the position

@@ -100,6 +100,9 @@ impl Engine {
             return steps;
         }
         for holding in holdings.iter().filter(|it| it.lots > Lots::ZERO) {
+            if !judged.is_failing() && self.rules.stops_takeovers() {
+                break;
+            }
             let closed = self.take_over_failing(holding, &judged, out);
             let fee =
                 self.charge_fee(holding, &mut judged.at_marks, &Standing::cushion, closed, out);

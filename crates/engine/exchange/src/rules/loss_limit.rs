@@ -110,7 +110,7 @@ impl Engine {
         };
         let (market, bought) = (self.market_row(deal.market), maker.bought(deal));
         // Whatever the position, no more funding than that of these lots alone can be added, but for rounding.
-        let due = |lots| market.funding_due(self.funding_span(), lots, None).0.abs();
+        let due = |lots| self.funding_due(deal.market, lots, None).0.abs();
         let owed = Atoms(due(bought) + due(-bought) + 1);
         let left = room - loss(market, bought, deal.price, maker.fee(deal, market)) - owed;
         let next = BookingId::new(self.unbooked.shards[account].list.len() as u32 + 1);
@@ -160,7 +160,7 @@ impl Engine {
         self.prefetch_stakes(self.stake_ids(account));
         for stake in self.stake_ids(account).filter(|&id| self.position(id).lots != 0) {
             let (id, position) = (self.key_of(stake).1, self.position(stake));
-            owed += position.will_owe(self.market_row(id), self.funding_span(), self.premium(id));
+            owed += self.owed_after_funding(id, position, self.premium(id));
             count += 1;
         }
         let meter =
@@ -237,7 +237,7 @@ impl Common {
     pub(super) fn costs(&self, held: i64, side: Side, deal: &Deal, fee: Atoms) -> (Atoms, Atoms) {
         let (market, bought) =
             (self.market_row(deal.market), math::sign(side) * deal.lots.0 as i64);
-        let due_on = |lots| market.funding_due(self.funding_span(), lots, None);
+        let due_on = |lots| self.funding_due(deal.market, lots, None);
         let due = due_on(held + bought) - due_on(held);
         (loss(market, bought, deal.price, fee), due.max(Atoms::ZERO))
     }

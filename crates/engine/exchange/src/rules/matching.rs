@@ -152,7 +152,7 @@ impl Engine {
 
     /// What a party may trade without a trusted mark: on a stale one, what shrinks its position.
     #[cold]
-    fn tradable_in_doubt(&self, stake: StakeId, side: Side) -> Lots {
+    pub(super) fn tradable_in_doubt(&self, stake: StakeId, side: Side) -> Lots {
         match self.trust(self.market_row(self.key_of(stake).1)) {
             Trust::Stale => self.position(stake).closable(side),
             _ => Lots::ZERO,

@@ -8,6 +8,7 @@ mod activation;
 mod admin;
 mod booking;
 mod brackets;
+mod capacity;
 mod close;
 mod controls;
 mod debt;

@@ -41,7 +41,7 @@ impl Engine {
         reason: TransferReason,
         out: &mut Output,
     ) -> Atoms {
-        let taken = self.take_back(account, self.owed(account).min(most), reason, out);
+        let taken = self.take_back(&[account], self.owed(account).min(most), reason, out);
         if taken > Atoms::ZERO {
             self.add_owed(account, -taken);
         }
@@ -50,37 +50,51 @@ impl Engine {
 
     /// Pays another account up to so much of what one owes, as far as it is withdrawable. Says how much.
     pub fn pay_debt(&mut self, [from, to]: [AccountId; 2], most: Atoms) -> Atoms {
-        let paid = self.can_give_up(from).min(most);
-        if paid > Atoms::ZERO {
-            self.add_collateral(Pool::Cross(from), -paid);
-            self.add_owed(from, -paid);
-            self.receive_transfer(to, paid);
+        let parts = self.withdrawable_parts(&[from], most);
+        for &(pool, amount) in &parts {
+            self.take_from(pool, amount);
+            self.add_owed(from, -amount);
+            self.receive_transfer(to, amount);
         }
-        paid
+        parts.iter().map(|it| it.1).sum()
     }
 
-    fn can_give_up(&self, account: AccountId) -> Atoms {
-        if self.collateral(Pool::Cross(account)) <= Atoms::ZERO {
-            return Atoms::ZERO;
-        }
-        self.account(account).map_or(Atoms::ZERO, |it| it.withdrawable)
-    }
-
-    /// Takes up to so much that custody does not hold, as far as it is withdrawable. Says how much.
+    /// Takes up to so much that custody does not hold from some accounts, as far as it is withdrawable. Says how much.
     pub fn take_back(
         &mut self,
-        account: AccountId,
+        accounts: &[AccountId],
         most: Atoms,
         reason: TransferReason,
         out: &mut Output,
     ) -> Atoms {
-        let taken = self.can_give_up(account).min(most);
-        if taken > Atoms::ZERO {
-            self.use_late_money(account, taken);
-            self.add_collateral(Pool::Cross(account), -taken);
-            self.venue.net_deposits -= taken;
-            out.transfer(account, -taken, reason);
+        let parts = self.withdrawable_parts(accounts, most);
+        for &(pool, amount) in &parts {
+            self.use_late_money(self.owner(pool), amount);
+            self.take_from(pool, amount);
+            self.venue.net_deposits -= amount;
+            out.transfer(self.owner(pool), -amount, reason);
         }
-        taken
+        parts.iter().map(|it| it.1).sum()
+    }
+
+    /// Where some accounts could withdraw up to so much in all: from their cross pools, and then the isolated ones.
+    fn withdrawable_parts(&self, accounts: &[AccountId], mut most: Atoms) -> Vec<(Pool, Atoms)> {
+        let with_isolated = accounts.iter().filter(|_| self.rules.reaches_all_pools());
+        let isolated = with_isolated.flat_map(|&it| self.isolated_pools(it));
+        let pools = accounts.iter().map(|&it| Pool::Cross(it)).chain(isolated);
+        let part = |pool| {
+            let wanted = Some(self.collateral(pool).min(most)).filter(|it| *it > Atoms::ZERO)?;
+            let amount = wanted.min(self.standing(pool).free() - self.doubt(pool).loss);
+            most -= amount.max(Atoms::ZERO);
+            (amount > Atoms::ZERO).then_some((pool, amount))
+        };
+        pools.filter_map(part).collect()
+    }
+
+    fn take_from(&mut self, pool: Pool, amount: Atoms) {
+        self.add_collateral(pool, -amount);
+        if let Pool::Isolated(stake) = pool {
+            self.note_adjustment(stake, -amount);
+        }
     }
 }

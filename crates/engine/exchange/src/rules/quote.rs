@@ -124,7 +124,11 @@ impl ShardMut<'_> {
             && prices.is_sorted_by(|a, b| a < b)
             && ladder.first_id.0.checked_add(LADDER_LEVELS_MAX as u64).is_some();
         check(is_valid, Reject::SettingOutOfRange)?;
-        let plan = plan(ladder, &self.ladder_of(account, ladder.market, work)?);
+        let mut quotes = self.quotes_of(account, ladder.market, work)?;
+        if levels > 0 || !self.common.rules.empties_ladders_of_all_quotes() {
+            quotes.retain(|it| it.flags.tif() == TimeInForce::PostOnly);
+        }
+        let plan = plan(ladder, &quotes);
         for change in &plan.changes[plan.additions_from..] {
             if let Op::Place { order, .. } = change {
                 self.orders.expect_name(Hash::of_order(account, order.client_id));
@@ -133,8 +137,8 @@ impl ShardMut<'_> {
         Ok(plan)
     }
 
-    /// An account's post-only quotes in a market, oldest first.
-    fn ladder_of(
+    /// An account's quotes in a market, oldest first.
+    fn quotes_of(
         &mut self,
         account: AccountId,
         market: MarketId,
@@ -150,7 +154,7 @@ impl ShardMut<'_> {
         check(orders.len() <= QUOTE_LOOKS, Reject::OpenOrderLimit)?;
         orders.retain(|it| {
             let is_quote = !it.flags.reduce_only() && !it.flags.waiting();
-            is_quote && it.flags.tif() == TimeInForce::PostOnly && self.doom_of(it).is_none()
+            is_quote && !it.flags.tif().is_immediate() && self.doom_of(it).is_none()
         });
         orders.reverse();
         Ok(orders)

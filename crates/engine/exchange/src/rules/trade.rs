@@ -244,7 +244,11 @@ impl Engine {
             if grows && !party.is_resting() {
                 most -= self.back_fill(stake, margin + loss + fee);
             }
-            self.keep_for_fill(stake, most, (!grows).then_some((lots, loss + fee)));
+            self.shard_mut(stake).keep_for_fill(
+                party,
+                most,
+                (!grows).then_some((lots, loss + fee)),
+            );
             if ends {
                 self.forget_absorbed(stake);
             }

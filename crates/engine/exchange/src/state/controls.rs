@@ -98,6 +98,14 @@ impl Controls {
         [vec![account], self.sub_accounts(account)].concat()
     }
 
+    /// All the accounts of the customer who has this one, the master first.
+    pub fn family_of(&self, account: AccountId) -> impl Iterator<Item = AccountId> {
+        let master =
+            Some(self.of(account).family).filter(|it| *it != UNBOUND.family).unwrap_or(account);
+        let all = (master, AccountId(0))..=(master, AccountId(u32::MAX));
+        std::iter::once(master).chain(self.families.range(all).map(|it| it.1))
+    }
+
     /// Whom an account never trades with.
     #[inline(always)]
     pub(crate) fn kin_of(&self, account: AccountId) -> Kin {

@@ -98,7 +98,6 @@ impl Engine {
         fn can_back(stake: StakeId, cost: Atoms, most: Atoms, doubts: Doubts) -> bool;
         fn borrow_for(order: &Resting);
         fn back_fill(stake: StakeId, own: Atoms) -> Atoms;
-        fn keep_for_fill(stake: StakeId, most: Atoms, closed: Option<(Lots, Atoms)>);
         fn note_adjustment(stake: StakeId, amount: Atoms);
         fn forget_absorbed(stake: StakeId);
         fn return_isolated(stake: StakeId);

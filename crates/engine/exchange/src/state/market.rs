@@ -53,25 +53,6 @@ pub struct LastClose {
 }
 
 impl Market {
-    /// The hourly funding rate, by the samples so far and perhaps one more.
-    pub fn hourly_rate(&self, sample: Option<i64>) -> i64 {
-        let samples = self.premium_samples + i64::from(sample.is_some());
-        let sum = self.premium_sum + sample.unwrap_or(0);
-        sum.checked_div(PREMIUM_PER_RATE * samples).unwrap_or(0)
-    }
-
-    /// What an hourly rate adds to the funding index over a span.
-    pub fn funding_over(&self, span: Millis, hourly: i64) -> i128 {
-        let per_hour = self.value(hourly, self.mark).0;
-        if span == HOUR { per_hour } else { per_hour * i128::from(span.0) / i128::from(HOUR.0) }
-    }
-
-    /// The rate that the samples so far give for a span, and what it adds to the funding index.
-    pub fn next_funding(&self, span: Millis) -> (Ppm, i128) {
-        let hourly = if self.status == MarketStatus::Settled { 0 } else { self.hourly_rate(None) };
-        (Ppm((hourly * span.0 as i64 / HOUR.0 as i64) as i32), self.funding_over(span, hourly))
-    }
-
     pub fn new(spec: MarketSpec, mark: Ticks, time: Millis) -> Self {
         Self {
             spec,
@@ -111,16 +92,6 @@ impl Market {
     /// What one long lot is worth, less the funding that it has ever paid, in millionths of an atom.
     pub fn long_worth(&self) -> i128 {
         i128::from(self.lot_value(self.mark)) * i128::from(MILLION) - self.funding_index
-    }
-
-    /// What the next funding would cost a position, by the samples so far and perhaps one more.
-    pub fn funding_due(&self, span: Millis, lots: i64, sample: Option<i64>) -> Atoms {
-        let sum = self.premium_sum + sample.unwrap_or(0);
-        if sum.signum() * lots.signum() <= 0 {
-            return Atoms::ZERO;
-        }
-        let per_lot = self.funding_over(span, self.hourly_rate(sample));
-        Atoms(math::ceil(per_lot * i128::from(lots), MILLION))
     }
 
     pub fn take_mark(&mut self, quote: Quote) {
@@ -368,10 +339,5 @@ impl Common {
     #[inline]
     pub(crate) fn market_row(&self, market: MarketId) -> &Market {
         &self.markets[usize::from(market.0)]
-    }
-
-    /// How much time one funding pays for.
-    pub(crate) fn funding_span(&self) -> Millis {
-        self.venue.limits.funding_span(self.rules)
     }
 }

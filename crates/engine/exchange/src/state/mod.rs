@@ -22,6 +22,7 @@ mod lazy;
 mod market;
 mod meters;
 mod moves;
+mod next_funding;
 mod notes;
 mod orders;
 mod payers;
@@ -162,6 +163,10 @@ pub struct Common {
     pub(crate) own_limits: VenueTable<AccountLimits>,
     /// What accounts have been paid beyond their due, and have yet to give up.
     pub(crate) owed: VenueTable<Atoms>,
+    /// Under account 0, what rounding has left of each market's funding rates.
+    pub(crate) funding_carry: VenueTable<i64>,
+    /// Only tests set it, and no record has it.
+    pub(crate) funds_an_hour_each_time: bool,
     pub(crate) block: BlockUse,
     pub(crate) action: Option<Action>,
 }
@@ -237,6 +242,8 @@ impl Engine {
             controls: Controls::default(),
             own_limits: Table::new(Some(b'm')),
             owed: Table::new(Some(b'o')),
+            funding_carry: Table::new(Some(b'y')),
+            funds_an_hour_each_time: false,
             block: BlockUse::default(),
             action: None,
         };

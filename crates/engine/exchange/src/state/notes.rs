@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 8;
+pub const VENUE_TABLES: usize = 9;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -46,6 +46,7 @@ impl Engine {
             &self.owed,
             &self.late_money,
             &self.fee_tiers,
+            &self.funding_carry,
         ]
     }
 
@@ -60,6 +61,7 @@ impl Engine {
             &mut self.common.owed,
             &mut self.late_money,
             &mut self.fee_tiers,
+            &mut self.common.funding_carry,
         ]
     }
 

@@ -4,7 +4,7 @@
 //! *level* of its market's funding at which it would have used its share, and is not looked at again
 //! until funding gets there or it trades. No result depends on the shares, and no record holds them.
 
-use super::{Engine, Market, Position, StakeId, StakeKey};
+use super::{Common, Engine, Position, StakeId, StakeKey};
 use crate::math::{self, MILLION};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,22 +82,25 @@ impl Payers {
     }
 }
 
-impl Market {
-    /// The funding index after the next payment, if that charges this side, signed so that it rises as
+impl Common {
+    /// A market's funding index after the next payment, if that charges this side, signed so that it rises as
     /// the side pays.
-    fn funding_level(&self, span: Millis, sign: i64, sample: Option<i64>) -> i128 {
-        let charged = (sign * self.hourly_rate(sample)).max(0);
-        i128::from(sign) * self.funding_index + self.funding_over(span, charged)
+    fn funding_level(&self, id: MarketId, sign: i64, sample: Option<i64>) -> i128 {
+        let (sign, next) = (i128::from(sign), self.next_funding(id, sample));
+        sign * self.market_row(id).funding_index + (sign * next.per_lot).max(0)
     }
-}
 
-impl Position {
-    /// The funding that it will owe after the next payment.
-    pub fn will_owe(&self, market: &Market, span: Millis, sample: Option<i64>) -> Atoms {
-        let sign = self.lots.signum();
+    /// The funding that a position will owe after the next payment.
+    pub(crate) fn owed_after_funding(
+        &self,
+        id: MarketId,
+        position: &Position,
+        sample: Option<i64>,
+    ) -> Atoms {
+        let sign = position.lots.signum();
         let per_lot =
-            market.funding_level(span, sign, sample) - i128::from(sign) * self.funding_index;
-        Atoms(math::ceil(per_lot.max(0) * i128::from(self.lots.abs()), MILLION))
+            self.funding_level(id, sign, sample) - i128::from(sign) * position.funding_index;
+        Atoms(math::ceil(per_lot.max(0) * i128::from(position.lots.abs()), MILLION))
     }
 }
 
@@ -107,8 +110,7 @@ impl Engine {
         self.refile_payers(samples);
         let mut changes = Vec::new();
         for (id, sign) in self.market_ids().flat_map(|id| [(id, -1), (id, 1)]) {
-            let level =
-                self.market_row(id).funding_level(self.funding_span(), sign, samples.of(id));
+            let level = self.funding_level(id, sign, samples.of(id));
             let reached = (id, sign, PAST + 1, AccountId(0))..(id, sign, level, AccountId(0));
             changes.extend(self.payers.by_level.range(reached).map(|it| (it.3, Some(id))));
         }
@@ -208,7 +210,7 @@ impl Engine {
             let (key @ (_, id), lots) = (self.key_of(stake), self.position(stake).lots);
             let (market, sign) = (self.market_row(id), lots.signum());
             let extra = each.min(math::share(market.value(lots.abs(), market.mark), SHARE_MAX));
-            let level = market.funding_level(self.funding_span(), sign, samples.of(id))
+            let level = self.funding_level(id, sign, samples.of(id))
                 + math::floor(extra.0 * i128::from(MILLION), lots.abs());
             let owed = self.will_owe(stake, samples) + extra;
             self.payers.file(key, Share { sign, level, owed });
@@ -218,6 +220,6 @@ impl Engine {
 
     fn will_owe(&self, stake: StakeId, samples: &Samples) -> Atoms {
         let id = self.key_of(stake).1;
-        self.position(stake).will_owe(self.market_row(id), self.funding_span(), samples.of(id))
+        self.owed_after_funding(id, self.position(stake), samples.of(id))
     }
 }

@@ -317,11 +317,12 @@ fn an_isolated_gain_pays_before_its_collateral_returns() {
     assert_eq!(after(desk, "2 sell 10@100\n 1 buy 10@100\n mark 0 50"), [0, 1_100, 0]);
 }
 
+/// Later rules keep a payment within the backstop margin.
 #[test]
 fn a_deficit_from_funding_falls_on_those_who_received_it() {
-    let mut desk = Desk::new(FREE, &[10_000], &[5_200, 100_000, 100_000]);
+    let mut desk = Desk::new(FREE, &[10_000], &[5_200, 100_000, 100_000]).under(Rules(5));
     let (funding_interval, price_age_max) = (Millis(1_000), Millis(u64::MAX));
-    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
     desk.script("2 sell 10@10000\n 1 buy 10@10000\n 3 buy 1@10400");
     desk.admin(Admin::SetTerms {
         market: MarketId(0),

@@ -164,11 +164,11 @@ fn compare(seed: u64, workers: Workers, seen: &mut BTreeMap<String, u64>) {
         );
         desk.admin(Admin::SetGuards(Guards { band, funding_depth, ..Guards::default() }));
         let price_age_max = Millis(if seed % 5 == 4 { 600 } else { 60_000 });
-        desk.admin(Admin::SetLimits(Limits {
+        desk.hasten_funding(Limits {
             funding_interval: Millis(1_000),
             price_age_max,
             ..<_>::default()
-        }));
+        });
         desk
     });
     exact.exchange.ignore_bounds();
@@ -302,7 +302,7 @@ fn funding_that_the_ledger_has_yet_to_pay_goes_before_its_fill_without_an_exact_
     let [exact, lean] = [true, false].map(|is_exact| {
         let mut desk = holding(&[1_000; 2], &[RICH; CROWD as usize]);
         is_exact.then(|| desk.exchange.ignore_bounds());
-        desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..<_>::default() }));
+        desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..<_>::default() });
         let opening = |it| {
             [0, 1].map(|m| (it, format!("{} 100@1000 m{m} #{m}", ["buy", "sell"][it as usize % 2])))
         };

@@ -155,3 +155,19 @@ fn deposits_into_a_venue_that_has_only_debt_left_lose_only_a_rounding() {
     let [small, large] = [1_000, 99_000].map(|it| newcomer(&mut desk, it));
     assert_eq!([3, large, small].map(|it| withdraw_all(&mut desk, it)), [0, 98_999, 999]);
 }
+
+#[test]
+fn a_deposit_that_is_reversed_out_of_a_sub_account_takes_its_credit_along() {
+    let paid = since_5(|rules| {
+        let (mut desk, master, amount) = (in_debt(rules), AccountId(3), Atoms(900_000));
+        let sub_account = desk.exchange.open_sub_account(master).unwrap();
+        desk.admin(Admin::Deposit { account: master, amount });
+        desk.step(|exchange, out| {
+            exchange.send_transfer(master, amount).unwrap();
+            exchange.receive_transfer(sub_account, amount);
+            exchange.take_back(&[sub_account], amount, TransferReason::DepositReversed, out);
+        });
+        withdraw_all(&mut desk, 3)
+    });
+    assert_eq!(paid, [100_000, 90_000]);
+}

@@ -29,6 +29,11 @@ pub fn since_4<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
     [Rules(4), Rules::NEWEST].map(story)
 }
 
+/// Tells a story under rules 5, and under the newest.
+pub fn since_5<T>(story: impl Fn(Rules) -> T) -> [T; 2] {
+    [Rules(5), Rules::NEWEST].map(story)
+}
+
 pub struct Desk {
     pub exchange: Exchange,
     /// What the last step put out.
@@ -181,6 +186,12 @@ impl Desk {
 
     pub fn admin(&mut self, admin: Admin) -> String {
         self.apply(0, Op::Admin(admin.into()))
+    }
+
+    /// Sets limits whose funding interval stands for an hour.
+    pub fn hasten_funding(&mut self, limits: Limits) {
+        self.exchange.fund_an_hour_each_time();
+        self.admin(Admin::SetLimits(limits));
     }
 
     pub fn close(&mut self, after_ms: u64) -> String {

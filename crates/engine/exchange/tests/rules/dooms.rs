@@ -91,7 +91,7 @@ fn what_a_program_has_doomed_is_passed_over_from_the_next_block_on() {
 fn funding_rate(rules: Rules, deposit: i128, orders: impl Fn(&mut Desk)) -> i32 {
     let mut desk = Desk::guarded(rules, &[100], &[deposit, RICH, RICH]);
     desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(10_000), ..Guards::default() }));
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     orders(&mut desk);
     desk.close(1_000);
     desk.exchange.markets()[0].funding_rate.0

@@ -6,7 +6,7 @@ use kestrel_types::*;
 /// Account 1 is short against `longs` others, who each hold 10 lots and will pay 125.
 fn funded_desk(longs: u32) -> Desk {
     let mut desk = Desk::new(FREE, &[10_001], &vec![RICH; longs as usize + 1]);
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     let trade = |long| [(1, "sell 10@10001".into()), (long, "buy 10@10001".into())];
     desk.bulk((2..longs + 2).flat_map(trade));
     desk.script("2 buy 99@10101");

@@ -182,3 +182,16 @@ fn a_settled_market_ends_with_no_orders_and_no_positions() {
          close => 4 Takeover 10@90, 1 TakenOver 10@90, 1 Insurance 50, 2 removed 2 MarketSettled, 2 removed 1 MarketSettled, 2 removed 3 MarketSettled, 4 Settled 10@90, 2 Settled 10@90, 4 Insurance 50",
     );
 }
+
+#[test]
+fn a_takeover_stops_once_the_pool_has_its_backstop_margin() {
+    let left = since_5(|rules| {
+        let (maintenance, backstop) = (Ppm(160_000), Ppm(110_000));
+        let terms = MarketTerms { leverage_max: 3, maintenance, backstop, ..FREE };
+        let mut desk = Desk::new(terms, &[1_400, 1_000], &[46_900, RICH]).under(rules);
+        desk.script("2 sell 90@1400\n 1 buy 90@1400\n 2 sell 10@1000 m1\n 1 buy 10@1000 m1");
+        desk.script("mark 0 1000");
+        (desk.positions(1), desk.account(1).equity.0)
+    });
+    assert_eq!(left, [(vec![], 5_900), (vec![10], 6_400)]);
+}

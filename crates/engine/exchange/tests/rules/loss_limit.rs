@@ -7,7 +7,7 @@ use kestrel_types::*;
 fn premium_over(payers: u32) -> Desk {
     let mut desk = Desk::new(FREE, &[10_000], &vec![RICH; payers as usize + 2]);
     let (funding_interval, price_age_max) = (Millis(10_000), Millis(u64::MAX));
-    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
     desk.script(&format!("1 sell {payers}@10000"));
     desk.bulk((2..payers + 2).map(|id| (id, "buy 1@10000".into())));
     (2..payers + 2).for_each(|id| desk.exchange.limit_loss(AccountId(id), Atoms(-1)));

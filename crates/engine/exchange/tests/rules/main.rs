@@ -3,6 +3,7 @@
 mod bankruptcy;
 mod bounds;
 mod brackets;
+mod capacity;
 mod caps;
 mod crowds;
 mod debt;

@@ -27,7 +27,7 @@ fn a_ladder_changes_only_what_differs_and_the_rest_keeps_its_place() {
     let makers = desk.out.events.iter().map(|it| it.0.0).filter(|it| *it != 3);
     assert!(makers.eq([1, 2, 2]));
     desk.apply(1, ladder(&[], &[]));
-    assert_eq!(desk.account(1).open_orders, 1);
+    assert_eq!(desk.account(1).open_orders, 0);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn sampled(deposits: &[i128]) -> Desk {
     let mut desk = Desk::guarded(Rules::NEWEST, &[100, 100], deposits);
     desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(10_000), ..Guards::default() }));
     let (funding_interval, price_age_max) = (Millis(1_000), Millis(u64::MAX));
-    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
     desk
 }
 
@@ -182,10 +182,7 @@ fn quotes_that_protection_would_pull_first_move_no_funding() {
     let rate = |protection: Op, filled: &str| {
         let mut desk = Desk::new(FREE, &[100], &[RICH; 2]);
         desk.admin(Admin::SetGuards(Guards { funding_depth: Atoms(10_000), ..Guards::default() }));
-        desk.admin(Admin::SetLimits(Limits {
-            funding_interval: Millis(1_000),
-            ..Limits::default()
-        }));
+        desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
         desk.close(900);
         desk.apply(1, protection);
         desk.bulk((0..200).map(|id| (1, format!("buy 1@104 #{id}"))));
@@ -318,7 +315,7 @@ fn known_waiting_lot_stops_funding_samples() {
     let mut desk = sampled(&[20_000, RICH]);
     desk.script("2 sell 500@100 m1\n 1 buy 500@100 m1\n 1 buy 1@103\n 2 buy 1000@102");
     let (funding_interval, price_age_max) = (Millis(1_000), Limits::default().price_age_max);
-    desk.admin(Admin::SetLimits(Limits { funding_interval, price_age_max, ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
     desk.script("mark 1 100");
     assert_eq!(next_rate(&mut desk), 2_500);
     desk.script("mark 1 10");

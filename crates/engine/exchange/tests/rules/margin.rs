@@ -150,7 +150,7 @@ fn a_fill_does_not_make_the_cross_pool_pay_an_isolated_loss() {
 fn under_rules_2_funding_counts_at_once_and_is_collected_at_the_next_fill() {
     let mut desk = Desk::new(FREE, &[10_001], &[RICH; 3]);
     desk.exchange.set_rules(Rules(2));
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     desk.script("2 sell 10@10001\n 1 buy 10@10001\n 3 buy 99@10101");
     desk.close(1_000);
     assert_eq!(desk.exchange.markets()[0].funding_rate, Ppm(9_999 / 8));
@@ -160,23 +160,29 @@ fn under_rules_2_funding_counts_at_once_and_is_collected_at_the_next_fill() {
 
 #[test]
 fn the_largest_values_overflow_nothing() {
+    assert_eq!(since_5(fund_and_crash_the_largest_values), [Ppm(-5_000), Ppm(-7)]);
+}
+
+/// Gives the funding rate.
+fn fund_and_crash_the_largest_values(rules: Rules) -> Ppm {
     let mut desk = Desk::new(FREE, &[], &[10i128.pow(24); 2]);
     let terms =
-        MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop: Ppm(1), ..FREE };
+        MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop: Ppm(15), ..FREE };
     let spec = MarketSpec { name: "HUGE".into(), tick_value: 25_000, lot_decimals: 0, terms };
     desk.admin(Admin::ListMarket { spec, mark: Ticks(4_000_000_000) });
     desk.admin(Admin::HoldTakers { market: MarketId(0), holds: false });
     // Only a market of earlier rules is without a cap.
-    let mut desk = desk.under(Rules(3)).under(Rules::NEWEST);
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    let mut desk = desk.under(Rules(3)).under(rules);
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     for _ in 0..16 {
         desk.script("1 sell 68719476735@4000000000\n 2 buy 68719476735@4000000000");
     }
     desk.script("1 sell 1@4000000001 => 1 PriceOutOfRange\n 1 sell 1@2000000000");
     desk.close(1_000);
-    assert_eq!(desk.exchange.markets()[0].funding_rate, Ppm(-5_000));
+    let rate = desk.exchange.markets()[0].funding_rate;
     desk.script("mark 0 1\n close\n close");
     assert_eq!(desk.open_interest(), 0);
+    rate
 }
 
 #[test]

@@ -330,7 +330,7 @@ fn a_halted_mark_that_is_wrong_in_a_holders_favour_frees_nothing() {
 fn funding_desk(rules: Rules, bids: &str) -> Desk {
     let mut desk = Desk::guarded(rules, &[100_000_000], &[RICH, RICH]);
     desk.admin(Admin::SetGuards(Guards::default()));
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     desk.script("2 sell 1@100000000\n 1 buy 1@100000000");
     desk.script(bids);
     desk

@@ -59,11 +59,7 @@ fn no_move_of_marks_funding_or_terms_leaves_a_failing_account_unnoticed() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::new(FREE, &[10_000; MARKETS as usize], &[RICH; 1 + ACCOUNTS as usize]);
         let (funding_interval, price_age_max) = (Millis(1_000), Millis(u64::MAX));
-        desk.admin(Admin::SetLimits(Limits {
-            funding_interval,
-            price_age_max,
-            ..Limits::default()
-        }));
+        desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
         desk.admin(Admin::FundInsurance(Atoms(RICH)));
         populate(&mut desk, random);
         // These bids make longs pay funding in two markets, as long as they are through the mark.

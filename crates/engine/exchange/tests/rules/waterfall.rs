@@ -86,7 +86,7 @@ fn the_fund_pays_funding_and_nobody_liquidates_it() {
     assert_eq!(desk.exchange.venue().liquidations_pending, 0);
 
     let mut desk = fund_holding(Side::Sell, 10_000);
-    desk.admin(Admin::SetLimits(Limits { funding_interval: Millis(1_000), ..Limits::default() }));
+    desk.hasten_funding(Limits { funding_interval: Millis(1_000), ..Limits::default() });
     desk.script("3 buy 1@10080");
     (0..9).for_each(|_| drop(desk.close(100)));
     assert_eq!(desk.worth()[3] - 10_000, RICH + 100_000 - desk.worth()[1]);

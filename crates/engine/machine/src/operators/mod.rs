@@ -63,13 +63,15 @@ impl Machine {
 
     fn check_roles(&self, key: KeyId, op: &Op) -> Result<Gravity, Reject> {
         let (needs, gravity) = op.authority(|id| self.keys.get((VENUE, id))?.role());
-        let gravity = match op {
-            Op::Move(it) if let Funds::ReverseDeposit(deposit) = &it.funds => {
-                self.unrecovered(deposit).map_or(gravity, |(_, left)| Gravity::Moves(left))
-            }
-            _ => gravity,
-        };
+        let gravity = self.left_to_reverse(op).map_or(gravity, Gravity::Moves);
         check(needs.are_met_by(&self.operators.roles(key)), Reject::NotPermitted).map(|()| gravity)
+    }
+
+    /// For a reversal, what is unrecovered of its deposit.
+    fn left_to_reverse(&self, op: &Op) -> Option<Atoms> {
+        let Op::Move(movement) = op else { return None };
+        let Funds::ReverseDeposit(deposit) = &movement.funds else { return None };
+        Some(self.unrecovered(deposit).ok()?.1)
     }
 
     /// Runs or proposes an operation of a live operator's key.
@@ -96,7 +98,8 @@ impl Machine {
         } else if self.run_for(key, op)?
             && let Gravity::Moves(amount @ Atoms(1..)) = gravity
         {
-            self.operators.count_moved(key, amount, now);
+            let left = self.left_to_reverse(op).filter(|_| self.rules().counts_what_is_recovered());
+            self.operators.count_moved(key, amount - left.unwrap_or_default(), now);
         }
         Ok(())
     }

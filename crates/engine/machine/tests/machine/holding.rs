@@ -403,3 +403,35 @@ fn what_a_held_order_leaves_to_rest_sets_no_funding_until_takers_can_meet_it() {
     venue.close();
     assert!(premium(&mut venue) > 0);
 }
+
+#[test]
+fn a_post_only_replace_that_reaches_only_pending_cancels_keeps_its_original() {
+    let post = |id, side, price| order(id, side, price, 1, TimeInForce::PostOnly);
+    for workers in [kestrel_machine::Workers::INLINE, kestrel_machine::Workers::shuffled(1)] {
+        let told = [Rules(5), Rules::NEWEST].map(|rules| {
+            let mut venue = with_offer(rules);
+            venue.send(BOB, [post(1, Side::Buy, 990)]);
+            let pull =
+                Admin::SetAccountStatus { account: ALICE, status: AccountStatus::ReduceOnly };
+            venue.send(AccountId::VENUE, [admin(pull)]);
+            venue.machine.set_workers(workers.clone());
+            let (moved, offer) = ([replace(1, 1_001, 1)], [post(1, Side::Sell, 1_001)]);
+            let told = told_bob(&mut venue, &[(BOB, &moved), (CAROL, &offer)]).concat();
+            format!("{told}: {} left", venue.account(BOB).open_orders)
+        });
+        assert_eq!(told, ["Replaced, Removed Unfilled: 0 left", "WouldCross: 1 left"]);
+    }
+}
+
+#[test]
+fn only_an_empty_ladder_cancels_quotes_that_are_not_post_only() {
+    let left = [Rules(5), Rules::NEWEST].map(|rules| {
+        let mut venue = with_offer(rules);
+        [vec![Level { price: Ticks(990), lots: Lots(1) }], vec![]].map(|bids| {
+            let ladder = Ladder { market: MARKET, first_id: ClientOrderId(9), bids, asks: vec![] };
+            venue.send(ALICE, [Op::Quote(ladder.into())]);
+            venue.account(ALICE).open_orders
+        })
+    });
+    assert_eq!(left, [[2, 1], [2, 0]]);
+}

@@ -22,6 +22,7 @@ mod owned_history;
 mod owners;
 mod permissions;
 mod planning;
+mod pools;
 mod privacy;
 mod redoing;
 mod requests;

@@ -121,6 +121,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Order { account, .. }
         | Query::OrderTimes { account, .. }
         | Query::Funded(account)
+        | Query::LargestTrades { account, .. }
         | Query::Maker(account)
         | Query::Memory(account)
         | Query::Grants(account)

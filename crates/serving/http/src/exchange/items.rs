@@ -43,6 +43,7 @@ impl Batch {
                 let place = |(at, wire)| place(&markets, wire, ids.nth(at));
                 let mut ops = Vec::from_iter(counted(&orders)?.iter().enumerate().map(place));
                 if grouping == Some(Grouping::NormalTpsl) && ops.len() > 1 {
+                    drop_repeated_tags(&mut ops);
                     ops.insert(0, Ok(bracket_of(&ops)?));
                     is_told = |at| at > 0;
                 }
@@ -132,6 +133,16 @@ fn setting(action: Action) -> Result<Option<Op>> {
         Action::KestrelCancelAll(wire) => Op::CancelAll { market: wire.asset },
         _ => return Ok(None),
     }))
+}
+
+/// ccxt gives every order of a bracket the same `cloid`. It names the first, and the exits must not be refused for it.
+fn drop_repeated_tags(places: &mut [Result<Op>]) {
+    let mut seen = std::collections::BTreeSet::new();
+    for place in places {
+        if let Ok(Op::Place { extras: Some(extras), .. }) = place {
+            extras.tag.take_if(|tag| !seen.insert(*tag));
+        }
+    }
 }
 
 /// The bracket of an entry and its exits. If one of them cannot be read, none is placed.

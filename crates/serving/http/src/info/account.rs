@@ -5,7 +5,8 @@ use crate::error::{ApiError, Result};
 use crate::json::{Fields, Object, object};
 use crate::shapes::{self, money};
 use crate::{Caller, Hex, venue::ask};
-use kestrel_types::{decimal::DecimalText, *};
+use kestrel_exchange::value_at_liquidation;
+use kestrel_types::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -74,7 +75,7 @@ pub async fn state(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let (mut all, mut positions) = (cross, Vec::new());
     for position in &account.positions {
         let net = position.cost + position.unrealised;
-        let own_equity = position.isolated.map(|it| it + position.unrealised + position.funding);
+        let own_equity = position.isolated_equity();
         for summary in
             [Some(&mut all), own_equity.is_none().then_some(&mut cross)].into_iter().flatten()
         {
@@ -108,27 +109,6 @@ pub async fn state(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     }))
 }
 
-/// The mark at which the position's pool meets its maintenance margin, if no other mark moves.
-fn liquidation_price(
-    spec: &MarketSpec,
-    account: &AccountInfo,
-    position: &PositionInfo,
-    own_equity: Option<Atoms>,
-) -> Option<DecimalText> {
-    const MILLION: i128 = 1_000_000;
-    let (net, rate) =
-        ((position.cost + position.unrealised).0, i128::from(spec.terms.maintenance.0));
-    // The engine rounds each position's maintenance margin up.
-    let own_margin = (net.abs() * rate + MILLION - 1) / MILLION;
-    let backing =
-        own_equity.map_or((account.equity - account.maintenance_margin).0 + own_margin, |it| it.0);
-    // There the position has a value v for which backing + v - net = |v| × rate.
-    let sign = i128::from(position.lots.0.signum());
-    let value = ((net - backing) * MILLION).checked_div(MILLION - sign * rate)?;
-    (value.signum() == sign)
-        .then(|| shapes::unit_price(spec, Atoms(value), position.lots.0.unsigned_abs()))
-}
-
 fn position_json(
     spec: &MarketSpec,
     account: &AccountInfo,
@@ -136,19 +116,20 @@ fn position_json(
     own_equity: Option<Atoms>,
 ) -> Object<impl Fields> {
     let net = position.cost + position.unrealised;
+    let unit_price = |value| shapes::unit_price(spec, value, position.lots.0.unsigned_abs());
     let margin =
         |value: Atoms| value.0.unsigned_abs().div_ceil(position.leverage.max(1).into()) as i128;
     object! {
         "coin": &spec.name,
         "szi": shapes::size(spec, position.lots.0),
-        "entryPx": shapes::unit_price(spec, position.cost, position.lots.0.unsigned_abs()),
+        "entryPx": unit_price(position.cost),
         "positionValue": money(Atoms(net.0.abs())),
         "unrealizedPnl": money(position.unrealised),
         "returnOnEquity": shapes::rate(position.unrealised.0 * 1_000_000 / margin(position.cost).max(1)),
         "leverage": leverage(position.leverage, Some(position)),
         "maxLeverage": spec.terms.leverage_max,
         "marginUsed": money(own_equity.unwrap_or(Atoms(margin(net)))),
-        "liquidationPx": liquidation_price(spec, account, position, own_equity),
+        "liquidationPx": value_at_liquidation(spec, account, position).map(unit_price),
         "kestrelUnpaidFunding": money(position.funding),
     }
 }
@@ -163,31 +144,23 @@ fn leverage(value: u16, position: Option<&PositionInfo>) -> impl Serialize + use
 pub async fn asset_data(caller: &Caller, user: Hex<20>, coin: &str) -> Result<Answer> {
     let (venue, id) = (&caller.api.venue, caller.api.venue.listing(coin).await?.id);
     let account = async {
-        let Some(account) = caller.account(user).await? else { return Ok(AccountInfo::default()) };
-        Ok(ask!(venue, Query::Account(account), Reply::Account(it) => it)?.1)
+        let Some(account) = caller.account(user).await? else { return Ok(Default::default()) };
+        let largest = Query::LargestTrades { account, market: id };
+        tokio::try_join!(
+            async { Ok(ask!(venue, Query::Account(account), Reply::Account(it) => it)?.1) },
+            async { Ok(ask!(venue, largest, Reply::LargestTrades(it) => it)?.1) }
+        )
     };
-    let (account, markets) = tokio::try_join!(account, venue.recent_markets())?;
+    let ((account, trades), markets) = tokio::try_join!(account, venue.recent_markets())?;
     let MarketInfo { spec, mark, .. } = markets.get(id).or(Err(ApiError::Busy))?;
     let stake = account.positions.iter().find(|it| it.market == id);
-    let times = stake.map_or(spec.terms.leverage_max, |it| it.leverage).max(1);
-    let (lots, bids, asks): (i128, i128, i128) = stake
-        .map_or((0, 0, 0), |it| (it.lots.0.into(), it.bid_lots.0.into(), it.ask_lots.0.into()));
-    let (lot_value, exposure) =
-        (shapes::value(spec, 1, *mark).0.max(1), (lots + bids).abs().max((lots - asks).abs()));
-    let margin = |lots: i128| Atoms(lots * lot_value / i128::from(times));
-    let free = match stake.and_then(|it| Some(it.isolated? + it.unrealised + it.funding)) {
-        Some(equity) => account.withdrawable + equity - margin(exposure),
-        None => account.equity - account.initial_margin,
-    };
-    let most = exposure + free.0.max(0) * i128::from(times) / lot_value;
-    let most = most.min(spec.terms.position_max.0.into());
-    let sizes = [most - lots - bids, most + lots - asks].map(|it| it.max(0));
+    let times = stake.map_or(spec.terms.leverage_max, |it| it.leverage);
     Ok(Answer::of(object! {
         "user": user,
         "coin": &spec.name,
         "leverage": leverage(times, stake),
-        "maxTradeSzs": sizes.map(|it| shapes::size(spec, it)),
-        "availableToTrade": sizes.map(|it| money(margin(it))),
+        "maxTradeSzs": trades.map(|(lots, _)| shapes::size(spec, lots.0)),
+        "availableToTrade": trades.map(|(_, margin)| money(margin)),
         "markPx": shapes::price(spec, *mark),
     }))
 }

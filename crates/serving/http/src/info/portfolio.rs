@@ -65,9 +65,7 @@ fn period(points: &[Point], length: u64) -> &[Point] {
 async fn points(venue: &Venue, account: AccountId) -> Result<Partial<Vec<Point>>> {
     use RecordKind::*;
     let (head, now) = ask!(venue, Query::Account(account), Reply::Account(it) => it)?;
-    let isolated = |it: &PositionInfo| Some(it.isolated? + it.unrealised + it.funding);
-    let worth = now.equity + now.positions.iter().filter_map(isolated).sum();
-    let mut at = Point { time: head.time, worth, ..Point::default() };
+    let mut at = Point { time: head.time, worth: now.total_equity(), ..Point::default() };
     let kinds = RecordKinds::of(&[
         Balance,
         Fill,

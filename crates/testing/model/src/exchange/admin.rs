@@ -227,6 +227,7 @@ impl Exchange {
             funding_rate: 0,
             samples: Vec::new(),
             last_funding: Default::default(),
+            rate_left_over: 0,
             funding_fell_due: Millis(0),
             held: 0,
             premium: None,

@@ -268,20 +268,26 @@ impl Exchange {
         }
     }
 
-    /// The rate of a market's next funding and what it adds to the index, with perhaps one more sample.
-    pub(super) fn next_funding(&self, id: MarketId, more: Option<i128>) -> (i128, i128) {
+    /// The rate of a market's next funding, what it adds to the index and what rounding leaves over, with perhaps
+    /// one more sample.
+    pub(super) fn next_funding(&self, id: MarketId, more: Option<i128>) -> (i128, i128, i128) {
         let (market, interval) = (self.market(id), i128::from(self.limits.funding_interval.0));
         let samples: Vec<i128> = market.samples.iter().copied().chain(more).collect();
         let hourly = match samples.is_empty() || market.status == MarketStatus::Settled {
             true => 0,
             false => samples.iter().sum::<i128>() / (8 * samples.len() as i128),
         };
-        let span = if interval < 60_000 { HOUR_MS } else { interval.min(24 * HOUR_MS) };
-        (hourly * span / HOUR_MS, hourly * market.value(1, market.mark) * span / HOUR_MS)
+        let exact = hourly * interval.min(24 * HOUR_MS) + market.rate_left_over;
+        let is_over_half = 2 * (exact.abs() % HOUR_MS) > HOUR_MS;
+        let nearest = exact / HOUR_MS + exact.signum() * i128::from(is_over_half);
+        let bound = i128::from(market.spec.terms.backstop.0) / 2;
+        let rate = nearest.clamp(-bound, bound);
+        (rate, rate * market.value(1, market.mark), exact - nearest * HOUR_MS)
     }
 
     fn pay_funding(&mut self, id: MarketId) {
-        let ((rate, paid), market) = (self.next_funding(id, None), self.market_mut(id));
+        let ((rate, paid, left_over), market) = (self.next_funding(id, None), self.market_mut(id));
+        market.rate_left_over = left_over;
         (market.funding_is_due, market.funding_rate) = (false, rate);
         market.last_funding = (paid, std::mem::take(&mut market.samples));
         market.funding_index += paid;

@@ -40,9 +40,14 @@ impl Exchange {
         }
     }
 
+    /// A family has it in common.
+    fn late_of(&self, who: AccountId) -> Late {
+        let all = || self.fund.late.iter().filter(|it| self.are_kin(*it.0, who)).map(|it| it.1);
+        Late { money: all().map(|it| it.money).sum(), credit: all().map(|it| it.credit).sum() }
+    }
+
     fn usable_credit(&self, who: AccountId) -> i128 {
-        let (Late { money, credit }, (part, whole)) =
-            (self.fund.late.get(&who).copied().unwrap_or_default(), self.rate());
+        let (Late { money, credit }, (part, whole)) = (self.late_of(who), self.rate());
         credit.min(pro_rata(money.min(self.net_deposits.max(0)), part, whole))
     }
 
@@ -61,10 +66,10 @@ impl Exchange {
     /// Takes money out of an account and the venue, late money first.
     pub fn take_out(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
         let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
-        if amount > 0
-            && let Some(late) = self.fund.late.remove(&who)
-            && amount <= self.net_deposits
-        {
+        let (late, family) =
+            (self.late_of(who), self.with_sub_accounts(self.master(who).unwrap_or(who)));
+        self.fund.late.retain(|it, _| amount == 0 || !family.contains(it));
+        if amount > 0 && amount <= self.net_deposits {
             let late =
                 Late { money: late.money - amount, credit: credit - part_of(amount, part, whole) };
             self.fund.late.extend((late.money > 0 && late.credit > 0).then_some((who, late)));

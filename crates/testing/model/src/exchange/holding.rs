@@ -59,6 +59,7 @@ impl Exchange {
     pub(super) fn hold(&mut self, new: Live, result: Event) {
         let order = Live { holding: Holding::Waits(self.holds.len()), ..new };
         self.insert(order);
+        self.borrow_for(order);
         self.holds.push(Hold { order, first_result: result.clone(), events: vec![result] });
     }
 

@@ -221,6 +221,7 @@ fn inherit_market(value: &mut Reader) -> Market {
         funding_rate: funding_rate.0.into(),
         samples: samples(sum, count),
         last_funding: Default::default(),
+        rate_left_over: 0,
         funding_fell_due: Millis(0),
         held: 0,
         premium: None,

@@ -65,7 +65,10 @@ impl Exchange {
         self.isolate(who, id, taken);
 
         let stake = self.stake(who, id);
-        let unneeded = stake.borrowed - self.orders_need(who, id);
+        let unneeded = match party.kind {
+            FillKind::Taker => 0,
+            _ => stake.borrowed - self.orders_need(who, id),
+        };
         let own = self.health(who, pool).equity - stake.borrowed;
         let loss = self.market(id).overpaid(signed(party.side, deal.lots), deal.price);
         let (mut short, cost) =
@@ -79,7 +82,7 @@ impl Exchange {
         self.account_mut(who).wallet.stake_mut(id).borrowed -= kept;
     }
 
-    /// Follows an order's coming to rest.
+    /// Follows an order's coming to rest, or being held.
     pub(super) fn borrow_for(&mut self, live: Live) {
         let (who, id, lots) = (live.owner, live.order.market, live.counted_lots());
         let Some(spare) = self.may_take(who, id, self.doubt(who, Pool::Cross).loss) else { return };
@@ -88,6 +91,10 @@ impl Exchange {
         let lack = self.own_margin(who, id, stake.lots) + need - equity;
         let own =
             self.own_margin(who, id, lots) + self.maker_fee_at_mark(id, lots) + self.cost(live);
+        let (lack, own) = match live.is_held() {
+            true => (-self.health(who, Pool::Isolated(id)).free(), self.own_margin(who, id, lots)),
+            false => (lack, own),
+        };
         let amount = lack.min(own).min(need - stake.borrowed - stake.absorbed).min(spare).max(0);
         self.account_mut(who).wallet.stake_mut(id).borrowed += amount;
         self.isolate(who, id, amount);
@@ -113,6 +120,32 @@ impl Exchange {
             self.account_mut(who).wallet.stake_mut(id).absorbed += kept;
         }
         self.keep_what_is_spare(who, id);
+    }
+
+    /// Finds up to `most` that some accounts could withdraw from any pool, and has `take` take each part from
+    /// its account's cross pool. Gives the sum.
+    pub fn gather(
+        &mut self,
+        accounts: &[AccountId],
+        most: i128,
+        take: impl Fn(&mut Self, AccountId, i128),
+    ) -> i128 {
+        let of = |&who: &AccountId| self.pools(who).into_iter().map(move |pool| (who, pool));
+        let (mut pools, mut sum) = (Vec::from_iter(accounts.iter().flat_map(of)), 0);
+        pools.sort_by_key(|it| it.1 != Pool::Cross);
+        for (who, pool) in pools {
+            let free = self.health(who, pool).withdrawable(self.doubt(who, pool).loss);
+            let amount @ 1.. = free.min(most - sum) else { continue };
+            if let Pool::Isolated(id) = pool {
+                self.isolate(who, id, -amount);
+                let stake = self.account_mut(who).wallet.stake_mut(id);
+                (stake.borrowed, stake.absorbed) = ((stake.borrowed - amount).max(0), 0);
+                self.keep_what_is_spare(who, id);
+            }
+            take(self, who, amount);
+            sum += amount;
+        }
+        sum
     }
 
     /// Moves collateral from the cross pool, or back if it is negative.

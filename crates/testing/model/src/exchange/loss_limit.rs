@@ -63,7 +63,7 @@ impl Exchange {
     fn owes(&self, who: AccountId, samples: &BTreeMap<MarketId, i128>) -> i128 {
         let owes = |id: MarketId| {
             let (market, stake) = (self.market(id), self.stake(who, id));
-            let (sign, (_, next)) =
+            let (sign, (_, next, _)) =
                 (stake.lots.signum(), self.next_funding(id, samples.get(&id).copied()));
             let so_far = sign * (market.funding_index - stake.funding_index);
             let next = (sign * next).max(0);

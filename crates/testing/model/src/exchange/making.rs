@@ -83,7 +83,8 @@ impl Exchange {
         self.removals += if self.in_action { looks as u64 } else { 0 };
         need(orders.len() <= ORDERS_LOOKED_AT_MAX, Reject::OpenOrderLimit)?;
         orders.retain(|it| {
-            it.is_quote() && it.order.tif == TimeInForce::PostOnly && it.doomed().is_none()
+            let is_meant = it.order.tif == TimeInForce::PostOnly || ladder.levels() == 0;
+            it.is_quote() && !it.is_nameless() && is_meant && it.doomed().is_none()
         });
 
         let (kept, shrinking, growing) = changes(ladder, orders);

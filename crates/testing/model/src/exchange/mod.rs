@@ -188,6 +188,8 @@ struct Market {
     samples: Vec<i128>,
     /// What the last funding added to the index, and its samples, unless it has been taken back.
     last_funding: (i128, Vec<i128>),
+    /// What rounding has left of its rates, times the milliseconds of an hour.
+    rate_left_over: i128,
     /// The most of what the fund holds that its price may take back.
     held: i128,
     /// When the last funding, or the one that waits, fell due.

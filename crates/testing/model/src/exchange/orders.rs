@@ -232,6 +232,9 @@ impl Exchange {
             self.check_post_only(new.order)?;
             self.check_margin(old, new)?;
             self.check_vanity(new)?;
+            let is_post_only_replace =
+                old.is_some_and(|it| !it.is_held()) && new.order.tif == TimeInForce::PostOnly;
+            need(!(is_held && is_post_only_replace), Reject::WouldCross)?;
         }
         let saved = (is_whole && !waits && !is_held).then(|| self.clone());
         old.inspect(|old| self.withdraw(*old));

@@ -152,8 +152,8 @@ impl Exchange {
                         it.liquidate_by(who, market, |it, all| it.sweep(all, steps).value);
                 }
             }
-            if it.is_failing(who, pool) {
-                for market in it.closable_positions(who, pool) {
+            for market in it.closable_positions(who, pool) {
+                if it.is_failing(who, pool) {
                     it.fund.untold += it.liquidate_by(who, market, Self::take_over_failing);
                 }
             }

@@ -89,10 +89,7 @@ fn a_side_is_shown_down_to_its_thousandth_level() {
         log.admin(Admin::HoldTakers { market: MARKET, holds: true });
         let (funding_depth, jump_wait) = (Atoms(1_200 * 1_000_000), Millis(0));
         log.admin(Admin::SetGuards(Guards { funding_depth, jump_wait, ..Guards::default() }));
-        log.admin(Admin::SetLimits(Limits {
-            funding_interval: Millis(1_000),
-            ..Limits::default()
-        }));
+        log.admin(Admin::SetLimits(Limits::default()));
         log.mark(10_000);
         log.ops(1, [Op::place(order(0, Side::Sell, 10_000, 9))]);
         log.ops(2, [Op::place(order(0, Side::Buy, 10_000, 9))]);
@@ -105,6 +102,7 @@ fn a_side_is_shown_down_to_its_thousandth_level() {
         log.ops(3, [Op::place(order(5_000, Side::Buy, 11_500, 1_200))]);
         log.close(100, 0);
         log.ops(3, [Op::CancelAll { market: None }]);
+        log.close(3_600_000, 0);
         assert_eq!(log.agree().contains_key("FundingPaid"), moves_funding, "{levels} levels");
     }
 }
