@@ -40,7 +40,7 @@ hashing the sender's references. So it survives the loss of the history that had
 | Tell the operator to start every replica first | The operator did, and a replica was still offering |
 | Have `release` take custody's last cursor | It shows that something is missing, but not what, and says nothing of transfers |
 | Log each replica's "I have offered all" | A new entry and a new message, and the word goes stale when the replica is given another folder |
-| **Ask every member's status** | Two alarms, which the operator also sees. A lost replica must be named |
+| **Ask every member's status** | Two alarms, which the operator also sees. A silent replica needs the operator's consent |
 
 Some evidence can always come later, in a folder that somebody finds. So the venue never says that a movement from before a restore had no effect, and never concludes from whole logs that nothing was lost.
 

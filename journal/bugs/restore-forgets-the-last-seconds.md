@@ -23,5 +23,4 @@ if the records were lost with the folders. `restore_forgets_the_last_seconds.py`
 `kestrel replica --abandoned FOLDER` reads a folder after the restore, but notes only its withdrawals and other movements. Rights come only from the replica's records, which lack those last seconds.
 A fault run showed it: a program had passed from account 3 through 4, 5 and 6 to 7, and was left with 5, although a late replica was given a folder that knew the rest.
 
-This one can be fixed, and is not. `restore` learns of rights by comparing the folder's state with the backup's, and a running replica no longer has the backup's state.
-It would have to read them from the folder's events, as it does from records, and keep them in its store beside the notes of money. `late_folder_gives_only_money.py` shows it with a revoked key.
+That has [since been fixed](late-folder-gave-only-money.md).

@@ -145,6 +145,23 @@ impl Rules {
         self >= Self::FIRST_WITH_HOLDS
     }
 
+    /// A restore tells custody of no confirmation, void or reversal a second time.
+    pub fn tells_custody_once(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A debt from a restore binds all its customer's accounts and programs, and a debtor may fetch money out of
+    /// a program. Before, it bound one account, which could give programs away but make no call.
+    pub fn debts_bind_customers(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// No abandoned change undoes a later decision, revokes the last operator, or leaves a resumed program
+    /// paused and without an owner.
+    pub fn amends_lock_nobody_out(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A restore [branches](crate::Entry::Branch) off at the last block that is sure, and shuts out
     /// every older session. Before, it forked at the log's end, and shut out only nonces.
     pub fn amends_restores(self) -> bool {

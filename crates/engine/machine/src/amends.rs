@@ -76,6 +76,8 @@ impl Known {
 impl Machine {
     /// Whether an [`Entry::Addendum`] would tell it anything, unless it takes none.
     pub fn is_news(&self, amends: &Amends) -> Option<bool> {
+        let spared = self.sparing_last_operator(amends);
+        let amends = spared.as_ref().unwrap_or(amends);
         let accounts = self.exchange.account_ids();
         let is_free = |&(account, id): &KeyRef| (1..=id.0).contains(&self.keys.ever(account));
         let may_reuse_numbers = self.generation() == Generation::FIRST
@@ -93,6 +95,39 @@ impl Machine {
                     .iter()
                     .any(|it| it.0.exists_under(self.rules()) && self.forks.is_news(it)),
         )
+    }
+
+    /// Late amends without their changes to operators' keys, if those would leave no key with every role.
+    pub fn sparing_last_operator(&self, amends: &Amends) -> Option<Amends> {
+        let known = self.keys.cutoff.known.filter(|_| self.rules().amends_lock_nobody_out())?;
+        let (mut spared, operators) = (amends.clone(), Vec::from_iter(self.operator_keys()));
+        for it in &operators {
+            spared.barred.remove(&(AccountId::VENUE, it.key));
+            spared.revoked.remove(&(AccountId::VENUE, it.id));
+        }
+        spared
+            .rights
+            .retain(|it| !(matches!(it, (Right::Holds(..), _, false)) && self.forks.is_news(it)));
+        if spared == *amends {
+            return None;
+        }
+        let mut news = known.news_in(amends, &self.keys);
+        news.rights.retain(|it| self.forks.is_news(it));
+        spared.operators.clear();
+        self.roster().amended(&news).orphans.contains(&AccountId::VENUE).then_some(spared)
+    }
+
+    /// Notes the rights that a request has just given, so that no abandoned change takes them away.
+    #[cold]
+    pub(crate) fn note_decisions(&mut self, result_at: usize) {
+        if !self.takes_addenda() || !self.rules().amends_lock_nobody_out() {
+            return;
+        }
+        let (mut told, now) = (Amends::default(), (self.history(), self.head.id.next()));
+        for (account, event) in self.outbox.open.raw.events.iter().skip(result_at) {
+            told.note_event((*account, now), event, self.head.time);
+        }
+        told.rights.into_iter().for_each(|it| self.forks.rights.note_decision(it));
     }
 
     /// Whether it takes an [`Entry::Addendum`].
@@ -160,7 +195,8 @@ impl Machine {
     /// Takes what has come to light since. Blocks below its mark may not all have been read, so what
     /// lasts counts even from those.
     pub(crate) fn amend_late(&mut self, amends: &Amends) {
-        let cutoff = self.keys.cutoff;
+        let (cutoff, spared) = (self.keys.cutoff, self.sparing_last_operator(amends));
+        let amends = spared.as_ref().unwrap_or(amends);
         if let Some(known) = cutoff.known {
             let told = if known.to < amends.known_to { amends } else { &amends.lasting() };
             let mut news = known.news_in(told, &self.keys);

@@ -1,6 +1,7 @@
 //! The tables of withdrawal requests, reversals, sub-accounts and agents, as one part of the state.
 
 use crate::agents::{KeyNote, KeyNotes};
+use crate::collecting::SuretyRow;
 use crate::debts::DebtRow;
 use crate::reversals::RecoveredRow;
 use crate::side_table::SideTable;
@@ -14,6 +15,7 @@ pub(crate) struct Customers {
     pub key_notes: KeyNotes,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
+    pub sureties: SideTable<SuretyRow>,
     pub debts: SideTable<DebtRow>,
     pub requests: Requests,
     /// What waits for the close. It is empty at every boundary, and so in no record.
@@ -27,6 +29,7 @@ pub(crate) struct CustomerEdits(
     Edits<KeyNote>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
+    Edits<SuretyRow>,
     Edits<DebtRow>,
     Edits<RequestRow>,
 );
@@ -39,6 +42,7 @@ impl CustomerEdits {
         self.3.net(sink);
         self.4.net(sink);
         self.5.net(sink);
+        self.6.net(sink);
     }
 }
 
@@ -49,6 +53,7 @@ impl Customers {
             .or_else(|| self.key_notes.load(key, value))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
+            .or_else(|| self.sureties.load(key, value).map(drop))
             .or_else(|| self.debts.load(key, value).map(drop))
             .or_else(|| self.two_step.load(key, value).map(drop))
     }
@@ -59,6 +64,7 @@ impl Customers {
             self.key_notes.rows.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
+            self.sureties.take_edits(),
             self.debts.take_edits(),
             self.requests.rows.take_edits(),
         )
@@ -71,6 +77,7 @@ impl Customers {
             key_notes.rows.all(),
             names.all(),
             recovered.all(),
+            self.sureties.all(),
             self.debts.all(),
             requests.rows.all(),
         )
@@ -81,6 +88,7 @@ impl Customers {
         key_notes.rows.bytes()
             + names.bytes()
             + recovered.bytes()
+            + self.sureties.bytes()
             + self.debts.bytes()
             + requests.rows.bytes()
     }

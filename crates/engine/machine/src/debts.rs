@@ -26,12 +26,12 @@ impl Row for DebtRow {
 
 impl SideTable<DebtRow> {
     /// A payer's debts, by receiver.
-    fn of(&self, payer: AccountId) -> impl Iterator<Item = (AccountId, DebtRow)> {
+    pub fn of(&self, payer: AccountId) -> impl Iterator<Item = (AccountId, DebtRow)> {
         let [first, last] = [0, u32::MAX].map(|it| (Letter, (payer, AccountId(it))));
         self.range(first..=last).map(|((_, (_, receiver)), row)| (*receiver, *row))
     }
 
-    fn lower(&mut self, pair: Pair, by: Atoms) {
+    pub fn lower(&mut self, pair: Pair, by: Atoms) {
         let mut row = self[&(Letter, pair)];
         row.amount -= by;
         self.set((Letter, pair), (row.amount > Atoms::ZERO).then_some(row));
@@ -65,31 +65,9 @@ impl Machine {
     }
 
     pub(crate) fn owed_to_venue(&self, account: AccountId) -> Atoms {
-        self.exchange.owed(account) - self.customers.debts.of(account).map(|it| it.1.amount).sum()
-    }
-
-    /// Pays an account's debts as far as it can, and says whether any money moved.
-    pub(crate) fn pay_debts(&mut self, payer: AccountId) -> bool {
-        let mut has_paid = false;
-        loop {
-            let Some((receiver, debt)) = self.customers.debts.of(payer).next() else {
-                return has_paid;
-            };
-            let paid = self.exchange.pay_debt([payer, receiver], debt.amount);
-            if paid == Atoms::ZERO {
-                return has_paid;
-            }
-            has_paid = true;
-            self.customers.debts.lower((payer, receiver), paid);
-            self.slow.note_withdrawal(payer);
-            let reason = if debt.is_internal {
-                TransferReason::SubAccount
-            } else {
-                TransferReason::Transfer
-            };
-            self.emit(payer, Event::Transfer { amount: (-paid).into(), reason: reason(receiver) });
-            self.emit(receiver, Event::Transfer { amount: paid.into(), reason: reason(payer) });
-        }
+        self.exchange.owed(account)
+            - self.surety(account)
+            - self.customers.debts.of(account).map(|it| it.1.amount).sum()
     }
 
     /// Once withdrawals are released, no more deposits are to come, and an owner need not wait for its own money.

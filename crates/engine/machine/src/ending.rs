@@ -3,7 +3,7 @@
 
 use crate::keys::KeyRef;
 use crate::naming::{Naming, in_turn};
-use crate::{Amended, Machine, Redone, Roster};
+use crate::{Amended, Machine, Redone, Roster, Setting};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,25 +37,18 @@ pub struct Ending {
     pub retaken: Vec<Retaken>,
     /// Those without a reference that it may lack, which only its records can tell.
     pub doubtful: Vec<PaidOut>,
+    /// The programs that are paused, although their owners resumed them later.
+    pub paused: Vec<AccountId>,
     /// The lost rights that come back, since the rules cannot take them away.
     pub regained: Vec<Right>,
     /// The later settings that the rules lack.
     pub unset: Vec<Admin>,
     /// The accounts that are set aside and were sub-accounts, with their masters.
     pub sub_accounts: Vec<(AccountId, AccountId)>,
-    /// As in [`Restore`].
+    /// Whether too few folders tell of the end to be sure of it.
+    pub is_end_presumed: bool,
+    /// The block after which nothing is known, unless any folder tells how the venue ended.
     pub unknown_after: Option<BlockNumber>,
-}
-
-/// A setting, as the actions that set it.
-#[derive(Debug)]
-pub struct Setting {
-    /// What the restored state has.
-    pub own: Admin,
-    /// What it became.
-    pub later: Admin,
-    /// What the new history has.
-    pub kept: Admin,
 }
 
 /// What becomes of a paid withdrawal.
@@ -114,77 +107,7 @@ fn next_generation(own: Generation, findings: &Findings) -> Generation {
     findings.slots.keys().copied().fold(counted, Ord::max).next()
 }
 
-/// The later setting, as far as it is the stricter in refusing new risk. Margins that make positions fail
-/// stay as they were: the restored positions are not those that the operator changed them for.
-fn stricter(own: &Admin, later: &Admin) -> Admin {
-    let mut kept = own.clone();
-    match (&mut kept, later) {
-        (Admin::SetTerms { terms, .. }, Admin::SetTerms { terms: later, .. }) => {
-            terms.leverage_max = terms.leverage_max.min(later.leverage_max);
-            terms.position_max = terms.position_max.min(later.position_max);
-        }
-        (Admin::SetSafeguards(own), Admin::SetSafeguards(later)) => {
-            *own = Safeguards::stricter(*own, *later);
-        }
-        (Admin::SetPositionCap { value, .. }, Admin::SetPositionCap { value: later, .. }) => {
-            *value = *later.min(value);
-        }
-        (Admin::SetUpgradeDelay(own), Admin::SetUpgradeDelay(later)) => *own = *later.max(own),
-        (Admin::SetLimits(limits), Admin::SetLimits(later)) => {
-            limits.open_orders_max = limits.open_orders_max.min(later.open_orders_max);
-            limits.ops_per_block_max = limits.ops_per_block_max.min(later.ops_per_block_max);
-            limits.price_age_max = limits.price_age_max.min(later.price_age_max);
-        }
-        (
-            Admin::SetAccountCeilings { ceilings, .. },
-            Admin::SetAccountCeilings { ceilings: later, .. },
-        ) => {
-            let lower = |own: Option<u32>, later| own.into_iter().chain(later).min();
-            ceilings.open_orders_max = lower(ceilings.open_orders_max, later.open_orders_max);
-            ceilings.ops_per_block_max = lower(ceilings.ops_per_block_max, later.ops_per_block_max);
-        }
-        (Admin::SetGuards(guards), Admin::SetGuards(later)) => {
-            guards.jump = guards.jump.min(later.jump);
-            guards.jump_wait = guards.jump_wait.max(later.jump_wait);
-            guards.doubt = guards.doubt.max(later.doubt);
-            guards.tolerance = guards.tolerance.min(later.tolerance);
-            guards.band = guards.band.min(later.band);
-        }
-        _ => {}
-    }
-    kept
-}
-
 impl Machine {
-    /// The actions that would set what it has, in the order of [`Admin::setting`]. Fee tier 0 is left out.
-    pub(crate) fn settings(&self) -> Vec<Admin> {
-        let venue = [Amendment::Limits(<_>::default()), Amendment::Guards(<_>::default())];
-        let mut all = Vec::from_iter(venue.into_iter().flat_map(|it| self.exchange.spell_out(it)));
-        all.extend(self.exchange.fees(None).map(|it| Admin::SetFeeTiers(it.tiers)));
-        all.push(Admin::SetSafeguards(self.operators.safeguards()));
-        all.push(Admin::SetUpgradeDelay(self.slow.upgrade_delay()));
-        let tiered = self.exchange.tiered_accounts();
-        all.extend(tiered.map(|(account, tier)| Admin::SetFeeTier { account, tier }));
-        let capped = self.exchange.controls().iter().filter(|it| it.1.ceilings != <_>::default());
-        all.extend(
-            capped
-                .map(|(account, it)| Admin::SetAccountCeilings { account, ceilings: it.ceilings }),
-        );
-        let holding =
-            self.exchange.maker(AccountId::VENUE).map(|it| it.holding).unwrap_or_default();
-        let caps = self.exchange.fund().position_caps;
-        for (MarketInfo { id: market, spec, .. }, cap) in
-            self.exchange.markets().into_iter().zip(caps)
-        {
-            let value = cap.unwrap_or(kestrel_exchange::AMOUNT_MAX);
-            all.push(Admin::SetTerms { market, terms: spec.terms });
-            all.push(Admin::SetPositionCap { market, value });
-            all.push(Admin::HoldTakers { market, holds: holding.contains(&market) });
-        }
-        all.retain(|it| Rules::needed_for(&[Op::Admin(it.clone().into())]) <= self.rules());
-        all
-    }
-
     /// How a restore of this state ends. `committed` is what it had at the last entry that is known to be
     /// committed, unless that is its last.
     pub fn end_restore(
@@ -230,6 +153,7 @@ impl Machine {
         let stricter = settings.iter().filter(|it| it.kept != it.own);
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
+        ops.extend(roster.keep_listed_keys_narrow(&amends, &amended));
         for &family in &sub_accounts {
             let bounds = self.bounds_of_master(family, &amends, &settings);
             ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
@@ -237,20 +161,11 @@ impl Machine {
         let is_doubtful = |it: &PaidOut| !self.has_taken(it) && self.may_have_run(it, findings);
         let is_restored = self.history() != HistoryId::ORIGINAL;
         let doubtful = findings.paid().filter(|it| is_restored && is_doubtful(it)).collect();
-        let unknown_after =
-            unknown_after.or(findings.is_end_presumed().then_some(findings.told_to));
+        let is_end_presumed = unknown_after.is_none() && !findings.is_end_witnessed();
         let (redone, retaken, cleared) = if rules.holds_withdrawals() {
             self.try_booking(findings)
         } else {
-            let refused = |(sender, movement)| Redone {
-                sender,
-                movement,
-                outcome: Err(Reject::NotPermitted),
-            };
-            let movements = Naming::new(&self).movements(&findings.movements, |_, _| true);
-            let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
-            let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
-            (movements.into_iter().map(refused).collect(), self.retaken(findings), cleared)
+            self.try_requests(findings)
         };
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
         let entries = if rules.holds_withdrawals() {
@@ -266,7 +181,7 @@ impl Machine {
                 ops,
                 movements,
                 paid,
-                unknown_after,
+                unknown_after: unknown_after.or(is_end_presumed.then_some(findings.told_to)),
             };
             vec![Entry::Restore(restore.into())]
         } else {
@@ -279,6 +194,10 @@ impl Machine {
             roster.ending_before_rules_5(amends, ops, history)
         };
         let unsure_keys = unsure_keys.into_iter().collect();
+        let paused = findings.amends.rights.iter().filter_map(|it| match it.0 {
+            Right::Unpaused(it) => roster.awaits_resuming(it, &findings.amends).then_some(it),
+            _ => None,
+        });
         Ending {
             entries,
             rules,
@@ -287,40 +206,17 @@ impl Machine {
             unsure_rights,
             settings,
             cleared,
-            accounts: roster.accounts,
+            accounts: roster.accounts.clone(),
             redone,
             retaken,
             doubtful,
+            is_end_presumed,
+            paused: paused.collect(),
             regained: findings.lost_beyond(rules),
             unset: findings.settings_beyond(rules),
             sub_accounts,
             unknown_after,
         }
-    }
-
-    /// What binds an account that stands in for a sub-account as that was bound through its master.
-    fn bounds_of_master(
-        &self,
-        (account, master): (AccountId, AccountId),
-        amends: &Amends,
-        settings: &[Setting],
-    ) -> impl Iterator<Item = Admin> + use<> {
-        let status_of = |who| {
-            let is_lost =
-                |it: &AccountStatus| amends.last_of(Right::Unrestricted(who, *it)) == Some(false);
-            let later = AccountStatus::RESTRICTIONS.into_iter().filter(is_lost);
-            later.fold(self.exchange.controls().own(who).status, Ord::max)
-        };
-        let status = Some(status_of(master)).filter(|it| *it > status_of(account));
-        let ceilings = self.exchange.controls().own(master).ceilings;
-        let later = settings.iter().map(|it| &it.kept).filter(
-            |it| matches!(it, Admin::SetAccountCeilings { account: of, .. } if [account, master].contains(of)),
-        );
-        let ceilings = later
-            .fold(Admin::SetAccountCeilings { account, ceilings }, |own, it| stricter(&own, it));
-        let none = Admin::SetAccountCeilings { account, ceilings: <_>::default() };
-        let status = status.map(|status| Admin::SetAccountStatus { account, status });
-        status.into_iter().chain(Some(ceilings).filter(|it| *it != none))
     }
 
     fn accounts_to_set_aside(&self, findings: &Findings, has_unseen: bool) -> u32 {
@@ -344,29 +240,6 @@ impl Machine {
         let by_histories = own + UNSEEN_MARKETS * findings.histories.len() as u32;
         let room = (kestrel_exchange::MARKETS_MAX as u32).saturating_sub(known);
         (known.max(by_histories) + UNSEEN_MARKETS).min(known + room / 8)
-    }
-
-    fn changed_settings(&self, findings: &Findings) -> Vec<Setting> {
-        let own = BTreeMap::from_iter(self.settings().into_iter().map(|it| (it.setting(), it)));
-        let compare = |(_, later): &(Moment, Admin)| {
-            let own = match *later {
-                Admin::SetFeeTier { account, .. } => Admin::SetFeeTier {
-                    account,
-                    tier: self.exchange.fees(Some(account)).ok()?.tier,
-                },
-                Admin::SetAccountCeilings { account, .. } => Admin::SetAccountCeilings {
-                    account,
-                    ceilings: self.exchange.controls().own(self.known(account).ok()?).ceilings,
-                },
-                _ => own.get(&later.setting())?.clone(),
-            };
-            (own != *later).then(|| Setting {
-                kept: stricter(&own, later),
-                own,
-                later: later.clone(),
-            })
-        };
-        findings.settings.iter().filter_map(compare).collect()
     }
 
     /// Whether the request of a withdrawal without a reference may have run here, as those of the log's last
@@ -418,6 +291,16 @@ impl Machine {
             movement: it.1,
         });
         (redone.collect(), retaken, cleared)
+    }
+
+    /// The same under rules by which no account owes, and which have no other movement.
+    fn try_requests(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
+        let refused =
+            |(sender, movement)| Redone { sender, movement, outcome: Err(Reject::NotPermitted) };
+        let movements = Naming::new(&self).movements(&findings.movements, |_, _| true);
+        let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
+        let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
+        (movements.into_iter().map(refused).collect(), self.retaken(findings), cleared)
     }
 
     /// Cancels the orders of accounts that have too little free, and names those that had any.

@@ -13,6 +13,7 @@ mod agents;
 mod amends;
 mod backlog;
 mod circles;
+mod collecting;
 mod custody;
 mod customers;
 mod deadlines;
@@ -27,6 +28,7 @@ mod forks;
 mod held_requests;
 mod keeper;
 mod keys;
+mod later_settings;
 mod leases;
 mod machine;
 mod movements;
@@ -62,7 +64,7 @@ mod waiting;
 mod withdrawals;
 
 pub use decoding::Requests;
-pub use ending::{Ending, Retaken, Setting};
+pub use ending::{Ending, Retaken};
 pub use fingerprint::{digest_of, fingerprint, released_fingerprint};
 pub use forks::Span;
 pub use keeper::{BoundaryJob, Sealed, record_hash};
@@ -70,6 +72,7 @@ pub use kestrel_slow_lane::{
     Allowance, BlockWork, Cause, Detour, DryRun, Plan, Question, Stopwatch,
 };
 pub use kestrel_workers::Workers;
+pub use later_settings::Setting;
 pub use machine::{Machine, Trial};
 pub use output::Output;
 pub use records::BadRecord;

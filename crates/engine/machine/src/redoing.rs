@@ -35,6 +35,9 @@ impl Machine {
         paid.iter().for_each(|it| self.take_again(it));
         self.collect_owed();
         reversals.into_iter().for_each(|(sender, it)| _ = self.run_again(*sender, it));
+        if self.rules().debts_bind_customers() {
+            self.collect_owed();
+        }
         let short =
             self.exchange.owing().filter(|(account, owed)| Some(owed) > before.get(account));
         short.map(|it| it.0).collect()

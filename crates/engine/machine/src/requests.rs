@@ -246,11 +246,12 @@ impl Machine {
             // An answer begins with a result, so these removals are updates of their own.
             self.outbox.number_all_but(None, &mut self.streams);
         }
+        let result_at = self.outbox.open.raw.events.len();
         let result = if let Some(reason) = *bar {
             Err(reason)
         } else if !permits(role, op) {
             Err(Reject::NotPermitted)
-        } else if self.exchange.owes(account) && op.class().purpose == Purpose::AddsRisk {
+        } else if self.exchange.owes(account) && !self.is_open_to_debtor(op) {
             Err(Reject::OwesWithdrawal)
         } else {
             self.run_permitted(request, op, call_before)
@@ -259,6 +260,10 @@ impl Machine {
             && self.rules().serves_funds()
         {
             self.slow.note_traders_call(self.allows_traders_call(account, call));
+        }
+        if matches!(op, Op::Admin(_) | Op::SetViewer { .. } | Op::Permit { .. } | Op::Manage { .. })
+        {
+            self.note_decisions(result_at);
         }
         if let Err(reason) = result {
             self.emit(account, Event::Rejected { client_id: client_id(op), reason });

@@ -62,11 +62,10 @@ impl Machine {
             self.add_recovered(deposit, left);
         }
         self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
-        self.tell_custody(
-            (account, deposit.clone()),
-            due - left,
-            CustodyStepKind::Reversed { under },
-        );
+        let step = CustodyStepKind::Reversed { under };
+        if !self.tell_custody((account, deposit.clone()), due - left, step, run) {
+            self.withdrawals.note_taken(due - left);
+        }
         Ok(account)
     }
 }

@@ -117,12 +117,24 @@ impl Rights {
         }
     }
 
+    /// Notes a change in this history, which is later than every abandoned one. A right that is gone needs no row.
+    pub fn note_decision(&mut self, (right, at, holds): (Right, Moment, bool)) {
+        let (key, row) = (right.into(), ChangeRow(at));
+        if holds || matches!(right, Right::Own { .. } | Right::UpgradeSooner { .. }) {
+            self.edits.1.note(key, self.changes.insert(key, row), Some(row));
+        } else if let Some(old) = self.changes.remove(&key) {
+            self.edits.1.note(key, Some(old), None);
+        }
+    }
+
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         if let Some((history, row)) = Known::decode(key, value) {
             self.restores.insert(history, row?);
         } else {
-            let (key, row) = ChangeRow::decode(key, value)?;
-            self.changes.insert(key, row?);
+            match ChangeRow::decode(key, value)? {
+                (key, Some(row)) => self.changes.insert(key, row),
+                (key, None) => self.changes.remove(&key),
+            };
         }
         Some(())
     }

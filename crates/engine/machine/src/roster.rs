@@ -183,6 +183,27 @@ impl Roster {
         self.roles_of(key).into_iter().filter(|role| !is_lost(*role)).collect()
     }
 
+    /// What adds the cluster file's later keys that lacked a role, with `cluster` alone. The next restore would
+    /// otherwise take them for new, and give them every role.
+    pub(crate) fn keep_listed_keys_narrow(
+        &self,
+        amends: &Amends,
+        amended: &Amended,
+    ) -> Vec<(AccountId, Op)> {
+        let is_dropped = |key: &&PublicKey| {
+            self.of(AccountId::VENUE).all(|it| it.1.grant.key != **key)
+                && !amends.barred.contains(&(AccountId::VENUE, **key))
+                && !amended.operators.contains(key)
+        };
+        let add = |&key: &PublicKey| {
+            let had = self.roles_after(key, amends);
+            (had.contains(&OperatorRole::Cluster) && !OperatorRole::are_all(&had)).then(|| {
+                by_operator(Admin::SetOperator { key, roles: [OperatorRole::Cluster].into() })
+            })
+        };
+        amends.operators.iter().filter(is_dropped).filter_map(add).collect()
+    }
+
     /// What takes these rights away, as far as its rules can.
     fn withdrawals(&self, lost: &BTreeSet<Right>) -> Vec<(AccountId, Op)> {
         let ops = lost.iter().filter_map(|right| withdrawal(*right, lost, &self.rights));
@@ -195,6 +216,15 @@ impl Roster {
 
     fn upgrades_sooner(&self, program: AccountId, than: Millis) -> bool {
         self.delays.get(&program).is_some_and(|it| *it < than)
+    }
+
+    /// Whether a program is paused here, and was resumed later. Only an owner can do that again.
+    pub(crate) fn awaits_resuming(&self, program: AccountId, amends: &Amends) -> bool {
+        let right = Right::Unpaused(program);
+        self.rules.amends_lock_nobody_out()
+            && self.accounts.has(program)
+            && !self.rights.contains(&right)
+            && amends.last_of(right) == Some(true)
     }
 
     /// What gives programs the delays and the owners that they last had.
@@ -214,7 +244,10 @@ impl Roster {
                 _ => {}
             }
         }
-        heirs.retain(|program, (_, heir)| *heir != owner_of(*program, &self.rights));
+        heirs.retain(|program, (_, heir)| {
+            *heir != owner_of(*program, &self.rights)
+                && (heir.is_some() || !self.awaits_resuming(*program, amends))
+        });
         actions.extend(
             heirs.into_iter().map(|(program, (_, heir))| (program, Manage::HandOver(heir))),
         );
@@ -233,7 +266,7 @@ impl Roster {
         amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
         let heirs = later.rights.difference(&self.rights);
         let heirs = heirs
-            .filter(|it| matches!(it, Right::Own { program, .. } if self.accounts.has(*program)));
+            .filter(|it| matches!(it, Right::Own { program, .. } | Right::Unpaused(program) if self.accounts.has(*program)));
         amends.rights.extend(heirs.map(|it| (*it, at, true)));
         for (&program, &delay) in
             later.delays.iter().filter(|it| self.upgrades_sooner(*it.0, *it.1))
@@ -319,7 +352,11 @@ impl Roster {
         let new = Vec::from_iter(amends.operators.iter().copied().filter(is_new));
         let dropped = self.managers(venue).filter(|(_, key)| !amends.operators.contains(key));
         // The file lists only the keys that give controls.
-        let dropped = dropped.filter(|it| self.roles_of(it.1).contains(&OperatorRole::Cluster));
+        let roles = |key| match self.rules.amends_lock_nobody_out() {
+            true => self.roles_after(key, amends),
+            false => self.roles_of(key),
+        };
+        let dropped = dropped.filter(|it| roles(it.1).contains(&OperatorRole::Cluster));
         let is_full = |key| OperatorRole::are_all(&self.roles_after(key, amends));
         let dropped = Vec::from_iter(dropped.map(|(key, _)| key));
         let has_none = |account, revoked: &BTreeSet<_>| {

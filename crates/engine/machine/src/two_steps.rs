@@ -139,7 +139,7 @@ impl Machine {
             self.exchange.withdraw(account, amount, reason, &mut self.outbox.open.raw)?;
             self.slow.note_withdrawal(account);
             let step = CustodyStepKind::Requested { destination: destination.clone() };
-            self.tell_custody(name.clone(), amount, step);
+            self.tell_custody(name.clone(), amount, step, run);
         }
         let (block, state) = (self.head.id.next().number, WithdrawalState::Pending);
         self.customers.requests.set(name, RequestRow { amount, destination, block, state });
@@ -161,11 +161,10 @@ impl Machine {
         self.answer_done(AccountId::VENUE, run);
         let (state, destination) =
             (WithdrawalState::Confirmed(under.clone()), row.destination.clone());
-        self.tell_custody(
-            name.clone(),
-            row.amount,
-            CustodyStepKind::Confirmed { destination, under },
-        );
+        let step = CustodyStepKind::Confirmed { destination, under };
+        if !self.tell_custody(name.clone(), row.amount, step, run) {
+            self.change_two_step(|it| it.requested_again -= row.amount);
+        }
         self.customers.requests.set(name, RequestRow { state, ..row });
         Ok(())
     }
@@ -180,7 +179,7 @@ impl Machine {
         self.answer_done(AccountId::VENUE, run);
         self.exchange.void_withdrawal(name.0, row.amount, &mut self.outbox.open.raw);
         let state = WithdrawalState::Voided(under.clone());
-        self.tell_custody(name.clone(), row.amount, CustodyStepKind::Voided { under });
+        self.tell_custody(name.clone(), row.amount, CustodyStepKind::Voided { under }, run);
         self.customers.requests.set(name, RequestRow { state, ..row });
         Ok(())
     }
@@ -206,13 +205,19 @@ impl Machine {
         }
     }
 
+    /// Says whether it did. The feed has shown a step that a restore takes again.
     pub(crate) fn tell_custody(
         &mut self,
         (account, reference): Name,
         amount: Atoms,
         step: CustodyStepKind,
-    ) {
-        let step = CustodyStep { account, reference, amount, step };
-        self.emit(AccountId::VENUE, Event::CustodyStep(step.into()));
+        run: Run,
+    ) -> bool {
+        let tells = run == Run::First || !self.rules().tells_custody_once();
+        if tells {
+            let step = CustodyStep { account, reference, amount, step };
+            self.emit(AccountId::VENUE, Event::CustodyStep(step.into()));
+        }
+        tells
     }
 }

@@ -71,7 +71,7 @@ impl Withdrawals {
         }
     }
 
-    fn note_taken(&mut self, amount: Atoms) {
+    pub fn note_taken(&mut self, amount: Atoms) {
         self.set(WithdrawalsRow { taken_again: self.row.taken_again + amount, ..self.row });
     }
 
@@ -96,7 +96,8 @@ impl Machine {
     }
 
     pub(crate) fn withdrawals_info(&self) -> WithdrawalsInfo {
-        let owed = self.exchange.owing().take(PAGE_MAX as usize).collect();
+        let own = self.exchange.owing().map(|(account, all)| (account, all - self.surety(account)));
+        let owed = own.filter(|it| it.1 > Atoms::ZERO).take(PAGE_MAX as usize).collect();
         let WithdrawalsRow { hold, taken_again } = self.withdrawals.row;
         WithdrawalsInfo {
             two_step: self.two_step().is_on,
@@ -126,31 +127,6 @@ impl Machine {
             self.withdrawals.note_taken(amount);
         } else {
             self.exchange.add_owed(account, amount);
-        }
-    }
-
-    /// Takes what accounts owe, as far as they could withdraw it. One that is paid may then pay in its turn.
-    pub(crate) fn collect_owed(&mut self) {
-        let mut goes_on = true;
-        while std::mem::take(&mut goes_on) {
-            for (account, _) in Vec::from_iter(self.exchange.owing()) {
-                self.collect_for_venue(account);
-                goes_on |= self.pay_debts(account);
-            }
-        }
-    }
-
-    fn collect_for_venue(&mut self, account: AccountId) {
-        // A custody system that knows of one step only might pay a `Withdrawal`.
-        let reason = match self.two_step().is_on {
-            true => TransferReason::WithdrawalRequested,
-            false => TransferReason::Withdrawal,
-        };
-        let due = self.owed_to_venue(account);
-        let taken = self.exchange.collect(account, due, reason, &mut self.outbox.open.raw);
-        if taken > Atoms::ZERO {
-            self.withdrawals.note_taken(taken);
-            self.slow.note_withdrawal(account);
         }
     }
 }

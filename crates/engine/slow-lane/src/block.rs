@@ -31,7 +31,7 @@ pub(crate) fn gas_max(calls: usize) -> Gas {
 pub(crate) struct Mark {
     /// The first savepoint that was taken from here on, if any was, shows the books as they are here.
     savepoints: u32,
-    output: OutputMark,
+    pub output: OutputMark,
     deployed: u32,
     errands: u32,
     storage: u32,

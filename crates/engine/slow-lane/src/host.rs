@@ -41,6 +41,15 @@ impl<'a> Host<'a> {
         self.block.rollback(self.exchange, self.before);
     }
 
+    /// Whether the call's sender owes, and has got no money from it. Any other call could give its claims away.
+    #[inline]
+    pub fn leaves_debtor_unpaid(&self, sender: AccountId) -> bool {
+        let pays = |(account, event): &(AccountId, Event)| matches!(event, Event::Transfer { amount, reason: TransferReason::Program(_) } if *account == sender && **amount > Atoms::ZERO);
+        self.exchange.owes(sender)
+            && self.snapshot.rules.debts_bind_customers()
+            && !self.block.output.events_since(self.before.output).iter().any(pays)
+    }
+
     /// Call it before the call's first action.
     pub fn prepare_to_act(&mut self) {
         self.block.save_books(self.exchange, &self.before);

@@ -198,6 +198,11 @@ impl BlockOutput {
         &self.owners
     }
 
+    /// The events of the call that began at `mark`, and has yet to end.
+    pub(crate) fn events_since(&self, mark: OutputMark) -> &[(AccountId, Event)] {
+        &self.raw.events[mark.events as usize - self.parted..]
+    }
+
     /// The next part that holds only events of the first `calls` calls, which must be final, and
     /// whose each event is.
     pub fn take_part(&mut self, calls: usize) -> Option<(Arc<Events>, &[AccountId])> {

@@ -72,6 +72,8 @@ impl<'a> Attempt<'a> {
         };
         if has_expired {
             ended = self.end(Err(Revert::Expired), ended.used);
+        } else if ended.committed && self.host.leaves_debtor_unpaid(listed.sender) {
+            ended = self.end(Err(Revert::Refused(Reject::OwesWithdrawal)), ended.used);
         } else if ended.committed
             && self.host.snapshot.rules.counts_memory()
             && !self.host.count_memory(listed.sender, &self.queued.call.target)

@@ -13,21 +13,15 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ReleaseArgs {
-    /// Do so although the restore may have missed payments, or has left some to you
+    /// Do so although the restore may have missed payments or has left some to you, or a replica is down
     #[arg(long)]
     accept_unknown: bool,
-    /// Do so without hearing from these replicas, whose records may tell of payments
+    /// Do not wait for these replicas, whose records may tell of payments
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     without: Vec<NodeId>,
     /// How many seconds to wait for replicas to carry over what they know
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     at_most: u64,
-}
-
-/// Why a replica is waited for.
-enum Awaited {
-    Silent(NodeId),
-    Busy(String),
 }
 
 impl ReleaseArgs {
@@ -46,14 +40,19 @@ impl ReleaseArgs {
         let (began, mut has_said) = (Instant::now(), false);
         loop {
             let (view, waited) = (client.status().await?, began.elapsed());
-            match self.awaited(&view, seal) {
-                None => return self.check_nothing_is_left(&view),
-                Some(Awaited::Silent(id)) => ensure!(
-                    waited < SILENCE_MAX,
-                    "replica {id} does not answer, and its records may tell of payments that the restore \
-                     has missed. Start it. If it is lost, name it with --without, such as --without {id}"
-                ),
-                Some(Awaited::Busy(what)) => {
+            let members = self.members(&view);
+            let silent =
+                Vec::from_iter(members.iter().flatten().filter(|it| it.1.is_none()).map(|it| it.0));
+            let work = match &members {
+                Some(all) => all.iter().find_map(|it| work_left(it.1?, seal)),
+                None => Some("there is no leader".into()),
+            };
+            match work {
+                None if silent.is_empty() || waited >= SILENCE_MAX => {
+                    return self.check_nothing_is_left(&view, &silent);
+                }
+                None => {}
+                Some(what) => {
                     ensure!(waited.as_secs() < self.at_most, "nothing was released: {what}");
                     if waited > SILENCE_MAX && !std::mem::replace(&mut has_said, true) {
                         remark!("waiting, since {what}");
@@ -64,29 +63,40 @@ impl ReleaseArgs {
         }
     }
 
-    fn awaited(&self, view: &ClusterStatus, seal: BlockNumber) -> Option<Awaited> {
-        let Some(leader) = view.leader.and_then(|id| upgrade::replica(view, id)) else {
-            return Some(Awaited::Busy("there is no leader".into()));
-        };
-        let members = leader.voters.iter().chain(&leader.observers);
-        members.filter(|id| !self.without.contains(id)).find_map(|&id| {
-            let Some(status) = upgrade::replica(view, id) else { return Some(Awaited::Silent(id)) };
-            let is_behind = status.pulse.executed.number <= seal;
-            let why = alarm(status, CARRYING_OVER).or(is_behind.then_some("it is catching up"))?;
-            Some(Awaited::Busy(format!("replica {id} may know of more payments, and {why}")))
-        })
+    /// Those that it waits for, each with its status if it answers.
+    fn members<'a>(
+        &self,
+        view: &'a ClusterStatus,
+    ) -> Option<Vec<(NodeId, Option<&'a ReplicaStatus>)>> {
+        let leader = upgrade::replica(view, view.leader?)?;
+        let ids =
+            leader.voters.iter().chain(&leader.observers).filter(|id| !self.without.contains(id));
+        Some(ids.map(|id| (*id, upgrade::replica(view, *id))).collect())
     }
 
-    fn check_nothing_is_left(&self, view: &ClusterStatus) -> Result<()> {
-        for status in view.replicas.iter().flat_map(|it| &it.1) {
-            if let Some(detail) = alarm(status, NOT_CARRIED_OVER) {
-                let what = format!("replica {} has {detail}", status.id);
-                ensure!(self.accept_unknown, "{what}. Settle that, and then add --accept-unknown");
-                remark!("{what}");
-            }
-        }
+    fn check_nothing_is_left(&self, view: &ClusterStatus, silent: &[NodeId]) -> Result<()> {
+        let unheard = silent.iter().map(|id| {
+            format!("replica {id} does not answer, and its records may tell of payments that the restore has missed")
+        });
+        let statuses = view.replicas.iter().flat_map(|it| &it.1);
+        let left = statuses.filter_map(|it| {
+            Some(format!("replica {} has {}", it.id, alarm(it, NOT_CARRIED_OVER)?))
+        });
+        let all = Vec::from_iter(unheard.chain(left));
+        ensure!(
+            all.is_empty() || self.accept_unknown,
+            "{}. If that cannot be put right, add --accept-unknown",
+            all.join("; ")
+        );
+        all.iter().for_each(|what| remark!("{what}"));
         Ok(())
     }
+}
+
+fn work_left(status: &ReplicaStatus, seal: BlockNumber) -> Option<String> {
+    let is_behind = status.pulse.executed.number <= seal;
+    let why = alarm(status, CARRYING_OVER).or(is_behind.then_some("it is catching up"))?;
+    Some(format!("replica {} may know of more payments, and {why}", status.id))
 }
 
 fn alarm<'a>(status: &'a ReplicaStatus, name: &str) -> Option<&'a str> {

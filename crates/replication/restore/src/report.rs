@@ -109,6 +109,11 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
              with that one's status and ceilings"
         )
     }));
+    lines.extend(ending.paused.iter().map(|program| {
+        format!(
+            "program {program} is paused, as in the backup. It keeps an owner, who can resume it"
+        )
+    }));
     let regained = ending.regained.iter().map(|it| format!("the right {} is BACK", json(it)));
     let unset = ending.unset.iter().map(|it| format!("the setting {} is gone", json(it)));
     lines.extend(
@@ -122,6 +127,11 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
              again a second time. Stop custody from paying until you have checked this list"
         ));
     }
+    lines.extend(ending.is_end_presumed.then(|| {
+        "the end of the old history is sure only if the founders, between them, have read the old \
+         folders of most of its voters"
+            .into()
+    }));
     lines.extend(ending.unknown_after.map(|block| {
         format!(
             "nothing here tells of the blocks after {block}. A withdrawal that was paid since is not \

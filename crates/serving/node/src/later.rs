@@ -5,11 +5,11 @@ use crate::{replica::load_threads, wiring::now};
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Flows, Store, is_live, moved_to};
+use kestrel_records::{Abandoned, Flows, Notes, Store, is_live, moved_to};
 use kestrel_replica::Verified;
 use kestrel_restore::Outline;
 use kestrel_types::*;
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 /// What these stores tell of all that came after a block, and whom the cluster file names as operators.
 /// With it comes why any store could not be read.
@@ -48,9 +48,12 @@ pub(crate) fn read(
             failures.push(format!("cannot read what {place} has of later blocks: {error:#}"));
         }
     }
-    let operators = cluster.operators().into_iter().map(|it| PublicKey::Ed25519(it.0));
-    found.findings.amends.operators.extend(operators);
+    found.findings.amends.operators.extend(operators(cluster));
     failures
+}
+
+pub(crate) fn operators(cluster: &ClusterConfig) -> BTreeSet<PublicKey> {
+    cluster.operators().into_iter().map(|it| PublicKey::Ed25519(it.0)).collect()
 }
 
 /// Replays a folder, and gives `each` all its blocks, as far as they can be read.
@@ -61,18 +64,20 @@ fn replay(path: &Path, cluster: &str, mut each: impl FnMut(HistoryId, &Chunk)) -
     Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
 }
 
-/// Notes an abandoned folder's withdrawals and other movements in the replica's store, where they outlast the folder.
-pub(crate) fn keep_withdrawals(path: &Path, cluster: &str, store: &Store) -> Result<()> {
-    let mut flows = Flows::default();
-    let read = replay(path, cluster, |history, chunk| flows.note_chunk(history, chunk));
-    (flows.notes().keep(store).and(read.map(drop)))
+/// Notes an abandoned folder's movements and lost rights in the replica's store, where they outlast the folder.
+pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()> {
+    let mut found = Abandoned::new(Lineage::default(), BlockId::default(), now().wall);
+    let mut told = Findings::default();
+    let read = replay(path, cluster, |history, chunk| found.read_chunk(history, chunk, &mut told));
+    let Amends { rights, barred, .. } = told.amends;
+    (Notes { rights, barred, ..found.flows.notes() }.keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
 }
 
 /// The same for a replica's own folder, if that has been given up. The replica stops either way.
-pub(crate) fn keep_withdrawals_if_abandoned(data: &Path, cluster: &str, store: &Store) {
+pub(crate) fn keep_notes_if_abandoned(data: &Path, cluster: &str, store: &Store) {
     if matches!(folder::identity(data), Ok((_, Some(folder::Kind::Abandoned { .. }))))
-        && let Err(error) = keep_withdrawals(data, cluster, store)
+        && let Err(error) = keep_notes(data, cluster, store)
     {
         tracing::error!(
             "{error:#}; keep the folder, and name it with --abandoned at a later start"
@@ -99,22 +104,24 @@ impl Restored<'_> {
         }
     }
 
-    /// Adds what a folder tells, after the records have been read. Gives where it ends, if it comes from this one.
+    /// Adds what a folder tells, after the records have been read. Gives its end and its voters, if it comes from this one.
     /// `flows` gets all its money, also that of blocks which this restore does not abandon.
     pub fn read_folder(
         &self,
         path: &Path,
         found: &mut Abandoned,
         flows: &mut Flows,
-    ) -> Result<Option<Moment>> {
+    ) -> Result<Option<(Moment, BTreeSet<NodeId>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
-        let mut told = Findings::default();
+        let (mut told, mut last_read) = (Findings::default(), BlockId::default());
         let later = replay(path, self.cluster, |history, chunk| {
             found.read_chunk(history, chunk, &mut told);
             flows.note_chunk(history, chunk);
+            last_read = chunk.block;
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
 
+        let is_joined_up = found.told_to() >= later.end.cursor.block;
         let (own, history, findings) =
             (&self.state.roster, later.lineage.history(), &mut found.findings);
         let end = (history, BlockId { number: later.committed_block.number, lane: Lane::Fast });
@@ -127,8 +134,10 @@ impl Restored<'_> {
             findings.committed =
                 findings.committed.max(self.log.committed_in(&Outline::read(disk)?));
         }
+        let read_to =
+            if is_joined_up || self.leads_to(&later) { last_read } else { BlockId::default() };
+        findings.amends.known_to = findings.amends.known_to.max((history, read_to));
         if !self.leads_to(&later) {
-            findings.amends.known_to = findings.amends.known_to.max((history, BlockId::default()));
             // Its state may lack a right that it never had, so only its events count.
             let amends = Amends { rights: told.amends.rights, ..Amends::default() };
             findings.merge(Findings { amends, settings: told.settings, ..Findings::default() });
@@ -140,10 +149,9 @@ impl Restored<'_> {
             return Ok(None);
         }
         findings.merge(own.learn_rights_from((&later.roster, end), &findings.amends));
-        let is_joined_up =
-            found.told_to() >= later.end.cursor.block && !later.roster.has_unknown_past;
-        Ok(Some((history, later.extent().end)).inspect(|end| {
-            found.findings.whole_to = found.findings.whole_to.max(is_joined_up.then_some(*end));
-        }))
+        let end = (history, later.extent().end);
+        let is_whole = is_joined_up && !later.roster.has_unknown_past;
+        findings.whole_to = findings.whole_to.max(is_whole.then_some(end));
+        Ok(Some((end, later.end.membership.voters)))
     }
 }

@@ -20,7 +20,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
-use kestrel_replica::{Config, Error, Evidence, Input, Kind, RecordsConfig, Stage, Workers};
+use kestrel_replica::{Config, Error, Input, Kind, RecordsConfig, Stage, Workers};
 use kestrel_restore::{Claim, Flags, Standing};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::num::NonZeroUsize;
@@ -153,7 +153,7 @@ impl ReplicaArgs {
         let in_folder = || self.cannot_use_folder();
         RealDisk::new(&self.data).with_context(in_folder)?;
         let mut records = self.records.config(&self.data, owner)?;
-        later::keep_withdrawals_if_abandoned(&self.data, &owner.cluster, &records.store);
+        later::keep_notes_if_abandoned(&self.data, &owner.cluster, &records.store);
         history::observer::clear_if_abandoned(&self.data, owner).with_context(in_folder)?;
         let (lock, standing) = folder::claim(&self.data, owner).with_context(in_folder)?;
         records.store.hosts = cluster.replicas.iter().map(|it| it.address.to_string()).collect();
@@ -161,7 +161,7 @@ impl ReplicaArgs {
         self.records.note(&self.data).with_context(in_folder)?;
         crate::onlooker::note(&self.data, &self.cluster).with_context(in_folder)?;
         for folder in &self.abandoned {
-            later::keep_withdrawals(folder, &owner.cluster, &records.store)?;
+            later::keep_notes(folder, &owner.cluster, &records.store)?;
         }
         Ok((lock, standing, records))
     }
@@ -299,12 +299,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(async move { follower.peers.follow_files().await });
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
-    let (replica, file, store) = (wiring.clone(), cluster.clone(), records.store.clone());
-    let is_unread = !records.lineage.0.is_empty();
-    replica.post(Input::evidence(Evidence { is_unread, ..Evidence::default() }));
-    std::thread::Builder::new().name("addendum".into()).spawn(move || {
-        history::tell_addenda(&store, &records.lineage, &file, |input| replica.post(input));
-    })?;
+    let replica = wiring.clone();
+    history::tell_addenda(records.clone(), cluster.clone(), move |input| replica.post(input))?;
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
         let wiring = wiring.clone();
@@ -332,7 +328,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
         runtime.shutdown_timeout(std::time::Duration::from_secs(1));
         history::observer::restart_if_abandoned(&args.data, &owner);
-        later::keep_withdrawals_if_abandoned(&args.data, &owner.cluster, &records.store);
+        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
     } else {
         runtime.shutdown_background();
     }

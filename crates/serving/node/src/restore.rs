@@ -275,7 +275,18 @@ impl RestoreArgs {
             match read.with_context(|| format!("cannot read {}", folder.display())) {
                 // Damage after the boundary may be the reason for it.
                 Err(why) if self.partial || !is_last => remark!("{why:#}"),
-                end => told_to = end?.map_or(told_to, |end| end.max(told_to)),
+                read => {
+                    if let Some((end, voters)) = read? {
+                        told_to = end.max(told_to);
+                        if is_last {
+                            found.findings.note_folder(
+                                folder::finished(folder)?.0.replica,
+                                end,
+                                voters,
+                            );
+                        }
+                    }
+                }
             }
             // The venue may have gone on after any backup, and did after any folder that ends before it.
             if !is_last {

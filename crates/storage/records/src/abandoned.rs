@@ -104,7 +104,7 @@ impl Abandoned {
     /// Notes that the sources so far should have had every block up to their last.
     pub fn expect_no_hole(&mut self) {
         for (read, end) in self.covered.values_mut() {
-            *end = read.iter().last().map_or(*end, |it| it.end);
+            *end = read.iter().next_back().map_or(*end, |it| it.end);
         }
     }
 

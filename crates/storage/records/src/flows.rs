@@ -3,7 +3,7 @@
 //! Records and data folders may tell of the same block, and a restore runs its backup's last entries
 //! again. So each movement is named, by its reference or else by its request, and counts once.
 
-use crate::{MoneyNotes, Payout, Payouts, schema::Cells};
+use crate::{Notes, Payout, Payouts, schema::Cells};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -133,8 +133,8 @@ impl Flows {
     }
 
     /// All that a later history must not undo.
-    pub fn notes(&self) -> MoneyNotes {
-        MoneyNotes { payouts: self.withdrawals(), movements: self.movements() }
+    pub fn notes(&self) -> Notes {
+        Notes { payouts: self.withdrawals(), movements: self.movements(), ..Notes::default() }
     }
 
     fn all_deposits(&self) -> Vec<Custody> {

@@ -54,7 +54,7 @@ pub use cold::Cold;
 pub use flows::Flows;
 pub use location::{Location, local_path};
 pub use part::PART_BLOCKS;
-pub use payouts::{MoneyNotes, Payout, Payouts};
+pub use payouts::{Notes, Payout, Payouts};
 pub use peers::Holdings;
 pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};

@@ -16,6 +16,8 @@ use std::ops::Range;
 /// With the format's version.
 const PAID_PREFIX: &str = "_paid-1-";
 const MOVED_PREFIX: &str = "_movements-1-";
+const RIGHTS_PREFIX: &str = "_rights-1-";
+const KEYS_PREFIX: &str = "_revoked-1-";
 /// The entries that a restore runs again span far fewer blocks.
 const RERUN_BLOCKS_MAX: u64 = PART_BLOCKS;
 
@@ -49,13 +51,17 @@ impl Payout {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Payouts(pub BTreeSet<Payout>);
 
-/// What a store notes of the money that has moved.
+/// What a store notes of the money that has moved, and of the rights that only a folder told of.
 #[derive(Default)]
-pub struct MoneyNotes {
+pub struct Notes {
     /// What has left the venue.
     pub payouts: Payouts,
     /// As in [`Findings`].
     pub movements: BTreeSet<PastMovement>,
+    /// As in [`Amends`].
+    pub rights: BTreeSet<(Right, Moment, bool)>,
+    /// As in [`Amends`].
+    pub barred: BTreeSet<(AccountId, PublicKey)>,
 }
 
 fn note_name(prefix: &str, bytes: &[u8]) -> String {
@@ -88,28 +94,38 @@ fn is_abandoned((history, block): Moment, by: &Lineage) -> bool {
     history < by.history() && !by.keeps(history, block)
 }
 
-impl MoneyNotes {
+impl Notes {
     /// Notes them in a store, for good.
     pub fn keep(&self, store: &Store) -> Result<()> {
         keep_note(store, PAID_PREFIX, &self.payouts.0)?;
+        keep_note(store, RIGHTS_PREFIX, &self.rights)?;
+        keep_note(store, KEYS_PREFIX, &self.barred)?;
         keep_note(store, MOVED_PREFIX, &self.movements)
     }
 
     /// Adds all that a store has noted, and gives the names of the notes that are damaged.
     pub fn read(&mut self, store: &Store) -> Result<Vec<String>> {
-        let damaged = read_notes(store, PAID_PREFIX, &mut self.payouts.0)?;
-        Ok([damaged, read_notes(store, MOVED_PREFIX, &mut self.movements)?].concat())
+        let damaged = [
+            read_notes(store, PAID_PREFIX, &mut self.payouts.0)?,
+            read_notes(store, MOVED_PREFIX, &mut self.movements)?,
+            read_notes(store, RIGHTS_PREFIX, &mut self.rights)?,
+            read_notes(store, KEYS_PREFIX, &mut self.barred)?,
+        ];
+        Ok(damaged.concat())
     }
 
     /// Adds what another source tells.
     pub fn merge(&mut self, other: Self) {
         self.payouts.0.extend(other.payouts.0);
         self.movements.extend(other.movements);
+        self.rights.extend(other.rights);
+        self.barred.extend(other.barred);
     }
 
     /// Those of the blocks that a history has abandoned.
     pub fn abandoned_by(mut self, lineage: &Lineage) -> Self {
         self.payouts.0.retain(|it| is_abandoned(it.at, lineage));
+        self.rights.retain(|(_, at, _)| is_abandoned(*at, lineage));
         self.movements.retain(|((at, _), ..)| is_abandoned(*at, lineage));
         self
     }

@@ -36,7 +36,13 @@ impl Model {
                     exchange.check_status(it.account, NoWithdrawals)?;
                 }
                 self.pending(it)?.state = WithdrawalState::Confirmed(under.clone());
-                self.tell_custody(it.clone(), CustodyStepKind::Confirmed { destination, under });
+                match again {
+                    true => self.now.exchange.withdrawals.requested_again -= it.amount.0,
+                    false => self.tell_custody(
+                        it.clone(),
+                        CustodyStepKind::Confirmed { destination, under },
+                    ),
+                }
                 account = it.account;
             }
             Funds::VoidWithdrawal(ref it) => {
@@ -46,7 +52,9 @@ impl Model {
                     it.amount.0,
                     TransferReason::WithdrawalVoided,
                 );
-                self.tell_custody(it.clone(), CustodyStepKind::Voided { under });
+                if !again {
+                    self.tell_custody(it.clone(), CustodyStepKind::Voided { under });
+                }
                 account = it.account;
             }
             Funds::ReverseDeposit(ref deposit) => account = self.reverse(deposit, under, again)?,
@@ -144,7 +152,10 @@ impl Model {
         *self.recovered.entry(deposit.clone()).or_default() += taken + owed;
         let recovered =
             RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };
-        self.tell_custody(recovered, CustodyStepKind::Reversed { under });
+        match again {
+            true => self.now.exchange.withdrawals.taken_again += taken,
+            false => self.tell_custody(recovered, CustodyStepKind::Reversed { under }),
+        }
         Ok(account)
     }
 
@@ -156,6 +167,7 @@ impl Model {
         paid.iter().for_each(|it| self.take_again(it.clone()));
         self.now.exchange.collect_what_is_owed();
         reversals.into_iter().for_each(|it| self.run_again(it));
+        self.now.exchange.collect_what_is_owed();
     }
 
     fn run_again(&mut self, (who, movement): &(AccountId, Movement)) {

@@ -11,6 +11,8 @@ pub struct Debts {
     pub to_venue: BTreeMap<AccountId, i128>,
     /// By payer and receiver: the amount, and whether it is internal.
     pub between: BTreeMap<Pair, (i128, bool)>,
+    /// What each account's master and sub-accounts still owed to others, after the last collection.
+    sureties: BTreeMap<AccountId, i128>,
 }
 
 impl Debts {
@@ -20,6 +22,13 @@ impl Debts {
         for ((payer, _), (amount, _)) in &self.between {
             *totals.entry(*payer).or_default() += amount;
         }
+        totals
+    }
+
+    /// What each account is restricted for.
+    pub fn with_sureties(&self) -> BTreeMap<AccountId, i128> {
+        let mut totals = self.totals();
+        self.sureties.iter().for_each(|(who, amount)| *totals.entry(*who).or_default() += amount);
         totals
     }
 
@@ -61,26 +70,56 @@ impl Debts {
 
 impl Exchange {
     pub fn collect_what_is_owed(&mut self) {
+        self.withdrawals.debts.sureties.clear();
         loop {
             let owing = self.withdrawals.debts.totals().into_keys();
-            if owing.map(|who| self.collect_from(who)).sum::<i128>() == 0 {
-                return;
+            if owing.map(|who| self.collect_from(who, who)).sum::<i128>() > 0 {
+                continue;
+            }
+            let bound = self.bound_accounts().into_iter();
+            if bound.map(|(debtor, who)| self.collect_from(who, debtor)).sum::<i128>() == 0 {
+                break;
+            }
+        }
+        for (debtor, who) in self.bound_accounts() {
+            let debts = &self.withdrawals.debts;
+            let within =
+                debts.of(debtor).into_iter().filter(|it| self.are_one_customer(it.0, it.1));
+            let rest =
+                debts.totals()[&debtor] - within.map(|it| debts.between[&it].0).sum::<i128>();
+            if rest > 0 {
+                *self.withdrawals.debts.sureties.entry(who).or_default() += rest;
             }
         }
     }
 
-    /// Gives what it paid to other accounts.
-    fn collect_from(&mut self, who: AccountId) -> i128 {
-        let owed = self.withdrawals.debts.to_venue.remove(&who).unwrap_or(0);
+    fn are_one_customer(&self, one: AccountId, other: AccountId) -> bool {
+        self.master(one).unwrap_or(one) == self.master(other).unwrap_or(other)
+    }
+
+    /// Each debtor, with each of its customer's other accounts.
+    fn bound_accounts(&self) -> Vec<Pair> {
+        let debtors = self.withdrawals.debts.totals().into_keys();
+        let all =
+            debtors.flat_map(|debtor| self.account_ids().into_iter().map(move |it| (debtor, it)));
+        all.filter(|it| it.0 != it.1 && self.are_one_customer(it.0, it.1)).collect()
+    }
+
+    /// Has an account pay a debtor's debts. Gives what it paid to other accounts.
+    fn collect_from(&mut self, who: AccountId, debtor: AccountId) -> i128 {
+        let owed = self.withdrawals.debts.to_venue.remove(&debtor).unwrap_or(0);
         let reason = match self.withdrawals.two_step {
             true => TransferReason::WithdrawalRequested,
             false => TransferReason::Withdrawal,
         };
         let amount = self.gather(&[who], owed, |this, who, part| this.take_out(who, part, reason));
         self.withdrawals.taken_again += amount;
-        self.withdrawals.debts.owe_venue(who, owed - amount);
+        self.withdrawals.debts.owe_venue(debtor, owed - amount);
         let mut paid = 0;
-        for pair @ (_, receiver) in self.withdrawals.debts.of(who) {
+        for pair @ (_, receiver) in self.withdrawals.debts.of(debtor) {
+            if who != debtor && self.are_one_customer(who, receiver) {
+                continue;
+            }
             let (debt, is_internal) = self.withdrawals.debts.between[&pair];
             let reason =
                 if is_internal { TransferReason::SubAccount } else { TransferReason::Transfer };

@@ -16,10 +16,13 @@ impl Model {
 
     pub(crate) fn operation(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
         self.check_request(request, op)?;
+        let told = self.now.exchange.events.len();
         match self.keys.role_of(request.account, request.id.key) {
-            Some(Role::Operator) => self.operate(request, op),
-            _ => self.perform(request, op, None),
+            Some(Role::Operator) => self.operate(request, op)?,
+            _ => self.perform(request, op, None)?,
         }
+        self.count_what_is_given(told);
+        Ok(())
     }
 
     /// Runs an operation that is allowed. It has a `reference` if a movement runs as it.

@@ -58,10 +58,10 @@ impl Model {
     /// Books the money that has come to light since a restore.
     pub fn retake(&mut self, entry: &Retake) {
         self.run_held();
-        let before = self.now.exchange.withdrawals.debts.totals();
+        let before = self.now.exchange.withdrawals.debts.with_sureties();
         self.book_again(&entry.movements, &entry.paid);
         let exchange = &mut self.now.exchange;
-        for (who, owed) in exchange.withdrawals.debts.totals() {
+        for (who, owed) in exchange.withdrawals.debts.with_sureties() {
             if Some(&owed) > before.get(&who) {
                 exchange.execute(who, &Op::CancelAll { market: None });
             }
@@ -105,12 +105,35 @@ impl Model {
         amends.revoked.retain(|(who, id)| is_old_key(*who, *id));
         amends.sessions.retain(|(who, id, _)| is_old_key(*who, *id));
         amends.rights.retain(|(right, changed, _)| self.is_news(*right, *changed));
-        self.counted.extend(&amends.rights);
         let (venue, live) = (AccountId::VENUE, self.keys.live(AccountId::VENUE));
         let loses_a_key = amends.revoked.iter().any(|it| it.0 == venue)
             || live.iter().any(|(_, it)| amends.barred.contains(&(venue, it.key)));
         amends.operators.retain(|_| loses_a_key);
+        let mut trial = self.clone();
+        trial.make_amends(&amends);
+        if !trial.live_operators().iter().any(|it| trial.roles_of(it.0).len() == 4) {
+            for (id, key) in self.live_operators() {
+                amends.revoked.remove(&(venue, id));
+                amends.barred.remove(&(venue, key));
+            }
+            amends.rights.retain(|it| !matches!(it, (Right::Holds(..), _, false)));
+            amends.operators.clear();
+        }
+        self.counted.extend(&amends.rights);
         self.make_amends(&amends);
+    }
+
+    /// A latecomer leaves alone what a request has given, by the events from this place on.
+    pub(crate) fn count_what_is_given(&mut self, from: usize) {
+        let (mut given, exchange) = (Amends::default(), &self.now.exchange);
+        for (who, event) in exchange.events[from..].iter().filter(|_| self.amended.is_some()) {
+            given.note_event((*who, (exchange.history, self.last.id.next())), event, exchange.now);
+        }
+        for change @ (right, _, holds) in given.rights {
+            self.counted.retain(|it| !count_as_one(it.0, right));
+            let lasts = holds || matches!(right, Right::Own { .. } | Right::UpgradeSooner { .. });
+            self.counted.extend(lasts.then_some(change));
+        }
     }
 
     fn is_news(&self, right: Right, changed: Moment) -> bool {
@@ -231,7 +254,12 @@ impl Model {
                 }
                 _ => None,
             });
-            if let Some((_, heir)) = changes.max().filter(|it| it.1 != Some(owner)) {
+            let was_resumed =
+                amends.rights.iter().find(|it| it.0 == Right::Unpaused(id)).is_some_and(|it| it.2);
+            let needs_owner = was_resumed && self.now.programs[&id].title.is_paused;
+            if let Some((_, heir)) =
+                changes.max().filter(|it| it.1 != Some(owner) && (it.1.is_some() || !needs_owner))
+            {
                 let heir = heir.map(|heir| match self.check_customer(heir) {
                     Ok(()) => heir,
                     Err(_) => self.now.exchange.open_account(),
@@ -256,7 +284,7 @@ impl Model {
         let (venue, live) = (AccountId::VENUE, self.live_operators());
         let mut missed = live.clone();
         missed.retain(|it| {
-            !listed.contains(&it.1) && self.roles_of(it.0).contains(&OperatorRole::Cluster)
+            !listed.contains(&it.1) && self.roles_left(*it, lost).contains(&OperatorRole::Cluster)
         });
         let stays_full = |it: &(KeyId, _)| {
             !revoked.contains(&(venue, it.0)) && self.roles_left(*it, lost).len() == 4

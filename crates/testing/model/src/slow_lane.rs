@@ -313,6 +313,13 @@ impl SlowLane {
         let Host { meter, mut program, mut fills, wrote, .. } = host;
         let has_expired = now.expiries.get(&queued.id).is_some_and(|at| *at < now.exchange.now);
         let outcome = if has_expired { Err(Revert::Expired) } else { outcome };
+        let is_paid = now.exchange.events[before.exchange.events.len()..].iter().any(|it| {
+            matches!(it, (who, Event::Transfer { amount, reason: TransferReason::Program(_) }) if *who == queued.sender && amount.0 > 0)
+        });
+        let stands = is_paid || now.exchange.withdrawals.owed_by(queued.sender) == 0;
+        let outcome = outcome.and_then(|it| {
+            need(stands, Reject::OwesWithdrawal).map(|()| it).map_err(Revert::Refused)
+        });
         // An upgrade's code was counted when it was announced.
         let code =
             if queued.call.target.program().is_some() { 0 } else { code_bytes(&queued.call) };

@@ -11,7 +11,7 @@ pub struct Withdrawals {
     pub taken_again: i128,
     pub two_step: bool,
     pub requests: BTreeMap<(AccountId, Reference), WithdrawalRequest>,
-    requested_again: i128,
+    pub requested_again: i128,
 }
 
 impl Withdrawals {
@@ -33,7 +33,7 @@ impl Withdrawals {
     }
 
     pub fn owed_by(&self, who: AccountId) -> i128 {
-        self.debts.totals().get(&who).copied().unwrap_or(0)
+        self.debts.with_sureties().get(&who).copied().unwrap_or(0)
     }
 
     /// An account that owes may add no risk.
@@ -41,10 +41,13 @@ impl Withdrawals {
         let adds_risk = match op {
             Op::Place { order, .. } => !order.reduce_only,
             Op::Quote(ladder) => ladder.levels() > 0,
+            Op::Call(call) => call.grant.spend.0 != 0 || !matches!(call.target, Target::Program(_)),
+            Op::Manage { action, .. } => {
+                matches!(**action, Manage::HandOver(_) | Manage::Announce(_))
+            }
             _ => matches!(
                 op,
-                Op::Call(_)
-                    | Op::Grant { grant: Some(_), .. }
+                Op::Grant { grant: Some(_), .. }
                     | Op::Replace { .. }
                     | Op::Modify(_)
                     | Op::Supersede(_)
@@ -110,10 +113,7 @@ impl Model {
                 (request.clone(), "already-paid".parse::<Reference>().expect("it is one"));
             request.state = WithdrawalState::Confirmed(under.clone());
             if before.state == WithdrawalState::Pending {
-                self.tell_custody(
-                    before.withdrawal,
-                    CustodyStepKind::Confirmed { destination: before.destination, under },
-                );
+                self.now.exchange.withdrawals.requested_again -= amount.0;
             } else {
                 debts.owe_venue(account, amount.0);
             }

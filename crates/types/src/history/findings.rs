@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A movement of some history, after its place there and its sender.
 pub type PastMovement = ((Moment, UpdateSeq), AccountId, Movement);
 
-const NEVER: Moment = (HistoryId(u64::MAX), BlockId::FIRST);
-
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
 /// arrival, and the restored state then decides what follows from the sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +38,8 @@ pub struct Findings {
     pub never_ran: BTreeSet<PaidOut>,
     /// Each known sub-account's master.
     pub masters: BTreeMap<AccountId, AccountId>,
+    /// The old folders that were read: where each ends, whose it is, and the voters there.
+    pub folders: BTreeSet<(Moment, NodeId, BTreeSet<NodeId>)>,
     /// Whether the operator wants the restored rules kept, although they carry less over.
     pub keeps_rules: bool,
 }
@@ -56,6 +56,7 @@ impl Findings {
         for (sub_account, master) in other.masters {
             self.masters.entry(sub_account).or_insert(master);
         }
+        self.folders.extend(other.folders);
         self.keeps_rules |= other.keeps_rules;
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
@@ -64,15 +65,24 @@ impl Findings {
         self.whole_to = self.whole_to.max(other.whole_to);
     }
 
-    /// Whether only the logs themselves say that nothing came after them, as old disk images would too.
-    pub fn is_end_presumed(&self) -> bool {
-        self.whole_to == Some(NEVER)
+    /// Notes where a replica's old folder ends, and who the voters were there.
+    pub fn note_folder(&mut self, replica: NodeId, end: Moment, voters: BTreeSet<NodeId>) {
+        self.end = self.end.max(end);
+        self.folders.insert((end, replica, voters));
+    }
+
+    /// Whether old folders of a majority of the last voters have been read. The others may have gone on without fewer.
+    pub fn is_end_witnessed(&self) -> bool {
+        let Some(((history, _), _, voters)) = self.folders.last() else { return false };
+        let was_read =
+            |id: &&NodeId| self.folders.iter().any(|it| (it.0.0, it.1) == (*history, **id));
+        voters.iter().filter(was_read).count() > voters.len() / 2
     }
 
     /// Notes that the restored log seems to have all that was ever committed, so that no number is unknown or unsure.
     pub fn note_nothing_lost(&mut self) {
         self.committed = u64::MAX;
-        self.whole_to = Some(NEVER);
+        self.whole_to = Some((HistoryId(u64::MAX), BlockId::default()));
     }
 
     /// The block after which nothing is known, unless a folder tells how the venue ended.

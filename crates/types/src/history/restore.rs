@@ -85,7 +85,7 @@ pub struct WithdrawalsInfo {
     pub two_step: bool,
     /// The sum of the pending requests, which is no part of the net deposits.
     pub pending: Atoms,
-    /// The sum of the requests that restores have made again.
+    /// The sum of the requests that restores have made again, less those that they have confirmed again.
     pub requested_again: Atoms,
 }
 

@@ -102,11 +102,11 @@ fn halts(venue: &mut Venue, amends: &Amends) -> bool {
 }
 
 #[test]
-fn a_halt_from_below_the_mark_counts_once_and_a_later_one_again() {
+fn a_halt_from_below_the_mark_counts_once_and_none_undoes_the_reopening() {
     let mut venue = restored_twice();
     assert_eq!(venue.machine.is_news(&halt_at(at(7))), Some(true));
     let told = [7, 7, 6, 8].map(|block| halts(&mut venue, &halt_at(at(block))));
-    assert_eq!(told, [true, false, false, true]);
+    assert_eq!(told, [true, false, false, false]);
 }
 
 #[test]

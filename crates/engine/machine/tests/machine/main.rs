@@ -4,6 +4,7 @@ mod activation;
 mod admission;
 mod amends;
 mod calls;
+mod carrying;
 mod controls;
 mod credit;
 mod custody;

@@ -5,6 +5,7 @@ mod carrying;
 mod continuous;
 mod cursors;
 mod feeder;
+mod generated;
 mod money;
 mod numbers;
 mod observers;

@@ -92,12 +92,10 @@ async fn paid_withdrawals_stay_paid(from_records: bool) {
         site.next_boundary(2).await;
         assert_eq!(site.collateral(&site.keys[1]).await, Atoms::ZERO);
 
-        let mut release = site.admin(&["withdrawals", "release"]).await;
-        if from_records {
-            assert_says(release.unwrap_err(), "does not know what happened after block");
-            release = site.admin(&["withdrawals", "release", "--accept-unknown"]).await;
-        }
-        release.unwrap();
+        // One voter's folder does not show that the others stopped with it.
+        let refusal = site.admin(&["withdrawals", "release"]).await.unwrap_err();
+        assert_says(refusal, "does not know what happened after block");
+        site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
         let again = site.attempt(&site.keys[0], movement(Funds::Withdraw(PAID), "payout-1")).await;
         assert_eq!((again, site.collateral(&site.keys[0]).await), (Some(Event::Done), RICH - PAID));
         let file = site.venue.cluster.config().path();
@@ -176,7 +174,7 @@ async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_
     site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
     site.serving(&[1, 2, 3]).await;
     site.back_up_running(1, "unaware").await;
-    site.admin(&["withdrawals", "release", "--accept-unknown", "--without=4,5"]).await.unwrap();
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
 
     site.bring_back(&[4], "old");
     site.assert_abandoned(&[4]).await;
@@ -374,7 +372,7 @@ async fn requests_reversals_transfers_and_a_freeze_stand_after_a_restore() {
     site.restore(&[1, 3, 4, 5], "backup", &[]).await;
     site.serving(&ALL).await;
 
-    admin(&site, "withdrawals release").await.unwrap();
+    admin(&site, "withdrawals release --accept-unknown").await.unwrap();
     assert_says(admin(&site, "deposit 1 77 --reference wrong").await.unwrap(), "a repeat");
     assert_says(admin(&site, "withdrawals void 1 paid").await.unwrap_err(), "no pending");
     assert_says(admin(&site, "account 2").await.unwrap(), "frozen");

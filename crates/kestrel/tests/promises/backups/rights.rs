@@ -59,6 +59,20 @@ impl Site {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_late_folder_takes_rights_away_too() {
+    let mut site = Site::open().await;
+    site.back_up_and_take_rights_away().await;
+    site.next_boundary(5).await;
+    site.shelve(&ALL, "old");
+    site.lose_records();
+    site.restore_without(&[1, 2, 3, 4], ("backup", &[]), Some("5")).await;
+    site.start_with(&[5], &["--abandoned", text(&site.path("old-5"))]);
+    site.serving(&ALL).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    site.assert_rights_are_gone().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rights_that_the_records_know_as_taken_away_stay_so_and_a_markets_number_stays_taken() {
     let mut site = Site::open().await;
     site.back_up_and_take_rights_away().await;

@@ -276,8 +276,13 @@ impl Executor {
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         self.payouts.offer(machine, world);
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
+        let done = self.addendum.take_if(|_| lacks_addendum == Some(false));
+        if done.is_some_and(|it| machine.sparing_last_operator(&it).is_some()) {
+            self.payouts.leave(
+                "the loss of operators' keys or roles, since no full key would be left".into(),
+            );
+        }
         self.payouts.raise_alarms(machine, lacks_addendum == Some(true), &self.board);
-        self.addendum.take_if(|_| lacks_addendum == Some(false));
         self.facts.post(|facts| {
             (facts.vitals, facts.takes_addenda) = (vitals, machine.takes_addenda());
             facts.lacks_addendum = lacks_addendum.or(facts.lacks_addendum);

@@ -45,8 +45,9 @@ impl Payouts {
         (self.known, self.due) = (more, Duration::ZERO);
     }
 
-    fn leave(&mut self, what: String) {
-        tracing::warn!(what, "this is not carried over; compare with custody's books");
+    /// Tells the operator of something that is not carried over.
+    pub fn leave(&mut self, what: String) {
+        tracing::warn!(what, "this is not carried over, and is left to the operator");
         self.left.push(what);
     }
 

@@ -5,28 +5,32 @@
 use crate::{later, wiring::now};
 use anyhow::{Result, anyhow};
 use kestrel_net::ClusterConfig;
-use kestrel_records::{Abandoned, MoneyNotes, Payouts, Store};
-use kestrel_replica::{Evidence, Input, LateMoney};
+use kestrel_records::{Abandoned, Notes, Payouts, Store};
+use kestrel_replica::{Evidence, Input, LateMoney, RecordsConfig};
 use kestrel_types::{Amends, Fork, Lineage, Moment};
 use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// Gives the replica each part as soon as it is known. Waits for as long as the store is away.
+/// Gives the replica each part as soon as it is known, from a thread that waits for as long as the store is away.
 pub(crate) fn tell_addenda(
-    store: &Store,
-    lineage: &Lineage,
-    file: &ClusterConfig,
-    tell: impl Fn(Input),
-) {
+    RecordsConfig { store, lineage, .. }: RecordsConfig,
+    file: ClusterConfig,
+    tell: impl Fn(Input) + Send + 'static,
+) -> std::io::Result<()> {
+    tell(Input::evidence(Evidence { is_unread: !lineage.0.is_empty(), ..Evidence::default() }));
+    let thread = std::thread::Builder::new().name("addendum".into());
+    thread.spawn(move || read_and_tell(&store, &lineage, &file, tell)).map(drop)
+}
+
+fn read_and_tell(store: &Store, lineage: &Lineage, file: &ClusterConfig, tell: impl Fn(Input)) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
     let mut damage = Vec::new();
-    let (amends, mut notes) = match Abandoned::summary(store, last.history) {
-        Some(amends) => (Some(amends), MoneyNotes::default()),
+    let (mut amends, mut notes) = match Abandoned::summary(store, last.history) {
+        Some(amends) => (Some(amends), Notes::default()),
         None => read_files(store, (*last, earlier), file, &mut damage),
     };
-    amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
     let damaged = patiently("may tell of paid withdrawals", || notes.read(store));
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
     let offer = |payouts: Payouts, movements, doubtful, damage| {
@@ -34,7 +38,12 @@ pub(crate) fn tell_addenda(
         let (history, money) = (last.history, LateMoney { paid, movements });
         tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
-    let MoneyNotes { payouts, movements } = notes.abandoned_by(lineage);
+    let Notes { payouts, movements, rights, barred } = notes.abandoned_by(lineage);
+    let noted = Amends { rights, barred, operators: later::operators(file), ..Amends::default() };
+    if !noted.is_silent() {
+        amends.get_or_insert_default().merge(noted);
+    }
+    amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
     let [named, unnamed] = payouts.without_parts().named_and_unnamed();
     offer(named, movements, unnamed.0.iter().map(|it| it.paid.clone()).collect(), damage);
     if !unnamed.0.is_empty() {
@@ -50,7 +59,7 @@ fn read_files(
     (last, earlier): (Fork, &[Fork]),
     file: &ClusterConfig,
     damage: &mut Vec<String>,
-) -> (Option<Amends>, MoneyNotes) {
+) -> (Option<Amends>, Notes) {
     let mut found = abandoned_by(last, earlier, store, file);
     let mut notes = found.flows.notes();
     damage.extend(found.damage());

@@ -1,0 +1,157 @@
+//! What a restore carries over is told once, binds a whole customer, and locks nobody out.
+
+use crate::custody::*;
+use crate::operators::under;
+use crate::owners::with_probe;
+use crate::restores::{OPERATOR, release, reloaded, restored, withdrawals};
+use crate::venue::*;
+use kestrel_examples::probe;
+use kestrel_types::*;
+
+fn wire(amount: Atoms) -> Op {
+    under("wire", Funds::Deposit { account: ALICE, amount })
+}
+
+fn reversal() -> Op {
+    under("back", Funds::ReverseDeposit("wire".parse().unwrap()))
+}
+
+#[test]
+fn a_restore_tells_custody_of_no_step_again() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps(), wire(Atoms(100))]);
+        venue.send(ALICE, [request("a", 1), request("b", 10)]);
+        venue
+    };
+    let steps = [confirm("1", "a", 1), void("2", "b", 10), reversal()];
+    let mut venue =
+        restored_after(backup, |it| steps.into_iter().for_each(|op| it.accepts(OPERATOR, op)));
+    assert_eq!(venue.events().filter(|it| matches!(it, Event::CustodyStep(_))).count(), 2);
+    assert_eq!(venue.gain(ALICE), -1);
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_masters_debt_binds_its_sub_account_which_pays_it() {
+    let desk = AccountId(3);
+    let backup = || {
+        let mut venue = Venue::new(2);
+        venue.send(ALICE, [Op::Withdraw(FUNDS.into()), Op::OpenSubAccount("desk".into())]);
+        venue.send(OPERATOR, [wire(FUNDS)]);
+        venue.send(
+            ALICE,
+            [under("in", Funds::SubAccountTransfer { sub_account: desk, amount: FUNDS })],
+        );
+        venue.close();
+        venue.send(desk, [limit(1, Side::Buy, MARK, FUNDS.0 as u64 / 6_000)]);
+        venue.send(BOB, [immediate(Side::Sell, MARK, 100)]);
+        venue.close();
+        venue
+    };
+    let mut venue = restored_after(backup, |it| it.accepts(OPERATOR, reversal()));
+    let [(ALICE, owed)] = withdrawals(&mut venue).owed[..] else { panic!() };
+    assert!(owed.0 < FUNDS.0 / 1_000 && venue.account(desk).open_orders == 0, "{owed}");
+    venue.refuses(desk, limit(2, Side::Buy, MARK, 1), Reject::OwesWithdrawal);
+    venue.accepts(OPERATOR, admin(Admin::Deposit { account: desk, amount: FUNDS }));
+    let mut venue = reloaded(venue);
+    venue.accepts(desk, limit(2, Side::Buy, MARK, 1));
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn an_account_that_owes_can_fetch_money_out_of_its_program_but_not_give_that_away() {
+    let ((mut venue, program), stake) = (with_probe(), Atoms(FUNDS.0 / 2));
+    venue.script(program, &[probe::take(BOB, stake)]).outcome.unwrap();
+    let amount = FUNDS + Atoms(1_000);
+    let paid = vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount }];
+    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
+    let [(ALICE, owed)] = withdrawals(&mut venue).owed[..] else { panic!() };
+    for action in [Manage::HandOver(Some(BOB)), Manage::Announce(probe::upgrade(1, &[]))] {
+        venue.refuses(ALICE, action.of(program), Reject::OwesWithdrawal);
+    }
+    let mut gas = Atoms::ZERO;
+    for (to, revert) in [(CAROL, Some(Revert::Refused(Reject::OwesWithdrawal))), (ALICE, None)] {
+        let call =
+            Op::Call(probe::call(program, &[probe::pay(to, stake)], Grant::default()).into());
+        venue.accepts(ALICE, call);
+        let receipt = venue.settle().pop().unwrap();
+        gas += receipt.fee;
+        assert_eq!(receipt.outcome.err(), revert);
+    }
+    let mut venue = reloaded(venue);
+    assert_eq!(venue.account(ALICE).collateral, stake - owed - gas);
+    venue.machine.check_conservation().unwrap();
+    venue.assert_feed_balances();
+}
+
+fn operators(venue: &mut Venue) -> Vec<(PublicKey, usize)> {
+    let Reply::Operators(info) = venue.ask(Query::Operators) else { panic!() };
+    info.keys.iter().map(|it| (it.key, it.roles.len())).collect()
+}
+
+#[test]
+fn a_latecomer_undoes_no_later_decision_and_spares_the_last_operator() {
+    let set = |account, status| admin(Admin::SetAccountStatus { account, status });
+    let freeze = |it: &mut Venue| {
+        [ALICE, BOB]
+            .into_iter()
+            .for_each(|who| it.accepts(OPERATOR, set(who, AccountStatus::Frozen)))
+    };
+    let mut late = findings_since(Venue::new(2), freeze).amends;
+    let mut venue = restored(Venue::new(2), Restore::default());
+    late.barred.insert((OPERATOR, operators(&mut venue)[0].0));
+    venue.accepts(OPERATOR, set(BOB, AccountStatus::Active));
+    let mut venue = reloaded(venue);
+    venue.accepts(OPERATOR, set(BOB, AccountStatus::Frozen));
+    let mut venue = reloaded(venue);
+    venue.accepts(OPERATOR, set(BOB, AccountStatus::Active));
+    venue.apply(Entry::Addendum(late.clone().into()));
+    assert_eq!(venue.machine.is_news(&late), Some(false));
+    release(&mut venue);
+    venue.refuses(ALICE, Op::Withdraw(Atoms(1).into()), Reject::AccountRestricted);
+    venue.accepts(BOB, Op::Withdraw(Atoms(1).into()));
+}
+
+#[test]
+fn a_program_that_was_resumed_and_given_up_keeps_an_owner_while_it_is_paused() {
+    let program = with_probe().1;
+    let backup = || {
+        let mut venue = with_probe().0;
+        venue.manage(ALICE, program, Manage::Pause);
+        venue
+    };
+    let give_up = |it: &mut Venue| {
+        [Manage::Resume, Manage::HandOver(None)]
+            .into_iter()
+            .for_each(|action| it.accepts(ALICE, action.of(program)))
+    };
+    let mut later = backup();
+    give_up(&mut later);
+    for known in [findings_since(backup(), give_up), findings_in_folder(&backup(), &later)] {
+        restored_knowing(backup, &known).accepts(ALICE, Manage::Resume.of(program));
+    }
+}
+
+#[test]
+fn splitting_a_keys_roles_is_no_replacement_and_makes_no_full_key() {
+    use OperatorRole::{Cluster, Custody};
+    let set = |number, roles: &[_]| {
+        admin(Admin::SetOperator { key: key(number), roles: roles.iter().copied().collect() })
+    };
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.accepts(OPERATOR, set(8, &[Custody, Cluster]));
+        venue
+    };
+    let mut known = findings_since(backup(), |it| {
+        it.accepts(OPERATOR, set(8, &[Custody]));
+        it.accepts(OPERATOR, set(9, &[Cluster]));
+    });
+    let full = operators(&mut backup())[0].0;
+    known.amends.operators = [full, key(9)].into();
+    assert_eq!(
+        operators(&mut restored_knowing(backup, &known)),
+        [(full, 4), (key(8), 1), (key(9), 1)]
+    );
+}
