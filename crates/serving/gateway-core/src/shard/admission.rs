@@ -70,6 +70,8 @@ pub(super) struct Admission {
     strain_end: [Duration; 2],
     grace_end: Duration,
     grace_window: u64,
+    /// Whether the last leader was overloaded when it was last heard.
+    was_overloaded: bool,
     ticked_at: Option<Duration>,
     woke_at: Option<Duration>,
 }
@@ -101,8 +103,17 @@ impl Admission {
         5 * self.best_fifth
     }
 
+    /// Takes the lag that the leader has reported until now.
+    pub fn leader_lagged(&mut self, settings: &Settings, now: Duration, lag: Duration) {
+        self.was_overloaded = self.is_refusing(now) && lag >= settings.healthy_age;
+    }
+
     pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
         self.least_wait = None;
+        // An overloaded leader makes way, and a wider window would soon make the next one do so.
+        if self.was_overloaded {
+            return;
+        }
         let earlier = if now < self.grace_end { self.grace_window } else { 0 };
         self.grace_window = earlier.max(self.usual_window(settings, now) * GRACE_WINDOWS);
         self.grace_end = now + GRACE;

@@ -206,6 +206,10 @@ impl Shard {
 
     pub(super) fn set_route(&mut self, route: Route) {
         let old = std::mem::replace(&mut self.route, route);
+        if old.leadership == Leadership::Led {
+            let lag = Duration::from_millis(old.lag_ms.into());
+            self.admission.leader_lagged(&self.settings, self.now, lag);
+        }
         if route.epoch != old.epoch {
             self.stats.counters.resent += self.in_flight.rewind();
             if old.epoch > 0 {
