@@ -297,7 +297,7 @@ impl Machine {
     fn try_requests(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
         let refused =
             |(sender, movement)| Redone { sender, movement, outcome: Err(Reject::NotPermitted) };
-        let movements = Naming::new(&self).movements(&findings.movements, |_, _| true);
+        let movements = Naming::new(self).movements(&findings.movements, |_, _| true);
         let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
         let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
         (movements.into_iter().map(refused).collect(), self.retaken(findings), cleared)

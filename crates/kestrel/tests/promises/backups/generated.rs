@@ -104,6 +104,7 @@ impl Run {
                 let reversal = Funds::ReverseDeposit(reference.parse().unwrap());
                 if kind == 0 || self.send(&operator, reversal).await.is_none() {
                     self.ledger.wires.push(wire);
+                    self.ledger.add(account, amount);
                 }
             }
             2..4 => _ = self.send(&key, Funds::Withdraw(amount)).await,
