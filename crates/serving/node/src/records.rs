@@ -59,7 +59,8 @@ impl RecordsArgs {
             let is_own = matches!(cold, Location::Folder(it) if is_same(it, folder));
             ensure!(!is_own, "--cold-records names the replica's own folder");
             let after = Millis(u64::from(self.cold_after) * DAY_MS);
-            store = store.with_cold(Cold { store: open(cold)?, after }, owner.replica);
+            let cold = open(cold)?.alone(&owner.cluster, owner.replica.0)?;
+            store = store.with_cold(Cold { store: cold, after }, owner.replica);
         }
         let given_up_before =
             BlockId { number: BlockNumber(self.records_lost_before), ..BlockId::FIRST };

@@ -34,6 +34,8 @@ pub struct Catalog {
     pub own_bytes: u64,
     /// The blocks whose file the cheaper store has.
     pub cold: Blocks,
+    /// Whether the cheaper store was away, and is yet to be listed.
+    pub lacks_cold: bool,
     /// One of the files that were set aside for being of another run.
     pub foreign: Option<String>,
 }
@@ -206,13 +208,18 @@ impl Records {
     }
 
     pub(crate) fn listing(&self) -> Result<Catalog> {
+        let mut catalog = self.own_listing()?;
+        if let Some(cold) = &self.store.cold {
+            cold.store.list(|name| catalog.add_name(name, true, &self.lineage))?;
+        }
+        Ok(catalog)
+    }
+
+    pub(crate) fn own_listing(&self) -> Result<Catalog> {
         // The store may be another than it was.
         self.drafts.write().clear();
         let mut catalog = Catalog { own_bytes: self.store.used_bytes()?, ..Catalog::default() };
         self.store.list(|name| catalog.add_name(name, false, &self.lineage))?;
-        if let Some(cold) = &self.store.cold {
-            cold.store.list(|name| catalog.add_name(name, true, &self.lineage))?;
-        }
         Ok(catalog)
     }
 

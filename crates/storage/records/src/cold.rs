@@ -80,6 +80,10 @@ impl Cold {
 
     fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
         let Records { store, lineage, catalog, .. } = records;
+        if catalog.read().as_ref().is_some_and(|it| it.lacks_cold) {
+            records.must_list.store(true, Relaxed);
+            bail!("it has yet to be listed");
+        }
         let next = catalog.read().as_ref().and_then(|it| self.next(it, lineage, is_short_of_room));
         let name = match next {
             None => return Ok(false),

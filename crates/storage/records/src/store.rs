@@ -24,6 +24,8 @@ pub struct Store {
     location: Location,
     /// Has the files that were moved out of it.
     pub(crate) cold: Option<Arc<Cold>>,
+    /// The whole place and the venue, if no other venue may come to share it.
+    pub(crate) place: Option<Arc<(Store, String)>>,
     /// Whether it is a folder on another volume than its replica's data.
     pub has_own_volume: bool,
     /// The replicas' addresses, which tell a venue from a drill that was restored elsewhere.
@@ -57,7 +59,18 @@ impl Store {
         Self::with_variables(location, venue, &|name| std::env::var(name).ok())
     }
 
-    /// The same, with a bucket's settings from `variable` and not from the environment.
+    /// The place itself, and no venue's folder within it.
+    pub fn top(location: &Location) -> Result<Self> {
+        Self::new(location, if let Location::Folder(_) = location { "." } else { "" })
+    }
+
+    /// The same cheaper store, which keeps further venues out of its place.
+    pub fn alone(self, venue: &str, writer: u64) -> Result<Self> {
+        let place = Self::top(&self.location)?.shared_by(writer);
+        Ok(Self { place: Some((place, venue.into()).into()), ..self })
+    }
+
+    /// As [`Self::new`], with a bucket's settings from `variable` and not from the environment.
     pub fn with_variables(
         location: &Location,
         venue: &str,
@@ -77,6 +90,7 @@ impl Store {
             home,
             location: location.clone(),
             cold: None,
+            place: None,
             has_own_volume: false,
             hosts: Vec::new(),
             goes_with_data: false,
@@ -91,6 +105,7 @@ impl Store {
             home,
             location,
             cold: None,
+            place: None,
             has_own_volume: false,
             hosts: Vec::new(),
             goes_with_data: false,

@@ -4,8 +4,9 @@ use super::{Recorder, Source, proof::Proof};
 use crate::store::{Store, unless_lost};
 use crate::tidy::{MARKER, of_version_3, shown, tidy};
 use crate::{Cold, Records, part::Part};
-use anyhow::{Context, Result, bail, ensure};
-use kestrel_types::NodeId;
+use anyhow::{Result, bail, ensure};
+use kestrel_archive::Blocks;
+use kestrel_types::{BlockId, NodeId};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Names the replica that a folder belongs to.
@@ -18,6 +19,8 @@ const SHARED: &str = "_shared";
 const HOSTS: &str = "_hosts";
 /// Begins a further line there, with the time at which their folder was made.
 const BORN: &str = "born ";
+/// Names the venue that uses a cheaper store, beside its folder there.
+const VENUE: &str = "_venue";
 /// Names the cheaper store that a folder's files have moved to.
 const MOVED_TO: &str = "_moved_to";
 
@@ -51,6 +54,19 @@ pub fn check_cold_is_there(store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// Queries read every venue's folder in a place, so a drill's records there would pass for real ones.
+fn claim_place(cold: &Store) -> Result<()> {
+    let Some((place, own)) = cold.place.as_deref() else { return Ok(()) };
+    match unless_lost(place.read_own(VENUE))? {
+        None => place.replace(VENUE, own.clone().into()),
+        Some(first) if first == *own || cold.has(SHARED)? => Ok(()),
+        Some(_) => bail!(
+            "another venue keeps its records there. Give a drill a place of its own. If that venue \
+             is gone for good, delete the file `{VENUE}`"
+        ),
+    }
+}
+
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
     let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());
@@ -80,6 +96,7 @@ impl Recorder {
             start <= part.first
                 && (end <= part.first || held.gaps(&(part.first..end)).next().is_none())
         };
+        let (was_tidy, mut lacks_cold) = (shown(store)?.as_ref() == Some(lineage), false);
         self.claim_for_hosts(store)?;
         store.remove_drafts()?;
         if !store.is_folder() {
@@ -98,6 +115,7 @@ impl Recorder {
             };
             let prepare = || {
                 check_cold_is_there(store)?;
+                claim_place(cold)?;
                 self.claim_for_hosts(cold)?;
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
@@ -108,10 +126,20 @@ impl Recorder {
                 }
                 anyhow::Ok(())
             };
-            prepare().with_context(|| format!("cannot use {}", cold.location()))?;
+            if let Err(error) = prepare() {
+                // Files that have moved would pass for lost.
+                let has_all = |own: Blocks| own.len() == 1 && own.contains(&BlockId::FIRST);
+                lacks_cold =
+                    was_tidy && has_moved(store, cold)? && has_all(self.records.own_listing()?.own);
+                ensure!(lacks_cold, error.context(format!("cannot use {}", cold.location())));
+            }
         }
         store.make_durable()?;
-        let mut listed = self.records.listing()?;
+        let mut listed = match lacks_cold {
+            true => self.records.own_listing()?,
+            false => self.records.listing()?,
+        };
+        listed.lacks_cold = lacks_cold;
         self.proof = Proof::of(&mut listed, source, lineage);
         *catalog.write() = Some(listed);
         Ok(())

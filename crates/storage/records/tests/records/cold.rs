@@ -194,3 +194,40 @@ fn a_cheaper_store_that_hangs_is_away() {
     mover.recorder.work(&mover.source(&[]), Duration::from_secs(99)).unwrap();
     assert_eq!(mover.recorder.stock(&mover.source(&[]), Duration::ZERO).cold_failure, None);
 }
+
+#[test]
+fn a_replica_that_has_every_file_starts_without_the_cheaper_store() {
+    let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
+    let (early, late) = venue.blocks.split_at(220);
+    let mut mover = replica(1, own, cold, &original()).archiving(early);
+    run(&mut [&mut mover], 0..1);
+    let away = cold.with_extension("away");
+    std::fs::rename(cold, &away).unwrap();
+    mover.crash();
+    mover.append(late);
+    run(&mut [&mut mover], 1..9);
+    assert!(mover.recorder.stock(&mover.source(&[]), <_>::default()).cold_failure.is_some());
+    assert_eq!(mover.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
+
+    std::fs::rename(away, cold).unwrap();
+    run(&mut [&mut mover], 9..30);
+    assert_eq!((parts(own), rows_in_sight(cold)), (2, venue.rows));
+}
+
+#[test]
+fn a_drill_writes_nothing_to_the_cheaper_store_of_the_venue() {
+    let (venue, folders) = (Venue::new(2).run_to(300, 1), [(); 3].map(|()| tempdir().unwrap()));
+    let [own, drills, cold] = folders.each_ref().map(|it| it.path());
+    let replica = |own, name| {
+        let store = kestrel_records::Store::new(store_in(cold).location(), name).unwrap();
+        let cold = Cold { store: store.alone(name, 1).unwrap(), after: Millis::ZERO };
+        Replica::on(1, store_in(own).with_cold(cold, NodeId(1)), &original())
+            .archiving(&venue.blocks)
+    };
+    run(&mut [&mut replica(own, "venue")], 0..1);
+    let mut drill = replica(drills, "drill");
+    let error = drill.recorder.work(&drill.source(&[]), <_>::default()).unwrap_err();
+    assert!(format!("{error:#}").contains("another venue keeps its records there"), "{error:#}");
+    assert!(!cold.join("drill").exists());
+}
