@@ -15,9 +15,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 
-/// For how long a log must stand still to count as ended. The longer time allows for a change of shipper,
-/// and is for a log whose last block is recent.
-const STILL: [Duration; 2] = [Duration::from_millis(1_500), Duration::from_secs(5)];
+/// For how long a log must stand still to count as ended. The shorter time outlasts a round to
+/// a slow store. The longer allows for a change of shipper too, and is for a log whose last block is recent.
+const STILL: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(10)];
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ContinuousArgs {
@@ -49,24 +49,19 @@ impl ContinuousArgs {
             let is_within = folder.starts_with(std::path::absolute(data)?);
             ensure!(!is_within, "--backup-to names a place within the data folder");
         }
-        let open = |at: &Location, name| {
-            let store = Store::new(at, name).with_context(|| format!("cannot back up to {place}"));
+        let open = |store: Result<Store>| {
+            let store = store.with_context(|| format!("cannot back up to {place}"));
             store.map(|it| it.shared_by(owner.replica.0))
         };
         Ok(Some(BackupConfig {
-            place: BackupPlace(open(place, top_of(place))?),
-            records: open(&place.join(RECORDS_FOLDER), &owner.cluster)?,
+            place: BackupPlace(open(Store::top(place))?),
+            records: open(Store::new(&place.join(RECORDS_FOLDER), &owner.cluster))?,
             cluster: owner.cluster.clone(),
             hosts: cluster.replicas.iter().map(|it| it.address.to_string()).collect(),
             base_boundaries: self.backup_checkpoint_every,
             keep: Millis(u64::from(self.backup_keep) * DAY_MS),
         }))
     }
-}
-
-/// How a store names the place itself, and no folder within it.
-fn top_of(place: &Location) -> &'static str {
-    if let Location::Folder(_) = place { "." } else { "" }
 }
 
 /// A continuous backup, for reading.
@@ -87,7 +82,7 @@ pub(crate) struct Moment {
 impl Continuous {
     /// Unless the place holds something else.
     pub fn at(place: &Location) -> Result<Option<Self>> {
-        let place = BackupPlace(Store::new(&place.clone().absolute()?, top_of(place))?);
+        let place = BackupPlace(Store::top(&place.clone().absolute()?)?);
         let is_other = place.0.has(IDENTITY_FILE).unwrap_or(true) || place.histories()?.is_empty();
         Ok((!is_other).then_some(Self { place, drill: None }))
     }
@@ -117,10 +112,13 @@ impl Continuous {
         Ok(moment)
     }
 
-    /// A history's last moment, unless it has no checkpoint there.
+    /// A history's last moment, unless it has shipped nothing.
     pub fn end_of(&self, history: HistoryId) -> Result<Option<Moment>> {
         match self.lay_out(Wanted::EndOf(history)) {
-            Err(error) if error.is::<Uncovered>() => Ok(None),
+            Err(error) if error.is::<Uncovered>() => {
+                ensure!(!self.place.has_log_of(history)?, "it ended before its first checkpoint");
+                Ok(None)
+            }
             moment => moment.map(Some),
         }
     }

@@ -3,6 +3,7 @@
 use super::{money::*, *};
 use ::time::OffsetDateTime;
 use ::time::format_description::well_known::Rfc3339;
+use std::time::Duration;
 
 impl Site {
     /// A time after all that has been acknowledged and before all that follows, which the backup covers.
@@ -102,4 +103,60 @@ async fn a_restore_to_a_time_undoes_later_trades_but_no_paid_withdrawal() {
     site.lose_all_and_restore("second", place, &second).await;
     assert_eq!(site.collateral(&site.keys[0]).await, at_second - PAID);
     assert_eq!(site.recorded_fills().await, 3);
+}
+
+async fn shipping_to(place: &str, checkpoint_every: &str) -> Site {
+    let flags = [
+        "--backup-to",
+        place,
+        "--backup-checkpoint-every=1",
+        "--checkpoint-every",
+        checkpoint_every,
+    ];
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    Site::with(kestrel_local::Options { replica_args: flags.map(Into::into).into(), ..options })
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeline_is_covered_long_before_its_first_regular_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    shipping_to(place, "100").await.shipped_moment(place).await;
+    let first = files(&folder.path().join("history-0/bases")).remove(0);
+    let name = first.file_name().unwrap().to_str().unwrap();
+    assert!(name < "000000000080", "its first checkpoint is {name}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_cannot_delete_gets_checkpoints_and_a_slow_one_does_not_pass_for_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let (place, history) = (text(folder.path()), folder.path().join("history-0"));
+    let mut site = shipping_to(place, "1").await;
+    site.shipped_moment(place).await;
+    // Two have aged out, and the first cannot be removed.
+    std::fs::create_dir_all(history.join("bases/000000000000-1-1-0-1/locked")).unwrap();
+    std::fs::write(history.join("bases/000000000000-2-2-0-2"), "").unwrap();
+    let count = || history.join("bases").read_dir().unwrap().count();
+    let (wanted, mut heads) = (count() + 4, std::collections::BTreeSet::new());
+    let has_more = async || {
+        heads.extend(std::fs::read(history.join("head")));
+        (count() >= wanted && heads.len() >= 6).then_some(())
+    };
+    until("further checkpoints", has_more).await;
+
+    site.shelve(&ALL, "old");
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let ship_slowly = async {
+        let present = std::fs::read(history.join("head")).unwrap();
+        for head in heads.iter().filter(|it| **it != present).cycle() {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            std::fs::write(history.join("head"), head).unwrap();
+        }
+    };
+    let data = site.data(1);
+    tokio::select! {
+        said = site.restore_to(1, &data, place, &[]) => assert_says(said.unwrap_err(), "still runs"),
+        () = ship_slowly => unreachable!("it has no end"),
+    }
 }

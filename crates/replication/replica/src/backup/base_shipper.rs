@@ -2,7 +2,7 @@
 //!
 //! That falls to the replica that ships the log. The others step in for a base that is long overdue.
 
-use super::{BackupConfig, Basing, place::*, rank};
+use super::{BackupConfig, Basing, LAG_AIM, log_lag, place::*, rank};
 use crate::checkpointer::position_at;
 use crate::{Config, DUE_FILE, RULES_FILE, board::*, recorder::DueFile, stage::*};
 use anyhow::{Result, ensure};
@@ -46,6 +46,8 @@ pub(crate) struct BaseShipper {
     newest: Option<BaseName>,
     /// What was the newest when old files were last removed.
     expired_at: Option<BaseName>,
+    /// When that may be tried again.
+    expire_from: Duration,
     due_since: Option<Duration>,
     job: Option<Job>,
 }
@@ -82,6 +84,7 @@ impl BaseShipper {
             recorded: None,
             newest: None,
             expired_at: None,
+            expire_from: Duration::ZERO,
             due_since: None,
             job: None,
         }
@@ -103,6 +106,11 @@ impl BaseShipper {
             self.first_blocks.push(block);
         }
         let due_for = self.due_for(since, now)?;
+        let is_baseless = self.newest.is_none();
+        self.facts.post(|facts| {
+            facts.baseless_since = is_baseless.then(|| facts.baseless_since.unwrap_or(now));
+            facts.awaited_block = self.first_blocks.get(1).copied().filter(|_| is_baseless);
+        });
         let is_overdue = due_for > Some(PATIENCE * (rank(&self.board, self.id) + 1));
         // Another replica's base has made this one's needless.
         self.job.take_if(|_| due_for.is_none());
@@ -110,18 +118,17 @@ impl BaseShipper {
             self.recorded = None;
             return Ok(false);
         }
-        if self.expired_at != self.newest
-            && let Some(newest) = self.newest
-        {
-            // Either clock alone may have jumped.
-            let oldest = Millis(wall.min(newest.time).0.saturating_sub(self.config.keep.0));
-            self.config.place.expire(self.lineage.history(), oldest)?;
-            self.expired_at = self.newest;
-        }
-        self.config.place.check_room()?;
+        self.expire(now, wall);
+        self.config.place.check_may_write()?;
         if self.records.ship(&self.config.records, &mut self.recorded)? {
             self.hindered("it is still copying the records", now + LATE_MAX);
             return Ok(true);
+        }
+        // A further base only shortens a restore, so a log that is behind gets the link first.
+        let can_wait =
+            self.newest.is_some_and(|it| it.index >= since) && due_for < Some(PATIENCE / 2);
+        if can_wait && log_lag(&self.board, now) > Some(LAG_AIM) {
+            return Ok(false);
         }
         let boundary = self.board.saving.get().checkpoint;
         let is_own = self.first_blocks.get(1).is_some_and(|first| boundary.block() >= *first);
@@ -141,6 +148,24 @@ impl BaseShipper {
             }
         }
         Ok(true)
+    }
+
+    /// A store that refuses to delete still gets all that is new.
+    fn expire(&mut self, now: Duration, wall: Millis) {
+        let is_due = self.expired_at != self.newest && now >= self.expire_from;
+        let Some(newest) = self.newest.filter(|_| is_due) else { return };
+        // Either clock alone may have jumped.
+        let oldest = Millis(wall.min(newest.time).0.saturating_sub(self.config.keep.0));
+        match self.config.place.expire(self.lineage.history(), oldest) {
+            Ok(()) => self.expired_at = self.newest,
+            Err(error) => {
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "cannot remove the backup's old files"
+                );
+                self.expire_from = now + TROUBLE_MAX;
+            }
+        }
     }
 
     /// For how long a base has been due, if one is. The log has no gap after `since`.

@@ -9,7 +9,7 @@ use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::{Store, Tuning};
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
-use kestrel_types::{Chunk, Entry, HistoryId, Lineage, Millis};
+use kestrel_types::{BLOCK_MS, Chunk, Entry, HistoryId, Lineage, Millis};
 use std::sync::Arc;
 
 /// What has been laid out. It is unchecked until [`crate::verify`] has replayed it.
@@ -52,6 +52,8 @@ pub enum Wanted {
 
 /// How many checkpoints may be damaged before the log from an earlier one is too long to replay.
 const BASES_TRIED: usize = 4;
+/// Blocks that follow each other a little early are no step back.
+const STEP_MS_MIN: u64 = 1_000;
 
 impl BackupPlace {
     /// Fills an empty folder. Where it ends does not depend on which base it starts from, so every
@@ -73,8 +75,12 @@ impl BackupPlace {
         let (mut log, _) = Log::open(to, Witness::on(Arc::new(SimDisk::new(0))), log)?;
         let start = position_at(&base.manifest.stamp)?;
         log.write(&[starting_at(&start)])?;
-        let (time, read) = self.fetch_log((history, start), at, &mut log)?;
-        if at.is_some_and(|at| time != at && read.cursor.time <= at) {
+        let own = &bases[chosen..bases.partition_point(|it| it.upload.history <= history)];
+        let end = at.map(|at| anyhow::Ok((at, self.last_by(at, &start, own, head.as_ref())?)));
+        let end = end.transpose()?;
+        let (time, read) = self.fetch_log((history, start), end, &mut log)?;
+        if end.is_some_and(|(at, index)| read.index < index || time != at && read.cursor.time <= at)
+        {
             let after = bases.get(chosen + 1).map(|base| base.time);
             return Err(Uncovered { before: Some(time), after }.into());
         }
@@ -87,6 +93,42 @@ impl BackupPlace {
         let lack = lack.or(later.map(|it| format!("{it} came later, but has no checkpoint there")));
         let Base { cluster, lineage, recorded, .. } = base;
         Ok(Fetched { cluster, lineage, time, recorded, lack, damage })
+    }
+
+    /// The last entry whose time is not past `at`. After a step back of the venue's time it follows
+    /// some that are, so this also reads from each later base after which time has been lost.
+    pub(super) fn last_by(
+        &self,
+        at: Millis,
+        start: &Position,
+        bases: &[BaseName],
+        head: Option<&Head>,
+    ) -> Result<u64> {
+        let (history, mut last) = (bases[0].upload.history, start.index);
+        for (place, base) in bases.iter().enumerate() {
+            let next = bases.get(place + 1);
+            let end = next.map(|it| (it.boundary.block(), it.time));
+            let end = end.or(head.map(|it| (it.end.cursor.block, it.end.cursor.time)));
+            let has_lost_time = end.is_none_or(|(block, time)| {
+                let blocks = block.0.saturating_sub(base.boundary.block().0);
+                time.0 + STEP_MS_MIN < base.time.0 + blocks * BLOCK_MS
+            });
+            let mut read = match place {
+                0 => start.clone(),
+                _ if !has_lost_time => continue,
+                _ => position_at(&self.get::<Base>(&base.name())?.manifest.stamp)?,
+            };
+            let mut listed = Vec::new();
+            while next.is_none_or(|next| read.index < next.index)
+                && let Some(piece) = self.entries_after((history, &read), &mut listed)?
+            {
+                for entry in piece {
+                    read.advance(&entry);
+                    last = if read.cursor.time <= at { read.index } else { last };
+                }
+            }
+        }
+        Ok(last)
     }
 
     /// The last of these that is whole, within one history. With it comes what was wrong with a later one.
@@ -129,14 +171,17 @@ impl BackupPlace {
         Ok(base)
     }
 
-    /// Writes whole blocks, each with its slow block. Gives the last one's time, and how far it has read.
+    /// Writes whole blocks, each with its slow block, until both the time and the index of `end` are
+    /// past. Gives the last one's time, and how far it has read.
     pub(super) fn fetch_log(
         &self,
         (history, mut read): (HistoryId, Position),
-        at: Option<Millis>,
+        end: Option<(Millis, u64)>,
         log: &mut Log,
     ) -> Result<(Millis, Position)> {
-        let is_past = |read: &Position| at.is_some_and(|at| read.cursor.time > at);
+        let is_past = |read: &Position| {
+            end.is_some_and(|(at, index)| read.cursor.time > at && read.index > index)
+        };
         let (mut time, mut open_block, mut listed) = (read.cursor.time, Vec::new(), Vec::new());
         while !is_past(&read)
             && let Some(piece) = self.entries_after((history, &read), &mut listed)?

@@ -2,13 +2,13 @@
 //!
 //! Replicas agree on who ships through the store alone: its head names the last one that did.
 
-use super::{BackupConfig, LAG_AIM, Shipping, place::*, rank};
+use super::{BackupConfig, Shipping, log_lag, place::*, rank, sighting::*, watch::*};
 use crate::{board::*, checkpoint_position, stage::*};
 use anyhow::{Result, ensure};
 use kestrel_disk::Disk;
 use kestrel_log::{LogEntry, LogReader, Position};
 use kestrel_records::Store;
-use kestrel_types::{HistoryId, NodeId, codec, node_wire::ReplicaRole};
+use kestrel_types::{HistoryId, Millis, NodeId, codec, node_wire::ReplicaRole};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -17,10 +17,8 @@ const PIECE_BYTES: u64 = 2 << 20;
 /// No further piece is begun once a round has so many blocks. So over any link that can keep up,
 /// the head moves before the watchers lose patience.
 const ROUND_BLOCKS: u64 = 30;
-/// For how long the first watcher lets the head stand still. Each later one waits one more look.
-const PATIENCE: Duration = Duration::from_millis(2_500);
-/// The same for a head that moves, but falls ever further behind.
-const SLOW_PATIENCE: Duration = Duration::from_secs(10);
+/// How much a restart may add to the lag, while the store is away.
+const SIGHTING_EVERY: Millis = Millis(4_000);
 /// A replica that would leave a gap waits this much longer, for one that still has the entries.
 const GAP_PATIENCE: Duration = Duration::from_secs(5);
 /// About half an hour's. Past it the lag reads too high until the backup has caught up.
@@ -46,24 +44,18 @@ pub(crate) struct LogShipper {
     /// The commit index at each look, until the backup has reached it.
     unshipped: VecDeque<(u64, Duration)>,
     watch: Option<Watch>,
+    /// The changes of shipper since the backup was last up to date.
+    changes: u32,
+    gap: Option<Gap>,
+    sighting: Option<Sighting>,
     looked_at: Duration,
 }
 
-/// What a replica has seen of the one that ships now.
-struct Watch {
-    moved_at: Duration,
-    /// An earlier lag, and when it was seen.
-    mark: (Duration, Duration),
-}
-
-impl Watch {
-    /// Whether to step in, for a replica that waits `longer` than the first.
-    fn is_due(&mut self, lag: Duration, now: Duration, longer: Duration) -> bool {
-        if lag <= LAG_AIM.max(self.mark.0) {
-            self.mark = (lag, now);
-        }
-        now >= (self.moved_at + PATIENCE).min(self.mark.1 + SLOW_PATIENCE) + longer
-    }
+/// Entries that another shipper has skipped, and that this replica still has.
+struct Gap {
+    after: Position,
+    last: u64,
+    seen_at: Duration,
 }
 
 fn checksum(entry: &LogEntry) -> u64 {
@@ -83,6 +75,7 @@ impl LogShipper {
             id,
             board: board.clone(),
             facts,
+            sighting: Sighting::read(&*disk, &config.place.0.location().to_string()),
             disk,
             log,
             place: config.place.clone(),
@@ -93,6 +86,8 @@ impl LogShipper {
             is_foreign: false,
             unshipped: VecDeque::new(),
             watch: None,
+            changes: 0,
+            gap: None,
             looked_at: Duration::ZERO,
         }
     }
@@ -116,19 +111,46 @@ impl LogShipper {
         outcome.unwrap_or(false)
     }
 
+    /// Keeps what a restart needs in order to tell the lag while the store is away.
+    pub(super) fn remember(&mut self, now: Duration, wall: Millis) {
+        if self.board.shipping.get().head.is_none() {
+            let fresh_at = self.sighting.as_ref().map(|it| it.fresh_at);
+            let age = fresh_at.map(|at| Duration::from_millis(wall.0.saturating_sub(at.0)));
+            return self.facts.post(|facts| facts.remembered = age.map(|age| (age, now)));
+        }
+        let lag = log_lag(&self.board, now).unwrap_or_default();
+        let fresh_at = Millis(wall.0.saturating_sub(lag.as_millis() as u64));
+        let is_near = |it: &Sighting| it.fresh_at.0.abs_diff(fresh_at.0) < SIGHTING_EVERY.0;
+        if !self.sighting.as_ref().is_some_and(is_near) {
+            let place = self.place.0.location().to_string();
+            self.sighting.insert(Sighting { place, fresh_at }).write(&*self.disk);
+        }
+    }
+
+    /// A folder that has lost its backup is most likely a bare mount point.
+    fn claim(&self) -> Result<()> {
+        let place = self.place.0.location().to_string();
+        ensure!(
+            !self.place.is_bare_folder()? || Sighting::read(&*self.disk, &place).is_none(),
+            "{place} is empty, as if it were not mounted. If its backup is gone for good, delete \
+             `{SIGHTING_FILE}` in this replica's data folder"
+        );
+        self.place.claim(&self.claim)
+    }
+
     fn step(&mut self, now: Duration) -> Result<bool> {
         let ordering = self.board.ordering.get();
         let (log_start, commit) = (self.log.base(), ordering.stored_commit);
         self.unshipped.truncate(UNSHIPPED_MAX);
         self.unshipped.push_back((commit, now));
-        if !self.has_claimed {
+        if !self.has_claimed || self.place.is_bare_folder()? {
             // Until then it may be an empty replica that has yet to learn its history.
-            if !self.board.serves() {
+            if !self.has_claimed && !self.board.serves() {
                 self.facts.post(|facts| facts.fresh_at = Some(now));
                 self.unshipped.clear();
                 return Ok(false);
             }
-            self.place.claim(&self.claim)?;
+            self.claim()?;
             self.has_claimed = true;
         }
         let before = self.head.clone();
@@ -139,15 +161,20 @@ impl LogShipper {
         // shippers would always find its own.
         let goes_on = std::mem::take(&mut self.has_shipped) && may_ship && !is_trimmed(&before);
         let sent = if goes_on { self.send_pieces(before.clone(), commit)? } else { None };
-        self.read_head(log_start, commit)?;
+        self.read_head(log_start, commit, now)?;
+        self.fill_gap(log_start, now)?;
         if sent.is_some() && self.head == before {
             return self.write_head(sent, commit);
         }
 
         let shipper = self.head.as_ref().map(|head| head.shipper);
-        self.watch.take_if(|_| shipper != before.as_ref().map(|head| head.shipper));
-        let lag = super::lag(&self.board, now).unwrap_or_default();
-        let watch = self.watch.get_or_insert(Watch { moved_at: now, mark: (lag, now) });
+        let has_changed = shipper != before.as_ref().map(|head| head.shipper);
+        self.watch.take_if(|_| has_changed);
+        let lag = log_lag(&self.board, now).unwrap_or_default();
+        self.changes = if lag < PATIENCE { 0 } else { self.changes + u32::from(has_changed) };
+        let is_heard = shipper.is_some_and(|it| self.board.notes.get().of(it, now).is_some());
+        let in_vain = if is_heard { self.changes } else { 0 };
+        let watch = self.watch.get_or_insert(Watch::new(lag, now));
         let burdens_leader = shipper == ordering.leader && shipper != Some(self.id);
         if (self.head != before || self.unshipped.is_empty()) && !burdens_leader {
             watch.moved_at = now;
@@ -155,17 +182,25 @@ impl LogShipper {
         let leaves_gap = is_trimmed(&self.head);
         let turn = LOOK_EVERY * rank(&self.board, self.id);
         let ships = match leaves_gap {
-            true => watch.is_due(lag, now, turn + GAP_PATIENCE),
-            false => watch.is_due(lag, now, turn) || shipper == Some(self.id),
+            true => watch.is_due(lag, now, turn + GAP_PATIENCE, in_vain),
+            false => watch.is_due(lag, now, turn, in_vain) || shipper == Some(self.id),
         };
         if !ships || !may_ship {
             return Ok(false);
+        }
+        // Or the other watchers would step in too, while its first round is on its way.
+        let takes_over = |it: &Head| it.shipper != self.id && it.end.index < commit && !leaves_gap;
+        if let Some(head) = self.head.clone().filter(takes_over) {
+            tracing::info!(first = head.end.index + 1, "ships the log from here on");
+            self.write_head(Some(Head { shipper: self.id, ..head }), commit)?;
+            self.changes += 1;
+            return Ok(true);
         }
         let sent = self.send_pieces(self.head.clone().filter(|_| !leaves_gap), commit)?;
         self.write_head(sent, commit)
     }
 
-    fn read_head(&mut self, log_start: u64, commit: u64) -> Result<()> {
+    fn read_head(&mut self, log_start: u64, commit: u64, now: Duration) -> Result<()> {
         let name = head_name(self.claim.history);
         let head: Option<Head> = self.place.get_unless_lost(&name)?;
         // A replica that was paused may have set it back, further than any log reaches.
@@ -175,7 +210,7 @@ impl LogShipper {
         }
         let has_moved = self.head.is_some() && self.head != head;
         self.is_foreign &= !has_moved;
-        self.head = head.clone();
+        let old = std::mem::replace(&mut self.head, head.clone());
         let Some(head) = head else { return Ok(()) };
         let own = self.log.read(head.end.index, head.end.index.min(commit), 0)?;
         self.is_foreign |= own.first().is_some_and(|entry| checksum(entry) != head.last);
@@ -184,10 +219,31 @@ impl LogShipper {
             "{} has the log of another run of this venue. Give this one a place of its own",
             self.place.0.location()
         );
+        if let Some(Head { end, .. }) = old.filter(|old| old.end.index < head.since) {
+            let after = self.gap.take().map_or(end, |gap| gap.after);
+            self.gap = Some(Gap { after, last: head.since, seen_at: now });
+        }
         // One that stands still ahead of this log may yet prove to be another run's.
         if has_moved || head.end.index <= commit {
             self.note(head);
         }
+        Ok(())
+    }
+
+    /// Sends one round of a gap. Replicas cut it into the same pieces, so later ones find them there.
+    fn fill_gap(&mut self, log_start: u64, now: Duration) -> Result<()> {
+        self.gap.take_if(|gap| !(log_start..gap.last).contains(&gap.after.index));
+        let turn = PATIENCE * rank(&self.board, self.id);
+        let Some(gap) = self.gap.as_ref().filter(|it| now >= it.seen_at + turn) else {
+            return Ok(());
+        };
+        let last = gap.last.min(self.board.ordering.get().stored_commit);
+        let (pieces, after) = self.read_pieces(gap.after.clone(), last)?;
+        self.place.0.at_once(&pieces, |piece| {
+            let name = piece.name(self.claim.history);
+            if self.place.0.has(&name)? { Ok(()) } else { self.place.put(&name, piece) }
+        })?;
+        self.gap = Some(Gap { after, ..*gap });
         Ok(())
     }
 
@@ -196,7 +252,8 @@ impl LogShipper {
         let fresh_at = self.unshipped.drain(..shipped).next_back().map(|(_, at)| at);
         self.facts.post(|facts| {
             facts.fresh_at = fresh_at.or(facts.fresh_at);
-            facts.shipped = Some(head.end.index);
+            facts.remembered.take_if(|_| fresh_at.is_some());
+            facts.shipped = Some(self.gap.as_ref().map_or(head.end.index, |gap| gap.after.index));
             facts.head = Some((head.shipper, head.since));
         });
         self.head = Some(head);
@@ -215,7 +272,7 @@ impl LogShipper {
         };
         match &self.head {
             // The place may have been emptied.
-            None => self.place.claim(&self.claim)?,
+            None => self.claim()?,
             Some(old) if old.since != since => {
                 tracing::error!(after = old.end.index, until = first, "the backup's log has a gap");
             }
@@ -224,11 +281,7 @@ impl LogShipper {
         if self.head.as_ref().is_none_or(|old| old.shipper != self.id) {
             tracing::info!(first, "ships the log from here on");
         }
-        self.place.0.at_once(&pieces, |piece| {
-            let after = piece.after.index;
-            let name = piece_name(history, [after + 1, after + piece.entries.len() as u64]);
-            self.place.put(&name, piece)
-        })?;
+        self.place.0.at_once(&pieces, |piece| self.place.put(&piece.name(history), piece))?;
         Ok(Some(Head { shipper: self.id, since, end, last }))
     }
 
@@ -267,7 +320,8 @@ impl Logic for LogShipper {
     }
 
     fn work(&mut self, world: &mut dyn World) -> crate::Result<Wake> {
-        let now = world.elapsed();
+        let crate::Now { elapsed: now, wall } = world.now();
+        self.remember(now, wall);
         Ok(if self.look(now) { AGAIN } else { Some(now + LOOK_EVERY) })
     }
 }

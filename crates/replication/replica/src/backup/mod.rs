@@ -13,8 +13,10 @@ mod holding;
 mod log_shipper;
 mod place;
 mod retention;
+mod sighting;
 #[cfg(test)]
 mod tests;
+mod watch;
 
 pub(crate) use base_shipper::{BaseShipper, ToBaseShipper};
 pub use fetch::{Fetched, Uncovered, Wanted};
@@ -24,11 +26,13 @@ pub use place::BackupPlace;
 
 use crate::board::Board;
 use kestrel_records::Store;
-use kestrel_types::{Millis, NodeId, node_wire::Alarm};
+use kestrel_types::{BlockNumber, Millis, NodeId, node_wire::Alarm};
 use std::time::Duration;
 
 /// What the lag is meant to stay within. The alarm comes at twice that.
 const LAG_AIM: Duration = Duration::from_secs(5);
+/// How long a replica that starts has to read the head, before it goes by what it remembers.
+const FIRST_LOOK: Duration = Duration::from_secs(2);
 const SILENT: &str = "its store is slow or does not answer";
 
 /// Where a replica ships its continuous backup, and for how long that is kept.
@@ -53,6 +57,8 @@ pub struct BackupConfig {
 pub(crate) struct Shipping {
     /// The backup has all that the replica had committed by then. Unset if there is no backup.
     fresh_at: Option<Duration>,
+    /// Until the backup has all that this run began with: its lag by the run before, and as of when.
+    remembered: Option<(Duration, Duration)>,
     /// The last entry that it is known to have. Unset if there is no backup.
     shipped: Option<u64>,
     failure: Option<String>,
@@ -65,11 +71,23 @@ pub(crate) struct Shipping {
 pub(crate) struct Basing {
     alarm_at: Option<Duration>,
     hindrance: String,
+    /// Since when this history has been seen to have no base, without which its log is of no use.
+    baseless_since: Option<Duration>,
+    /// Meanwhile, the block from which a checkpoint will do.
+    pub awaited_block: Option<BlockNumber>,
 }
 
 /// The shippers may be stuck in a call, so whoever reports works this out.
 pub(crate) fn lag(board: &Board, now: Duration) -> Option<Duration> {
-    board.shipping.get().fresh_at.map(|at| now.saturating_sub(at))
+    let baseless = board.basing.get().baseless_since.map(|at| now.saturating_sub(at));
+    log_lag(board, now).max(baseless)
+}
+
+fn log_lag(board: &Board, now: Duration) -> Option<Duration> {
+    let shipping = board.shipping.get();
+    let seen = now.saturating_sub(shipping.fresh_at?);
+    let remembered = shipping.remembered.filter(|_| seen >= FIRST_LOOK);
+    Some(remembered.map_or(seen, |(lag, at)| seen.max(lag + now.saturating_sub(at))))
 }
 
 pub(crate) fn shipper(board: &Board) -> Option<NodeId> {
@@ -78,7 +96,7 @@ pub(crate) fn shipper(board: &Board) -> Option<NodeId> {
 
 pub(crate) fn alarms(board: &Board, now: Duration) -> Vec<Alarm> {
     let (shipping, basing) = (board.shipping.get(), board.basing.get());
-    let behind = lag(board, now).filter(|lag| *lag > 2 * LAG_AIM).map(|lag| {
+    let behind = log_lag(board, now).filter(|lag| *lag > 2 * LAG_AIM).map(|lag| {
         let why = shipping.failure.as_deref().unwrap_or(SILENT);
         ("backup_behind", format!("the continuous backup is {} s behind: {why}", lag.as_secs()))
     });

@@ -25,7 +25,7 @@ pub struct BackupPlace(pub Store);
 pub(super) struct Lost(String);
 
 /// Says whose a history's files are.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Claim {
     pub cluster: String,
     pub history: HistoryId,
@@ -48,6 +48,12 @@ pub(super) struct Head {
 pub(super) struct Piece {
     pub after: Position,
     pub entries: Vec<LogEntry>,
+}
+
+impl Piece {
+    pub fn name(&self, history: HistoryId) -> String {
+        piece_name(history, [1, self.entries.len() as u64].map(|it| self.after.index + it))
+    }
 }
 
 /// It is written last, once the place has all that it names.
@@ -167,10 +173,30 @@ impl BackupPlace {
         Ok(found.into_iter().map(upload).collect())
     }
 
-    pub(super) fn check_room(&self) -> Result<()> {
+    pub(super) fn is_bare_folder(&self) -> Result<bool> {
+        let is_folder = matches!(self.0.location(), kestrel_records::Location::Folder(_));
+        Ok(is_folder && self.histories()?.is_empty())
+    }
+
+    fn check_room(&self) -> Result<()> {
         let has_room = self.0.free_bytes().is_none_or(|free| free >= FREE_BYTES_MIN);
         ensure!(has_room, "{} has under 1 GiB free", self.0.location());
         Ok(())
+    }
+
+    /// Nothing but a claim goes to a folder without one, which may be a bare mount point.
+    pub(super) fn check_may_write(&self) -> Result<()> {
+        ensure!(
+            !self.is_bare_folder()?,
+            "{} is empty, as if it were not mounted",
+            self.0.location()
+        );
+        self.check_room()
+    }
+
+    /// Whether a history has shipped any entry.
+    pub fn has_log_of(&self, history: HistoryId) -> Result<bool> {
+        self.0.has(&head_name(history))
     }
 
     /// Where each history's shipped log ends.
@@ -183,7 +209,11 @@ impl BackupPlace {
     }
 
     pub(super) fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        self.check_room()?;
+        self.check_may_write()?;
+        self.upload(name, value)
+    }
+
+    fn upload(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let mut bytes = VERSION.to_le_bytes().to_vec();
         bytes.extend(lz4_flex::block::compress_prepend_size(&codec::encode(value)));
         bytes.extend(checksum(name, &bytes));
@@ -216,6 +246,10 @@ impl BackupPlace {
         ensure!(!self.0.has("identity.json")?, "{place} is a data folder or a single backup");
         if let Some(last) = known.last() {
             let last = self.claim_of(*last)?;
+            // Writing needs room, which only a shipper can make.
+            if last == *own {
+                return Ok(());
+            }
             ensure!(last.cluster == own.cluster, "{place} has the backup of another cluster");
             ensure!(
                 known.contains(&history) || last.hosts.iter().any(|it| own.hosts.contains(it)),
@@ -224,6 +258,7 @@ impl BackupPlace {
             );
         }
         // Also if it is known, since its addresses may have changed.
-        self.put(&format!("{CLAIMS}/{}", history.0), own)
+        self.check_room()?;
+        self.upload(&format!("{CLAIMS}/{}", history.0), own)
     }
 }

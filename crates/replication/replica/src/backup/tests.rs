@@ -27,12 +27,17 @@ struct Venue {
     logs: Vec<(LogWriter, Pen<Option<u64>>)>,
     end: Position,
     now: Duration,
+    clock_error_ms: u64,
     replicas: Vec<(LogShipper, Board, Pen<Ordering>)>,
 }
 
 impl Venue {
     fn new(bucket: &SimDisk) -> Self {
-        let (place, mut logs, disk) = (place_on(bucket), Vec::new(), Arc::new(SimDisk::new(0)));
+        Self::on(bucket, Arc::new(SimDisk::new(0)))
+    }
+
+    fn on(bucket: &SimDisk, disk: Arc<SimDisk>) -> Self {
+        let (place, mut logs) = (place_on(bucket), Vec::new());
         let config = BackupConfig {
             place: place.clone(),
             records: place.0.clone(),
@@ -56,14 +61,22 @@ impl Venue {
             (shipper, board, pen)
         };
         let replicas = [1, 2, 3].map(replica).into();
-        Self { place, disk, logs, end: Position::default(), now: Duration::ZERO, replicas }
+        Self {
+            place,
+            disk,
+            logs,
+            end: Position::default(),
+            now: Duration::ZERO,
+            clock_error_ms: 0,
+            replicas,
+        }
     }
 
     /// Before each look, one block of so many entries commits. Its time is the look's.
     fn run(&mut self, looks: u32, entries: u64, alive: &[usize]) {
         for _ in 0..looks {
             self.now += LOOK_EVERY;
-            let time = Millis(self.now.as_millis() as u64);
+            let time = Millis(self.now.as_millis() as u64 + self.clock_error_ms);
             let close = Body::Venue(Entry::Close { block: BlockNumber(1), time });
             let bodies = (1..entries).map(|_| Body::Noop).chain([close]).zip(self.end.index + 1..);
             let entries =
@@ -73,6 +86,7 @@ impl Venue {
             for id in alive {
                 let (shipper, _, pen) = &mut self.replicas[id - 1];
                 pen.post(|it| it.stored_commit = self.end.index);
+                shipper.remember(self.now, time);
                 while shipper.look(self.now) {}
             }
         }
@@ -91,6 +105,23 @@ impl Venue {
         self.write(&Write { trim: Some(self.end.clone().into()), ..Write::default() });
     }
 
+    fn checkpoint(&self) {
+        let mut store =
+            kestrel_checkpoint::Store::open(self.disk.clone(), Tuning::default()).unwrap();
+        let (boundary, position) = (Boundary(1), self.end.encode().into());
+        store.add_run(Stamp { boundary, position, ..<_>::default() }, &<_>::default()).unwrap();
+        store.commit(boundary).unwrap();
+    }
+
+    /// Hides the claim and the head, or shows them again.
+    fn set_mounted(&self, is_mounted: bool) {
+        for name in [format!("histories/{}", HISTORY.0), head_name(HISTORY)] {
+            let mut names = [name.replace('/', "-"), name];
+            names.rotate_left(usize::from(!is_mounted));
+            self.place.0.rename(&names[0], &names[1]).unwrap();
+        }
+    }
+
     fn head(&self) -> Head {
         self.place.get(&head_name(HISTORY)).unwrap()
     }
@@ -98,7 +129,12 @@ impl Venue {
     /// The time of the last block that a restore would get.
     fn reach(&self, at: Option<u64>) -> u64 {
         let start = (HISTORY, Position::default());
-        self.place.fetch_log(start, at.map(Millis), &mut empty_log()).unwrap().0.0
+        let (boundary, time) = Default::default();
+        let upload = Upload { history: HISTORY, boundary, salt: 0 };
+        let base = [BaseName { boundary, index: 0, time, upload }];
+        let end = |at| (at, self.place.last_by(at, &start.1, &base, None).unwrap());
+        let end = at.map(Millis).map(end);
+        self.place.fetch_log(start, end, &mut empty_log()).unwrap().0.0
     }
 
     fn alarm(&self) -> Option<String> {
@@ -167,11 +203,7 @@ fn a_gap_is_left_only_if_no_replica_has_the_entries() {
         let mut venue = Venue::new(&SimDisk::new(0));
         venue.run(10, 1, &[1, 2, 3]);
         venue.run(20, 1, &[]);
-        let mut store =
-            kestrel_checkpoint::Store::open(venue.disk.clone(), Tuning::default()).unwrap();
-        let (boundary, position) = (Boundary(1), venue.end.encode().into());
-        store.add_run(Stamp { boundary, position, ..<_>::default() }, &<_>::default()).unwrap();
-        store.commit(boundary).unwrap();
+        venue.checkpoint();
         venue.trim(trimmed);
         venue.run(20, 1, &[1, 2, 3]);
         assert_eq!((venue.head().since, venue.head().end.index), (since, 50));
@@ -226,6 +258,87 @@ fn another_run_of_the_same_history_ships_nothing_and_says_so() {
     second.run(25, 1, &[3]);
     assert!(second.alarm().unwrap().contains("another run"));
     assert_eq!(bucket.used_bytes().unwrap(), before);
+}
+
+#[test]
+fn a_gap_is_filled_by_a_replica_that_comes_back_with_the_entries() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    venue.run(20, 1, &[]);
+    venue.checkpoint();
+    venue.trim(1);
+    venue.run(30, 1, &[1]);
+    assert_eq!((venue.head().since, venue.reach(None)), (30, 5_000));
+    venue.run(20, 1, &[1, 2, 3]);
+    assert_eq!(venue.reach(None), 40_000);
+    assert!(venue.replicas.iter().all(|it| it.0.log.base() == 30));
+}
+
+#[test]
+fn a_bare_mount_point_gets_nothing_and_the_log_is_kept_for_the_volume() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    venue.set_mounted(false);
+    venue.run(30, 1, &[1, 2, 3]);
+    venue.trim(0);
+    assert!(venue.alarm().unwrap().contains("not mounted"));
+    venue.set_mounted(true);
+    venue.run(10, 1, &[1, 2, 3]);
+    assert_eq!((venue.alarm(), venue.reach(None)), (None, 25_000));
+}
+
+#[test]
+fn a_restart_in_an_outage_keeps_the_lag() {
+    let bucket = SimDisk::new(0);
+    let mut first = Venue::new(&bucket);
+    first.run(20, 1, &[1, 2, 3]);
+    first.set_mounted(false);
+    let mut second = Venue { now: Duration::from_secs(100), ..Venue::on(&bucket, first.disk) };
+    second.run(6, 1, &[3]);
+    let lag = lag(&second.replicas[2].1, second.now).unwrap();
+    assert!((93..=98).contains(&lag.as_secs()), "{lag:?}");
+}
+
+#[test]
+fn a_restart_on_a_full_volume_finds_the_head_so_that_old_files_can_go() {
+    let bucket = SimDisk::new(0);
+    let mut first = Venue::new(&bucket);
+    first.run(10, 1, &[1, 2, 3]);
+    bucket.set_capacity(Some(1 << 29));
+    let mut second = Venue::on(&bucket, first.disk);
+    second.run(11, 1, &[2]);
+    assert_eq!(shipper(&second.replicas[1].1), Some(NodeId(2)));
+}
+
+#[test]
+fn replicas_step_in_ever_more_seldom_while_that_does_not_help() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1, 2, 3]);
+    let notes = Vec::from_iter(venue.replicas.iter().map(|it| it.1.notes.take_pen()));
+    let mut shippers = Vec::new();
+    // Whoever ships is alive, and stuck in its first round.
+    for _ in 0..120 {
+        venue.run(1, 1, &[]);
+        let (shipper, now, commit) = (venue.head().shipper, venue.now, venue.end.index);
+        for at in (0..3).filter(|at| *at as u64 + 1 != shipper.0) {
+            notes[at].post(|it| it.0.extend((1..=3).map(|id| (NodeId(id), (now, <_>::default())))));
+            venue.replicas[at].2.post(|it| it.stored_commit = commit);
+            venue.replicas[at].0.look(now);
+        }
+        shippers.push(shipper);
+    }
+    shippers.dedup();
+    assert!((3..=6).contains(&shippers.len()), "{shippers:?}");
+}
+
+#[test]
+fn a_restore_to_a_time_reads_past_blocks_whose_time_was_ahead() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    for error in [0, 3_600_000, 0] {
+        venue.clock_error_ms = error;
+        venue.run(10, 1, &[2]);
+    }
+    assert_eq!([4_000, 8_000, 12_000].map(|at| venue.reach(Some(at))), [4_000, 5_000, 12_000]);
 }
 
 fn claim(cluster: &str, history: u64, host: &str) -> Claim {

@@ -118,7 +118,10 @@ impl Checkpointer {
         // Replicas take turns, so that a majority is seldom merging at once.
         let every = self.config.checkpoint_boundaries;
         let turn = |stamp: &Stamp| (stamp.boundary.0 + 2 * (self.config.id().0 % every)) / every;
-        let due = turn(self.store.tip()) > turn(self.store.committed().stamp())
+        let [last, tip] = [self.store.committed().stamp(), self.store.tip()];
+        let is_reached = |block| last.boundary.block() < block && block <= tip.boundary.block();
+        let due = turn(tip) > turn(last)
+            || self.board.basing.get().awaited_block.is_some_and(is_reached)
             || self.store.fresh_bytes()
                 >= self.config.checkpoint_bytes.min(self.board.spare_bytes());
         if due && self.syncing.or(self.archived).is_none() {
