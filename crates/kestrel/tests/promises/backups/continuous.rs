@@ -123,7 +123,7 @@ async fn a_timeline_is_covered_long_before_its_first_regular_checkpoint() {
     let folder = tempfile::tempdir().unwrap();
     let place = text(folder.path());
     shipping_to(place, "100").await.shipped_moment(place).await;
-    let first = files(&folder.path().join("history-0/bases")).remove(0);
+    let first = whole::files(&folder.path().join("history-0/bases")).remove(0);
     let name = first.file_name().unwrap().to_str().unwrap();
     assert!(name < "000000000080", "its first checkpoint is {name}");
 }

@@ -10,7 +10,7 @@ async fn verify(folder: &Path) -> Result<String, String> {
     run(&["verify", text(folder)]).await
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
     paths.sort();
     paths
