@@ -107,8 +107,8 @@ which of its results after the checkpoint a second replica had confirmed. The fi
 | Listen to the peers' notes, which carry 128 boundaries' hashes | Built. It needs no new message or file, and works with the released builds as peers |
 
 Peers keep no hash for a block after the last boundary, or after two minutes. Then, once two of them agree on something later, the
-replica sets its data aside: history is safe with them, and the alarm stays up. One gap is left. A replica that had never executed
-the disputed boundary, and runs the same bad build, would bear that build out.
+replica sets its data aside: history is safe with them, and the alarm stays up. A replica that had never executed
+the disputed boundary, and ran the same bad build, [could at first bear that build out](bugs/new-release-was-its-own-witness.md).
 
 ## Rules 5 share the code of rules 4
 

@@ -12,7 +12,7 @@ use fingerprints::Fingerprints;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
 use kestrel_log::Log;
-use kestrel_types::{Boundary, Rules};
+use kestrel_types::Rules;
 use std::sync::Arc;
 
 pub use dispute::{Dispute, Ruling};
@@ -27,22 +27,14 @@ pub fn check_rules_unchanged(disk: Arc<dyn Disk>) -> Result<()> {
 /// Lets a build run on a folder for the first time, or fails with the folder's log and state as
 /// they were: with [`Error::Disputed`] if its peers may still let it in. A folder
 /// that this build ran on last costs one small read.
-///
-/// `peers_have` says whether running peers have agreed on a boundary. The build is then held to
-/// their results, so a sample of the log is enough.
-pub fn admit_build(
-    disk: Arc<dyn Disk>,
-    build: &str,
-    threads: usize,
-    peers_have: impl FnOnce(Boundary) -> bool,
-) -> Result<()> {
+pub fn admit_build(disk: Arc<dyn Disk>, build: &str, threads: usize) -> Result<()> {
     let stored = Fingerprints::read(&*disk)?;
     if stored.build == build {
         return Ok(());
     }
     let own = Fingerprints::of_this_build(build);
     stored.check(&own, rules_reached(disk.clone())?)?;
-    match rehearse(&disk, threads, peers_have) {
+    match rehearse(&disk, threads) {
         // The start finds the same damage, and takes its peers' state instead of replaying.
         Err(error @ Error::Checkpoint(kestrel_checkpoint::Error::Damaged(_))) => {
             tracing::warn!(%error, "cannot try this build on the log");

@@ -46,12 +46,6 @@ impl LinkMessage for PeerMessage {
 }
 
 impl PeerMessage {
-    /// The boundary up to which its sender's state has been confirmed, if it says.
-    pub fn agreed(&self) -> Option<Boundary> {
-        let Body::Note(note) = &self.0 else { return None };
-        (!note.diverged).then_some(note.agreed)
-    }
-
     /// Whether it is large and in no hurry, so that it should not share a link with the log.
     pub fn is_bulk(&self) -> bool {
         matches!(

@@ -286,6 +286,11 @@ impl Input {
         ToExecutor::Evidence(evidence.into()).into()
     }
 
+    /// A replica has opened a link to this one, with the newest version that both speak.
+    pub fn peer_linked(peer: NodeId, version: kestrel_types::LinkVersion) -> Self {
+        ToMonitor::PeerLinked(peer, version).into()
+    }
+
     /// A replica's link to this one has ended, after its last message.
     pub fn peer_lost(peer: NodeId) -> [Self; 2] {
         [ToOrderer::PeerLost(peer).into(), ToMonitor::PeerLost(peer).into()]

@@ -21,8 +21,7 @@ fn killed() -> Arc<SimDisk> {
 
 fn refusal(disk: &Arc<SimDisk>) -> String {
     // A second try must not get in on what the first left behind.
-    let [first, second] =
-        [(); 2].map(|()| admit_build(disk.clone(), "new", THREADS, |_| false).unwrap_err());
+    let [first, second] = [(); 2].map(|()| admit_build(disk.clone(), "new", THREADS).unwrap_err());
     assert_eq!(first.to_string(), second.to_string());
     assert_eq!(disk.read(RULES_FILE).unwrap(), None);
     first.to_string()
@@ -31,7 +30,7 @@ fn refusal(disk: &Arc<SimDisk>) -> String {
 #[test]
 fn a_build_that_replays_the_same_is_admitted() {
     let disk = killed();
-    admit_build(disk.clone(), "new", THREADS, |_| false).unwrap();
+    admit_build(disk.clone(), "new", THREADS).unwrap();
     assert!(disk.read(RULES_FILE).unwrap().is_some());
 }
 
@@ -42,7 +41,6 @@ fn a_build_that_would_give_a_saved_boundary_another_hash_is_turned_away() {
     let mut store = Store::open(disk.clone(), Tuning::default()).unwrap();
     store.add_run(Stamp { hash: StateHash(1), ..next }, &Records::default()).unwrap();
     assert!(refusal(&disk).contains("gives boundary 3 another hash"));
-    assert!(admit_build(disk.clone(), "new", THREADS, |_| true).is_err(), "the sample has it");
     assert!(matches!(verify(disk, THREADS, |_, _| {}), Err(Error::Disputed(_))));
 }
 
@@ -55,7 +53,6 @@ fn a_build_that_would_give_a_block_after_the_last_boundary_other_fills_is_turned
     archive.drop_block(id).unwrap();
     archive.append(&block).unwrap();
     assert!(refusal(&disk).contains("gives block 103 other results"));
-    admit_build(disk, "new", THREADS, |last| last.0 == 10).expect("peers hold it to that block");
 }
 
 #[test]

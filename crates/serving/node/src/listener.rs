@@ -37,6 +37,7 @@ async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
         _ if opened.is_err() => opened,
         Some(peer) => {
             wiring.peers.link_accepted(peer, reader.caller_address.clone());
+            wiring.post(Input::peer_linked(peer, reader.version));
             // Only reading ends the link, so that every message that did arrive is heard.
             let pings = tokio::spawn(ping(writer));
             let ended = hear_peer(peer, reader, &wiring).await;

@@ -174,17 +174,12 @@ impl ReplicaArgs {
     /// Tries this build on the folder, and has the peers decide if the two differ.
     fn admit_build(&self, claim: &Claim, linker: &Linker, runtime: &Runtime) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
-        let peers_have = |boundary| {
-            let door = self.door(linker, runtime);
-            door.is_ok_and(|door| runtime.block_on(history::is_agreed(boundary, claim, door)))
-        };
         // Nothing else runs yet, and the cluster may be waiting.
         let threads = cores().min(8);
-        let dispute =
-            match kestrel_replica::admit_build(disk.clone(), build_name(), threads, peers_have) {
-                Err(Error::Disputed(dispute)) => dispute,
-                other => return Ok(other?),
-            };
+        let dispute = match kestrel_replica::admit_build(disk.clone(), build_name(), threads) {
+            Err(Error::Disputed(dispute)) => dispute,
+            other => return Ok(other?),
+        };
         let ruling = runtime.block_on(history::appeal(dispute, claim, self.door(linker, runtime)?));
         Ok(dispute.settle(ruling.ok_or(Error::Disputed(dispute))?, &*disk, build_name())?)
     }

@@ -102,6 +102,8 @@ pub(crate) struct Judging {
     pub diverged: bool,
     /// Whether peers have other hashes, of which none prevails.
     pub disputed: bool,
+    /// Whether it leaves vouching to replicas of an earlier release, and to another of its own.
+    pub withholds_vouches: bool,
     /// While it leads: how much longer than here a slow block has lately taken on most replicas.
     pub followers_delay: Duration,
 }

@@ -7,6 +7,7 @@
 use super::{
     DIVERGED_FILE, Monitor,
     ballot::{Ballot, Hashes, Verdict},
+    elders::Voice,
 };
 use crate::{Result, board::*, executor::ToExecutor, peer::Note, stage::World};
 use crate::{archivist::ToArchivist, checkpointer::ToCheckpointer};
@@ -76,17 +77,6 @@ impl Claims {
     }
 }
 
-/// Fills in a note's hashes: all that its reader has yet to see confirmed.
-pub(super) fn with_claims(note: Note, own: &Results, notes: &Notes, reader: NodeId) -> Note {
-    fn after<T: Copy>(hashes: &Hashes<T>, known: Boundary) -> Vec<(Boundary, T)> {
-        let count = hashes.0.range(Boundary(known.0 + 1)..).count().max(HASHES_PER_NOTE);
-        let first = hashes.0.len().saturating_sub(count);
-        hashes.0.iter().skip(first).map(|(boundary, hash)| (*boundary, *hash)).collect()
-    }
-    let known = notes.0.get(&reader).map(|(_, note)| note.agreed).unwrap_or_default();
-    Note { hashes: after(&own.hashes, known), outputs: after(&own.outputs, known), ..note }
-}
-
 /// The verdicts on a replica's states and on its outputs, oldest first.
 struct Verdicts {
     states: Vec<(Boundary, Verdict)>,
@@ -94,11 +84,16 @@ struct Verdicts {
 }
 
 impl Verdicts {
-    fn of(Monitor { config, board, own, claims, .. }: &Monitor, now: Duration) -> Self {
+    fn of(
+        Monitor { config, board, own, claims, elders, voice, .. }: &Monitor,
+        now: Duration,
+    ) -> Self {
         let (id, members) = (config.id(), &board.ordering.get().membership);
+        let counts = &|peer| *voice == Voice::Full || elders.has(peer);
         let alive = &board.notes.get().sound(now).map(|it| it.0).collect();
-        let states = Ballot { id, own: &own.hashes, peers: &claims.states, members, alive };
-        let outputs = Ballot { id, own: &own.outputs, peers: &claims.outputs, members, alive };
+        let states = Ballot { id, own: &own.hashes, peers: &claims.states, members, alive, counts };
+        let outputs =
+            Ballot { id, own: &own.outputs, peers: &claims.outputs, members, alive, counts };
         Self { states: states.verdicts(), outputs: outputs.verdicts() }
     }
 
@@ -140,15 +135,43 @@ impl Verdicts {
 }
 
 impl Monitor {
+    /// Fills in a note's hashes: all that its reader has yet to see confirmed.
+    ///
+    /// A reader that has never spoken may be trying a new build, and would take this replica's word for
+    /// that of the build before. So it hears only what is agreed, as everybody does while elders decide.
+    pub(super) fn with_claims(&self, note: Note, notes: &Notes, reader: NodeId) -> Note {
+        fn between<T: Copy>(
+            hashes: &Hashes<T>,
+            known: Boundary,
+            last: Boundary,
+        ) -> Vec<(Boundary, T)> {
+            let mut all = Vec::from_iter(hashes.0.range(..=last).map(|(at, hash)| (*at, *hash)));
+            let unseen = all.partition_point(|it| it.0 <= known);
+            all.split_off(unseen.min(all.len().saturating_sub(HASHES_PER_NOTE)))
+        }
+        let tells_all = self.voice == Voice::Full && self.claims.outputs.contains_key(&reader);
+        let last = if tells_all { Boundary(u64::MAX) } else { self.own.agreed };
+        let known = notes.0.get(&reader).map(|(_, note)| note.agreed).unwrap_or_default();
+        let Results { hashes, outputs, .. } = &self.own;
+        Note {
+            hashes: between(hashes, known, last),
+            outputs: between(outputs, known, last),
+            ..note
+        }
+    }
+
     pub(super) fn check_hashes(&mut self, world: &mut dyn World) -> Result<()> {
         if self.board.judging.get().diverged {
             return Ok(());
         }
+        let place = (self.config.id(), self.board.executed.get().number);
+        self.voice = self.elders.voice(place, &self.board.notes.get(), world.elapsed());
         let verdicts = Verdicts::of(self, world.elapsed());
         let outvoted = verdicts.outvoted();
         let disputed = verdicts.disputed().filter(|_| outvoted.is_none());
         self.facts.post(|facts| {
             (facts.diverged, facts.disputed) = (outvoted.is_some(), disputed.is_some());
+            facts.withholds_vouches = self.voice == Voice::Silent;
         });
         let (own, executed) = (&mut self.own, *self.board.executed.get());
         let agreed = verdicts.agreed(own.agreed, executed, &self.board.notes.get());

@@ -37,6 +37,8 @@ pub(super) struct Ballot<'a, T> {
     pub peers: &'a BTreeMap<NodeId, Hashes<T>>,
     pub members: &'a Membership,
     pub alive: &'a BTreeSet<NodeId>,
+    /// Whether a member can be a second witness.
+    pub counts: &'a dyn Fn(NodeId) -> bool,
 }
 
 impl<T: Copy + Eq> Ballot<'_, T> {
@@ -46,7 +48,7 @@ impl<T: Copy + Eq> Ballot<'_, T> {
     }
 
     fn judge(&self, boundary: Boundary, own: T) -> Verdict {
-        let peers = || self.members.members().filter(|id| *id != self.id);
+        let peers = || self.members.members().filter(|id| *id != self.id && (self.counts)(*id));
         let hashes = |id| self.peers.get(&id).map(|hashes| &hashes.0);
         let theirs = peers().filter_map(|id| Some((id, *hashes(id)?.get(&boundary)?)));
         let mut votes: Vec<_> = theirs.chain([(self.id, own)]).collect();
@@ -85,7 +87,9 @@ mod tests {
         let peers: &BTreeMap<_, _> =
             &hashed.map(|(id, hash)| (*id, Hashes([(Boundary(1), *hash)].into()))).collect();
         let alive = &said.iter().filter(|(_, hash)| *hash != '-').map(|it| it.0).collect();
-        Ballot { id: NodeId(1), own: &peers[&NodeId(1)], peers, members, alive }.verdicts()[0].1
+        Ballot { id: NodeId(1), own: &peers[&NodeId(1)], peers, members, alive, counts: &|_| true }
+            .verdicts()[0]
+            .1
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod agreement;
 mod aside;
 mod ballot;
 mod controls;
+mod elders;
 mod pace;
 mod status;
 
@@ -32,6 +33,7 @@ pub(crate) enum ToMonitor {
     PeerHash(NodeId, Boundary, StateHash),
     /// How many microseconds a peer took to settle a slow block.
     Pace(NodeId, Boundary, u64),
+    PeerLinked(NodeId, LinkVersion),
     PeerLost(NodeId),
     Control(Caller, Control),
 }
@@ -48,6 +50,8 @@ pub(crate) struct Monitor {
     next_note: Duration,
     next_look_aside: Duration,
     claims: agreement::Claims,
+    elders: elders::Elders,
+    voice: elders::Voice,
     pace: pace::Pace,
     recovery: Option<Recovery>,
     vigil: crate::founding::Vigil,
@@ -76,6 +80,8 @@ impl Monitor {
             next_note: now.elapsed,
             next_look_aside: now.elapsed,
             claims: agreement::Claims::default(),
+            elders: <_>::default(),
+            voice: <_>::default(),
             pace: <_>::default(),
             recovery: None,
             vigil: <_>::default(),
@@ -104,7 +110,7 @@ impl Monitor {
         let (members, notes) = (&ordering.membership, board.notes.get());
         let unsure = self.config.consensus.peers.iter().filter(|_| members.voters.is_empty());
         for peer in members.members().chain(unsure.copied()).filter(|id| *id != self.config.id()) {
-            let note = agreement::with_claims(note.clone(), &self.own, &notes, peer);
+            let note = self.with_claims(note.clone(), &notes, peer);
             world.to_peer(peer, PeerMessage(Body::Note(note)));
         }
     }
@@ -184,6 +190,7 @@ impl Logic for Monitor {
                 self.claims.add_state(peer, boundary, hash);
                 self.check_hashes(world)?;
             }
+            ToMonitor::PeerLinked(peer, version) => self.elders.note_link(peer, version),
             ToMonitor::PeerLost(peer) => drop(self.notes.post(|notes| notes.0.remove(&peer))),
             ToMonitor::Control(caller, control) => self.control(caller, control, world),
         }
@@ -213,14 +220,64 @@ impl Logic for Monitor {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_replica_is_not_level_with_its_own_old_log_before_the_leader_has_said_where_it_is() {
+    fn monitor(id: u64) -> (Monitor, Board) {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
-        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(id), 0, vec![], genesis));
         let (board, disk) = (Board::default(), Arc::new(kestrel_disk::SimDisk::new(0)));
         let relief =
             Relief::new(&board, kestrel_archive::Archive::open(disk.clone(), 0).unwrap().reader());
-        let mut monitor = Monitor::new(&Arc::new(config), &board, disk, relief, Now::default());
+        (Monitor::new(&Arc::new(config), &board, disk, relief, Now::default()), board)
+    }
+
+    /// Each letter is a member's hash, in capitals if it runs the last release. `?` is such a one that has yet
+    /// to say, and `-` any that has never spoken. Gives what replica 2 makes of it.
+    fn judged(cluster: &str) -> String {
+        let ((mut monitor, board), at) = (monitor(2), Boundary(1));
+        let voters = (1..=cluster.len() as u64).map(NodeId).collect();
+        board.ordering.take_pen().post(|it| it.membership.voters = voters);
+        board.executed.take_pen().post(|it| *it = last_block(at));
+        for (peer, letter) in (1..).map(NodeId).zip(cluster.bytes()).filter(|it| it.1 != b'-') {
+            let hash = StateHash(letter.to_ascii_lowercase().into());
+            let version = LinkVersions::SPOKEN;
+            let version = if letter.is_ascii_lowercase() { version.newest } else { version.oldest };
+            let hashes = Vec::from_iter((letter != b'?').then_some((at, hash)));
+            let note = Note { hashes, executed: at.block(), ..Note::default() };
+            let mails = match peer {
+                NodeId(2) => vec![ToMonitor::Hashed(at, hash)],
+                _ => vec![ToMonitor::PeerLinked(peer, version), ToMonitor::Note(peer, note)],
+            };
+            mails.into_iter().for_each(|mail| monitor.handle(mail, &mut Idle).unwrap());
+        }
+        monitor.check_hashes(&mut Idle).unwrap();
+        let told = monitor.with_claims(Note::default(), &board.notes.get(), NodeId(5));
+        let words = [
+            ("agreed", monitor.own.agreed == at),
+            ("diverged", board.judging.get().diverged),
+            ("tells", !told.hashes.is_empty()),
+            ("vouches", !board.judging.get().withholds_vouches),
+        ];
+        Vec::from_iter(words.iter().filter(|it| it.1).map(|it| it.0)).join(" ")
+    }
+
+    #[test]
+    fn a_new_release_is_not_its_own_witness_while_two_replicas_of_the_last_keep_up() {
+        assert_eq!(judged("aa???"), "");
+        assert_eq!(judged("?aa??"), "vouches");
+        assert_eq!(judged("aaaBB"), "diverged");
+        assert_eq!(judged("aaA??"), "agreed tells");
+        assert_eq!(judged("aaa-B"), "agreed tells vouches");
+    }
+
+    #[test]
+    fn a_replica_that_has_never_run_beside_another_bears_out_no_build_there() {
+        assert_eq!(judged("-a---"), "vouches");
+        assert_eq!(judged("-a--b"), "tells vouches");
+        assert_eq!(judged("aa---"), "agreed tells vouches");
+    }
+
+    #[test]
+    fn a_replica_is_not_level_with_its_own_old_log_before_the_leader_has_said_where_it_is() {
+        let (mut monitor, board) = monitor(1);
         let (role, leader) = (ReplicaRole::Follower, Some(NodeId(2)));
         board.ordering.take_pen().post(|it| (it.role, it.leader) = (role, leader));
         board.executing.take_pen().post(|it| it.has_machine = true);

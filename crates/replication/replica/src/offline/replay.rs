@@ -9,12 +9,10 @@ use kestrel_checkpoint::{Snapshot, Stamp, stamps_after};
 use kestrel_disk::Disk;
 use kestrel_log::Position;
 use kestrel_machine::{Machine, Output, Sealed};
-use kestrel_types::{BLOCKS_PER_BOUNDARY, BlockId, Boundary, Chunk, HistoryId, StateHash};
+use kestrel_types::{BlockId, Boundary, Chunk, HistoryId, StateHash};
 use std::sync::Arc;
 
 const BOUNDARIES_PER_LOG_LINE: u64 = 5;
-/// What is tried of a tail that the start will take from peers, and not execute.
-const SAMPLE_BOUNDARIES: u64 = 2;
 
 pub(super) type Reader<'a> = &'a mut dyn FnMut(HistoryId, &Chunk);
 
@@ -92,19 +90,10 @@ pub(super) fn replay(
 
 /// Fails if this build would give a stopped replica's saved boundaries or blocks other results.
 /// It opens the archive as a start would, which may mend it. See [`crate::admit_build`].
-pub(crate) fn rehearse(
-    disk: &Arc<dyn Disk>,
-    threads: usize,
-    peers_have: impl FnOnce(Boundary) -> bool,
-) -> Result<()> {
+pub(crate) fn rehearse(disk: &Arc<dyn Disk>, threads: usize) -> Result<()> {
     let snapshot = Snapshot::open(disk.clone())?;
     let start = position_at(snapshot.stamp())?;
-    let mut tail = Tail::after(&start, disk.clone())?;
-    let sample_end = Boundary(snapshot.stamp().boundary.0 + SAMPLE_BOUNDARIES);
-    let last = Boundary(tail.end().cursor.block.0 / BLOCKS_PER_BOUNDARY);
-    if last > sample_end && peers_have(last) {
-        tail.end_at(sample_end);
-    }
+    let tail = Tail::after(&start, disk.clone())?;
     let end = tail.end();
     let entries = end.index - start.index;
     let Some(saved) = Saved::hashes(&**disk, snapshot.stamp())?.filter(|_| entries > 0) else {

@@ -3,7 +3,7 @@
 
 use crate::{Config, board::Board, monitor::ToMonitor, stage::*};
 use kestrel_types::{node_wire::*, *};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 pub(super) struct Voucher {
     id: NodeId,
@@ -15,15 +15,17 @@ pub(super) struct Voucher {
     /// For gateways that lag. They outlast a break in the feed, after which they still hold.
     digests: BTreeMap<BlockId, (BlockDigest, PartDigests)>,
     digests_max: usize,
+    /// Those that no gateway may have yet, since replicas of an earlier release decide.
+    withheld: VecDeque<(BlockId, BlockDigest, PartDigests)>,
     /// With whether each wants the parts too.
     links: BTreeMap<LinkId, bool>,
 }
 
 impl Voucher {
     pub fn new(config: &Config, board: &Board) -> Self {
-        let (digester, parts, since_boundary, digests, links) = Default::default();
+        let (digester, parts, since_boundary, digests, withheld, links) = Default::default();
         let (id, board, digests_max) = (config.id(), board.clone(), config.feed_blocks);
-        Self { id, board, digester, parts, since_boundary, digests, digests_max, links }
+        Self { id, board, digester, parts, since_boundary, digests, digests_max, withheld, links }
     }
 
     /// Output goes on after a seal, perhaps having stopped within a block.
@@ -36,20 +38,38 @@ impl Voucher {
         let Some((digest, parts)) = self.digester.add(chunk).zip(self.parts.add(chunk)) else {
             return;
         };
-        let message = self.message(vec![(chunk.block, digest)]);
-        for (link, wants_parts) in &self.links {
-            if *wants_parts {
-                world.to_link(*link, FromReplica::Parts(vec![(chunk.block, parts.clone())]));
-            }
-            world.to_link(*link, message.clone());
+        self.withheld.push_back((chunk.block, digest, parts));
+        if self.withheld.len() > self.digests_max {
+            self.withheld.pop_front();
         }
-        self.digests.insert(chunk.block, (digest, parts));
-        if self.digests.len() > self.digests_max {
-            self.digests.pop_first();
+        if !self.board.judging.get().withholds_vouches {
+            while let Some((block, digest, parts)) = self.withheld.pop_front() {
+                self.vouch(block, digest, parts, world);
+            }
         }
         self.since_boundary = self.since_boundary.then(digest);
         if let (Some(boundary), Lane::Slow) = (chunk.block.number.boundary(), chunk.block.lane) {
             world.send(ToMonitor::Output(boundary, std::mem::take(&mut self.since_boundary)));
+        }
+    }
+
+    fn vouch(
+        &mut self,
+        block: BlockId,
+        digest: BlockDigest,
+        parts: PartDigests,
+        world: &mut dyn World,
+    ) {
+        let message = self.message(vec![(block, digest)]);
+        for (link, wants_parts) in &self.links {
+            if *wants_parts {
+                world.to_link(*link, FromReplica::Parts(vec![(block, parts.clone())]));
+            }
+            world.to_link(*link, message.clone());
+        }
+        self.digests.insert(block, (digest, parts));
+        if self.digests.len() > self.digests_max {
+            self.digests.pop_first();
         }
     }
 
@@ -76,5 +96,26 @@ impl Voucher {
     fn message(&self, digests: Vec<(BlockId, BlockDigest)>) -> FromReplica {
         let is_sole_voter = self.board.ordering.get().membership.voters.iter().eq([&self.id]);
         FromReplica::Vouches(Vouches { is_sole_voter, digests })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withheld_vouches_are_given_once_the_replica_counts_again() {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
+        let (board, mut id) = (Board::default(), BlockId::FIRST);
+        let (mut voucher, pen) = (Voucher::new(&config, &board), board.judging.take_pen());
+        let given = [false, true, true, false].map(|withholds| {
+            pen.post(|it| it.withholds_vouches = withholds);
+            let close = Some(BlockHead { id, ..BlockHead::default() });
+            voucher.add(&Chunk { block: id, close, ..Chunk::default() }, &mut Idle);
+            id = id.next();
+            voucher.digests.len()
+        });
+        assert_eq!(given, [1, 1, 1, 4]);
     }
 }

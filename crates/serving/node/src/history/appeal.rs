@@ -4,41 +4,25 @@
 
 use crate::peers::ping;
 use kestrel_net::{Caller, Door, NodeName};
-use kestrel_replica::{Dispute, PeerMessage, Ruling};
+use kestrel_replica::{Dispute, Ruling};
 use kestrel_restore::Claim;
-use kestrel_types::Boundary;
 use std::{io, time::Duration};
 use tokio::{task::JoinSet, time::timeout};
 
 /// Time for peers that were restarted with it to load their states. A later start asks again.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Running peers call within a tenth of this, and agree on a boundary soon after its seal.
-const GLANCE: Duration = Duration::from_millis(1_500);
-
-/// Whether a peer of the same history has agreed on this boundary.
-pub(crate) async fn is_agreed(boundary: Boundary, claim: &Claim, door: Door) -> bool {
-    let passes = move |message: &PeerMessage| message.agreed().filter(|it| *it >= boundary);
-    timeout(GLANCE, listen(passes, claim, door)).await.is_ok()
-}
-
 /// The first ruling that follows from a peer of the same history.
 pub(crate) async fn appeal(dispute: Dispute, claim: &Claim, door: Door) -> Option<Ruling> {
     tracing::warn!("this build {dispute} than the replica had saved; waiting for its peers' word");
-    let rules = move |message: &PeerMessage| dispute.hear(message);
-    timeout(PATIENCE, listen(rules, claim, door)).await.ok()
+    timeout(PATIENCE, listen(dispute, claim, door)).await.ok()
 }
 
-/// The first thing that `judge` makes of a peer's message.
-async fn listen<T: Send + 'static>(
-    judge: impl Fn(&PeerMessage) -> Option<T> + Copy + Send + Sync + 'static,
-    claim: &Claim,
-    mut door: Door,
-) -> T {
+async fn listen(dispute: Dispute, claim: &Claim, mut door: Door) -> Ruling {
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
-            caller = door.next() => drop(links.spawn(hear(caller, judge, claim.clone()))),
+            caller = door.next() => drop(links.spawn(hear(caller, dispute, claim.clone()))),
             Some(ended) = links.join_next() => if let Ok(Ok(Some(ruling))) = ended {
                 return ruling;
             },
@@ -46,11 +30,7 @@ async fn listen<T: Send + 'static>(
     }
 }
 
-async fn hear<T>(
-    caller: Caller,
-    judge: impl Fn(&PeerMessage) -> Option<T>,
-    own: Claim,
-) -> io::Result<Option<T>> {
+async fn hear(caller: Caller, dispute: Dispute, own: Claim) -> io::Result<Option<Ruling>> {
     let Caller { name: NodeName::Replica(_), mut reader, mut writer, .. } = caller else {
         return Ok(None);
     };
@@ -61,7 +41,7 @@ async fn hear<T>(
     let mut pings = JoinSet::new();
     pings.spawn(ping(writer));
     loop {
-        if let Some(ruling) = judge(&reader.receive().await?) {
+        if let Some(ruling) = dispute.hear(&reader.receive().await?) {
             return Ok(Some(ruling));
         }
     }

@@ -7,7 +7,7 @@ pub(crate) mod observer;
 mod settle;
 
 pub(crate) use addendum::tell_addenda;
-pub(crate) use appeal::{appeal, is_agreed};
+pub(crate) use appeal::appeal;
 pub(crate) use settle::Settler;
 
 use crate::folder::{self, Kind, Owner};
