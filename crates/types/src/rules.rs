@@ -541,6 +541,12 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// The budgets for takers, triggers and dead-man switches are shared among customers. Before, one could use
+    /// them up in every block.
+    pub fn shares_work_among_customers(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A taker reaches the live orders behind a cancel-all that is still under way. Before, it spent
     /// its steps on removing the cancelled ones.
     pub fn passes_doomed_orders(self) -> bool {

@@ -47,6 +47,8 @@ pub const SPREAD_IN_DOUBT: Ppm = Ppm(1_000);
 pub const ORDER_STEPS: u32 = 1_000;
 /// The same, once the block's takers have used their share.
 pub const ORDER_STEPS_WHEN_BUSY: u32 = 16;
+/// The units of a shared budget after which a customer gives way to the others.
+pub const CUSTOMER_WORK: u32 = 1_000;
 /// Orders that an account's requests may meet in a block and leave as they were. Once the block's
 /// share of those is used, one is too many.
 pub const ACCOUNT_IN_VAIN: u32 = 1_000;

@@ -274,6 +274,7 @@ impl Machine {
     fn seal(&mut self, boundary: Boundary, calls: u32) -> BoundaryJob {
         let SealedBlock { mut output, changes, work } =
             self.slow.seal(&mut self.exchange, calls as usize);
+        self.exchange.note_deployers(|first| self.slow.deployers_from(first));
         if self.rules().serves_funds() {
             // A call that was under way at a pause has run all the same.
             self.slow

@@ -270,6 +270,7 @@ impl Machine {
             self.keeper.restored(boundary, self.exchange.view(), hash);
         }
         self.slow.finish_load(boundary, &self.exchange);
+        self.exchange.note_deployers(|first| self.slow.deployers_from(first));
     }
 
     /// How many modules a call would have to compile under these rules. For tests.

@@ -191,6 +191,7 @@ impl<'a> Host<'a> {
             .unwrap_or(Millis(DAY_MS))
             .max(self.now.delay_min);
         let title = Title { owner: Some(deployer), delay, ..Title::default() };
+        self.now.exchange.deployers.insert(id, deployer);
         self.now.programs.insert(id, Program::new(code, code_bytes, deployer, title));
         id
     }

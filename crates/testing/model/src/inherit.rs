@@ -112,7 +112,9 @@ impl Model {
                     (&code[&first_user], Title { is_old: true, ..Title::default() });
                 let code = Code::compile(wasm.clone(), Rules::NEWEST).expect("it was deployed");
                 let program = Program { cash, ..Program::new(code, wasm.len(), deployer, title) };
-                now.programs.insert(key.key(), program);
+                let id = key.key();
+                now.programs.insert(id, program);
+                now.exchange.deployers.insert(id, deployer);
             }
             0x83 => {
                 let program = now.programs.get_mut(&key.key()).expect("its record came first");

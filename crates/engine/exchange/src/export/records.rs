@@ -29,6 +29,7 @@
 //! | `0x14` | `y`, account 0, market | What rounding has left of its funding rates |
 //! | `0x14` | `o`, account, `0xffff` | What it owes the venue |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
+//! | `0x14` | `q`, account, `0xffff` | version, the work that a customer's triggers have used during a backlog |
 //! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
 //! | `0x14` | `0xfd`, order id, account, client id | version: that order is asleep |

@@ -261,11 +261,14 @@ impl Engine {
 
     fn take(&mut self, incoming: &Incoming, id: OrderId, kept: Lots, out: &mut Output) -> Matched {
         let Order { client_id, market, side, lots, tif, reduce_only, .. } = *incoming.order;
+        let is_busy = self.block.work.is_spent(Phase::Takers);
         let steps_max = match (self.action, incoming.fired) {
             (Some(action), _) => action.steps.map_or(ORDER_STEPS, |it| it as u32),
             // It must fill within one close, so it may have all of this one.
             (_, Some(_)) if tif == TimeInForce::FillOrKill => Phase::Triggers.share(),
-            (_, None) if self.block.work.is_spent(Phase::Takers) => ORDER_STEPS_WHEN_BUSY,
+            (_, None) if is_busy && !self.has_spare_steps(incoming.account) => {
+                ORDER_STEPS_WHEN_BUSY
+            }
             _ => ORDER_STEPS,
         };
         let order = Some(TakingOrder { id, client_id, tag: incoming.extras.tag, tif, kept });
@@ -291,8 +294,22 @@ impl Engine {
                 Some(true) => Phase::Unfinished,
             };
             self.block.work.spend(phase, matched.steps);
+            if phase == Phase::Takers && matched.steps > ORDER_STEPS_WHEN_BUSY {
+                let customer = self.controls.customer_of(account);
+                self.block.work.ascribe(phase, customer, matched.steps);
+                self.block.work.spend(Phase::SpareTakers, if is_busy { matched.steps } else { 0 });
+            }
         }
         matched
+    }
+
+    /// Whether an account's order has all its steps although the block's takers have used their share.
+    #[cold]
+    fn has_spare_steps(&self, account: AccountId) -> bool {
+        let (work, customer) = (&self.block.work, self.controls.customer_of(account));
+        self.rules.shares_work_among_customers()
+            && !work.is_spent(Phase::SpareTakers)
+            && work.used_by(Phase::Takers, customer) < CUSTOMER_WORK
     }
 
     #[inline]

@@ -44,6 +44,7 @@ mod step_back;
 mod sweep;
 mod takers;
 mod trade;
+mod trigger_turns;
 mod triggers;
 mod turns;
 mod unwind;

@@ -5,7 +5,7 @@ use crate::state::ShardMut;
 use crate::state::{AccountRow, Phase, StakeId};
 use crate::{Engine, HINT_DISTANCE, Output};
 use kestrel_types::*;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 impl Engine {
     pub(super) fn cancel_all(
@@ -93,17 +93,37 @@ impl Engine {
     }
 
     pub(super) fn fire_dead_men(&mut self, out: &mut Output) {
-        while !self.block.work.is_spent(Phase::DeadMen) {
-            let due = self
-                .shards
-                .least(|it| it.dead_men.first())
-                .filter(|(at, _)| *at <= self.venue.time);
-            let Some((_, account)) = due else { return };
+        for (is_budgeted, account) in self.due_switches() {
+            if is_budgeted {
+                if self.block.work.is_spent(Phase::DeadMen) {
+                    return;
+                }
+                let stakes = self.stake_count(account) / WIDE_STAKES;
+                self.block.work.spend(Phase::DeadMen, 1 + stakes as u32);
+            }
             self.set_account(account, AccountRow { dead_man: None, ..*self.account_row(account) });
-            let stakes = self.stake_count(account) / WIDE_STAKES;
-            self.block.work.spend(Phase::DeadMen, 1 + stakes as u32);
             self.sweep_account(account, RemoveReason::DeadMan, out);
         }
+    }
+
+    /// In firing order, each with whether it draws on the budget. A trader's does no more than a cancel-all, which no
+    /// budget holds back. But one customer can have many thousands of programs.
+    fn due_switches(&self) -> Vec<(bool, AccountId)> {
+        let until = (self.venue.time, AccountId(u32::MAX));
+        let due = self.shards.in_order(|it| it.dead_men.range(..=until)).map(|it| it.1);
+        if !self.rules.shares_work_among_customers() {
+            return due.take(Phase::DeadMen.share() as usize).map(|it| (true, it)).collect();
+        }
+        let mut rounds = BTreeMap::<AccountId, u32>::new();
+        let mut all = Vec::from_iter(due.map(|account| {
+            let round = self.controls.is_program(account).then(|| {
+                let customer = self.controls.customer_of(account);
+                *rounds.entry(customer).and_modify(|it| *it += 1).or_default()
+            });
+            (round, account)
+        }));
+        all.sort_by_key(|it| it.0);
+        all.into_iter().map(|(round, account)| (round.is_some(), account)).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Firing stops and take-profits. Markets take turns, and within a market accounts do.
+//! Firing stops and take-profits, [in turns](super::trigger_turns).
 //! One that is held up waits as *unfinished*, and goes on at the next close.
 
 use super::entry::Incoming;
@@ -6,22 +6,6 @@ use crate::state::{Firing, Phase, StakeId};
 use crate::{Engine, Output};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
-use std::collections::{BTreeSet, VecDeque};
-
-/// A walk through one market's firing order, in which each account fires once.
-struct Pass {
-    market: MarketId,
-    mark: Ticks,
-    start: Firing,
-    from: Firing,
-    served: BTreeSet<AccountId>,
-}
-
-impl Pass {
-    fn new(market: MarketId, mark: Ticks, start: Firing) -> Self {
-        Self { market, mark, start, from: start, served: BTreeSet::new() }
-    }
-}
 
 impl Incoming<'_> {
     /// Whether it waits for the next close once its matching has stopped for this reason.
@@ -31,67 +15,8 @@ impl Incoming<'_> {
 }
 
 impl Engine {
-    pub(super) fn fire_triggers(&mut self, out: &mut Output) {
-        self.finish_triggers(out);
-        let pass = |market| Some(Pass::new(market, self.live_mark(market)?, Firing::START));
-        let mut passes: VecDeque<Pass> = self.market_ids().filter_map(pass).collect();
-        let first = std::mem::take(&mut self.venue.turns.triggers);
-        passes.rotate_left(passes.partition_point(|pass| pass.market < first));
-        let next = self.in_turns(passes, Phase::Triggers, |this, slot| this.reach(slot, out));
-        self.venue.turns.triggers = next.unwrap_or_default();
-    }
-
-    /// Lets the orders that these markets' marks reach fire at a close, whatever the mark is by then.
-    /// Firing them at once would let a taker pass for a stop, and beat the cancels of its block.
-    pub(super) fn make_triggers_due(&mut self, markets: impl Iterator<Item = MarketId>) {
-        if self.rules.heeds_every_mark() {
-            let pass = |id| Pass::new(id, self.market_row(id).mark, Firing::NOT_DUE);
-            let passes = markets.filter(|&id| self.mark_can_liquidate(id)).map(pass).collect();
-            self.in_turns(passes, Phase::Due, |this, slot| {
-                match this.must_sleep(&this.books.get(slot)) {
-                    true => this.put_to_sleep(slot),
-                    false => this.make_due(slot),
-                }
-            });
-        }
-    }
-
-    /// `deal` must take each order out of its pass. Gives the market at which the work ran out.
-    fn in_turns(
-        &mut self,
-        mut passes: VecDeque<Pass>,
-        phase: Phase,
-        mut deal: impl FnMut(&mut Self, Slot),
-    ) -> Option<MarketId> {
-        while let Some(mut pass) = passes.pop_front() {
-            let Some(slot) = self.next_reached(&mut pass) else { continue };
-            if !self.block.work.take(phase) {
-                return Some(pass.market);
-            }
-            deal(self, slot);
-            passes.push_back(pass);
-        }
-        None
-    }
-
-    /// At the end of a pass it begins the next.
-    fn next_reached(&self, pass: &mut Pass) -> Option<Slot> {
-        loop {
-            match self.waiting.first(pass.market, pass.from, Some(pass.mark)) {
-                Some((place, slot)) => {
-                    pass.from = place.next();
-                    if pass.served.insert(self.books.get(slot).account) {
-                        return Some(slot);
-                    }
-                }
-                None if pass.served.is_empty() => return None,
-                None => (pass.from, pass.served) = (pass.start, BTreeSet::new()),
-            }
-        }
-    }
-
     /// They have a budget of their own, as doubt can hold up any number of them for days.
-    fn finish_triggers(&mut self, out: &mut Output) {
+    pub(super) fn finish_triggers(&mut self, out: &mut Output) {
         let first = std::mem::take(&mut self.venue.turns.unfinished);
         let mut skipped = None;
         for (mut from, to) in [(first, None), (Default::default(), Some(first))] {
@@ -118,7 +43,7 @@ impl Engine {
     }
 
     /// Deals with an order that is due, or that the close's mark reaches.
-    fn reach(&mut self, slot: Slot, out: &mut Output) {
+    pub(super) fn reach(&mut self, slot: Slot, out: &mut Output) {
         let order = &self.books.get(slot);
         if self.doom_of(order).is_none() {
             if self.must_sleep(order) {

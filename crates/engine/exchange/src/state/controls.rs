@@ -3,7 +3,7 @@
 use super::{ALL_MARKETS, Table, VenueTable};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What has been set for one account. The default has no row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,11 +38,18 @@ pub struct Controls {
     bounds: Vec<Bound>,
     /// Each master with each of its sub-accounts.
     families: BTreeSet<(AccountId, AccountId)>,
+    /// By program. They are in no record here: the slow lane stores them.
+    deployers: BTreeMap<AccountId, AccountId>,
 }
 
 impl Default for Controls {
     fn default() -> Self {
-        Self { rows: Table::new(Self::LETTER), bounds: Vec::new(), families: BTreeSet::new() }
+        Self {
+            rows: Table::new(Self::LETTER),
+            bounds: Vec::new(),
+            families: BTreeSet::new(),
+            deployers: BTreeMap::new(),
+        }
     }
 }
 
@@ -98,12 +105,26 @@ impl Controls {
         [vec![account], self.sub_accounts(account)].concat()
     }
 
+    /// An account's master, or else itself.
+    fn head_of(&self, account: AccountId) -> AccountId {
+        Some(self.of(account).family).filter(|it| *it != UNBOUND.family).unwrap_or(account)
+    }
+
     /// All the accounts of the customer who has this one, the master first.
     pub fn family_of(&self, account: AccountId) -> impl Iterator<Item = AccountId> {
-        let master =
-            Some(self.of(account).family).filter(|it| *it != UNBOUND.family).unwrap_or(account);
+        let master = self.head_of(account);
         let all = (master, AccountId(0))..=(master, AccountId(u32::MAX));
         std::iter::once(master).chain(self.families.range(all).map(|it| it.1))
+    }
+
+    /// Whose part of a shared budget an account uses: its master's, or a program that of its deployer.
+    pub fn customer_of(&self, account: AccountId) -> AccountId {
+        let account = self.deployers.get(&account).copied().unwrap_or(account);
+        self.head_of(account)
+    }
+
+    pub(crate) fn is_program(&self, account: AccountId) -> bool {
+        self.deployers.contains_key(&account)
     }
 
     /// Whom an account never trades with.
@@ -143,6 +164,15 @@ impl Controls {
         };
         self.bounds.resize(self.bounds.len().max(account.slot() + 1), UNBOUND);
         self.bounds[account.slot()] = bound;
+    }
+}
+
+impl super::Engine {
+    /// Call it at each boundary. `from` gives the programs from a number on, each with its deployer.
+    pub fn note_deployers(&mut self, from: impl FnOnce(AccountId) -> Vec<(AccountId, AccountId)>) {
+        let known = &mut self.controls.deployers;
+        let next = known.last_key_value().map_or(0, |(last, _)| last.0 + 1);
+        known.extend(from(AccountId(next)));
     }
 }
 

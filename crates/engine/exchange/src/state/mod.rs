@@ -192,6 +192,8 @@ pub struct Engine {
     pub(crate) late_money: VenueTable<LateMoney>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
     pub(crate) discredited: VenueTable<Millis>,
+    /// What each customer's triggers have used of the closes that have run out of work in a row.
+    pub(crate) firing_work: VenueTable<crate::export::Versioned<u32>>,
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: VenueTable<Atoms>,
     pub(crate) levying: Levying,
@@ -258,6 +260,7 @@ impl Engine {
             withheld: Table::new(Some(b'w')),
             late_money: Table::new(Some(b'n')),
             discredited: Table::new(Some(b'd')),
+            firing_work: Table::new(Some(b'q')),
             levies: Table::new(Some(b'l')),
             levying: Levying::default(),
             fee_table: FeeTable::default(),

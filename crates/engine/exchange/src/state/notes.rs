@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 9;
+pub const VENUE_TABLES: usize = 10;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -40,6 +40,7 @@ impl Engine {
         [
             &self.controls.rows,
             &self.discredited,
+            &self.firing_work,
             &self.levies,
             &self.own_limits,
             &self.withheld,
@@ -55,6 +56,7 @@ impl Engine {
         [
             &mut self.common.controls.rows,
             &mut self.discredited,
+            &mut self.firing_work,
             &mut self.levies,
             &mut self.common.own_limits,
             &mut self.withheld,

@@ -3,11 +3,16 @@
 //! A unit is about one order met or one position moved. It never counts accesses or time, which
 //! differ between replicas. Each phase has a share of its own, so that none can starve another.
 
+use kestrel_types::AccountId;
+use std::collections::BTreeMap;
+
 /// What a block spends work on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     /// The steps of requests' orders.
     Takers,
+    /// More of those, for customers who have had few.
+    SpareTakers,
     /// Orders that requests met, and left as they were.
     InVain,
     /// Dust that is met without a step: by requests, by the waterfall, and by the rest of a close.
@@ -23,6 +28,7 @@ pub enum Phase {
     Deleveraging,
     Failing,
     FundSales,
+    /// Programs' dead-man switches.
     DeadMen,
     Doomed,
     DoomedExits,
@@ -39,6 +45,10 @@ pub enum Phase {
     Triggers,
     /// Making triggers due.
     Due,
+    /// More of that, for customers who have had little.
+    SpareDue,
+    /// Passing over the triggers of customers who have had their part.
+    Passing,
     /// Returning what withdrawals have left behind.
     Withheld,
     /// Forgetting the levies of rules 3.
@@ -51,7 +61,8 @@ impl Phase {
     /// Changing one changes results.
     pub const fn share(self) -> u32 {
         match self {
-            Self::Takers => 100_000,
+            Self::SpareDue => 200_000,
+            Self::Takers | Self::SpareTakers | Self::Passing => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
             Self::TakersDust | Self::WaterfallDust | Self::CloseDust | Self::Removals => 50_000,
             Self::Doomed => 50_000,
@@ -73,11 +84,35 @@ impl Phase {
 #[derive(Clone, Default)]
 pub struct Work {
     used: [u32; Phase::COUNT],
+    by_customer: BTreeMap<(Phase, AccountId), u32>,
     /// Whose share pays for dust now.
     pub dust: Phase,
 }
 
 impl Work {
+    #[inline]
+    pub fn used(&self, phase: Phase) -> u32 {
+        self.used[phase as usize]
+    }
+
+    pub fn used_by(&self, phase: Phase, customer: AccountId) -> u32 {
+        self.by_customer.get(&(phase, customer)).copied().unwrap_or(0)
+    }
+
+    /// Notes whose some work was. It spends none.
+    pub fn ascribe(&mut self, phase: Phase, customer: AccountId, units: u32) {
+        let used = self.by_customer.entry((phase, customer)).or_default();
+        *used = used.saturating_add(units);
+    }
+
+    /// Forgets what each customer has used of a phase, and gives that.
+    pub fn take_customers(&mut self, phase: Phase) -> Vec<(AccountId, u32)> {
+        let own = self.by_customer.iter().filter(|it| it.0.0 == phase);
+        let own = own.map(|(key, used)| (key.1, *used)).collect();
+        self.by_customer.retain(|key, _| key.0 != phase);
+        own
+    }
+
     #[inline]
     pub fn left(&self, phase: Phase) -> u32 {
         phase.share().saturating_sub(self.used[phase as usize])

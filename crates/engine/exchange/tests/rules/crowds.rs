@@ -24,11 +24,13 @@ fn a_stop_fires_at_once_behind_thousands_of_another_account_in_any_market() {
 
 #[test]
 fn a_market_that_got_no_turn_to_trigger_is_first_at_the_next_close() {
-    let mut desk = Desk::new(FREE, &[100; 7], &[RICH; 3]);
+    let mut desk = Desk::new(FREE, &[100; 7], &[RICH; 9]);
     for market in 0..6 {
         desk.bulk((0..3_000).map(|id| (1, format!("buy 1@90 m{market} #{market}{id:04}"))));
         desk.bulk(
-            (0..3).map(|id| (2, format!("sell 999@90 ioc stop=100 m{market} #{market}{id}"))),
+            (0..3).map(|id| {
+                (4 + market, format!("sell 999@90 ioc stop=100 m{market} #{market}{id}"))
+            }),
         );
     }
     desk.script("1 buy 1@91 m6 #99999\n3 sell 1@91 ioc stop=100 m6");

@@ -27,6 +27,7 @@ mod matching;
 mod operator;
 mod oracles;
 mod owing;
+mod sharing;
 mod stages;
 mod stops;
 mod time;

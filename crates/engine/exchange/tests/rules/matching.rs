@@ -229,9 +229,9 @@ fn pages_of_orders_join_up_across_markets() {
 
 #[test]
 fn failed_fill_or_kill_orders_use_up_the_steps_of_their_block() {
-    let mut desk = Desk::new(FREE, &[100], &[RICH; 103]);
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 203]);
     desk.bulk((0..1_000).map(|id| (1, format!("sell 1@101 #{id}"))));
-    desk.bulk((4..104).map(|account| (account, "buy 1001@101 fok".into())));
+    desk.bulk((4..204).map(|account| (account, "buy 1001@101 fok".into())));
     assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 removed 4 WorkLimit"));
     desk.close(100);
     assert!(desk.apply(3, op("buy 20@101 ioc")).ends_with("3 Taker 1@101"));
@@ -243,6 +243,8 @@ fn triggers_and_dead_men_past_the_bound_wait_for_the_next_close_in_order() {
     desk.bulk((0..6_000).map(|id| (1 + id % 1_200, format!("buy 1@90 stop=100 #{id}"))));
     assert!(desk.close(100).ends_with("200 triggered 11000"));
     assert!(desk.close(100).starts_with("201 triggered 11001"));
+    // Later rules bound only programs' switches.
+    let mut desk = desk.under(Rules(5));
     for account in 1..=1_200 {
         desk.apply(account, Op::SetDeadMan { at: Some(Millis(250)) });
     }

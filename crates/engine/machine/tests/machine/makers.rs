@@ -403,3 +403,29 @@ fn a_renewal_that_word_of_its_connections_end_has_overtaken_revives_nothing() {
     venue.seal(0);
     assert_eq!(venue.account(ALICE).open_orders, 0);
 }
+
+#[test]
+fn one_deployers_programs_delay_no_other_dead_man_switch() {
+    let left = [Rules(5), Rules::NEWEST].map(|rules| {
+        let mut venue = Venue::under(rules, 3);
+        let (target, gas_limit) =
+            (Target::DeployCopy(venue.deploy(probe::deploy(&[]))), Gas(1_000_000));
+        let copy = Call { target, gas_limit, late_gas_limit: Gas(100_000), ..probe::deploy(&[]) };
+        let owners = [vec![ALICE; 1_000], vec![BOB]].concat();
+        owners.iter().for_each(|owner| venue.queue(*owner, copy.clone()));
+        let programs = Vec::from_iter(venue.settle().iter().map(|it| it.program.unwrap()));
+        let (bobs, bid) = (programs[1_000], [limit(1, Side::Buy, MARK, 1)]);
+        venue.send(AccountId::VENUE, [admin(Admin::Deposit { account: bobs, amount: FUNDS })]);
+        venue.queue_script(BOB, bobs, &[probe::trade(&bid)]);
+        venue.settle();
+        venue.send(CAROL, bid);
+        let now = venue.machine.head().time;
+        let at = |owner| Some(now + Millis(1 + u64::from(owner != ALICE)));
+        for (owner, program) in owners.into_iter().zip(programs) {
+            venue.send(owner, [Manage::SetDeadMan { at: at(owner) }.of(program)]);
+        }
+        venue.send(CAROL, [Op::SetDeadMan { at: at(CAROL) }]);
+        [bobs, CAROL].map(|it| venue.account(it).open_orders)
+    });
+    assert_eq!(left, [[1, 1], [0, 0]]);
+}

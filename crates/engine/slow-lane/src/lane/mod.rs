@@ -139,6 +139,12 @@ impl SlowLane {
         self.row.last_call
     }
 
+    /// The programs from a number on, each with its deployer.
+    pub fn deployers_from(&self, first: AccountId) -> Vec<(AccountId, AccountId)> {
+        let programs = self.snapshot.programs.read();
+        programs.ids_from(first).filter_map(|id| Some((id, programs.deployer(id)?))).collect()
+    }
+
     fn deployer(&self, program: AccountId) -> AccountId {
         self.snapshot.programs.read().deployer(program).expect("the program exists")
     }

@@ -65,6 +65,7 @@ impl Exchange {
         self.fire_triggers();
         self.review_brackets();
         self.make_due(&self.markets_with_triggers());
+        (self.made_due_by, self.met_by, self.spare_steps) = Default::default();
         self.return_what_is_withheld();
         self.tell_the_fund();
         self.end_close_of_marks();
@@ -114,12 +115,20 @@ impl Exchange {
         let armed = armed.filter_map(|who| Some((self.account(who).dead_man?, who)));
         let mut due: Vec<_> = armed.filter(|(at, _)| *at <= self.now).collect();
         due.sort();
-        let mut spent = 0;
-        for (_, who) in due {
+        let (mut spent, mut turns, mut in_turn) =
+            (0, BTreeMap::<AccountId, usize>::new(), Vec::new());
+        for (at, who) in due {
+            let turn = turns.entry(self.whose_work(who)).or_default();
+            let is_program = usize::from(self.deployers.contains_key(&who));
+            *turn += is_program;
+            in_turn.push((*turn * is_program, at, who));
+        }
+        in_turn.sort();
+        for (turn, _, who) in in_turn {
             if spent >= SWITCHES_WORK {
                 return;
             }
-            spent += 1 + self.stake_count(who) / 32;
+            spent += if turn > 0 { 1 + self.stake_count(who) / 32 } else { 0 };
             self.account_mut(who).dead_man = None;
             self.cancel_all(who, RemoveReason::DeadMan, |_| true);
         }

@@ -102,6 +102,19 @@ impl Exchange {
         self.steps_allowed.unwrap_or(usual)
     }
 
+    /// Matches a request's order, which may have all its steps even in a full block.
+    pub(super) fn sweep_for_request(&mut self, taker: Taker) -> Sweep {
+        let is_spared = self.spare_steps < BLOCK_STEPS && !self.is_sated(taker.who, &self.met_by);
+        let before = self.steps;
+        let sweep = self.sweep(taker, if is_spared { ORDER_STEPS } else { self.steps_allowed() });
+        let steps = self.steps - before;
+        if steps > ORDER_STEPS_IN_A_FULL_BLOCK {
+            *self.met_by.entry(self.whose_work(taker.who)).or_default() += steps;
+            self.spare_steps += if before >= BLOCK_STEPS { steps } else { 0 };
+        }
+        sweep
+    }
+
     pub(super) fn sweep(&mut self, incoming: Taker, steps: u64) -> Sweep {
         let Taker { who, market, side, limit, name } = incoming;
         let (last_step, mut sweep) = (self.steps + steps, Sweep::default());

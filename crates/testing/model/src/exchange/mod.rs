@@ -35,6 +35,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 const MILLION: i128 = 1_000_000;
+const CUSTOMERS_PART: u64 = 1_000;
 const OPEN_INTEREST_MAX: i128 = 63 << 40;
 
 /// Accounts, markets and books.
@@ -96,6 +97,14 @@ pub struct Exchange {
     is_older_than_doubt: bool,
     /// Whether the trigger that fires is for a position that is larger than any order.
     closes_a_part: bool,
+    /// By program.
+    pub deployers: BTreeMap<AccountId, AccountId>,
+    /// By customer: the work of its triggers during a backlog, and its orders made due and met in this block.
+    fired_by: BTreeMap<AccountId, u64>,
+    made_due_by: BTreeMap<AccountId, u64>,
+    met_by: BTreeMap<AccountId, u64>,
+    /// What long orders have met since the block was full.
+    spare_steps: u64,
     /// Whether a liquidation or the fund is.
     is_liquidating: bool,
     /// What the last resting order's protection counts for, as orders met.

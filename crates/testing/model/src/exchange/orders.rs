@@ -330,7 +330,12 @@ impl Exchange {
             _ => TRIGGER_STEPS,
         };
         self.is_on_trial = tif == TimeInForce::FillOrKill;
-        let mut sweep = self.sweep(Taker { limit, ..Taker::order(live) }, steps);
+        let taker = Taker { limit, ..Taker::order(live) };
+        let mut sweep = if self.is_in_request() {
+            self.sweep_for_request(taker)
+        } else {
+            self.sweep(taker, steps)
+        };
         if std::mem::take(&mut self.is_on_trial) && !self.in_action {
             self.age_dooms();
         }

@@ -7,6 +7,16 @@ impl Exchange {
         self.account(who).master
     }
 
+    pub(super) fn whose_work(&self, who: AccountId) -> AccountId {
+        let who = self.deployers.get(&who).copied().unwrap_or(who);
+        self.master(who).unwrap_or(who)
+    }
+
+    /// Whether an account's customer has had its part, by these counts.
+    pub(super) fn is_sated(&self, who: AccountId, counts: &BTreeMap<AccountId, u64>) -> bool {
+        counts.get(&self.whose_work(who)).is_some_and(|used| *used >= CUSTOMERS_PART)
+    }
+
     /// An account, and then its sub-accounts.
     pub fn with_sub_accounts(&self, who: AccountId) -> Vec<AccountId> {
         self.account_ids()

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 const TRIGGER_WORK: u64 = 5_000;
 const BLOCK_DUE_MAX: usize = 20_000;
+const SPARE_DUE_MAX: usize = 200_000;
 
 /// In one market, how many turns each account has had, and its orders with their places in firing order.
 type Line = BTreeMap<AccountId, (u32, VecDeque<(usize, Live)>)>;
@@ -69,13 +70,23 @@ impl Exchange {
         let mut markets = self.market_ids();
         markets.retain(|&market| self.is_live(market));
         markets.sort_by_key(|&market| market < first);
-        let mut turns = self.line_up(&markets, |live| live.is_due || self.is_reached(live));
         let mut spent = 0;
-        while let Some(live) = self.next_in_turn(&mut turns) {
-            if spent >= TRIGGER_WORK {
-                return self.next_to_trigger = live.order.market;
+        for is_rationed in [true, false] {
+            let mut turns = self.line_up(&markets, |live| live.is_due || self.is_reached(live));
+            while let Some(live) = self
+                .next_in_turn(&mut turns, |who| is_rationed && self.is_sated(who, &self.fired_by))
+            {
+                if spent >= TRIGGER_WORK {
+                    return self.next_to_trigger = live.order.market;
+                }
+                let cost = 1 + self.fire(live);
+                *self.fired_by.entry(self.whose_work(live.owner)).or_default() += cost;
+                spent += cost;
             }
-            spent += 1 + self.fire(live);
+            if spent >= TRIGGER_WORK {
+                return;
+            }
+            self.fired_by.clear();
         }
     }
 
@@ -88,15 +99,20 @@ impl Exchange {
     }
 
     pub(super) fn make_due(&mut self, markets: &[MarketId]) {
-        let mut turns = self.line_up(markets, |live| !live.is_due && self.is_reached(live));
-        while self.made_due < BLOCK_DUE_MAX
-            && let Some(live) = self.next_in_turn(&mut turns)
-        {
-            self.made_due += 1;
-            if !self.falls_asleep(live) {
-                self.account_mut(live.owner)
-                    .orders
-                    .insert(live.name(), Live { is_due: true, ..live });
+        for (most, is_rationed) in [(BLOCK_DUE_MAX, false), (BLOCK_DUE_MAX + SPARE_DUE_MAX, true)] {
+            let mut turns = self.line_up(markets, |live| !live.is_due && self.is_reached(live));
+            while self.made_due < most
+                && let Some(live) = self.next_in_turn(&mut turns, |who| {
+                    is_rationed && self.is_sated(who, &self.made_due_by)
+                })
+            {
+                self.made_due += 1;
+                *self.made_due_by.entry(self.whose_work(live.owner)).or_default() += 1;
+                if !self.falls_asleep(live) {
+                    self.account_mut(live.owner)
+                        .orders
+                        .insert(live.name(), Live { is_due: true, ..live });
+                }
             }
         }
     }
@@ -119,10 +135,16 @@ impl Exchange {
         markets.iter().map(line).collect()
     }
 
-    /// The next market's first order among the accounts that have had the fewest turns there.
-    fn next_in_turn(&self, markets: &mut VecDeque<Line>) -> Option<Live> {
+    /// The next market's first order among the accounts that have had the fewest turns there. No history
+    /// reaches the bound on passing over orders, so that is left out.
+    fn next_in_turn(
+        &self,
+        markets: &mut VecDeque<Line>,
+        is_passed: impl Fn(AccountId) -> bool,
+    ) -> Option<Live> {
         loop {
             let mut line = markets.pop_front()?;
+            line.retain(|who, _| !is_passed(*who));
             for (_, orders) in line.values_mut() {
                 while orders.pop_front_if(|it| self.as_it_is(&it.1).is_none()).is_some() {}
             }
