@@ -58,7 +58,9 @@ impl Machine {
             self.add_surety(account, -row.0);
         }
         let debtors = |this: &Self| this.exchange.owing().map(|it| [it.0; 2]).collect();
-        while self.collect_from(debtors(self)) || self.collect_from(self.debtors_and_sureties()) {}
+        while self.collect_from(debtors(self)) {}
+        // Only once, since two customers can owe each other, and one atom would then go round without end.
+        self.collect_from(self.debtors_and_sureties());
         for pair @ [debtor, other] in self.debtors_and_sureties() {
             let to_accounts = self.debts_due_from(pair).map(|it| it.1.amount).sum();
             self.add_surety(other, self.owed_to_venue(debtor) + to_accounts);

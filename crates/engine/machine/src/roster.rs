@@ -149,6 +149,13 @@ impl Roster {
         for (key, _) in managers.iter().filter(|it| has_none || operators.contains(&it.1)) {
             keys.remove(key);
         }
+        // A sub-account gets keys only through its master, which can take its money anyway.
+        let sure = earlier.by_public();
+        keys.retain(|key| {
+            self.masters
+                .get(&key.0)
+                .is_none_or(|it| !sure.contains_key(&(*it, self.keys[key].grant.key)))
+        });
         let mut rights = &self.rights - &earlier.rights;
         rights.retain(|right| match *right {
             // Its owner did sign it away, and an heir that these entries opened loses its keys.

@@ -73,14 +73,13 @@ impl Exchange {
         self.withdrawals.debts.sureties.clear();
         loop {
             let owing = self.withdrawals.debts.totals().into_keys();
-            if owing.map(|who| self.collect_from(who, who)).sum::<i128>() > 0 {
-                continue;
-            }
-            let bound = self.bound_accounts().into_iter();
-            if bound.map(|(debtor, who)| self.collect_from(who, debtor)).sum::<i128>() == 0 {
+            if owing.map(|who| self.collect_from(who, who)).sum::<i128>() == 0 {
                 break;
             }
         }
+        self.bound_accounts()
+            .into_iter()
+            .for_each(|(debtor, who)| _ = self.collect_from(who, debtor));
         for (debtor, who) in self.bound_accounts() {
             let debts = &self.withdrawals.debts;
             let within =

@@ -155,3 +155,30 @@ fn splitting_a_keys_roles_is_no_replacement_and_makes_no_full_key() {
         [(full, 4), (key(8), 1), (key(9), 1)]
     );
 }
+
+#[test]
+fn one_atom_does_not_circle_without_end_between_customers_who_owe_each_other() {
+    let (mut venue, desk) = (Venue::new(2), AccountId(3));
+    venue.send(ALICE, [Op::Withdraw((FUNDS - Atoms(1)).into())]);
+    venue.send(BOB, [Op::Withdraw(FUNDS.into()), Op::OpenSubAccount("desk".into())]);
+    venue.close();
+    let pay = |to| Movement {
+        reference: "bill".parse().unwrap(),
+        funds: Funds::Transfer { to, amount: FUNDS },
+    };
+    let movements = vec![(ALICE, pay(desk)), (BOB, pay(ALICE))];
+    restored(venue, Restore { movements, ..Restore::default() })
+        .machine
+        .check_conservation()
+        .unwrap();
+}
+
+#[test]
+fn a_sub_account_that_unsure_entries_opened_keeps_its_masters_keys() {
+    let mut venue = Venue::new(1);
+    let committed = venue.machine.roster();
+    venue.send(ALICE, [Op::OpenSubAccount("desk".into())]);
+    let ending =
+        venue.machine.end_restore(Some(&committed), &Findings::default(), crate::restores::HISTORY);
+    assert_eq!(ending.unsure_keys, []);
+}
