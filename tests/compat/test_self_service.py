@@ -93,8 +93,9 @@ def test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name(venue
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 150_000}
     deposit = call | {"args": {"deposit": {"amount": "9000000", "min_shares": 1}}, "spend": "9"}
     grant = {"type": "kestrelGrant", "program": 11, "until": now() + 3_600_000, "spend": "9"}
-    opening = {"type": "createSubAccount", "name": "desk"}
-    for action in (grant, deposit, call, opening):
+    sub = ann.sdk.create_sub_account("desk")["response"]["data"]
+    transfer = {"type": "subAccountTransfer", "subAccountUser": sub, "isDeposit": True, "usd": 1}
+    for action in (grant, deposit, call, transfer):
         body = signed(ann.key, action, now())
         for url in (trade, venue.url):
             assert "needs an owner token" in send(url, body).text

@@ -78,7 +78,8 @@ messages! {
         Release,
         /// Pays the debt of a borrower who owes too much from the sender's margin, up to what the call grants, and
         /// gives the sender pledged shares at a discount. What is owed once those are gone is written off. Even without
-        /// a grant it closes a dead credit line, counts a new pledge, and opens an auction.
+        /// a grant it closes a dead credit line, counts a new pledge, and opens an auction. Without one it also
+        /// redeems as much of a short loan's pledge as the books take at its sale value.
         Enforce { borrower: u32 },
         /// Tells an account, or its viewer, its pool shares, what they, its stakes and its claims count for, and its debt.
         Balance { account: u32 },

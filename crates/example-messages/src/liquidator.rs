@@ -10,7 +10,8 @@ messages! {
         /// liquidates it, closes what the quote took on at `exit_price` or better, and repays.
         /// Reverts unless the bot ends with its old position and at least `min_profit` more
         /// equity, which is 0 if left out. A negative one lets the quote buy out a holder whom the
-        /// book cannot take, and pay the difference. A call that buys nobody out never loses.
+        /// book cannot take, and pay the difference. That takes an owner's key. A call that buys nobody
+        /// out never loses.
         Backstop {
             holder: u32,
             lender: u32,

@@ -55,6 +55,9 @@ impl BorshDeserialize for Terms {
     }
 }
 
+/// The `lots` of a [`Command::Rebalance`] that could only cancel.
+pub const NOT_REBALANCED: u32 = u32::MAX;
+
 messages! {
     /// What a call asks for. `Report` returns a [`Report`], `Recover` a [`Recovered`], and every other an [`Outcome`].
     ///
@@ -78,7 +81,8 @@ messages! {
         /// The manager may first send an order. With an empty queue, it does `DepositAndQueue` of
         /// `otherwise_deposit`, unless that is 0.
         Serve { take: Option<Take>, otherwise_deposit: i128 },
-        /// Manager: replaces all the vault's orders in one market.
+        /// Manager: replaces all the vault's orders in one market. If the new ones are refused or break a
+        /// limit, it only cancels the old, and its `lots` are [`NOT_REBALANCED`].
         Rebalance(Rebalance),
         /// Manager: sends these orders.
         Trade(Vec<Order>),

@@ -134,6 +134,11 @@ impl Orders for SizedOrder {
 
 /// Runs orders, and keeps so many of their fills, up to 1,000. A refusal reverts the call.
 pub fn trade(orders: impl Orders, fills_kept: u32) -> Traded {
+    if script::has_fallback() {
+        let traded = try_trade(orders, fills_kept);
+        script::rarely(traded.refused().above(0));
+        return traded;
+    }
     send(script::ask, orders.bytes(), fills_kept)
 }
 

@@ -25,7 +25,7 @@ pub struct Pledge {
 #[derive(Clone, Copy, Default)]
 pub struct Haircut {
     /// What the sale value lacks.
-    discount_ppm: u32,
+    pub discount_ppm: u32,
     borrow_ppm: u32,
     seize_ppm: u32,
     highest_start: PerShare,

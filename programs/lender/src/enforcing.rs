@@ -1,7 +1,8 @@
 //! What happens to a loan that has gone bad: its credit line is closed, an enforcer pays its debt in
 //! exchange for its pledge, and what is left is written off.
 //!
-//! The shares change hands and the vault trades nothing. So no book, lot or position can hold this up.
+//! The shares change hands and the vault trades nothing. So no book, lot or position can hold a buyer up.
+//! But an auction takes minutes, so an enforcer without money has a short loan offered to the books too.
 
 use crate::Lender;
 use crate::auction;
@@ -14,18 +15,28 @@ use kestrel_program::{AccountId, Atoms, abort, act, emit, require};
 
 const COVERED: &str = "that account has no loan that can be enforced";
 const UNFUNDED: &str = "an enforcer buys the pledge: grant the call money to spend";
+const POOR_SALE: &str =
+    "redeeming would bring too little: open the auction with `enforce_at_least`";
+/// What a redemption can lose to rounding alone.
+const ROUNDING: Atoms = 2;
 
 impl Lender<'_> {
-    pub fn enforce(&self, borrower: AccountId, min_shares: i128) -> Outcome {
+    pub fn enforce(&self, borrower: AccountId, min_shares: Option<i128>) -> Outcome {
         require(self.enforceable(borrower).contains(&borrower), COVERED);
-        let outcome = self.act_on(&self.pool.debt(borrower), self.context.spend);
+        let outcome =
+            self.act_on(&self.pool.debt(borrower), self.context.spend, min_shares.is_none());
         let outcome = outcome.unwrap_or_else(|why| abort(why));
-        require(outcome.shares >= min_shares, "the money buys too few shares");
+        require(outcome.shares >= min_shares.unwrap_or(0), "the money buys too few shares");
         outcome
     }
 
     /// Does what a loan calls for, with up to `spend` of the sender's money. If that changes nothing, it says why.
-    pub fn act_on(&self, found: &Debt, spend: Atoms) -> Result<Outcome, &'static str> {
+    pub fn act_on(
+        &self,
+        found: &Debt,
+        spend: Atoms,
+        may_redeem: bool,
+    ) -> Result<Outcome, &'static str> {
         let (debt, _) = self.review_credit(found);
         let (pledge, haircut) = (self.pledge(debt.account), self.haircut());
         // A loan without a pledge would leave the ladder, and then count in full.
@@ -46,6 +57,12 @@ impl Lender<'_> {
         }
         let (price, is_new) = self.price(&debt, owed, (&pledge, haircut), spend);
         if spend == 0 && price > 0 {
+            if may_redeem
+                && self.is_short(&debt, owed, (&pledge, haircut))
+                && let Some(outcome) = self.redeem(&debt, owed, (&pledge, haircut))
+            {
+                return Ok(outcome);
+            }
             let has_changed = has_died || is_uncounted || is_new;
             return has_changed
                 .then_some(Outcome { debt: owed, ..Outcome::default() })
@@ -56,6 +73,39 @@ impl Lender<'_> {
 
     fn is_on_ladder(&self, debt: &Debt) -> bool {
         !debt.loan.on_line && self.credit(debt) == 0
+    }
+
+    fn is_sound(&self, debt: &Debt, owed: Atoms, (pledge, haircut): (&Pledge, Haircut)) -> bool {
+        owed <= haircut.cover(pledge.value) + self.credit(debt)
+    }
+
+    fn is_short(&self, debt: &Debt, owed: Atoms, (pledge, haircut): (&Pledge, Haircut)) -> bool {
+        owed > haircut.after_sale(pledge.value) && !self.is_sound(debt, owed, (pledge, haircut))
+    }
+
+    /// Redeems as much of a pledge as the books take at its sale value or better. None if that is nothing.
+    fn redeem(
+        &self,
+        debt: &Debt,
+        owed: Atoms,
+        (pledge, haircut): (&Pledge, Haircut),
+    ) -> Option<Outcome> {
+        let (holder, pool, cost_ppm) = (debt.account, self.context.program, haircut.discount_ppm);
+        let vault::Outcome { shares, amount, .. } = self.ask_vault(vault::Command::Foreclose {
+            holder,
+            amount: 2 * pledge.value,
+            cost_ppm,
+        });
+        let value = mul_div(pledge.value, shares, pledge.shares, Round::Down);
+        require(amount + ROUNDING >= haircut.after_sale(value), POOR_SALE);
+        (shares > 0).then(|| {
+            let paid = amount.min(owed);
+            let debt = self.settle(debt, pledge.shares - shares, paid, || {
+                act::take(pool, amount);
+                act::pay(holder, amount - paid);
+            });
+            Outcome { shares: 0, amount: paid, debt }
+        })
     }
 
     /// What the whole pledge costs now, and whether this call opened its auction. The sale value's discount comes
@@ -73,9 +123,8 @@ impl Lender<'_> {
             mul_div(pledge.value - sale_value, age, AUCTION_FALL_MS.into(), Round::Down)
         };
         // Only an upgrade of the vault has made such a loan due, so its borrower owes nobody a reward.
-        let (borrower, is_sound) =
-            (debt.account, owed <= haircut.cover(pledge.value) + self.credit(debt));
-        if owed > sale_value && !is_sound {
+        let (borrower, is_sound) = (debt.account, self.is_sound(debt, owed, (pledge, haircut)));
+        if self.is_short(debt, owed, (pledge, haircut)) {
             let (start, age) = auction::of_short(borrower, now, pledge);
             let floor = haircut.floor(pledge.value, pledge.shares, start);
             return ((pledge.value - drop(age)).min(owed).max(floor), age.is_none());
@@ -97,12 +146,18 @@ impl Lender<'_> {
             true => pledge.shares,
             false => mul_div(pledge.shares, paid, price, Round::Down),
         };
-        let (left, booked) = (pledge.shares - shares, paid.min(debt.owed));
+        let owed = self.settle(debt, pledge.shares - shares, paid, || act::take(to, paid));
+        self.ask_vault(vault::Command::Transfer { holder, to, shares });
+        Outcome { shares, amount: paid, debt: owed }
+    }
+
+    /// Books a sale that leaves so many shares pledged, and gives the debt that is left.
+    fn settle(&self, debt: &Debt, left: i128, paid: Atoms, take: impl FnOnce()) -> Atoms {
+        let (holder, booked) = (debt.account, paid.min(debt.owed));
         self.recover(holder, paid - booked);
         let pledged = if self.is_on_ladder(debt) { left } else { 0 };
         let loan = Loan { units: self.pool.units_after(debt, booked), pledged, ..debt.loan };
-        let mut debt = self.pool.book(debt, loan, booked, || act::take(to, paid));
-        self.ask_vault(vault::Command::Transfer { holder, to, shares });
+        let mut debt = self.pool.book(debt, loan, booked, take);
         // While any collateral is left, it may yet recover.
         if left == 0 && self.credit(&debt) == 0 && debt.owed > 0 {
             debt = self.write_off(&debt, debt.loan, debt.owed);
@@ -111,7 +166,7 @@ impl Lender<'_> {
         if left == 0 || owed == 0 {
             auction::close(holder, self.context.time);
         }
-        Outcome { shares, amount: paid, debt: owed }
+        owed
     }
 
     /// Takes an amount off a debt, whose loan is otherwise to be `loan`.

@@ -92,8 +92,10 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
             debt => lender.borrow(&debt, amount),
         },
         Command::Release => lender.release(),
-        Command::Enforce { borrower } => lender.enforce(borrower, 0),
-        Command::EnforceAtLeast { borrower, min_shares } => lender.enforce(borrower, min_shares),
+        Command::Enforce { borrower } => lender.enforce(borrower, None),
+        Command::EnforceAtLeast { borrower, min_shares } => {
+            lender.enforce(borrower, Some(min_shares))
+        }
         Command::Enforceable { from } => reply(&lender.list(from)),
         Command::Terms => reply(&lender.terms),
     };

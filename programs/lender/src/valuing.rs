@@ -142,7 +142,7 @@ impl Lender<'_> {
         }
         let (just_covered, _) = self.just_covered(self.pool.totals().secured, self.haircut());
         for borrower in ladder::worst(just_covered, REVIEWS_MAX) {
-            _ = self.act_on(&self.pool.debt(borrower), 0);
+            _ = self.act_on(&self.pool.debt(borrower), 0, false);
         }
         self.value_with(&lines)
     }

@@ -15,7 +15,7 @@ use kestrel_program::order::{self, Side};
 use kestrel_program::storage::Constant;
 use kestrel_program::{
     AccountId, Atoms, Context, Grant, Lots, MarketId, Position, Ticks, abort, act, read, require,
-    risk, script,
+    require_owner, risk, script,
 };
 
 const OWNER: Constant<AccountId> = Constant::new(b'o');
@@ -42,6 +42,10 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Outcome {
     let outcome = match command {
         Command::Liquidate { holder } => liquidate(bot, holder, open_positions(holder, load), load),
         Command::Backstop { holder, lender, loan, price, exit_price, min_profit } => {
+            // A loss can go to a lender, a holder or a maker of the sender's choice.
+            if min_profit < 0 {
+                require_owner();
+            }
             let positions = open_positions(holder, load);
             let before = equity(bot);
             let (market, taken) =

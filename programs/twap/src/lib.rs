@@ -4,39 +4,21 @@
 //! out of gas would end the job.
 #![no_std]
 
+mod job;
 mod refunds;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use job::Job;
 use kestrel_example_messages::twap::{Command, Progress, SLICE_GAS, SLICES_MAX};
 use kestrel_program::order::{self, Side};
 use kestrel_program::schedule::{self, GasLimits};
 use kestrel_program::{
-    AccountId, Atoms, Context, MarketId, Ticks, act, require, require_owner, storage::Map,
+    AccountId, Atoms, Context, Ticks, act, require, require_owner, storage::Map,
 };
 
 const JOBS: Map<AccountId, Job> = Map::new(b'j');
 const GAS: GasLimits = GasLimits { all: SLICE_GAS[0], late: SLICE_GAS[1] };
-/// A slice makes up for earlier ones that did not fill, up to so many times its own size.
-const CATCH_UP: u64 = 3;
 /// It must differ from those of the account's live orders.
 const CLIENT_ID: u64 = u64::MAX - 7;
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Job {
-    market: MarketId,
-    limit: Option<Ticks>,
-    from: u64,
-    interval_ms: u64,
-    slices: u32,
-    progress: Progress,
-}
-
-impl Job {
-    /// How many of its slices are due by this time.
-    fn due(&self, time: u64) -> u32 {
-        ((time - self.from) / self.interval_ms.max(1) + 1).min(self.slices.into()) as u32
-    }
-}
 
 fn name(account: AccountId, slice: u32) -> u64 {
     u64::from(account) << 32 | u64::from(slice)
@@ -51,28 +33,24 @@ fn call(context: &Context, command: Command) -> Progress {
     let job_of = |account| JOBS.get(&account).unwrap_or_default();
     match command {
         Command::Start { market, lots, slices, interval_ms, limit } => {
-            let old = job_of(context.sender);
-            require(old.due(context.time) == old.slices, "stop the job that is running first");
-            let progress = Progress { lots, done: 0 };
-            start(
-                context,
-                &Job { market, limit, from: context.time, interval_ms, slices, progress },
-            )
+            require(!job_of(context.sender).is_running(), "stop the job that is running first");
+            let (from, progress) = (context.time, Progress { lots, done: 0 });
+            let fresh = Job { scheduled: slices, is_open: true, ..Job::default() };
+            start(context, &Job { market, limit, from, interval_ms, slices, progress, ..fresh })
         }
         Command::Stop => stop(context, &job_of(context.sender)),
         Command::Report => job_of(context.sender).progress,
-        Command::Slice { account } => {
+        Command::Slice { account, from, number } => {
             require(context.sender == context.program, "only a wake-up may send a slice");
-            slice(context, account, job_of(account))
+            let job = Some(job_of(account)).filter(|it| it.is_open && it.from == from);
+            let fills = job.and_then(|job| slice(context, account, job, number));
+            refunds::count_slice(context, account, fills);
+            Progress::default()
         }
         Command::Refund { account } => {
             require(context.sender == context.program, "only a wake-up may send a refund");
-            let job = job_of(account);
-            // A job that has begun since has a refund of its own, which must not be replaced.
-            if job.due(context.time) == job.slices {
-                refunds::pay(context, account);
-            }
-            job.progress
+            finish(context, account, job_of(account));
+            Progress::default()
         }
     }
 }
@@ -92,14 +70,43 @@ fn start(context: &Context, job: &Job) -> Progress {
     let margin = refunds::margin(context);
     act::take(account, cost);
     act::pay(context.program, cost);
-    let time_of = |slice| job.from + u64::from(slice) * job.interval_ms;
-    for slice in 0..job.slices {
-        schedule::wake(name(account, slice), time_of(slice), &Command::Slice { account }, GAS);
-    }
-    refunds::schedule(account, time_of(job.slices - 1) + 1_000);
+    (0..job.slices).for_each(|number| schedule_slice(account, job, number, job.time_of(number)));
+    refunds::schedule(account, job.time_of(job.slices - 1) + 1_000);
     // This includes the escrow of any wake-ups of an earlier job that were replaced.
     refunds::credit(account, refunds::margin(context) - margin);
     job.progress
+}
+
+fn schedule_slice(account: AccountId, job: &Job, number: u32, at: u64) {
+    schedule::wake(
+        name(account, number),
+        at,
+        &Command::Slice { account, from: job.from, number },
+        GAS,
+    );
+}
+
+/// Follows a job's last slice. What its slices did not use pays for those that make up for missed ones.
+fn finish(context: &Context, account: AccountId, mut job: Job) {
+    // A job that has begun since has a refund of its own, which must not be replaced.
+    if job.is_open && context.time <= job.time_of(job.slices - 1) {
+        return;
+    }
+    let Some(unused) = refunds::take_owed(context, account) else { return };
+    let cost = GAS.escrow() + refunds::DEPOSIT;
+    if job.is_running() && unused >= cost {
+        let at = job.time_of(job.free_interval).max(context.time + 1_000);
+        schedule_slice(account, &job, job.scheduled, at);
+        refunds::schedule(account, at + 1_000);
+        refunds::credit(account, unused - cost + refunds::DEPOSIT / 2);
+        (job.scheduled, job.missed) = (job.scheduled + 1, job.missed.saturating_sub(1));
+    } else {
+        refunds::give_back(context, account, unused);
+        job.is_open = false;
+    }
+    if job.slices > 0 {
+        JOBS.set(&account, &job);
+    }
 }
 
 fn stop(context: &Context, job: &Job) -> Progress {
@@ -114,21 +121,18 @@ fn stop(context: &Context, job: &Job) -> Progress {
     job.progress
 }
 
-/// It goes by the time, so a wake-up that comes late, or is left from an earlier job, rushes nothing.
-fn slice(context: &Context, account: AccountId, mut job: Job) -> Progress {
-    let (Progress { lots, done }, slices) = (job.progress, u64::from(job.slices).max(1));
-    let due = lots.unsigned_abs() * u64::from(job.due(context.time)) / slices;
-    let size = (due - done.unsigned_abs()).min(CATCH_UP * lots.unsigned_abs().div_ceil(slices));
+/// Gives the number of its fills, if it sent an order.
+fn slice(context: &Context, account: AccountId, mut job: Job, number: u32) -> Option<usize> {
+    let (lots, size) = (job.progress.lots, job.begin_slice(number, context.time));
     let mut fills = None;
     if size > 0 {
         let (side, any_price) = if lots > 0 { (Side::Buy, Ticks::MAX) } else { (Side::Sell, 1) };
         let order =
             order::immediate(CLIENT_ID, job.market, side, size, job.limit.unwrap_or(any_price));
         let traded = act::try_orders_granted(account, &[order]).unwrap_or_default();
-        job.progress.done += traded.fills.iter().map(|fill| fill.lots).sum::<i64>();
+        job.note_fills(traded.fills.len() as u64, traded.fills.iter().map(|fill| fill.lots).sum());
         fills = Some(traded.fills.len());
-        JOBS.set(&account, &job);
     }
-    refunds::count_slice(context, account, fills);
-    job.progress
+    JOBS.set(&account, &job);
+    fills
 }

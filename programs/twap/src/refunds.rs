@@ -10,10 +10,11 @@ use kestrel_program::{AccountId, Atoms, Context, act, storage::Map};
 
 /// What each account is owed, and the boundary of its last slice.
 const OWED: Map<AccountId, (Atoms, u64)> = Map::new(b'o');
-const REFUND_GAS: GasLimits = GasLimits { all: 25_000, late: 12_000 };
-const SLICE_FEE: Atoms = 900;
-const ORDER_FEE: Atoms = 300;
+const REFUND_GAS: GasLimits = GasLimits { all: 34_000, late: 24_000 };
+const SLICE_FEE: Atoms = 1_200;
+const ORDER_FEE: Atoms = 200;
 const FILL_FEE: Atoms = 100;
+const PUT_OFF_FEE: Atoms = 1_300;
 
 /// What a job prepays for its refund, which may have to be put off once.
 pub const DEPOSIT: Atoms = 2 * REFUND_GAS.escrow();
@@ -38,14 +39,16 @@ pub fn schedule(account: AccountId, at: u64) {
     schedule::wake(name(account, u32::MAX), at, &Command::Refund { account }, REFUND_GAS);
 }
 
-pub fn pay(context: &Context, account: AccountId) {
+/// Takes what an account is owed off the books, or puts its refund off until the venue has returned that.
+pub fn take_owed(context: &Context, account: AccountId) -> Option<Atoms> {
     let (owed, last_slice) = OWED.get(&account).unwrap_or_default();
     if last_slice == context.boundary {
-        credit(account, -REFUND_GAS.escrow());
-        return schedule(account, context.time);
+        credit(account, -PUT_OFF_FEE);
+        schedule(account, context.time);
+        return None;
     }
     OWED.remove(&account);
-    give_back(context, account, owed.clamp(0, margin(context)));
+    Some(owed.clamp(0, margin(context)))
 }
 
 pub fn give_back(context: &Context, account: AccountId, amount: Atoms) {

@@ -46,7 +46,9 @@ fn migrate(_: &Context, (): ()) {}
 fn init(_: &Context, terms: Terms) {
     require(i128::from(terms.band_ppm) < MILLION, "the band must be below 100%");
     TRADING.init(&(terms.band_ppm, terms.anyone_may_trade));
-    Fund::found_with_fees(terms.manager, terms.limits, terms.fees);
+    let found =
+        if terms.anyone_may_trade { Fund::found_for_load_tests } else { Fund::found_with_fees };
+    found(terms.manager, terms.limits, terms.fees);
 }
 
 /// The standard requests, of which a withdrawal must mind the queue.

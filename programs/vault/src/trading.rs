@@ -8,9 +8,8 @@ use kestrel_example_messages::vault::{self, Rebalance, Take};
 use kestrel_program::fund::{Batch, Fund, Quote, through};
 use kestrel_program::order::{self, Side};
 use kestrel_program::read::{self, Book};
-use kestrel_program::require;
-use kestrel_program::script::{BytesMap, Values};
-use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Refusal, Ticks};
+use kestrel_program::script::{self, BytesMap, Values};
+use kestrel_program::{Atoms, Context, Lots, MarketId, Order, Refusal, Ticks, require, risk};
 
 /// The prices and signed sizes of the fills of each market's last rebalance.
 const LAST_FILLS: BytesMap = BytesMap::new(b'f');
@@ -89,12 +88,20 @@ impl<'a> Manager<'a> {
 
     fn run(self, batch: Batch, load: Load) -> ! {
         let plan = self.fund.plan(batch);
-        finish(load, &|| {
+        let ending = || {
             let traded = LEDGER.update(|ledger| self.fund.trade(&mut ledger.fund, &plan)).traded;
             if let Some(market) = batch.cancel.filter(|_| batch.fills_kept > 0) {
                 LAST_FILLS.set(market, traded.fills());
             }
             Outcome { amount: batch.set_aside.into(), lots: traded.lots(), ..Outcome::ZERO }
+        };
+        if batch.cancel.is_none() || batch.orders.is_empty() || load.abort {
+            finish(load, &ending)
+        }
+        // A revert would leave the old quotes up, at prices that the manager no longer wants.
+        script::finish_or(&ending as &dyn Fn() -> Outcome, || {
+            risk::cancel(batch.cancel);
+            Outcome { lots: vault::NOT_REBALANCED.into(), ..Outcome::ZERO }
         })
     }
 

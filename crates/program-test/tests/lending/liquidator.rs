@@ -185,3 +185,17 @@ fn a_bot_borrows_liquidates_closes_and_repays_in_one_call() {
     assert_eq!(world.venue.account(holder).positions, []);
     assert_eq!(world.run(world.alice, Command::Balance { account: bot.0 }).debt, 0);
 }
+
+#[test]
+fn a_traders_key_cannot_have_the_bot_take_a_loss() {
+    let mut world = World::new();
+    let (holder, bot) = (world.holder(), world.funded_bot());
+    world.venue.set_mark(world.market, Ticks(975));
+    world.venue.place(world.maker, world.market, Side::Buy, 100, 973);
+    let commits = [-1, 0].map(|min_profit| {
+        let call =
+            liquidator::call(bot, world.backstop(holder, [974, 973], min_profit), Load::default());
+        world.venue.run_as_trader(world.alice, call).outcome.is_ok()
+    });
+    assert_eq!(commits, [false, true]);
+}

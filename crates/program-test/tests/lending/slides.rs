@@ -187,3 +187,16 @@ fn no_sale_in_a_slide_brings_less_than_the_books_counted() {
     }
     assert!(deep_sales >= 20, "only {deep_sales} sales were far below the sale value");
 }
+
+#[test]
+fn a_short_loan_goes_to_the_books_at_once_as_far_as_they_pay_its_sale_value() {
+    for (bid, lots, sold) in [(810, 900, 290), (810, 145, 145), (800, 900, 0)] {
+        let mut world = opened_at(820);
+        world.venue.place(world.maker, world.market, Side::Buy, lots, bid);
+        let receipt = world.spend(world.supplier, Command::Enforce { borrower: world.alice.0 }, 0);
+        assert_eq!(receipt.outcome.is_ok(), sold > 0);
+        let in_books = value(820) - 290 * i128::from(820 - bid);
+        let counted = (in_books * sold + less(2, 820) * (290 - sold)) / 290;
+        assert_about(world.value(world.supplier), 1_000_000 - 49_000 + counted);
+    }
+}

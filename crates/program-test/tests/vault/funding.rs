@@ -76,7 +76,7 @@ fn bids_that_cannot_fill_do_not_make_the_vault_pay_funding() {
     world.deposit(world.alice, DEPOSIT);
     world.take(0, 295_000_000);
     let limits = vault::Limits { loss_ppm: 0, orders_max: 20_000, ..Default::default() };
-    let terms = vault::Terms { limits, ..vault::terms(world.maker) };
+    let terms = vault::Terms { limits, anyone_may_trade: true, ..vault::terms(world.maker) };
     let decoy = world.venue.deploy(world.maker, vault::WASM, &terms);
     let ask = |world: &mut World, command| {
         world.venue.queue(world.maker, vault::call(decoy, command, Load::default()))

@@ -83,3 +83,49 @@ fn depositors_who_stay_keep_their_shares_through_an_upgrade() {
     world.quote(0, 500, 1_000);
     assert_eq!(world.redeem(world.alice, shares).amount, 1_000_000);
 }
+
+#[test]
+fn an_upgrade_lifts_no_lock_up_of_its_owner() {
+    let mut world = World::new();
+    world.deposit(world.alice, 1_000_000);
+    let shares = world.deposit(world.manager, 1_000_000);
+    world.venue.announce(world.manager, world.vault, vault::WASM, &());
+    world.venue.pass_time(Millis(13 * HOUR));
+    world.refused(world.manager, redeem(shares), "the shares are in their lock-up");
+}
+
+#[test]
+fn a_holder_leaves_in_kind_from_the_most_markets_and_orders_that_terms_can_allow() {
+    let (mut world, (markets, orders)) = (World::new(), vault::Limits::LEAVABLE_MAX);
+    (2..markets).for_each(|_| _ = world.venue.list_market(Ticks(1_000)));
+    let [too_wide, too_deep, largest] = [(markets + 1, 1), (1, orders + 1), (markets, orders)].map(
+        |(markets_held_max, orders_max)| {
+            let limits =
+                vault::Limits { markets_held_max, orders_max, lock_up_ms: 0, ..<_>::default() };
+            let terms = vault::Terms { limits, ..vault::terms(world.manager) };
+            world.venue.run(world.manager, vault::deploy(&terms)).program
+        },
+    );
+    assert_eq!((too_wide, too_deep), (None, None));
+    world.vault = largest.unwrap();
+
+    // It has no other money, so the vault must cancel and pay ahead, and then try again.
+    let holder = world.venue.open_account(Atoms(10_005_000_000));
+    world.deposit(world.manager, 1_000_000);
+    let shares = world.deposit(holder, 10_000_000_000);
+    (0..markets).for_each(|market| world.quote(market, -10_001, 1_000));
+    let takes = (0..markets).map(|market| order(market, 10_001, 1_000, true));
+    world.run(world.manager, Command::Trade(takes.collect()));
+    let bid = |id: u32| vault::Order {
+        client_id: id.into(),
+        ..order(id as u16 % markets, 5_000, 990, false)
+    };
+    for first in (0..orders).step_by(1_000) {
+        world.run(world.manager, Command::Trade((first..first + 1_000).map(bid).collect()));
+    }
+    let mut call =
+        vault::call(world.vault, Command::RedeemInKind { shares, min_amount: 0 }, <_>::default());
+    call.grant.trade = true;
+    let receipt = world.venue.run(holder, call);
+    assert_eq!(output::<vault::Outcome>(&receipt).shares, shares);
+}

@@ -1,7 +1,7 @@
 //! The manager's ladders.
 
 use crate::world::*;
-use kestrel_examples::vault::{Command, Quote};
+use kestrel_examples::vault::{self, Command, Quote};
 use kestrel_program_test::*;
 
 const LOTS: u64 = 20_000;
@@ -106,4 +106,28 @@ fn a_frozen_ladder_does_not_pass_for_resting_beside_orders_in_another_market() {
     world.venue.place(world.bob, world.market, Side::Sell, LOTS, 999);
     assert_eq!(world.run(world.manager, ladder(&[(999, LOTS)], &[])).lots, 12);
     assert_eq!(prices(&mut world), [990]);
+}
+
+#[test]
+fn a_rebalance_that_cannot_be_made_takes_the_old_quotes_down_and_trades_nothing() {
+    // Its take passes the leverage cap or the margin, or it sets aside too much or more than there is.
+    for (take_lots, reserve_lots) in
+        [(16 * LOTS, 0), (900 * LOTS, 0), (1, 4 * LOTS), (1, 900 * LOTS)]
+    {
+        let mut world = quoting();
+        world.quote(0, -900 * LOTS as i64, 1_000);
+        let (market, orders, depth_ticks, sell_ppm, seed) = (0, 10, 5, 0, 1);
+        let plan = vault::Rebalance {
+            market,
+            orders,
+            depth_ticks,
+            take_lots,
+            sell_ppm,
+            reserve_lots: reserve_lots as u32,
+            seed,
+        };
+        let outcome = world.run(world.manager, Command::Rebalance(plan));
+        assert_eq!(outcome.lots, u64::from(vault::NOT_REBALANCED));
+        assert_eq!((prices(&mut world), world.lots(world.vault, 0)), (vec![], 0));
+    }
 }

@@ -21,9 +21,9 @@ pub struct Limits {
     pub leverage_ppm: u32,
     /// Where the manager may trade. None means the markets that are listed at deployment.
     pub markets: Option<Vec<MarketId>>,
-    /// In how many of them at once, so that one call can close a part of every position.
+    /// In how many of them at once, so that one call can close a part of every position. At most 256.
     pub markets_held_max: u16,
-    /// How many orders may rest, so that one call can cancel them all.
+    /// How many orders may rest, so that one call can cancel them all. At most 5,000.
     pub orders_max: u32,
     /// The fee that vaults of the second release assume for a resting order. Later ones see the real fee.
     pub fee_ppm: u32,
@@ -51,6 +51,15 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The highest `markets_held_max` and `orders_max` at which one call has the gas for leaving in kind.
+    pub const LEAVABLE_MAX: (u16, u32) = (256, 5_000);
+
+    pub(super) fn check_leavable(&self) {
+        let (markets, orders) = Self::LEAVABLE_MAX;
+        require(self.markets_held_max <= markets, "markets_held_max must be at most 256");
+        require(self.orders_max <= orders, "orders_max must be at most 5,000");
+    }
+
     pub(super) fn check(&self) {
         require(self.loss_ppm <= 1_000_000, "the loss budget must be at most 100%");
         require(self.period_ms >= 1_000, "the period must be at least a second");

@@ -64,7 +64,13 @@ impl<'a> Fund<'a> {
     }
 
     /// The same, for a manager who is paid.
-    pub fn found_with_fees(manager: AccountId, mut limits: Limits, fees: Fees) {
+    pub fn found_with_fees(manager: AccountId, limits: Limits, fees: Fees) {
+        limits.check_leavable();
+        Self::found_for_load_tests(manager, limits, fees);
+    }
+
+    /// The same with any number of markets and orders, by which the manager can keep holders in.
+    pub fn found_for_load_tests(manager: AccountId, mut limits: Limits, fees: Fees) {
         limits.check();
         let context: Context = host::ask_for(host::Op::Context, &[]).unwrap_or_default();
         let delay_ms = read::program(context.program).delay_ms;

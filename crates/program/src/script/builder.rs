@@ -27,12 +27,19 @@ pub struct Builder {
     used: u32,
     code: Vec<Instruction>,
     is_deferred: bool,
+    /// Whether a step that fails is to undo the script, and not to revert the call.
+    pub has_fallback: bool,
 }
 
 #[inline(always)]
 pub fn builder() -> &'static mut Builder {
-    static mut BUILDER: Builder =
-        Builder { memory: Vec::new(), used: START, code: Vec::new(), is_deferred: false };
+    static mut BUILDER: Builder = Builder {
+        memory: Vec::new(),
+        used: START,
+        code: Vec::new(),
+        is_deferred: false,
+        has_fallback: false,
+    };
     if !cfg!(target_arch = "wasm32") {
         panic!("a program runs only as WebAssembly: test it with kestrel-program-test");
     }
@@ -73,7 +80,7 @@ impl Builder {
 
     /// Gives the script, unless it is past the venue's limits.
     pub fn stop_deferring(&mut self) -> Option<(&[Instruction], &[u8])> {
-        self.is_deferred = false;
+        (self.is_deferred, self.has_fallback) = (false, false);
         let fits = self.used <= u16::MAX.into() && self.code.len() <= INSTRUCTIONS_MAX;
         fits.then(|| (&self.code[..], &self.memory[..self.used as usize]))
     }

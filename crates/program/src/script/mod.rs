@@ -50,16 +50,28 @@ use zerocopy::IntoBytes;
 /// So compute before it.
 pub fn finish<T: Into<Bytes>>(ending: impl Fn() -> T) -> ! {
     // Through `dyn`, so that the closure's code is in the program once.
-    finish_with(&|| ending().into())
+    finish_with(&|| ending().into(), None)
 }
 
-fn finish_with(ending: &dyn Fn() -> Bytes) -> ! {
+/// The same, but a failed [`require`] or a refused payment or trade undoes `ending` and runs `fallback`, where
+/// it would revert the call. So does a [`rarely`] that comes true. An ending that is too large for a script has no fallback.
+pub fn finish_or<T: Into<Bytes>>(ending: impl Fn() -> T, fallback: impl Fn() -> T) -> ! {
+    finish_with(&|| ending().into(), Some(&|| fallback().into()))
+}
+
+pub(crate) fn has_fallback() -> bool {
+    builder().has_fallback
+}
+
+fn finish_with(ending: &dyn Fn() -> Bytes, fallback: Option<&dyn Fn() -> Bytes>) -> ! {
     builder().defer();
+    builder().has_fallback = fallback.is_some();
     ask(Op::Return, Bytes::NONE, ending(), Bytes::NONE);
     // One that is too large to hand over runs for real too.
     if let Some((code, memory)) = builder().stop_deferring() {
         let status = host::call(Op::Script as u32, code.as_bytes(), memory, &mut []);
         crate::require(status == RETRY, "a script ran past its end");
+        leave(fallback.unwrap_or(ending)())
     }
     leave(ending())
 }
@@ -88,6 +100,8 @@ pub fn leave(output: impl Into<Bytes>) -> ! {
 pub fn require(condition: Bool, message: &str) {
     if condition.0.0 == builder::ONE {
         // It was plainly true.
+    } else if has_fallback() {
+        rarely(!condition);
     } else if builder().is_deferred() {
         let text = Bytes::known(message.as_bytes());
         builder().push(Code::Require, [0, condition.0.0, text.at, text.room]);
@@ -175,6 +189,10 @@ pub fn emit(event: impl Into<Bytes>) {
 
 #[inline(never)]
 fn money(op: Op, account: Field, amount: Num) {
+    if has_fallback() {
+        rarely(!try_money(op, account, amount));
+        return;
+    }
     when(Bool(amount), || _ = ask(op, money_head(account, amount), Bytes::NONE, Bytes::NONE));
 }
 

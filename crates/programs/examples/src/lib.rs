@@ -110,18 +110,25 @@ pub mod vault {
         }
     }
 
-    /// The same with no lock-up, and limits that are checked but never bind. Not for outside money.
+    /// The same with no lock-up, and the widest limits. Not for outside money.
     pub fn loose_terms(manager: AccountId) -> Terms {
         let limits = Limits {
             loss_ppm: 1_000_000,
             period_ms: 1_000,
             leverage_ppm: u32::MAX,
-            markets_held_max: u16::MAX,
-            orders_max: u32::MAX,
+            markets_held_max: Limits::LEAVABLE_MAX.0,
+            orders_max: Limits::LEAVABLE_MAX.1,
             lock_up_ms: 0,
             ..Limits::default()
         };
         Terms { limits, ..terms(manager) }
+    }
+
+    /// The same for anyone to trade, with any number of markets and orders.
+    pub fn load_test_terms(manager: AccountId) -> Terms {
+        let loose = loose_terms(manager);
+        let limits = Limits { markets_held_max: u16::MAX, orders_max: u32::MAX, ..loose.limits };
+        Terms { anyone_may_trade: true, limits, ..loose }
     }
 
     /// Deploys a vault. Fund it with a `Deposit` command, or a deposit to its account.
@@ -279,7 +286,7 @@ pub mod twap {
             (),
             Load::default(),
             gas::LATE_MAX.0,
-            31_000 * i128::from(SLICES_MAX) + 3_000,
+            31_000 * i128::from(SLICES_MAX) + 5_000,
         );
         Call { input: encode(&what), ..call }
     }

@@ -184,8 +184,7 @@ impl Deployment {
     fn deploy(&self, kind: usize) -> Call {
         let call = match kind {
             VAULT => {
-                let mut terms =
-                    vault::Terms { anyone_may_trade: true, ..vault::loose_terms(self.deployer) };
+                let mut terms = vault::load_test_terms(self.deployer);
                 if self.vault_value.is_some() {
                     terms.limits.leverage_ppm = vault::Limits::default().leverage_ppm;
                 }

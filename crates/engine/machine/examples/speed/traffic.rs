@@ -106,7 +106,7 @@ impl Traffic {
 
     fn deploy(&mut self, machine: &mut Machine, mix: Mix) {
         let owner = AccountId(1);
-        let mut terms = vault::Terms { anyone_may_trade: true, ..vault::loose_terms(owner) };
+        let mut terms = vault::load_test_terms(owner);
         // As in the benchmark, a vault is otherwise so large that its redemptions never come to a lot.
         let mut vault_value = 1 << 62;
         if mix == Mix::Real {
