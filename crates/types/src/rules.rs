@@ -335,6 +335,12 @@ impl Rules {
         self >= Self::FIRST_WITH_CAPS
     }
 
+    /// A cap binds a master and its sub-accounts together, and a sub-account has few orders without margin. Before,
+    /// each of them had an account's whole limits.
+    pub fn limits_families(self) -> bool {
+        self >= Self(6)
+    }
+
     /// The exchange runs them with the code of earlier releases, which asks the gates up to version 3.
     pub fn are_frozen(self) -> bool {
         self <= Self(3)

@@ -76,6 +76,8 @@ pub const CLOSE_REVIEWS: usize = 64;
 pub const LOSS_LIMIT_MAX: Atoms = Atoms(1 << 120);
 /// The steps that an unwinding keeps for each position that it has yet to reach.
 pub const UNWIND_STEPS_KEPT: u64 = 64;
+/// A sub-account's orders that hold no margin. Fifty of them then have as many as one account may by default.
+pub const SUB_ACCOUNT_MARGINLESS_MAX: u32 = 10_000;
 /// The reduce-only orders on one side of a stake.
 pub const REDUCING_MAX: usize = 256;
 /// Exits that go at once with their positions, in one action of a program. The rest are doomed.

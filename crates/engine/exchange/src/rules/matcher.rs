@@ -192,8 +192,10 @@ impl Engine {
         debug_assert!(self.shards[account].is_booked(account));
         let closable = self.position(stake).closable(side);
         let all = Deal { market, price: taker.limit, lots: left, taker_side: side };
-        let has_room =
-            left <= closable || (!taker.reduce_only && self.has_room_to_open(&party, &all));
+        let has_room = left <= closable
+            || (!taker.reduce_only
+                && self.has_room_to_open(&party, &all)
+                && self.family_surely_has_room((account, market), left));
         let reach = self.reach_of(stake);
         let most =
             taker.order.map(|_| Opening::new(self.market_row(market), reach, side, left.0 as i64));
@@ -293,8 +295,9 @@ impl Engine {
     #[inline(always)]
     fn allows_exposed(&self, order: &Resting, exposed: Atoms) -> bool {
         let market = self.market_row(order.market);
-        market.allows_value(exposed)
-            || market.allows(self.reach_of(StakeId(order.group)).exposure())
+        let is_within = market.allows_value(exposed)
+            || market.allows(self.reach_of(StakeId(order.group)).exposure());
+        is_within && self.family_surely_has_room((order.account, order.market), Lots::ZERO)
     }
 
     #[inline(always)]

@@ -16,6 +16,7 @@ mod depth;
 mod direct;
 mod dooms;
 mod entry;
+mod family_caps;
 mod fund;
 mod funding;
 mod funds;

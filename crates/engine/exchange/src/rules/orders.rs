@@ -114,6 +114,8 @@ impl<S: Reads> Shard<'_, S> {
         check(!taken, Reject::DuplicateClientId)?;
         if !order.tif.is_immediate() || extras.trigger.is_some() {
             check(self.has_room_for_order(account), Reject::OpenOrderLimit)?;
+            let holds_margin = !order.reduce_only && extras.trigger.is_none();
+            check(holds_margin || self.has_room_without_margin(account), Reject::OpenOrderLimit)?;
             check(
                 !order.reduce_only || self.has_room_to_reduce(account, order),
                 Reject::OpenOrderLimit,

@@ -1,7 +1,7 @@
 //! An account's own share of a block, and of the books.
 
 use crate::Engine;
-use crate::limits::{STAKES_PER_OP, check};
+use crate::limits::{STAKES_PER_OP, SUB_ACCOUNT_MARGINLESS_MAX, check};
 use crate::state::ALL_MARKETS;
 use crate::state::{AccountShard, Common, Reads, Shard, ShardMut};
 use kestrel_types::*;
@@ -73,6 +73,15 @@ impl<S: Reads> Shard<'_, S> {
         let ceiling = self.common.controls.of(account).ceilings.open_orders_max;
         open < self.common.venue.limits.open_orders_max.min(ceiling)
             || open < self.common.limits_of(account).open_orders_max
+    }
+
+    /// Such orders need no money, and neither do sub-accounts.
+    #[inline(never)]
+    pub(super) fn has_room_without_margin(&self, account: AccountId) -> bool {
+        self.marginless_orders(account) < SUB_ACCOUNT_MARGINLESS_MAX
+            || self.common.controls.own(account).master.is_none()
+            || self.common.own_limits_of(account).open_orders_max > 0
+            || !self.common.rules.limits_families()
     }
 }
 

@@ -57,7 +57,7 @@ impl Engine {
 
     fn affords_with(&mut self, doubts: Doubts, party: &Party, deal: &Deal, open: i64) -> bool {
         let shrinks = deal.lots <= self.position(party.stake).closable(party.side);
-        if !shrinks && !self.has_room_to_open(party, deal) {
+        if !(shrinks || self.has_room_to_open(party, deal) && self.family_has_room(party, deal)) {
             return false;
         }
         let (market, bought) = (self.market_row(deal.market), party.bought(deal));

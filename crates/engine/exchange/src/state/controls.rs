@@ -110,6 +110,12 @@ impl Controls {
         Some(self.of(account).family).filter(|it| *it != UNBOUND.family).unwrap_or(account)
     }
 
+    /// Whether an account is a master or has one.
+    #[inline(always)]
+    pub(crate) fn has_family(&self, account: AccountId) -> bool {
+        self.of(account).family != UNBOUND.family
+    }
+
     /// All the accounts of the customer who has this one, the master first.
     pub fn family_of(&self, account: AccountId) -> impl Iterator<Item = AccountId> {
         let master = self.head_of(account);

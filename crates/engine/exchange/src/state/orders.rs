@@ -95,7 +95,7 @@ impl AccountShard {
         let slot = self.orders.insert(order, self.stakes.orders_mut(stake), place);
         self.refile(stake);
         self.add_bookmark(order, slot);
-        self.file_if_reducing(order, slot);
+        self.file_if_marginless(order, slot);
         if order.flags.has_extras() {
             self.file_extras(slot, extras);
         }
@@ -103,7 +103,20 @@ impl AccountShard {
     }
 
     #[inline(always)]
-    fn file_if_reducing(&mut self, order: &Resting, slot: Slot) {
+    fn count_if_marginless(&mut self, order: &Resting, change: i32) {
+        if order.flags.reduce_only() || order.flags.waiting() {
+            let count = self.marginless.entry(order.account).or_default();
+            *count = count.strict_add_signed(change);
+        }
+    }
+
+    pub(crate) fn marginless_orders(&self, account: AccountId) -> u32 {
+        self.marginless.get(&account).copied().unwrap_or(0)
+    }
+
+    #[inline(always)]
+    fn file_if_marginless(&mut self, order: &Resting, slot: Slot) {
+        self.count_if_marginless(order, 1);
         if order.flags.reduce_only() {
             self.reducing.insert(reducing_key(order), slot);
             self.accounts[order.account].count(0, 1);
@@ -114,6 +127,7 @@ impl AccountShard {
     pub(super) fn unlink_order(&mut self, slot: Slot, order: &Resting) -> Behind {
         let stake = StakeId(order.group);
         self.accounts[order.account].open_orders -= 1;
+        self.count_if_marginless(order, -1);
         self.remove_bookmark(order, slot);
         self.review_brackets_later((order.account, order.market));
         if order.flags.reduce_only() {
@@ -188,7 +202,7 @@ impl ShardMut<'_> {
         self.add_open(stake, draft.order.side, counted_lots(&draft.order));
         self.accounts[draft.order.account].open_orders += 1;
         self.add_bookmark(&draft.order, draft.slot());
-        self.file_if_reducing(&draft.order, draft.slot());
+        self.file_if_marginless(&draft.order, draft.slot());
         draft.join_group(self.stakes.orders_mut(stake));
         self.refile(stake);
     }

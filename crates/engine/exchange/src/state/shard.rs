@@ -60,6 +60,8 @@ pub struct AccountShard {
     pub(super) bookmarks: BTreeMap<(u32, OrderId), Slot>,
     /// Reduce-only orders, by stake, side and order id.
     pub(super) reducing: BTreeMap<ReducingKey, Slot>,
+    /// How many of each account's orders are reduce-only or wait for a trigger.
+    pub(super) marginless: foldhash::HashMap<AccountId, u32>,
     /// By stake, its [lazy ladder](LazyLadders) if it has one.
     pub lazy_ladders: BTreeMap<u32, usize>,
     /// At least the stakes whose brackets a review would change.
@@ -106,6 +108,7 @@ impl AccountShard {
             stakes_of: ByAccount::default(),
             bookmarks: BTreeMap::new(),
             reducing: BTreeMap::new(),
+            marginless: Default::default(),
             lazy_ladders: BTreeMap::new(),
             chosen: BTreeSet::new(),
             past_limits: BTreeSet::new(),

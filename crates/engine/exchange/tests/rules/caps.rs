@@ -56,3 +56,42 @@ fn the_largest_positions_cannot_overflow_the_fund() {
         assert!(!desk.exchange.fund().is_behind);
     }
 }
+
+/// Account 1 has the sub-accounts 4 and 5.
+fn family(rules: Rules) -> Desk {
+    let mut desk = Desk::new(FREE, &[100], &[RICH; 3]).under(rules);
+    for _ in 0..2 {
+        let account = desk.exchange.open_sub_account(AccountId(1)).unwrap();
+        desk.admin(Admin::Deposit { account, amount: Atoms(RICH) });
+    }
+    desk
+}
+
+#[test]
+fn a_cap_binds_a_master_and_its_sub_accounts_together_as_makers_and_as_takers() {
+    let held = since_5(|rules| {
+        let mut desk = family(rules);
+        desk.admin(Admin::SetPositionCap { market: MarketId(0), value: Atoms(10_000) });
+        desk.script(
+            "2 sell 100@100\n 1 buy 60@100 ioc\n 4 buy 40@100 ioc
+             3 sell 1@100\n 5 buy 1@100 ioc\n 3 cancel-all\n 5 buy 2@100\n 3 sell 2@100 ioc
+             2 buy 4@100\n 4 sell 4@100 ioc\n 5 buy 4@100\n 3 sell 4@100 ioc",
+        );
+        [1, 4, 5].map(|it| desk.held(it))
+    });
+    assert_eq!(held, [[60, 36, 7], [60, 36, 4]]);
+}
+
+#[test]
+fn a_sub_account_has_room_for_few_orders_without_margin() {
+    let live = since_5(|rules| {
+        let mut desk = family(rules);
+        [1, 4].map(|who| {
+            let stop = |id| (who, format!("buy 1@100 stop=200 #{id}"));
+            let more = ["cancel #0", "buy 1@90 #0"].map(|it| (who, it.into()));
+            desk.bulk((0..10_005).map(stop).chain(more).chain([20_000, 20_001].map(stop)));
+            desk.account(who).open_orders
+        })
+    });
+    assert_eq!(live, [[10_007; 2], [10_007, 10_001]]);
+}

@@ -349,7 +349,13 @@ impl Exchange {
             };
             has_margin || before.equity - after.equity <= cushion && is_solvent
         } else {
-            let has_room = market.1.allows_position(wallet.stake(deal.market).lots.abs())
+            let kin = self
+                .account_ids()
+                .into_iter()
+                .filter(|it| *it != party.who && self.are_kin(*it, party.who));
+            let theirs: i128 =
+                kin.map(|it| self.stake(it, deal.market).closable(party.side.opposite())).sum();
+            let has_room = market.1.allows_position(wallet.stake(deal.market).lots.abs() + theirs)
                 && (party.kind == FillKind::Maker
                     || self.open_interest(deal.market) + deal.lots <= OPEN_INTEREST_MAX);
             let most =

@@ -76,6 +76,7 @@ impl Exchange {
             self.account(who).orders.len() < self.limits_of(who).open_orders_max as usize;
         let exits = || self.exits_of(who, order.market, order.side).len();
         let has_room = has_room && (!order.reduce_only || exits() < dooms::EXITS_PER_SIDE);
+        let has_room = has_room && !self.has_too_many_without_margin(who, &order, &extras);
         need(
             has_room || (is_immediate(&order) && extras.trigger.is_none()),
             Reject::OpenOrderLimit,
@@ -84,6 +85,21 @@ impl Exchange {
         let (id, filled, is_due, is_asleep, doom, holding) = Default::default();
         let new = Live { owner: who, id, filled, is_due, is_asleep, order, extras, doom, holding };
         self.enter(Source::Operation, None, new, result)
+    }
+
+    fn has_too_many_without_margin(
+        &self,
+        who: AccountId,
+        order: &Order,
+        extras: &OrderExtras,
+    ) -> bool {
+        let is_free =
+            |order: &Order, extras: &OrderExtras| order.reduce_only || extras.trigger.is_some();
+        let account = self.account(who);
+        is_free(order, extras)
+            && account.master.is_some()
+            && account.limits.open_orders_max == 0
+            && account.orders.values().filter(|it| is_free(&it.order, &it.extras)).count() >= 10_000
     }
 
     fn check_value(&self, who: AccountId, order: Order) -> Result<(), Reject> {

@@ -1,0 +1,49 @@
+//! A market's limits on a position bind a master and its sub-accounts together.
+//!
+//! They are in different shards, which accept orders side by side. So only a fill can look at them all.
+
+use crate::state::{Deal, Party, StakeId, StakeKey};
+use crate::{Engine, math};
+use kestrel_types::*;
+
+impl Engine {
+    #[inline(always)]
+    fn shares_caps(&self, account: AccountId) -> bool {
+        self.controls.has_family(account) && self.rules.limits_families()
+    }
+
+    fn stakes_of_family(&self, (account, market): StakeKey) -> impl Iterator<Item = StakeId> {
+        self.controls.family_of(account).filter_map(move |it| self.find_stake(it, market))
+    }
+
+    /// Whether a family stays within the limits, with a deal that opens or enlarges a position.
+    #[inline(always)]
+    pub(super) fn family_has_room(&mut self, party: &Party, deal: &Deal) -> bool {
+        let key = self.key_of(party.stake);
+        !self.shares_caps(key.0) || {
+            let held = self.held_by_family_after(key, party, deal);
+            self.market_row(deal.market).allows(held)
+        }
+    }
+
+    #[cold]
+    fn held_by_family_after(&mut self, key: StakeKey, party: &Party, deal: &Deal) -> i64 {
+        Vec::from_iter(self.controls.family_of(key.0)).into_iter().for_each(|it| self.catch_up(it));
+        let bought = |stake| if stake == party.stake { party.bought(deal) } else { 0 };
+        let held = self.stakes_of_family(key).map(|it| self.position(it).lots + bought(it));
+        held.map(|lots| (lots * math::sign(party.side)).max(0)).sum()
+    }
+
+    /// Whether it would if all its orders filled, and so many more lots. Fills that are yet to be booked can
+    /// only lower an exposure.
+    #[inline(always)]
+    pub(super) fn family_surely_has_room(&self, key: StakeKey, more: Lots) -> bool {
+        !self.shares_caps(key.0)
+            || self.market_row(key.1).allows(self.exposure_of_family(key) + more.0 as i64)
+    }
+
+    #[inline(never)]
+    fn exposure_of_family(&self, key: StakeKey) -> i64 {
+        self.stakes_of_family(key).map(|it| self.reach_of(it).exposure()).sum()
+    }
+}
