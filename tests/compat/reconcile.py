@@ -15,7 +15,7 @@ def by_the_sdk(info: Any, user: str) -> Decimal:
     fills = paged(lambda start: info.user_fills_by_time(user, start))
     funding = [it["delta"] for it in paged(lambda start: info.user_funding_history(user, start))]
     moves = [it["delta"] for it in paged(lambda at: info.user_non_funding_ledger_updates(user, at))]
-    out = [it for it in moves if it["type"] == "withdraw"]
+    out = [it for it in moves if it["type"] in ("withdraw", "vaultDeposit")]
     held = [it["position"] for it in info.user_state(user)["assetPositions"]]
     trading = total(fills, "closedPnl") - total(fills, "fee") + total(held, "unrealizedPnl")
     return total(moves, "usdc") - 2 * total(out, "usdc") + total(funding, "usdc") + trading

@@ -70,6 +70,10 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
     halved = Cloid.from_int(3)
     maker.order("ETH", True, 0.2, 2400, GTC, cloid=halved)
     taker.order("ETH", False, 0.1, 2400, IOC)
+    (changed,) = rest(churner, "SOL", True, 10, [143])
+    taker.order("SOL", False, 4, 143, IOC)
+    churner.modify_order(changed, "SOL", True, 50, 138, GTC)
+    cancel(churner, "SOL", [changed])
     last_seen = now()
 
     def read() -> Any:
@@ -117,6 +121,14 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
     assert info.query_order_by_cloid(user, halved)["order"]["status"] == "filled"
     (last, *_) = requests.get(venue.url + "/console/markets/1", timeout=30).json()["trades"]
     assert last[0] > last_seen
+    recent = venue.post("/info", {"type": "recentTrades", "coin": "ETH"})
+    assert (recent.status_code, [it["sz"] for it in recent.json()]) == (206, ["0.1"])
+    gone = info.query_order_by_oid(churner.wallet.address, changed)["order"]
+    assert (gone["status"], gone["order"]["sz"], gone["statusTimestamp"]) == (
+        "canceled",
+        None,
+        None,
+    )
     assert status(maker.cancel("SOL", lasting)) == "success"
     assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
 

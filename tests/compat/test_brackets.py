@@ -4,6 +4,8 @@ from typing import Any
 
 from conftest import Venue, eventually
 from hyperliquid.utils.signing import sign_l1_action
+from hyperliquid.utils.types import Cloid
+from sockets import follow, until
 from trading import ALO, GTC, IOC, cancel, connect, now, rest, statuses
 
 ETH, SOL = "ETH/USDC:USDC", "SOL/USDC:USDC"
@@ -112,3 +114,26 @@ def test_a_cloid_that_ccxt_gives_a_whole_bracket_names_its_entry(venue: Venue) -
     orders = sorted((int(it["id"]), it["clientOrderId"]) for it in client.fetch_open_orders(SOL))
     assert [name for _, name in orders] == [cloid, None, None]
     client.cancel_order(entry["id"], SOL)
+
+
+def test_a_moved_stop_is_last_told_as_open_and_stays_a_stop_once_it_has_fired(venue: Venue) -> None:
+    trader, cloid = venue.exchange(6), Cloid.from_int(8)
+    user = trader.wallet.address
+
+    def stop(level: int) -> Any:
+        return {"trigger": {"triggerPx": level, "isMarket": True, "tpsl": "sl"}}
+
+    oid = statuses(trader.order("SOL", True, 1, 170, stop(170), cloid=cloid))[0]["resting"]["oid"]
+    with (
+        follow(venue, "orderUpdates", user=user) as updates,
+        follow(venue, "userEvents", user=user) as events,
+    ):
+        # The mark is past the new level, and the book has no offer within its limit.
+        trader.modify_order(oid, "SOL", True, 1, 100, stop(100), cloid=cloid)
+        heard = until(updates, lambda rows: rows[-1]["status"] == "iocCancelRejected")
+        told = [(it["order"]["oid"] == oid, it["status"]) for rows in heard for it in rows]
+        assert told[:3] == [(True, "open"), (True, "canceled"), (False, "open")]
+        (removed,) = until(events, lambda it: "nonUserCancel" in it)[-1]["nonUserCancel"]
+        assert removed["oid"] != oid
+    fired = trader.info.query_order_by_cloid(user, cloid)["order"]["order"]
+    assert (fired["orderType"], fired["triggerCondition"]) == ("Stop Market", "Triggered")

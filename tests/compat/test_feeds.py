@@ -74,7 +74,9 @@ def test_the_largest_size_to_trade_is_what_the_margin_allows(venue: Venue) -> No
     oids = rest(trader, "SOL", True, 100, [140])
     told = venue.info(type="activeAssetData", user=trader.wallet.address, coin="SOL")
     most = float(told["maxTradeSzs"][0])
-    assert "margin" in status(trader.order("SOL", True, round(most + 0.01, 2), 140, GTC))["error"]
+    # It leaves room for a taker's fee, which a resting order does not need.
+    more = round((most + 0.02) * 1.0004, 2)
+    assert "margin" in status(trader.order("SOL", True, more, 140, GTC))["error"]
     cancel(trader, "SOL", oids + rest(trader, "SOL", True, most, [140]))
 
 

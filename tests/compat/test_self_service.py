@@ -221,5 +221,15 @@ def test_ccxt_funds_a_sub_account_and_custody_pays_what_it_withdraws(venue: Venu
     for step, it in (("confirm", first), ("void", second)):
         command(venue, "admin", "withdrawals", step, ann.number, it["reference"], "--gateway", "1")
     assert (ann.money(), ann.money(sub)) == (4760, 200)
-    kinds = ["subAccountTransfer"] * 2 + ["withdraw"] * 2 + ["kestrelWithdrawalVoided"]
+    kinds = ["subAccountTransfer"] * 2 + ["withdraw"] * 3
     assert [it["type"] for it in client.fetch_ledger()] == ["deposit", *kinds]
+    command(venue, "admin", "deposit", ann.number, "9", "--reference", "wrong", "--gateway", "1")
+    command(venue, "admin", "reverse", "wrong", "--gateway", "1")
+    assert [it["amount"] for it in client.fetch_withdrawals()] == [40, 7, -7]
+    assert [it["amount"] for it in client.fetch_deposits()] == [5000, 9, -9]
+
+
+def test_the_sdk_sends_an_amount_that_it_writes_with_an_exponent(venue: Venue) -> None:
+    ann, bob = Customer(venue), Customer(venue)
+    assert ann.sdk.usd_transfer(0.00001, bob.user)["status"] == "ok"
+    assert bob.money() == 5000.00001

@@ -83,3 +83,17 @@ def test_a_transfer_takes_an_owners_wallet_an_owner_token_and_a_real_vault(venue
     assert venue.info(type="vaultDetails", vaultAddress=bob.opened["address"]) is None
     assert round(ann.money()) == 4900
     assert ann.sdk.info.user_vault_equities(ann.user)[0]["equity"] == "100.0"
+
+
+def test_a_vault_transfer_is_listed_as_one_and_its_receipt_tells_no_other_amount(
+    venue: Venue,
+) -> None:
+    ann, (_, vault) = Customer(venue), new_vault(venue)
+    for is_deposit, amount in ((True, 1000), (False, 400)):
+        answer = ann.sdk.vault_usd_transfer(vault, is_deposit, amount * 10**6)
+        call = answer["response"]["kestrel"]["call"]
+        receipt = ask(ann.url, type="kestrelReceipt", user=ann.user, call=call).json()
+        assert (receipt["status"], receipt.get("result")) == ("committed", None)
+    client = ann.ccxt()
+    for fetch, amount in ((client.fetch_deposits, 1000), (client.fetch_withdrawals, 400)):
+        assert [round(it["amount"]) for it in fetch(params={"vaultAddress": vault})] == [amount]

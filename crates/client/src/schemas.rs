@@ -97,7 +97,7 @@ impl Schemas {
 }
 
 fn output_of(receipt: &Receipt) -> Option<(AccountId, &[u8])> {
-    let bytes = receipt.outcome.as_ref().ok().filter(|it| !it.is_empty())?;
+    let bytes = receipt.outcome.as_ref().ok().filter(|it| is_in_a_schema(it))?;
     Some((receipt.program?, bytes))
 }
 
@@ -132,4 +132,11 @@ async fn schema_at<E, F: Future<Output = Result<(BlockHead, Reply), E>>>(
 fn is_upgrade(record: &Recorded) -> bool {
     let Event::ProgramChanged(it) = &record.event else { return false };
     matches!(it.change, ProgramChange::Upgraded(_))
+}
+
+/// A fund's standard answers are in none, but may have the length of something that is.
+fn is_in_a_schema(output: &[u8]) -> bool {
+    !output.is_empty()
+        && funds::Moved::read(output).is_none()
+        && funds::Standing::read(output).is_none()
 }

@@ -251,6 +251,17 @@ pub struct OrderTerms {
 }
 
 impl OrderTerms {
+    /// The level of a trigger that has fired. No accepted order has it.
+    pub const FIRED: Ticks = Ticks(0);
+
+    /// The same as the state has them, which forgets a trigger once it has fired.
+    pub fn without_fired_trigger(mut self) -> Self {
+        self.extras.trigger.take_if(|it| {
+            matches!(it, Trigger::Stop(Self::FIRED) | Trigger::TakeProfit(Self::FIRED))
+        });
+        self
+    }
+
     fn new(&Order { side, price, tif, reduce_only, .. }: &Order, extras: OrderExtras) -> Self {
         Self { side, price, tif, reduce_only, extras }
     }
@@ -285,7 +296,12 @@ impl OrderStory {
         let mut terms = begun.or(before.and_then(|it| it.terms));
         match (event, &mut terms) {
             (Event::Replaced { price, .. }, Some(terms)) => terms.price = *price,
-            (Event::Triggered { .. }, Some(terms)) => terms.extras.trigger = None,
+            (Event::Triggered { .. }, Some(OrderTerms { extras, .. })) => {
+                if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = &mut extras.trigger
+                {
+                    *level = OrderTerms::FIRED;
+                }
+            }
             _ => {}
         }
         let is_stated = begun.is_some() || matches!(event, Event::Replaced { .. });
@@ -312,7 +328,8 @@ impl OrderStory {
             Some((one, other)) if one.0 == other.0 => Some(one.min(other)),
             _ => both(self.stated, other.stated)?,
         };
-        let terms = both(self.terms, other.terms)?;
+        let plain = |it: Self| it.terms.map(OrderTerms::without_fired_trigger);
+        let terms = both(self.terms, other.terms).or_else(|| both(plain(self), plain(other)))?;
         let changed = both(self.changed, other.changed)?;
         (present(self) == present(other)).then_some(Self { terms, stated, changed, ..self })
     }

@@ -94,6 +94,23 @@ impl Scale {
         Some(self.units.checked_mul(shift)? / finer.units)
     }
 
+    /// As [`Self::parse`], for what a program printed from a float, which may have an exponent.
+    pub fn parse_float<T: TryFrom<i128>>(self, text: &str) -> Result<T, DecimalError> {
+        let Some((digits, exponent)) = text.split_once(['e', 'E']) else { return self.parse(text) };
+        let out_of_range = || DecimalError::OutOfRange(text.into());
+        let exponent: i8 = exponent.parse().or(Err(DecimalError::NotANumber(text.into())))?;
+        let places = self.decimals as i32 + i32::from(exponent);
+        let coarser = 10_i128.checked_pow(places.min(0).unsigned_abs());
+        let units = coarser.and_then(|it| it.checked_mul(self.units)).ok_or_else(out_of_range)?;
+        Self { units, decimals: places.max(0) as u32 }.parse(digits).map_err(|error| match error {
+            DecimalError::NotANumber(_) => DecimalError::NotANumber(text.into()),
+            DecimalError::OffStep { .. } => {
+                DecimalError::OffStep { text: text.into(), step: self.format(1) }
+            }
+            DecimalError::OutOfRange(_) => out_of_range(),
+        })
+    }
+
     /// Reads a count of steps. Underscores may group digits; commas are ambiguous, so they may not.
     pub fn parse<T: TryFrom<i128>>(self, text: &str) -> Result<T, DecimalError> {
         let plain: Cow<str> = if text.contains('_') {
@@ -163,6 +180,15 @@ mod tests {
         for text in ["", ".", "1,000", "1e3", "--1", "1.2.3", "NaN"] {
             assert!(error(text).contains("is not a number"), "{text}");
         }
+    }
+
+    #[test]
+    fn an_exponent_is_read_exactly() {
+        let texts =
+            ["1e-05", "2.5E-05", "1e+16", "100e-8", "0.5", "1e-07", "1e99", "1e-99", "e5", "1e"];
+        let read = texts.map(|it| Scale::MONEY.parse_float::<i128>(it).ok());
+        assert_eq!(read[..5], [10, 25, 10_i128.pow(22), 1, 500_000].map(Some));
+        assert_eq!(read[5..], [None; 5]);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The standard requests to a fund, as calls. See `docs/programs/examples.md`.
 
 use crate::{AccountId, Atoms, Call, Gas, Grant, Query, Receipt, Revert, Target};
+pub use kestrel_abi::fund::{CHARTER_TAG, Moved, Standing};
 use kestrel_abi::fund::{MAGIC, Request, kind};
-pub use kestrel_abi::fund::{Moved, Standing};
 use serde::{Deserialize, Serialize};
 
 /// How many of an account's holdings a list gives the values of. Each takes a dry run.

@@ -380,10 +380,20 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// Gateways take an amount with an exponent. Before, an older one could deny the resend of a payment that ran.
+    pub fn reads_exponents(self) -> bool {
+        self >= Self(6)
+    }
+
     /// An order keeps the sum of its fills, and [`crate::Event::FilledSoFar`] tells it. Before, only
     /// the archive knew, for as long as it had them.
     pub fn sums_fills(self) -> bool {
         self >= Self(5)
+    }
+
+    /// A held replace tells its sum before its new fills. Before, the old sum came last.
+    pub fn sums_fills_before_turns(self) -> bool {
+        self >= Self(6)
     }
 
     /// Every replica answers [`crate::Query::BlockTime`], so gateways check the blocks that clients have seen.
@@ -400,6 +410,11 @@ impl Rules {
     /// The state knows when each order id was given out.
     pub fn dates_orders(self) -> bool {
         self >= Self(4)
+    }
+
+    /// An order's story keeps the kind of a trigger that has fired. Before, older archives would have contradicted that.
+    pub fn remembers_triggers(self) -> bool {
+        self >= Self(6)
     }
 
     /// There are [`Op::Bracket`] and [`Op::Supersede`], and an exit for the

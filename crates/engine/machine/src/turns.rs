@@ -45,9 +45,10 @@ impl Machine {
         if self.outbox.waiting.queue.updates().is_empty() {
             return self.run_held_requests();
         }
+        let rules = self.rules();
         let [matched, next] = &mut *self.turns;
         let mut join =
-            Join { outbox: &mut self.outbox, streams: &mut self.streams, turns: matched };
+            Join { outbox: &mut self.outbox, streams: &mut self.streams, turns: matched, rules };
         if self.exchange.turns_left() == 0 {
             join.run(STEP_PARTS);
             return true;
@@ -67,6 +68,7 @@ struct Join<'a> {
     outbox: &'a mut Outbox,
     streams: &'a mut Streams,
     turns: &'a mut Turns,
+    rules: Rules,
 }
 
 impl Join<'_> {
@@ -96,8 +98,9 @@ impl Join<'_> {
             return self.outbox.open.push_packed(run);
         };
         let (account, start) = (head.account, self.outbox.open.raw.events.len());
+        let mut last_turn = None;
         for left in (0..update.parts).rev() {
-            let first = self.outbox.open.raw.events.len();
+            let (first, turn_before) = (self.outbox.open.raw.events.len(), last_turn.take());
             let event = match self.outbox.waiting.queue.pop_part() {
                 Part::Event(event) => event,
                 Part::Encoded(events, bytes) => {
@@ -105,9 +108,17 @@ impl Join<'_> {
                     continue;
                 }
             };
+            if let (Some(result_at), Event::FilledSoFar(sum)) = (turn_before, &event)
+                && sum.removed.is_none()
+                && self.rules.sums_fills_before_turns()
+            {
+                self.outbox.open.raw.events.insert(result_at + 1, (account, event));
+                continue;
+            }
             let has_turn = update.turns > 0 && self.turns.is_next_turn(&event);
             self.outbox.open.raw.events.push((account, event));
             if has_turn {
+                last_turn = Some(first);
                 let (market, trades) =
                     (self.turns.next_market(), self.outbox.open.raw.trades.len());
                 self.take_turn(head, market, left == 0);

@@ -11,9 +11,12 @@ impl Model {
         for hold in self.now.exchange.take_turns(&last_told) {
             let mut answers = self.open.updates.iter_mut().map(|update| &mut update.events);
             let events = answers.find(|it| it.contains(&hold.first_result)).expect("it was told");
-            let told =
-                |event| if event == hold.first_result { hold.events.clone() } else { vec![event] };
-            *events = std::mem::take(events).into_iter().flat_map(told).collect();
+            let at = events.iter().position(|it| *it == hold.first_result).expect("it is there");
+            let has_sum =
+                matches!(events.get(at + 1), Some(Event::FilledSoFar(it)) if it.removed.is_none());
+            let (mut told, behind) = (hold.events.into_iter(), at + 1 + usize::from(has_sum));
+            events[at] = told.next().expect("the result comes first");
+            events.insert_many(behind, told);
         }
         self.publish();
         self.book_fills_as_told();

@@ -257,6 +257,9 @@ impl Answers {
                     if is_held(event, &mut before) {
                         turns += 1;
                         self.unfinished.push(Part::Event(event.clone()));
+                    } else if let Event::FilledSoFar(_) = event {
+                        // A turn may have to go behind it.
+                        self.unfinished.push(Part::Event(event.clone()));
                     } else {
                         self.unfinished.encode(1, |out| codec::encode_into(event, out));
                     }

@@ -435,3 +435,20 @@ fn only_an_empty_ladder_cancels_quotes_that_are_not_post_only() {
     });
     assert_eq!(left, [[2, 1], [2, 0]]);
 }
+
+#[test]
+fn a_held_replace_tells_its_earlier_fills_before_its_new_ones() {
+    for workers in [kestrel_machine::Workers::INLINE, kestrel_machine::Workers::shuffled(1)] {
+        let told = [Rules(5), Rules::NEWEST].map(|rules| {
+            let mut venue = with_offer(rules);
+            let (bid, sale) = ([limit(1, Side::Buy, 999, 10)], [immediate(Side::Sell, 999, 4)]);
+            told_bob(&mut venue, &[(BOB, &bid), (CAROL, &sale)]);
+            venue.machine.set_workers(workers.clone());
+            told_bob(&mut venue, &[(BOB, &[replace(1, 1_001, 3), cancel(9)])]).concat()
+        });
+        assert_eq!(
+            told,
+            ["Replaced, Buy 3 to 7, FilledSoFar, Gone", "Replaced, FilledSoFar, Buy 3 to 7, Gone"]
+        );
+    }
+}

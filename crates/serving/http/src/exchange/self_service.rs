@@ -160,12 +160,22 @@ impl OwnersAction {
 
     pub async fn to_op(&self, venue: &Venue, signer: &Signer, nonce: u64) -> Result<Op> {
         let (account, has_all) = (signer.key.account, venue.rules().await?.has_sub_accounts());
-        let money = |text: &str| Ok::<_, ApiError>(Atoms(Scale::MONEY.parse(text)?));
+        let money = async |text: &str| {
+            let atoms = match Scale::MONEY.parse(text) {
+                Err(_)
+                    if ask!(venue, Query::Rules, Reply::Rules(it) => it)?.1.reads_exponents() =>
+                {
+                    Scale::MONEY.parse_float(text)
+                }
+                plain => plain,
+            };
+            Ok::<_, ApiError>(Atoms(atoms?))
+        };
         let funds = match *self {
             // Only before rules 4, when a token does not choose the account.
             Self::Withdraw3 { .. } if !signer.is_named => return invalid(UNNAMED),
             Self::Withdraw3 { destination: to, ref amount } => {
-                let amount = money(amount)?;
+                let amount = money(amount).await?;
                 if has_all
                     && ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.two_step
                 {
@@ -195,7 +205,7 @@ impl OwnersAction {
                 return invalid("This action needs rules 5, which are yet to be activated.");
             }
             Self::UsdSend { destination: to, ref amount } => {
-                Funds::Transfer { amount: money(amount)?, to: venue.payee(to).await? }
+                Funds::Transfer { amount: money(amount).await?, to: venue.payee(to).await? }
             }
             Self::SubAccountTransfer { sub_account_user: address, is_deposit, usd } => {
                 let Some(sub_account) = venue.account_at(address) else {

@@ -2,6 +2,7 @@
 
 use super::{Answer, Grouping};
 use crate::json::{Array, Json, object, text};
+use crate::past::Partial;
 use crate::venue::{BOOK_DEPTH, Venue, ask};
 use crate::{Api, Hex, error::Result, gather::Gathered, shapes};
 use futures_util::TryFutureExt;
@@ -72,17 +73,44 @@ pub async fn book(api: &Api, market: &MarketInfo, grouping: Option<Grouping>) ->
     shared(api, PublicRead::Book(market.id, grouping), read).await
 }
 
-/// Newest first.
-pub async fn recent_trades(venue: &Venue, coin: &str) -> Result<Answer> {
+/// Newest first, as far back as the archive has them.
+pub async fn recent_trades(venue: &Venue, coin: &str) -> Result<Partial<Answer>> {
     let market = venue.listing(coin).await?;
-    let stream = Stream::Trades(market.id);
-    let (_, last) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
-    let items =
-        venue.history(stream, last.saturating_sub(RECENT_TRADES.into()), RECENT_TRADES).await?;
-    Ok(Answer::of(Array(items.iter().rev().filter_map(|(head, item)| match item {
+    let (stream, mut items, mut since) = (Stream::Trades(market.id), Vec::new(), None);
+    for count in (1..=RECENT_TRADES).rev() {
+        let start = Query::CursorBefore { stream, count: count.into() };
+        let (head, after) = ask!(venue, start, Reply::StreamEnd(it) => it)?;
+        match items_after(venue, stream, after, count).await {
+            Err(error) if error.of_query() == Some(&QueryError::TooOld) => since = Some(head.time),
+            found => {
+                items = found?;
+                break;
+            }
+        }
+    }
+    let rows = items.iter().rev().filter_map(|(head, item)| match item {
         StreamItem::Trade(trade) => Some(shapes::trade(&market.spec, head.time, *trade)),
         _ => None,
-    }))))
+    });
+    let since = since.map(|now| items.first().map_or(now, |it| it.0.time));
+    Ok(Partial { value: Answer::of(Array(rows)), since })
+}
+
+/// A page of history can be short, as it is at a restore.
+async fn items_after(
+    venue: &Venue,
+    stream: Stream,
+    mut after: u64,
+    count: u32,
+) -> Result<Vec<(BlockHead, StreamItem)>> {
+    let mut items = Vec::new();
+    while let left @ 1.. = count.saturating_sub(items.len() as u32) {
+        let page = venue.history(stream, after, left).await?;
+        let Some((_, last)) = page.last() else { break };
+        after = last.place().1;
+        items.extend(page);
+    }
+    Ok(items)
 }
 
 /// Clients look for a venue's own rates under the name `HlPerp`. It knows no other venue's.

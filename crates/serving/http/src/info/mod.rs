@@ -199,7 +199,7 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         }
         Info::MarginTable { id } => Answer::of(shapes::margin_table(id)),
         Info::PredictedFundings => market::predicted_fundings(venue).await?,
-        Info::RecentTrades { coin } => market::recent_trades(venue, &coin).await?,
+        Info::RecentTrades { coin } => return market::recent_trades(venue, &coin).await,
         Info::CandleSnapshot { req } => return charts::candles(venue, req).await,
         Info::FundingHistory(period) => return charts::funding(venue, period).await,
         Info::ExchangeStatus => Answer::of(market::exchange_status(venue).await),

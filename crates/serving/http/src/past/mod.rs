@@ -10,6 +10,8 @@ pub use aged::FirstSizes;
 pub use marks::{Marks, marks_of};
 pub use orders::OrderList;
 
+pub use records::UNKNOWN_SIZE;
+
 use crate::error::{ApiError, Result};
 use crate::shapes::Traded;
 use crate::shares::Party;

@@ -11,6 +11,9 @@ const REMOVAL_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
 
+/// The size of an order that only the records know, unless it filled. They lack its changes.
+pub const UNKNOWN_SIZE: Lots = Lots(u64::MAX);
+
 pub(super) fn happening(Recorded { place, time, event }: Recorded) -> Happening {
     let head = BlockHead { id: place.block, time, count: 0 };
     Happening { head, update: place.update, place: place.item, event }
@@ -112,6 +115,7 @@ impl Past<'_> {
 
     /// How an order ended that its `last` fill left open. If the venue did not remove it, it was cancelled.
     async fn ended(self, story: OrderStory, last: &Happening) -> Result<OrderStory> {
+        let story = OrderStory { lots: UNKNOWN_SIZE, changed: None, ..story };
         let removals = RecordKinds::of(&[RecordKind::Removal]);
         let mut query = RecordsQuery {
             past: Some(RecordPlace { block: last.head.id, update: last.update, item: 0 }),

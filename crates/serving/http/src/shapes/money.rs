@@ -2,10 +2,11 @@
 
 use super::{NO_HASH, cloid, money, price, rate, side, size, trade_id, unit_price, value};
 use crate::json::{Fields, Json, Object, object, text};
-use crate::{Hex, error::Result, exchange::Ids, past::Marks, venue::Venue};
+use crate::venue::{Venue, ask};
+use crate::{Hex, error::Result, exchange::Ids, past::Marks};
 use kestrel_types::*;
 use serde_json::{Value, json};
-use std::collections::HashMap;
+use std::collections::{HashMap, hash_map::Entry};
 
 /// One fill, or several of one order in one block.
 #[derive(Clone, Copy)]
@@ -152,7 +153,9 @@ pub async fn transfers(
     (account, user): (AccountId, Hex<20>),
     events: &[Happening],
 ) -> Result<Vec<Value>> {
-    let mut all = Vec::new();
+    let (mut all, mut funds) = (Vec::new(), funds_among(venue, events).await?);
+    // A fund's own moves between its cash and its margin are no deposits.
+    funds.insert(account, false);
     for (place, it) in
         events.chunk_by(|one, next| one.update == next.update).flat_map(|it| (0..).zip(it))
     {
@@ -161,14 +164,47 @@ pub async fn transfers(
         let words =
             [account.0.into(), it.head.id.number.0, it.update.0, place].map(u64::to_be_bytes);
         let hash = Hex::<32>(std::array::from_fn(|at| words[at / 8][at % 8]));
-        let delta = delta(venue, user, it.head.time, **amount, *reason).await?;
+        let delta = delta(venue, &funds, user, it.head.time, **amount, *reason).await?;
         all.push(json!({"time": it.head.time, "hash": hash, "delta": delta}));
     }
     Ok(all)
 }
 
+/// For each program that these transfers name, whether it is a fund.
+async fn funds_among(venue: &Venue, events: &[Happening]) -> Result<HashMap<AccountId, bool>> {
+    let mut funds = HashMap::new();
+    for it in events {
+        if let Event::Transfer { reason: TransferReason::Program(program), .. } = it.event
+            && let Entry::Vacant(unknown) = funds.entry(program)
+        {
+            let charter = Query::Storage { program, key: vec![funds::CHARTER_TAG].into() };
+            unknown.insert(ask!(venue, charter, Reply::Storage(it) => it.is_some())?.1);
+        }
+    }
+    Ok(funds)
+}
+
+fn vault_delta(vault: Hex<20>, user: Hex<20>, amount: Atoms) -> Value {
+    if amount < Atoms::ZERO {
+        return json!({"type": "vaultDeposit", "vault": vault, "usdc": money(-amount)});
+    }
+    let usdc = money(amount);
+    json!({
+        "type": "vaultWithdraw",
+        "vault": vault,
+        "user": user,
+        "usdc": usdc,
+        "requestedUsd": usdc,
+        "netWithdrawnUsd": usdc,
+        "commission": "0.0",
+        "closingCost": "0.0",
+        "basis": "0.0",
+    })
+}
+
 async fn delta(
     venue: &Venue,
+    funds: &HashMap<AccountId, bool>,
     user: Hex<20>,
     time: Millis,
     amount: Atoms,
@@ -198,10 +234,13 @@ async fn delta(
         TransferReason::Deposit => json!({"type": "deposit", "usdc": usdc}),
         TransferReason::Transfer(other) => transfer("internalTransfer", other),
         TransferReason::SubAccount(other) => transfer("subAccountTransfer", other),
+        // Clients add up the kinds that they know, so what undoes an update must be of its kind.
         TransferReason::WithdrawalVoided => {
-            json!({"type": "kestrelWithdrawalVoided", "usdc": usdc})
+            json!({"type": "withdraw", "usdc": money(-amount), "nonce": time, "fee": "0.0", "kestrelUndoes": true})
         }
-        TransferReason::DepositReversed => json!({"type": "kestrelDepositReversed", "usdc": usdc}),
+        TransferReason::DepositReversed => {
+            json!({"type": "deposit", "usdc": usdc, "kestrelUndoes": true})
+        }
         TransferReason::Withdrawal | TransferReason::WithdrawalRequested => {
             json!({"type": "withdraw", "usdc": money(-amount), "nonce": time, "fee": "0.0"})
         }
@@ -216,6 +255,9 @@ async fn delta(
             json!({"type": "kestrelLiquidationReward", "usdc": usdc})
         }
         TransferReason::Insurance => json!({"type": "kestrelInsurance", "usdc": usdc}),
+        TransferReason::Program(id) if funds[&id] => {
+            vault_delta(venue.address_of(id), user, amount)
+        }
         TransferReason::Program(id) => {
             json!({"type": "kestrelProgram", "usdc": usdc, "program": id})
         }

@@ -3,6 +3,7 @@
 use super::{cloid, price, side, size};
 use crate::error::Result;
 use crate::json::{Json, object, text};
+use crate::past::UNKNOWN_SIZE;
 use crate::venue::{Markets, Venue};
 use kestrel_types::*;
 use serde::Serialize;
@@ -40,6 +41,7 @@ fn terms(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
             Trigger::TakeProfit(level) => ("Take Profit", way(Side::Sell), price(spec, level)),
         })
     });
+    let waiting = it.terms.map(|terms| terms.without_fired_trigger().extras.trigger);
     let tif = it.terms.map(|terms| match terms.tif {
         TimeInForce::GoodTillCancel => "Gtc",
         TimeInForce::PostOnly => "Alo",
@@ -51,20 +53,19 @@ fn terms(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
         Some((kind, way, level)) => {
             let style = if matches!(tif, Some("Gtc" | "Alo")) { "Limit" } else { "Market" };
             let level = level.as_str();
-            [format!("{kind} {style}"), level.into(), format!("Price {way} {level}")].map(Cow::from)
+            let condition =
+                waiting.flatten().map_or("Triggered".into(), |_| format!("Price {way} {level}"));
+            [format!("{kind} {style}"), level.into(), condition].map(Cow::from)
         }
     });
     let size = |lots: Lots| size(spec, if lots == Lots::WHOLE_POSITION { 0 } else { lots.0 });
-    let tpsl = it
-        .terms
-        .and_then(|it| it.extras.trigger)
-        .map(|it| if let Trigger::Stop(_) = it { "sl" } else { "tp" });
+    let tpsl = waiting.flatten().map(|it| if let Trigger::Stop(_) = it { "sl" } else { "tp" });
     let [kind, level, condition] = words.map(|it| it.map(Some)).unwrap_or_default();
     let fields = object! {
         "coin": &spec.name,
         "side": it.terms.map(|terms| side(terms.side)),
         "limitPx": it.terms.map(|terms| price(spec, terms.price)),
-        "sz": size(it.lots),
+        "sz": (it.lots != UNKNOWN_SIZE || it.terms.is_some()).then(|| size(it.lots)),
         "oid": it.id,
         "timestamp": it.stated.map(|(time, _)| time),
         "origSz": it.stated.map(|(_, lots)| size(lots)),
@@ -72,7 +73,7 @@ fn terms(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
         "reduceOnly": it.terms.map(|terms| terms.reduce_only),
         "orderType": kind,
         "tif": tif,
-        "isTrigger": trigger.as_ref().map(Option::is_some),
+        "isTrigger": waiting.map(|it| it.is_some()),
         "triggerPx": level,
         "triggerCondition": condition,
         "isPositionTpsl": it.lots == Lots::WHOLE_POSITION,

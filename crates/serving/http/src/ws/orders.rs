@@ -81,6 +81,21 @@ impl LiveOrders {
     }
 }
 
+/// Puts each superseded order's end before its successor's placing, which may have its tag. Clients go by the last
+/// word on a tag.
+pub fn end_superseded_first(events: &mut [Happening]) {
+    let mut placed = None;
+    for at in 0..events.len() {
+        match events[at].event {
+            Event::Placed { .. } => placed = Some(at),
+            Event::Removed { reason: RemoveReason::Superseded, .. } => {
+                events[placed.take().unwrap_or(at)..=at].rotate_right(1)
+            }
+            _ => {}
+        }
+    }
+}
+
 /// The orders that the venue removed, and of which their sender did not ask for that.
 pub fn removed_unasked(events: &[Happening]) -> Vec<(MarketId, ClientOrderId)> {
     let (mut removed, mut immediate) = (Vec::new(), None);
@@ -93,7 +108,9 @@ pub fn removed_unasked(events: &[Happening]) -> Vec<(MarketId, ClientOrderId)> {
             // The rest of an immediate order is told in its answer, but that of a stop is not.
             Event::Removed { client_id, reason: RemoveReason::Unfilled, .. }
                 if immediate == Some(client_id) => {}
-            Event::Removed { reason: RemoveReason::CancelAll, .. } => {}
+            Event::Removed {
+                reason: RemoveReason::CancelAll | RemoveReason::Superseded, ..
+            } => {}
             Event::Removed { client_id, market, .. } => removed.push((market, client_id)),
             _ => {}
         }

@@ -111,6 +111,11 @@ impl Past<'_> {
             Orders::AsOf(ids) => by_id(ids),
             Orders::Ended(limit) => self.ended(PAGE_MAX.min(*limit)),
         })?;
+        if !self.rules.remembers_triggers() {
+            for story in stories.orders.iter_mut().flatten() {
+                story.terms = story.terms.map(OrderTerms::without_fired_trigger);
+            }
+        }
         stories.next = live.get(OPEN_PAGE_MAX as usize - 1).map(|last| last.order_id);
         Ok(stories)
     }

@@ -84,6 +84,9 @@ fn run_by(seed: u64, clock: impl Fn(u64) -> u64) -> Run {
             let event = next_event(&mut random, id, before.map(|it| it.lots));
             let is_refused = matches!(event, Event::Declined { .. });
             let story = OrderStory::after(before.filter(|_| !is_refused), head, &event).unwrap();
+            // As an archive tells it under the first rules.
+            let story =
+                OrderStory { terms: story.terms.map(OrderTerms::without_fired_trigger), ..story };
             if !is_refused || stories.get(&id).is_none_or(|it| it.fate.is_refusal()) {
                 stories.insert(id, story);
             }
