@@ -13,7 +13,10 @@ about one read for each pause. Patience is counted from the first question about
 Remembering the times from the gateway's own feed would need no read at all. But a gateway can outlive a rollback, and would then vouch for the lost blocks. For the same reason, the answers are
 forgotten at each pause, and a last block that is 2 s old no longer passes anybody.
 
+That was not enough on a busy host, where the crowd still took 15 s or more, and 60,000 reads failed. They could only be the look-ups of keys. Each replica answers queries for 10 ms a block, so with thousands waiting
+two seldom answer one at the same block, and each new round asks more replicas. A logon now takes the same reply at two different blocks, and gets its head from the feed.
+
 **Cost.** A logon that needs the archives waits up to 100 ms longer.
 
-**Tests.** `a_crowd_that_returns_after_an_outage_shares_a_few_reads_of_the_archives` (1,000 reads before), `a_client_whose_block_only_one_archive_has_gets_in_while_a_replica_is_down` and
+**Tests.** `a_crowd_that_returns_after_an_outage_shares_a_few_reads_of_the_archives` (1,000 reads before), `a_logon_needs_no_two_replicas_to_answer_at_the_same_block`, `a_client_whose_block_only_one_archive_has_gets_in_while_a_replica_is_down` and
 `the_wait_for_archives_that_cannot_answer_does_not_begin_anew_with_each_logon`. `a_gateway_that_outlives_a_rollback_turns_away_only_those_who_saw_lost_blocks` guards the check itself.

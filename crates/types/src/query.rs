@@ -151,7 +151,7 @@ pub enum Query {
     /// An account's shares in the funds among [`PAGE_MAX`] programs, from this one on. Gives
     /// [`Reply::Holdings`].
     Holdings { account: AccountId, from: AccountId },
-    /// As [`Query::Key`], and whether this session of the key has a lease. A gateway asks it at a
+    /// As [`Query::Key`], and whether this session of the key has a lease. Only gateways ask it, at a
     /// logon. Gives [`Reply::Logon`].
     Logon { account: AccountId, key: PublicKey, session: crate::SessionId },
     /// The most that an account could buy and sell as a taker at a market's mark. Gives

@@ -256,13 +256,8 @@ impl Shard {
                 self.resume(conn, stream, round, after);
                 return None;
             }
-            Purpose::Key { account, key, session }
-                if self.route.rules.holds_sessions_to_leases() =>
-            {
+            Purpose::Key { account, key, session } => {
                 (open, Query::Logon { account, key: PublicKey::Ed25519(key), session })
-            }
-            Purpose::Key { account, key, .. } => {
-                (open, Query::Key { account: Some(account), key: PublicKey::Ed25519(key) })
             }
             Purpose::Start { stream: Stream::Book(market), .. } => {
                 (open, Query::Book { market, depth: PAGE_MAX })

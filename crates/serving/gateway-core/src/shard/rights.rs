@@ -26,7 +26,7 @@ impl Connection {
     /// What to ask the replicas for a client's query.
     pub(super) fn vet(&self, query: Query, rules: Rules) -> Result<Query, ReadError> {
         match query {
-            Query::Sweep(_) => Err(ReadError::NotPermitted),
+            Query::Sweep(_) | Query::Logon { .. } => Err(ReadError::NotPermitted),
             _ if query.needs_privacy() && !rules.hides_accounts() => {
                 Err(QueryError::RulesNotActive.into())
             }

@@ -3,6 +3,9 @@
 //! A replica can answer only for the block at which it stands. Two that are asked together mostly
 //! stand at the same one. If they did not, they are asked again for a block that none has reached,
 //! and each answers as it passes that block, however far apart they are.
+//!
+//! That fails when thousands of queries wait, as each replica comes to them at its own pace. Logons come
+//! in such crowds, so for them the same reply at two blocks is enough.
 
 use super::{Link, Uplink, UplinkEffect};
 use crate::{Leadership, ToShard};
@@ -33,6 +36,7 @@ pub(super) struct Inquiry {
     shard: usize,
     token: u64,
     query: Query,
+    is_logon: bool,
     deadline: Duration,
     /// Replies and rejections, of all rounds.
     answers: Vec<(NodeId, QueryResult)>,
@@ -88,6 +92,17 @@ impl Inquiry {
         let newest = self.answers.pop();
         self.answers.retain(|it| !it.1.as_ref().is_ok_and(|it| it.1.rows() > KEPT_ROWS_MAX));
         self.answers.extend(newest);
+    }
+
+    /// What two replicas have told a logon, and the later of their blocks. No two vouch for either head.
+    fn agreed_across_blocks(&self) -> Option<(BlockId, &Reply)> {
+        let answers = self.answers.iter().filter(|_| self.is_logon);
+        let replies = answers.filter_map(|(node, it)| Some((node, it.as_ref().ok()?)));
+        let pairs = replies.clone().flat_map(|one| replies.clone().map(move |other| (one, other)));
+        pairs
+            .filter(|(one, other)| one.0 < other.0 && one.1.1 == other.1.1)
+            .map(|((_, one), (_, other))| (one.0.id.max(other.0.id), &one.1))
+            .min_by_key(|(block, _)| *block)
     }
 
     /// What to say when no replica is left to ask, of `replicas` in all.
@@ -153,7 +168,14 @@ impl Uplink {
         let round = Round { at_least, ..Round::default() };
         let (deadline, answers, too_old) = (now + TIMEOUT, Vec::new(), Vec::new());
         self.last_ask += 1;
-        let inquiry = Inquiry { shard, token, query, deadline, answers, too_old, round };
+        let is_logon = matches!(query, Query::Logon { .. });
+        let query = match query {
+            Query::Logon { account, key, .. } if !self.route.rules.holds_sessions_to_leases() => {
+                Query::Key { account: Some(account), key }
+            }
+            query => query,
+        };
+        let inquiry = Inquiry { shard, token, query, is_logon, deadline, answers, too_old, round };
         self.unprobed.push_back((self.last_ask, inquiry));
         self.put_queries(now);
         self.probe(now);
@@ -272,6 +294,12 @@ impl Uplink {
         self.put_queries(now);
         let mut inquiries = std::mem::take(&mut self.inquiries);
         inquiries.retain(|id, inquiry| {
+            if let Some(((block, reply), head)) = inquiry.agreed_across_blocks().zip(self.head)
+                && block <= head.id
+            {
+                self.conclude(inquiry, Ok((head, reply.clone())));
+                return false;
+            }
             let pursued = self.pursue(now, *id, inquiry);
             pursued.map_err(|error| self.conclude(inquiry, Err(error))).is_ok()
         });
@@ -297,6 +325,9 @@ impl Uplink {
                 let why = inquiry.failure(witnesses, self.replicas.len());
                 let is_final = level.count() == 0 && why == QueryError::TooOld;
                 return Err(if is_final { why } else { QueryError::Unavailable });
+            } else if inquiry.agreed_across_blocks().is_some_and(|it| it.0 <= newest.next()) {
+                // The feed is about to bring a head for it.
+                return Ok(());
             } else if round.answered >= 2 && expected == 0 {
                 inquiry.next_round(now, newest);
             } else if round.answered + expected >= wanted && expected > 0 {
@@ -372,7 +403,16 @@ mod tests {
         };
         let (deadline, answers, too_old, round) = Default::default();
         let query = Query::Rules;
-        let mut inquiry = Inquiry { shard: 0, token: 0, query, deadline, answers, too_old, round };
+        let mut inquiry = Inquiry {
+            shard: 0,
+            token: 0,
+            query,
+            is_logon: false,
+            deadline,
+            answers,
+            too_old,
+            round,
+        };
         for _ in 0..5 {
             inquiry.answers.extend([1, 20_000, 20_000].map(reply));
             inquiry.next_round(Duration::ZERO, BlockId::default());

@@ -149,3 +149,15 @@ fn an_excess_batch_is_decoded_only_as_far_as_its_first_order() {
     assert_eq!(fates.get(&mixed), Some(&Fate::Refused(Refusal::Overloaded)));
     assert!([cancels, resent].iter().all(|seq| matches!(fates[seq], Fate::Acknowledged(..))));
 }
+
+#[test]
+fn a_logon_needs_no_two_replicas_to_answer_at_the_same_block() {
+    for rules in [Rules(5), Rules::NEWEST] {
+        let mut rig = Rig::new(1, Settings::default());
+        rig.activate(rules);
+        rig.replicas.iter_mut().for_each(|(node, it)| it.query_lag = node.0);
+        let user = rig.add(session(1, 0, Updates::FromNow));
+        rig.run_ms(600);
+        assert!(rig.users[user].session.is_ready(), "{rules}");
+    }
+}

@@ -296,6 +296,8 @@ pub struct Replica {
     pub times_read: usize,
     /// Its feed is so many blocks late, as on a thin line.
     pub feed_lag: usize,
+    /// It comes to a query so many blocks after the one that was asked for, as when thousands wait.
+    pub query_lag: u64,
     /// What it tells of its own lag.
     pub lag_ms: u32,
     /// The most items that it puts in a page of history, if fewer than asked for.
@@ -359,7 +361,9 @@ impl Replica {
         let is_executed = |block: &Block| self.stalled_at.is_none_or(|at| block.head.id < at);
         let open = venue.blocks[..venue.open()].partition_point(is_executed);
         let head = venue.blocks[..open].last().map(|block| block.head).unwrap_or_default();
-        let is_due = |(_, at_least, _): &mut (_, BlockId, _)| *at_least <= head.id;
+        let is_due = |(_, at_least, _): &mut (_, BlockId, _)| {
+            *at_least <= head.id && at_least.number.0 + self.query_lag <= head.id.number.0
+        };
         for (id, _, query) in self.queries.extract_if(.., is_due).collect::<Vec<_>>() {
             if let (Query::Sweep(sweep), Some(pages)) = (&query, self.sweep_pages_a_step) {
                 let done_at = self.steps + u64::from(sweep.pages / pages);
