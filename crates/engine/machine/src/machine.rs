@@ -137,6 +137,11 @@ impl Machine {
         self.workers = workers;
     }
 
+    /// For tests: cuts each of the exchange's budgets of work to so many units. It changes results.
+    pub fn shrink_budgets(&mut self, most: u32) {
+        self.exchange.shrink_budgets(most);
+    }
+
     /// [`Machine::try_apply`], for an entry that this build made itself.
     pub fn apply(&mut self, entry: &Entry) -> Option<BoundaryJob> {
         self.try_apply(entry).expect("a build can execute its own entries")

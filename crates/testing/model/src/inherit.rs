@@ -3,7 +3,11 @@
 //! Their format is that of released builds, so it never changes. It is read here with none of the
 //! engine's code, and a record that is not understood is a failure.
 
-use crate::{Model, owners::Title, slow_lane::Program};
+use crate::{
+    Model,
+    owners::Title,
+    slow_lane::{Lanes, Program},
+};
 use bytes::Bytes;
 use kestrel_types::{record::Records, table::Key, *};
 use kestrel_vm::Code;
@@ -25,6 +29,11 @@ impl Reader<'_> {
         if self.0.is_empty() { T::default() } else { self.next() }
     }
 
+    pub fn versioned<T: DeserializeOwned>(&mut self) -> T {
+        assert_eq!(self.next::<u8>(), 1, "the version");
+        self.next()
+    }
+
     pub fn key<K: Key>(&mut self) -> K {
         K::read(&mut self.0).expect("a released format")
     }
@@ -42,18 +51,26 @@ impl Model {
     /// The venue that these records describe, once it has activated the newest rules.
     pub fn activated(records: &Records) -> Self {
         let mut model = Self::empty();
-        let (mut rules, mut code) = (Rules::FIRST, BTreeMap::new());
+        let (mut rules, mut generation) = (Rules::FIRST, 0);
+        let (mut code, mut new_code) = (BTreeMap::new(), BTreeMap::<CodeHash, Bytes>::new());
         for (whole_key, value) in records.iter() {
             let (mut key, mut value) = (Reader(whole_key), Reader(value.expect("it exists")));
             match key.next::<u8>() {
                 0x00 => (rules, model.last, _) = value.next::<(_, _, u128)>(),
+                0x0e if key.0.is_empty() => generation = value.next::<u8>().into(),
                 table @ 0x01..=0x0f => model.inherit_own(table, &mut key, &mut value),
                 table @ 0x10..=0x7f => model.now.exchange.inherit(table, &mut key, &mut value),
                 0x81 => _ = code.insert(key.key(), value.next()),
+                0x8e => _ = new_code.insert(key.key(), value.next()),
+                0x8f => {
+                    let (program, wasm) = (model.now.inherited(&mut key), &new_code[&value.next()]);
+                    (program.code, program.code_bytes) = (compile(wasm), wasm.len());
+                }
                 table => model.inherit_slow(table, &mut key, &mut value, &code),
             }
             assert!(key.0.is_empty() && value.0.is_empty(), "{whole_key:02x?} has more to it");
         }
+        model.follow_generations(generation);
         model.number_first_updates(records);
         model.now.exchange.activate(rules);
         model.publish();
@@ -72,9 +89,16 @@ impl Model {
                 self.moved.push((sender, Moved { movement, account, block, repeat: false }));
             }
             0x06 => self.now.exchange.inherit_lease(key.key(), value.next(), &self.keys),
+            0x07 => self.inherit_customers(key, value),
+            0x08 => self.operators.inherit(key, value),
             0x09 => self.keys.inherit_band(key.key(), value.next()),
+            0x0a => {
+                let (who, Permissions(allowed)) = (key.key(), value.next());
+                self.permissions.insert((who, Permission::UnboundActions), false);
+                self.permissions.extend(allowed.into_iter().map(|it| ((who, it), true)));
+            }
             0x0b => _ = self.restores.insert(key.key(), Some(value.next())),
-            0x0c => self.counted.push((inherit_right(key), value.next(), false)),
+            0x0c => self.counted.push((self.inherit_right(key), value.next(), false)),
             0x0d => (self.cutoffs, self.amended) = (Some(value.next()), value.next()),
             0x0e => {
                 (self.now.exchange.history, _) = (key.key(), value.next::<BlockId>());
@@ -84,6 +108,69 @@ impl Model {
             0x05 | 0x0f => _ = (key.rest(), value.rest()),
             _ => panic!("no release had table {table:#x}"),
         }
+    }
+
+    fn inherit_customers(&mut self, key: &mut Reader, value: &mut Reader) {
+        match key.next_if_any::<u8>() {
+            b'k' => {
+                let (who, id) = key.key();
+                // The other kind of note marks a payee, which only gateways ask for.
+                if value.next::<u8>() == 0 {
+                    let (name, until) = value.next();
+                    let key = self.keys.all_of(who).find(|it| it.0 == id).map(|it| it.1);
+                    self.agents.insert((who, id), Agent { name, key, until });
+                }
+            }
+            b'n' => _ = self.names.insert(key.key(), value.next()),
+            b'r' => _ = self.recovered.insert(key.key(), value.next()),
+            letter => self.now.exchange.withdrawals.inherit(letter, key, value),
+        }
+    }
+
+    /// A key tells only as much of a right as makes it count as one with others.
+    fn inherit_right(&self, key: &mut Reader) -> Right {
+        let (kind, bytes) = (key.next::<u8>(), key.0);
+        let (account, other): (AccountId, AccountId) = (key.key(), key.key());
+        let public = |who, start: &[u8]| {
+            let begins = |key: &PublicKey| match key {
+                PublicKey::Ed25519(it) => it.starts_with(start),
+                PublicKey::Address(it) => it.starts_with(start),
+            };
+            let unknown = PublicKey::Ed25519(std::array::from_fn(|at| start[at % start.len()]));
+            self.keys.all_of(who).map(|it| it.1).find(begins).unwrap_or(unknown)
+        };
+        match kind {
+            0 => Right::View { account, viewer: other },
+            1 => Right::Open(MarketId(account.0 as u16)),
+            2 => Right::Unhalted(MarketId(account.0 as u16)),
+            3 => Right::Run(account),
+            4 => Right::OwnLimits(account),
+            5 => Right::Permitted(account, Permission::UnboundActions),
+            6 => Right::Permitted(account, Permission::TraderCalls(other)),
+            8..16 => Right::Holds(public(AccountId::VENUE, bytes), Reader(&[kind - 8]).next()),
+            16 => Right::Unpaused(account),
+            17 => Right::Own { program: account, owner: other },
+            18 => Right::Unrestricted(account, Reader(&[other.0 as u8]).next()),
+            19 => Right::OneStepWithdrawals,
+            20 => Right::UpgradeSooner { program: account, delay: Millis(0) },
+            21 => Right::Outlast {
+                account,
+                agent: public(account, &bytes[4..]),
+                until: Default::default(),
+            },
+            _ => panic!("no release had rights of kind {kind}"),
+        }
+    }
+
+    /// Each restore has noted the next account's number, which begins with the generation before that restore.
+    fn follow_generations(&mut self, mut generation: u32) {
+        (self.now.exchange.generation, self.keys.generation) = (generation, generation);
+        for (history, known) in self.restores.iter_mut().rev() {
+            let Some((_, accounts, _)) = known else { continue };
+            self.renumbered.extend((generation > 0).then_some(*history));
+            (generation, *accounts) = (*accounts as u32 >> 25, *accounts % (1 << 25));
+        }
+        self.amended.iter_mut().for_each(|known| known.1 %= 1 << 25);
     }
 
     /// An account's first update is the first of the earliest history in which it had any.
@@ -110,7 +197,7 @@ impl Model {
                 let (deployer, first_user, cash) = value.next();
                 let (wasm, title) =
                     (&code[&first_user], Title { is_old: true, ..Title::default() });
-                let code = Code::compile(wasm.clone(), Rules::NEWEST).expect("it was deployed");
+                let code = compile(wasm);
                 let program = Program { cash, ..Program::new(code, wasm.len(), deployer, title) };
                 let id = key.key();
                 now.programs.insert(id, program);
@@ -132,21 +219,37 @@ impl Model {
             0x8d => {
                 let call: CallId = key.key();
                 let queued = slow.queue.iter_mut().find(|it| it.id == call);
-                queued.expect("its record came first").is_traders = value.next();
+                let queued = queued.expect("its record came first");
+                (queued.is_traders, queued.is_restricted) = (true, !value.next::<bool>());
+            }
+            0x90..=0x92 => now.inherited(key).title.inherit(table, value),
+            0x93 => now.delay_min = value.next(),
+            0x94 => {
+                let (_, wake_up) = value.next::<(AccountId, _)>();
+                now.inherited(key).wake_ups.insert(key.key(), wake_up);
+            }
+            0x95 => {
+                let (pair, (upgrades, grant)): ((_, AccountId), (u32, _)) =
+                    (key.key(), value.next());
+                let is_live = now.programs[&pair.1].title.upgrades == upgrades;
+                now.grants.extend(is_live.then_some((pair, grant)));
+            }
+            0x96 => {
+                let (account, programs) = (key.key(), value.next::<Vec<_>>());
+                slow.called.extend(programs.into_iter().map(|program| (account, program)));
             }
             _ => panic!("no release had table {table:#x}"),
         }
     }
 }
 
-fn inherit_right(key: &mut Reader) -> Right {
-    let (kind, account, viewer): (u8, AccountId, AccountId) = (key.next(), key.key(), key.key());
-    match kind {
-        0 => Right::View { account, viewer },
-        1 => Right::Open(MarketId(account.0 as u16)),
-        2 => Right::Unhalted(MarketId(account.0 as u16)),
-        3 => Right::Run(account),
-        4 => Right::OwnLimits(account),
-        _ => panic!("no release had rights of kind {kind}"),
+impl Lanes {
+    /// The program with which a key goes on.
+    fn inherited(&mut self, key: &mut Reader) -> &mut Program {
+        self.programs.get_mut(&key.key()).expect("its record came first")
     }
+}
+
+fn compile(wasm: &Bytes) -> Code {
+    Code::compile(wasm.clone(), Rules::NEWEST).expect("it was deployed")
 }

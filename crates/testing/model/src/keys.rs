@@ -209,7 +209,13 @@ impl Keys {
         self.live(AccountId::VENUE).iter().filter(|(_, key)| key.role == Role::Oracle).count()
     }
 
+    /// Revoked ones too.
+    pub fn all_of(&self, who: AccountId) -> impl Iterator<Item = (KeyId, PublicKey)> {
+        self.all.get(&who).into_iter().flatten().map(|(id, key)| (*id, key.grant.key))
+    }
+
     pub fn inherit_key(&mut self, (who, id): (AccountId, KeyId), row: (KeyGrant, bool, SessionId)) {
+        self.generation = id.0 >> 16;
         assert_eq!(self.grant(who, row.0), id);
         let key = self.get(who, id).expect("it was just added");
         (_, key.revoked, key.floor) = row;

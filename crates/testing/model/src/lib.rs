@@ -126,6 +126,11 @@ impl Model {
         }
     }
 
+    /// Cuts each of the exchange's budgets of work to so many units.
+    pub fn shrink_budgets(&mut self, most: u16) {
+        self.now.exchange.budget_max = Some(most);
+    }
+
     /// The last block that ended.
     pub fn head(&self) -> BlockHead {
         self.last

@@ -20,6 +20,23 @@ pub struct Operators {
 }
 
 impl Operators {
+    pub fn inherit(
+        &mut self,
+        key: &mut crate::inherit::Reader,
+        value: &mut crate::inherit::Reader,
+    ) {
+        match key.next::<u8>() {
+            b'c' => _ = self.totals.insert(key.key(), value.next()),
+            b'p' => {
+                key.rest();
+                self.proposals.push(value.next());
+            }
+            b'r' => _ = self.roles.insert(key.key(), value.next()),
+            b's' => (self.safeguards, self.proposed) = value.next(),
+            letter => panic!("no release had operators' rows of kind {letter:#x}"),
+        }
+    }
+
     pub fn step_back(&mut self, by: u64, now: Millis) {
         self.proposals.iter_mut().for_each(|it| it.expires.0 = it.expires.0.saturating_sub(by));
         self.totals.values_mut().for_each(|it| it.0 = it.0.min(now.0 / DAY_MS));

@@ -43,6 +43,23 @@ impl Announced {
 }
 
 impl Title {
+    pub fn inherit(&mut self, table: u8, value: &mut crate::inherit::Reader) {
+        if table == 0x90 {
+            self.is_old = false;
+            (self.owner, self.is_paused, self.delay, self.upgrades) = value.next();
+        } else if table == 0x91 {
+            let (_, _, sender, price, call) = value.next::<(CodeHash, CallId, _, _, _)>();
+            let queued = Queued::new(sender, call, price);
+            self.upgrade = Some(Announced { queued, left: Millis(0), counted_to: Millis(0) });
+        } else {
+            let upgrade = self.upgrade.as_mut().expect("its record came first");
+            match value.next::<u8>() {
+                0 => (upgrade.left, upgrade.counted_to) = value.next(),
+                _ => upgrade.queued.id = value.next(),
+            }
+        }
+    }
+
     pub fn is_upgrade_queued(&self) -> bool {
         self.upgrade.as_ref().is_some_and(|it| it.left.0 == 0)
     }

@@ -15,6 +15,28 @@ pub struct Withdrawals {
 }
 
 impl Withdrawals {
+    pub fn inherit(
+        &mut self,
+        letter: u8,
+        key: &mut crate::inherit::Reader,
+        value: &mut crate::inherit::Reader,
+    ) {
+        match letter {
+            0 => (self.hold, self.taken_again) = value.next(),
+            b'c' => (self.two_step, self.requested_again) = value.next(),
+            b't' => _ = self.debts.between.insert(key.key(), value.next()),
+            b'w' => {
+                let name: (AccountId, Reference) = key.key();
+                let ((account, reference), (amount, destination, block, state)) =
+                    (name.clone(), value.next());
+                let withdrawal = RequestedWithdrawal { account, reference, amount };
+                self.requests
+                    .insert(name, WithdrawalRequest { withdrawal, destination, block, state });
+            }
+            _ => panic!("no release had customers' rows of kind {letter:#x}"),
+        }
+    }
+
     pub fn are_held(&self) -> bool {
         self.hold.is_some()
     }

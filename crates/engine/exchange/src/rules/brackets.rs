@@ -146,19 +146,34 @@ impl Engine {
 
     /// Whether it goes on.
     fn review_bracket(&mut self, key: StakeKey, bracket: &LiveBracket, out: &mut Output) -> bool {
-        let (LiveBracket { orders, open }, shard) = (*bracket, &self.shards[key]);
-        let exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
-        if open > Lots::ZERO {
-            // Under rules 5 it can be an older bracket's exit too, and that one decides.
-            for &slot in &exits {
-                if !self.must_sleep(&self.books.get(slot)) {
-                    self.wake(slot);
-                }
+        let (exits, goes_on) = self.find_review(key, bracket);
+        for slot in exits {
+            match goes_on {
+                true => self.wake(slot),
+                false => self.evict(slot, RemoveReason::Bracket, out),
             }
-        } else if shard.find_in(key, orders.entry).is_none() {
-            exits.iter().for_each(|&slot| self.evict(slot, RemoveReason::Bracket, out));
-            return false;
         }
-        !exits.is_empty()
+        goes_on
+    }
+
+    /// The exits that a review wakes if the bracket goes on, or else removes, and whether it does.
+    fn find_review(&self, key: StakeKey, bracket: &LiveBracket) -> (Vec<Slot>, bool) {
+        let (LiveBracket { orders, open }, shard) = (*bracket, &self.shards[key]);
+        let mut exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
+        let goes_on =
+            !exits.is_empty() && (open > Lots::ZERO || shard.find_in(key, orders.entry).is_some());
+        // Under rules 5 it can be an older bracket's exit too, and that one decides.
+        let wakes = |exit| open > Lots::ZERO && self.is_asleep(&exit) && !self.must_sleep(&exit);
+        exits.retain(|&slot| !goes_on || wakes(self.books.get(slot)));
+        (exits, goes_on)
+    }
+
+    /// Whether a review would change no stake that is not due for one. Replicas differ in which are.
+    pub(super) fn are_brackets_reviewed(&self) -> bool {
+        self.shards.iter().all(|shard| {
+            shard.reviewed_stakes().all(|key| {
+                shard.brackets_of(key).all(|it| self.find_review(key, &it) == (Vec::new(), true))
+            })
+        })
     }
 }

@@ -52,7 +52,9 @@ impl Engine {
         self.drop_final_levies();
         self.count_pending();
         self.publish_books(out);
-        self.block = BlockUse { stamp: self.block.stamp.wrapping_add(1), ..BlockUse::default() };
+        debug_assert!(self.are_brackets_reviewed(), "a review would depend on a hint");
+        let (stamp, work) = (self.block.stamp.wrapping_add(1), self.block.work.renewed());
+        self.block = BlockUse { stamp, work, ..BlockUse::default() };
         // Work that waited for the next close would hold up all of that block's answers.
         self.block.is_waterfall_due = self.venue.fund.is_behind;
     }

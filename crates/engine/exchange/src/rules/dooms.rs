@@ -320,7 +320,8 @@ impl Engine {
         let mut from = std::mem::take(&mut self.venue.turns.doomed);
         // A long backlog keeps to the usual pace, which gateways can follow.
         let is_burst = from == StakeKey::default() && self.block.work.is_spent(Phase::Removals);
-        let mut left = Phase::Doomed.share() + if is_burst { DOOMED_BURST } else { 0 };
+        let burst = self.block.work.allowed(if is_burst { DOOMED_BURST } else { 0 });
+        let mut left = self.block.work.left(Phase::Doomed) + burst;
         loop {
             // A turn ends no doom but its own, and begins none.
             let keys = self.shards.in_order(|it| it.dooms.range(from..).map(|it| *it.0));

@@ -76,6 +76,11 @@ impl AccountShard {
         self.brackets.has_any_of(account)
     }
 
+    /// Those with brackets whose review is not due.
+    pub(crate) fn reviewed_stakes(&self) -> impl Iterator<Item = StakeKey> {
+        self.brackets.keys().copied().filter(|key| !self.unreviewed_brackets.contains(key))
+    }
+
     /// Oldest first.
     #[inline(always)]
     pub(crate) fn brackets_of(&self, key: StakeKey) -> impl Iterator<Item = LiveBracket> {
@@ -175,6 +180,13 @@ impl ShardMut<'_> {
         lots: Lots,
         held: i64,
     ) {
+        debug_assert!(
+            !self.common.rules.bounds_exits()
+                || order
+                    .and_then(|id| self.bracket_with_exit_id(key, id))
+                    .is_none_or(|it| lots <= it.open),
+            "an exit has closed more than its entry opened"
+        );
         self.change_brackets(key, |brackets| {
             for LiveBracket { orders, open } in brackets {
                 if order == Some(orders.entry) {

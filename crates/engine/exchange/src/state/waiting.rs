@@ -185,6 +185,10 @@ impl Engine {
         self.set_stage((Stage::Asleep, name), true);
     }
 
+    pub(crate) fn is_asleep(&self, order: &Resting) -> bool {
+        self.waiting.stages.contains(&(Stage::Asleep, name_of(order)))
+    }
+
     pub(crate) fn wake(&mut self, slot: Slot) {
         self.set_stage((Stage::Asleep, name_of(&self.books.get(slot))), false);
     }

@@ -85,11 +85,31 @@ impl Phase {
 pub struct Work {
     used: [u32; Phase::COUNT],
     by_customer: BTreeMap<(Phase, AccountId), u32>,
+    /// A test's bound on every share.
+    share_max: Option<u32>,
     /// Whose share pays for dust now.
     pub dust: Phase,
 }
 
+impl super::Engine {
+    /// For tests: cuts every share to so many units, so that short histories use them up. It changes results.
+    pub fn shrink_budgets(&mut self, most: u32) {
+        self.block.work.share_max = Some(most);
+    }
+}
+
 impl Work {
+    /// That of the next block.
+    pub fn renewed(&self) -> Self {
+        Self { share_max: self.share_max, ..Self::default() }
+    }
+
+    /// A share, unless a test has cut it.
+    #[inline]
+    pub fn allowed(&self, share: u32) -> u32 {
+        share.min(self.share_max.unwrap_or(u32::MAX))
+    }
+
     #[inline]
     pub fn used(&self, phase: Phase) -> u32 {
         self.used[phase as usize]
@@ -115,7 +135,7 @@ impl Work {
 
     #[inline]
     pub fn left(&self, phase: Phase) -> u32 {
-        phase.share().saturating_sub(self.used[phase as usize])
+        self.allowed(phase.share()).saturating_sub(self.used[phase as usize])
     }
 
     #[inline]

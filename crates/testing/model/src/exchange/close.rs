@@ -12,6 +12,10 @@ const HOUR_MS: i128 = 3_600_000;
 const SAMPLES_PASSED_MAX: usize = 50_000;
 
 impl Exchange {
+    pub(super) fn budget<T: From<u16> + Ord + Copy>(&self, usual: T) -> T {
+        self.budget_max.map_or(usual, |most| usual.min(most.into()))
+    }
+
     /// Ends a fast block, except for its book deltas.
     pub fn close(&mut self, time: Millis) {
         let interval = self.limits.funding_interval.0;
@@ -125,7 +129,7 @@ impl Exchange {
         }
         in_turn.sort();
         for (turn, _, who) in in_turn {
-            if spent >= SWITCHES_WORK {
+            if spent >= self.budget(SWITCHES_WORK) {
                 return;
             }
             spent += if turn > 0 { 1 + self.stake_count(who) / 32 } else { 0 };
@@ -140,7 +144,7 @@ impl Exchange {
 
     /// Returns how many items it could still have done.
     fn wind_down(&mut self) -> usize {
-        let mut left = WIND_DOWN_MAX;
+        let mut left = self.budget(WIND_DOWN_MAX);
         for market in self.market_ids() {
             if self.market(market).status != MarketStatus::Settled {
                 continue;
@@ -197,7 +201,7 @@ impl Exchange {
                 *added > 0 && self.would_pull_quotes(live, *added) || self.open_for(live).is_some();
             if looks.is_empty() {
                 break;
-            } else if is_pulled && self.passed_in_samples < SAMPLES_PASSED_MAX {
+            } else if is_pulled && self.passed_in_samples < self.budget(SAMPLES_PASSED_MAX) {
                 self.passed_in_samples += 1;
                 continue;
             }

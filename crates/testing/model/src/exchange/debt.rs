@@ -13,6 +13,12 @@ pub struct Late {
     credit: i128,
 }
 
+impl Late {
+    pub fn inherited((money, credit): (i128, i128)) -> Self {
+        Self { money, credit }
+    }
+}
+
 /// `floor(amount × part / whole)`, where nothing is negative.
 fn part_of(amount: i128, part: i128, whole: i128) -> i128 {
     (BigInt::from(amount) * part / whole.max(1)).try_into().expect("it is a part")
@@ -111,7 +117,7 @@ impl Exchange {
 
     pub(super) fn return_what_is_withheld(&mut self) {
         if self.insurance_seen()[0] >= 0 {
-            for _ in 0..RETURNS_MAX {
+            for _ in 0..self.budget(RETURNS_MAX) {
                 if let Some((who, amount)) = self.fund.withheld.pop_first() {
                     self.insure(who, Pool::Cross, amount);
                 } else if self.fund.late.pop_first().is_none() {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 const BLOCK_REMOVALS: u64 = 50_000;
 const CLOSE_LOOKS: usize = 50_000;
-const BURST_LOOKS: usize = 450_000;
+const BURST_LOOKS: usize = 400_000;
 const TURN_LOOKS: usize = 250;
 pub const EXITS_PER_SIDE: usize = 256;
 
@@ -42,12 +42,15 @@ impl Exchange {
     ) {
         for market in self.market_ids().into_iter().filter(|id| in_scope(*id)) {
             for live in self.orders_in(who, market) {
-                if self.in_action || self.removals < BLOCK_REMOVALS {
+                if self.in_action || self.removals < self.budget(BLOCK_REMOVALS) {
                     self.removals += 1;
                     self.remove(live, reason);
                 }
             }
             if self.has_orders(who, market) {
+                // All will go, so the closes begin again at once.
+                self.to_look_at.remove(&(who, market));
+                self.to_look_at_again.remove(&(who, market));
                 self.doom_those(who, market, |_| true, reason);
                 let orders = self.account_mut(who).orders.values_mut();
                 orders.for_each(|it| it.doom.is_by_cancel_all |= it.order.market == market);
@@ -120,9 +123,11 @@ impl Exchange {
         let first = std::mem::take(&mut self.next_doomed);
         let mut turns: Vec<_> = self.to_look_at.keys().copied().collect();
         turns.sort_by_key(|stake| *stake < first);
-        let is_burst = first == Default::default() && self.removals >= BLOCK_REMOVALS;
-        let (mut turns, mut left) =
-            (VecDeque::from(turns), if is_burst { BURST_LOOKS } else { CLOSE_LOOKS });
+        let is_burst = first == Default::default() && self.removals >= self.budget(BLOCK_REMOVALS);
+        let (mut turns, mut left) = (
+            VecDeque::from(turns),
+            self.budget(CLOSE_LOOKS) + if is_burst { self.budget(BURST_LOOKS) } else { 0 },
+        );
         while let Some(stake) = turns.pop_front() {
             let ids = self.to_look_at.remove(&stake).expect("it is listed");
             let mut orders = self.orders_in(stake.0, stake.1);

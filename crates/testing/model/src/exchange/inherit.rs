@@ -8,13 +8,19 @@ impl Exchange {
     pub fn inherit(&mut self, table: u8, key: &mut Reader, value: &mut Reader) {
         match table {
             0x10 => self.inherit_venue(key.next_if_any(), value),
+            0x11 if key.0[0] == 0xff => {
+                key.next::<u8>();
+                let market = self.market_mut(key.market());
+                (market.shown, market.doubted_since) = value.versioned();
+            }
             0x11 => {
                 assert_eq!(usize::from(key.market().0), self.markets.len());
                 self.markets.push(inherit_market(value));
             }
             0x12 => {
-                let who = self.open_account();
-                assert_eq!(who, key.key());
+                let who: AccountId = key.key();
+                self.generation = who.0 >> 25;
+                assert_eq!(who, self.open_account());
                 let account = self.account_mut(who);
                 (account.wallet.collateral, account.dead_man) = value.next();
             }
@@ -35,6 +41,7 @@ impl Exchange {
                 (self.furthest_time, self.funding_is_prepaid) = value.next_if_any();
                 self.round = ledger::Round::inherited(value.next_if_any());
             }
+            b'f' => self.tiers = value.versioned(),
             b'g' => self.guards = value.next(),
             b'i' => {
                 let fund = &mut self.fund;
@@ -48,6 +55,8 @@ impl Exchange {
             }
             // Levies are final.
             b'u' => _ = value.rest(),
+            // What is withheld in all, and a figure for alarms.
+            b'w' => _ = value.rest(),
             _ => panic!("no release had part {part:#x}"),
         }
     }
@@ -73,15 +82,24 @@ impl Exchange {
     fn inherit_note(&mut self, key: &mut Reader, value: &mut Reader) {
         // A cancel-all's key goes straight on with its account, whose first byte is 0.
         let kind = if key.0[0] == 0 { 0 } else { key.next::<u8>() };
+        if let 0xfd | 0xfe = kind {
+            self.inherited.stages.insert((OrderId(u64::from_be_bytes(key.next())), kind));
+            key.rest();
+            return value.versioned();
+        }
         let who = key.key();
         if kind == 0xff {
             return self.account_mut(who).meter = Some(loss_limit::Meter::inherited(value.next()));
         }
         let stake @ (_, market) = (who, key.market());
         match kind {
-            0 => self.inherit_doom(stake, value),
+            0 | 1 => self.inherit_doom(stake, value),
             b'a' => self.account_mut(who).wallet.stake_mut(market).absorbed = value.next(),
             b'b' => self.account_mut(who).wallet.stake_mut(market).borrowed = value.next(),
+            b'c' => {
+                let account = self.account_mut(who);
+                (account.status, account.ceilings, account.master) = value.versioned();
+            }
             b'd' => _ = self.discredited.insert(stake, value.next()),
             b'e' => _ = self.inherited.exit_dooms.insert(stake, value.next()),
             b'f' => {
@@ -90,8 +108,21 @@ impl Exchange {
                 funded[1 + usize::from(counting)..].fill(0);
                 self.account_mut(who).wallet.stake_mut(market).funded = funded;
             }
+            b'k' => {
+                let all = value.versioned::<Vec<(Bracket, u64)>>().into_iter();
+                self.brackets.insert(stake, all.map(|(it, open)| (it, open.into())).collect());
+            }
             b'l' => _ = value.rest(),
             b'm' => self.account_mut(who).limits = value.next(),
+            b'n' if who == AccountId::VENUE => _ = value.rest(),
+            b'n' => _ = self.fund.late.insert(who, debt::Late::inherited(value.next())),
+            b'o' => {
+                let debts = &mut self.withdrawals.debts;
+                let to_others = debts.totals().get(&who).copied().unwrap_or(0);
+                debts.owe_venue(who, value.next::<i128>() - to_others);
+            }
+            b't' => self.account_mut(who).tier = value.versioned(),
+            b'w' => _ = self.fund.withheld.insert(who, value.next()),
             b'p' => {
                 let scope = (market.0 != u16::MAX).then_some(market);
                 self.account_mut(who).guards.insert(scope, making::Guard::inherited(value));
@@ -117,9 +148,11 @@ impl Exchange {
         let tif = [GoodTillCancel, ImmediateOrCancel, PostOnly, FillOrKill][usize::from(flags & 3)];
         let reduce_only = flags & 4 != 0;
         let _first_id = (flags & 32 != 0).then(|| value.next::<OrderId>());
+        let filled = if flags & 128 != 0 { value.next() } else { Lots::ZERO };
         let extras: OrderExtras = value.next_if_any();
         let order = Order { client_id, market, side, price, lots, tif, reduce_only };
-        let Inherited { dooms, exit_dooms, .. } = &self.inherited;
+        let Inherited { dooms, exit_dooms, stages, .. } = &self.inherited;
+        let [is_asleep, is_due] = [0xfd, 0xfe].map(|kind| stages.contains(&(id, kind)));
         let (doom, covers) = (dooms.get(&(owner, market)), |cut: &Cut| id <= cut.0);
         let all = doom.map(|it| it.0).filter(covers);
         let like_it = doom.and_then(|it| it.1[side as usize][usize::from(reduce_only)]);
@@ -129,11 +162,11 @@ impl Exchange {
         let left_over = ended.filter(|last| reduce_only && id <= *last);
         let doom = Doom { reason, is_by_cancel_all: all.is_some(), is_new: false, left_over };
         self.insert(Live {
-            is_asleep: false,
+            is_asleep,
             owner,
             id,
-            filled: Lots::ZERO,
-            is_due: false,
+            filled,
+            is_due,
             order,
             extras,
             doom,
@@ -192,6 +225,8 @@ pub struct Inherited {
     dooms: BTreeMap<(AccountId, MarketId), (Cut, RestingCuts)>,
     /// The last doomed exit of an ended position, by side.
     exit_dooms: BTreeMap<(AccountId, MarketId), [OrderId; 2]>,
+    /// The orders that are asleep or due, with that kind of note.
+    stages: std::collections::BTreeSet<(OrderId, u8)>,
 }
 
 fn inherit_market(value: &mut Reader) -> Market {

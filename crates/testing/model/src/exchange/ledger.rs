@@ -107,7 +107,7 @@ impl Exchange {
         let Some((mut next, with_balance)) = round.running else { return };
         let mut work = 0;
         let accounts = self.account_ids();
-        while next < accounts.len() && work < ROUND_WORK {
+        while next < accounts.len() && work < self.budget(ROUND_WORK) {
             let balance = self.pay_out_funding(accounts[next]);
             work += 1 + balance.positions.len();
             if with_balance {

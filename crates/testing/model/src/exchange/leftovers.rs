@@ -30,7 +30,7 @@ impl Exchange {
 
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
-            let exits_max = if self.in_action { ACTION_EXITS_MAX } else { EXITS_MAX };
+            let exits_max = if self.in_action { ACTION_EXITS_MAX } else { self.budget(EXITS_MAX) };
             let mut exits = self.exits_of(who, market, side);
             exits.retain(|exit| !self.is_behind_a_held_entry(exit));
             exits.retain(|exit| exit.extras.trigger.is_none() || !self.has_live_entry(*exit));
@@ -63,7 +63,10 @@ impl Exchange {
         let mut doomed: Vec<Live> =
             self.all_orders().filter(|it| it.doom.left_over.is_some()).copied().collect();
         doomed.sort_by_key(|live| (live.owner, live.order.market, live.order.side, live.id));
-        doomed.into_iter().take(EXITS_MAX).for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
+        doomed
+            .into_iter()
+            .take(self.budget(EXITS_MAX))
+            .for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
     }
 
     fn return_isolated(&mut self, who: AccountId, market: MarketId) {

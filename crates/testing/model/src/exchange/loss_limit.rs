@@ -161,7 +161,7 @@ impl Exchange {
         round.sort_by_key(|who| *who < self.review_cursor);
         let mut work = 0;
         for who in round.into_iter().take(REVIEWS_MAX) {
-            if work < REVIEW_WORK {
+            if work < self.budget(REVIEW_WORK) {
                 self.review_cursor = AccountId(who.0 + 1);
                 work += self.positions_of(who).len() as u64;
                 self.review(who);
@@ -196,7 +196,7 @@ impl Exchange {
                     break;
                 }
                 work += 1;
-                if work > PAYERS_MAX || self.runs_out_closing(who, id) {
+                if work > self.budget(PAYERS_MAX) || self.runs_out_closing(who, id) {
                     crowded.push(id);
                     break;
                 }

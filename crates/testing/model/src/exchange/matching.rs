@@ -97,20 +97,21 @@ impl Exchange {
 
     /// The steps of an order that starts now.
     pub(super) fn steps_allowed(&self) -> u64 {
-        let full = self.steps >= BLOCK_STEPS && !self.in_action;
+        let full = self.steps >= self.budget(BLOCK_STEPS) && !self.in_action;
         let usual = if full { ORDER_STEPS_IN_A_FULL_BLOCK } else { ORDER_STEPS };
         self.steps_allowed.unwrap_or(usual)
     }
 
     /// Matches a request's order, which may have all its steps even in a full block.
     pub(super) fn sweep_for_request(&mut self, taker: Taker) -> Sweep {
-        let is_spared = self.spare_steps < BLOCK_STEPS && !self.is_sated(taker.who, &self.met_by);
+        let is_spared =
+            self.spare_steps < self.budget(BLOCK_STEPS) && !self.is_sated(taker.who, &self.met_by);
         let before = self.steps;
         let sweep = self.sweep(taker, if is_spared { ORDER_STEPS } else { self.steps_allowed() });
         let steps = self.steps - before;
         if steps > ORDER_STEPS_IN_A_FULL_BLOCK {
             *self.met_by.entry(self.whose_work(taker.who)).or_default() += steps;
-            self.spare_steps += if before >= BLOCK_STEPS { steps } else { 0 };
+            self.spare_steps += if before >= self.budget(BLOCK_STEPS) { steps } else { 0 };
         }
         sweep
     }
@@ -155,7 +156,9 @@ impl Exchange {
                 break Some(RemoveReason::WorkLimit);
             }
             let (is_dust, meeting) = (self.is_dust(resting), self.meet(taker, resting));
-            if (is_dust || meeting == Meeting::Passed) && !self.in_action && self.dust < BLOCK_DUST
+            if (is_dust || meeting == Meeting::Passed)
+                && !self.in_action
+                && self.dust < self.budget(BLOCK_DUST)
             {
                 self.dust += 1;
             } else {

@@ -97,6 +97,8 @@ pub struct Exchange {
     is_older_than_doubt: bool,
     /// Whether the trigger that fires is for a position that is larger than any order.
     closes_a_part: bool,
+    /// A test's bound on every budget of work.
+    pub budget_max: Option<u16>,
     /// By program.
     pub deployers: BTreeMap<AccountId, AccountId>,
     /// By customer: the work of its triggers during a backlog, and its orders made due and met in this block.

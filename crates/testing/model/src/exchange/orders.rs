@@ -377,7 +377,7 @@ impl Exchange {
                 && self.market_ids().into_iter().any(|it| self.trust(it) == Trust::Jumping);
         let own = self.account(owner).met_in_vain;
         let all = || self.accounts.values().map(|it| it.met_in_vain).sum::<u64>();
-        let is_spent = own >= ACCOUNT_IN_VAIN || own > 0 && all() >= BLOCK_IN_VAIN;
+        let is_spent = own >= ACCOUNT_IN_VAIN || own > 0 && all() >= self.budget(BLOCK_IN_VAIN);
         need(!(self.is_in_request() && may_be_vain && is_spent), Reject::RateLimit)
     }
 

@@ -51,14 +51,16 @@ impl Exchange {
         let (mut spent, mut whole_steps, mut skipped) = (0, 0, None);
         for live in orders {
             let Some(live) = self.as_it_is(&live) else { continue };
-            if spent >= TRIGGER_WORK {
+            if spent >= self.budget(TRIGGER_WORK) {
                 return self.next_unfinished = place(&live);
             }
             spent += 1;
             match (self.is_live(live.order.market), live.order.tif == TimeInForce::FillOrKill) {
                 (false, _) => {}
                 (true, false) => spent += self.fire(live),
-                (true, true) if whole_steps < TRIGGER_WORK => whole_steps += self.fire(live),
+                (true, true) if whole_steps < self.budget(TRIGGER_WORK) => {
+                    whole_steps += self.fire(live)
+                }
                 (true, true) => _ = skipped.get_or_insert(place(&live)),
             }
         }
@@ -76,14 +78,14 @@ impl Exchange {
             while let Some(live) = self
                 .next_in_turn(&mut turns, |who| is_rationed && self.is_sated(who, &self.fired_by))
             {
-                if spent >= TRIGGER_WORK {
+                if spent >= self.budget(TRIGGER_WORK) {
                     return self.next_to_trigger = live.order.market;
                 }
                 let cost = 1 + self.fire(live);
                 *self.fired_by.entry(self.whose_work(live.owner)).or_default() += cost;
                 spent += cost;
             }
-            if spent >= TRIGGER_WORK {
+            if spent >= self.budget(TRIGGER_WORK) {
                 return;
             }
             self.fired_by.clear();
@@ -99,7 +101,10 @@ impl Exchange {
     }
 
     pub(super) fn make_due(&mut self, markets: &[MarketId]) {
-        for (most, is_rationed) in [(BLOCK_DUE_MAX, false), (BLOCK_DUE_MAX + SPARE_DUE_MAX, true)] {
+        for (most, is_rationed) in [
+            (self.budget(BLOCK_DUE_MAX), false),
+            (self.budget(BLOCK_DUE_MAX) + self.budget(SPARE_DUE_MAX), true),
+        ] {
             let mut turns = self.line_up(markets, |live| !live.is_due && self.is_reached(live));
             while self.made_due < most
                 && let Some(live) = self.next_in_turn(&mut turns, |who| {

@@ -102,7 +102,7 @@ impl Exchange {
                 turns.push_back((who, true));
                 continue;
             }
-            if spent >= STEP_WORK {
+            if spent >= self.budget(STEP_WORK) {
                 self.fund.is_behind = true;
                 break;
             }
@@ -213,7 +213,7 @@ impl Exchange {
         let positions =
             self.accounts.values().filter(|it| it.wallet.stake(market).lots != 0).count();
         while let held @ 1.. = self.stake(fund, market).lots.abs() {
-            if self.fund.spent.deleveraging >= STEP_WORK {
+            if self.fund.spent.deleveraging >= self.budget(STEP_WORK) {
                 return self.fund.is_behind = true;
             }
             self.fund.spent.deleveraging += 1;
@@ -259,7 +259,7 @@ impl Exchange {
     fn sell_the_funds_positions(&mut self) {
         let Some(fund) = self.fund.account else { return };
         for id in self.closable_positions(fund, Pool::Cross) {
-            if self.fund.spent.sales >= SALES_WORK {
+            if self.fund.spent.sales >= self.budget(SALES_WORK) {
                 return;
             }
             let (market, lots) = (self.market(id), self.stake(fund, id).lots);

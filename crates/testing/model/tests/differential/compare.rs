@@ -16,7 +16,7 @@ use kestrel_model::Block;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
@@ -102,6 +102,8 @@ struct Comparison {
     last_call: Option<(AccountId, Call)>,
     queued_in: BTreeMap<CallId, BlockNumber>,
     activates: bool,
+    is_restored: bool,
+    budget_max: Option<u16>,
     tally: Tally,
 }
 
@@ -120,6 +122,8 @@ impl Comparison {
             last_call: None,
             queued_in: BTreeMap::new(),
             activates: false,
+            is_restored: false,
+            budget_max: None,
             tally: Tally::new(),
         };
         all.staged.set_workers(workers(seed));
@@ -146,13 +150,31 @@ impl Comparison {
     }
 
     fn restore(&mut self, entry: &Entry) -> Result<(), String> {
+        self.is_restored = true;
         self.model.restore(entry);
         self.apply(entry);
         Ok(())
     }
 
+    /// An engine that was loaded, or a model that has taken over, knows nothing of it.
+    fn keep_budgets_small(&mut self) {
+        let Some(most) = self.budget_max else { return };
+        for machine in [&mut self.plain, &mut self.busy, &mut self.staged] {
+            machine.shrink_budgets(most.into());
+        }
+        match &mut self.model {
+            Reference::Model(model) => model.shrink_budgets(most),
+            Reference::Engine(machine, _) => machine.shrink_budgets(most.into()),
+        }
+    }
+
     fn step(&mut self, step: &Step) -> Result<(), String> {
+        self.keep_budgets_small();
         match *step {
+            Step::ShrinkBudgets(most) => {
+                self.budget_max = Some(most);
+                Ok(())
+            }
             // A leader keeps it out of the log.
             Step::Request(ref request) if Rules::needed_for(&request.ops) > self.plain.rules() => {
                 Ok(())
@@ -306,6 +328,10 @@ impl Comparison {
             same_items(what, &output.updates, &outputs[0].updates)?;
             same_items(what, &output.not_run, &outputs[0].not_run)?;
         }
+        // Random amends revoke single keys, as no abandoned block could have.
+        if !self.is_restored {
+            check_owners(&mut self.plain, &queries)?;
+        }
         self.count(due, &replies);
         // Only what the model has judged counts as covered.
         if matches!(self.model, Reference::Engine(..)) {
@@ -332,6 +358,25 @@ impl Comparison {
         }
         names.into_iter().for_each(|name| *self.tally.entry(name).or_default() += 1);
     }
+}
+
+/// The model could share a broken promise with the engine, so this one is checked by itself.
+fn check_owners(machine: &mut Machine, queries: &[Query]) -> Result<(), String> {
+    let owners = |machine: &mut Machine, account| {
+        let Ok((_, Reply::Keys(keys))) = machine.query(&Query::Keys(account)) else { return None };
+        let owners = keys.into_iter().filter(|it| it.1.role == Role::Owner);
+        Some(BTreeSet::from_iter(owners.map(|it| it.1.key)))
+    };
+    for query in queries {
+        if let Query::Profile(account) = *query
+            && let Ok((_, Reply::Profile(AccountProfile { master: Some(master), .. }))) =
+                machine.query(query)
+            && owners(machine, account) != owners(machine, master)
+        {
+            return Err(format!("account {account} has other owners than its master"));
+        }
+    }
+    Ok(())
 }
 
 fn workers(seed: u64) -> Workers {

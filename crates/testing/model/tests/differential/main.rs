@@ -17,6 +17,7 @@ mod owners;
 mod restores;
 mod roles;
 mod script;
+mod strain;
 mod tally;
 mod waterfall;
 mod workload;
@@ -239,6 +240,19 @@ fn a_restore_under_earlier_rules_and_then_an_activation() {
         steps
     };
     agree_on(history, 0..30, "Committed KeyRevoked");
+}
+
+#[test]
+fn every_feature_of_rules_5_and_then_an_activation() {
+    let history = |seed: u64| {
+        let mix = Mix { size: 1, admin: 3, extreme: 0, calls: 8, restores: seed as u32 % 3 * 2 };
+        let features =
+            [World::operators_act, World::customers_act, World::owners_act, World::brackets_act];
+        let mut steps = generate::history_with(features[seed as usize / 5 % 4], seed, mix);
+        steps.insert(steps.len() / 2, Step::Activate(Rules(5)));
+        steps
+    };
+    agree_on(history, 0..60, "Committed Removed:Bracket Transfer Proposed WakeUp");
 }
 
 #[test]

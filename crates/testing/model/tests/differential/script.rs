@@ -24,6 +24,8 @@ pub enum Step {
     Amend(Box<Amends>),
     Addendum(Box<Amends>),
     Retake(Box<Retake>),
+    /// From here on, no budget of work is larger. No log can say so.
+    ShrinkBudgets(u16),
 }
 
 impl Step {

@@ -43,6 +43,7 @@ fn log_of(steps: Vec<Step>) -> Vec<Entry> {
             Step::Addendum(amends) => log.push(Entry::Addendum(amends)),
             Step::Retake(paid) => log.push(Entry::Retake(paid)),
             Step::Activate(_) => activates = true,
+            Step::ShrinkBudgets(_) => unreachable!("no such history is recorded"),
         }
     }
     log
