@@ -21,7 +21,7 @@ use std::{collections::VecDeque, time::Duration};
 const BLOCK: Duration = Duration::from_millis(BLOCK_MS);
 /// Requests run at the time of the last close. Once that is this old, the next close goes first,
 /// so that what expired during an outage does not run after it.
-const CLOSE_AGE_MAX: Millis = Millis(1_000);
+const CLOSE_AGE_MAX: Millis = Millis(BLOCK_MS * 3 / 2);
 
 /// A leader's choice of entries, apart from their replication.
 pub struct Sequencer {
@@ -160,6 +160,9 @@ impl Sequencer {
         {
             self.piece(now.elapsed)
         } else if due(self.close_at) {
+            // What has made way for it must not wait, or a slow leader would only ever close.
+            self.piece_at =
+                now.elapsed + if is_overdue { Duration::ZERO } else { self.timing.piece_min };
             self.close(now, least)
         } else {
             return None;
@@ -187,7 +190,6 @@ impl Sequencer {
         // After a pause, skip the grid's missed points instead of closing a burst of blocks.
         let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
         self.close_at += BLOCK * (missed as u32 + 1);
-        self.piece_at = now.elapsed + self.timing.piece_min;
         self.window.closed(now.elapsed);
         self.tried = 0;
         let block = BlockNumber(self.cursor.block.0 + 1);
@@ -198,19 +200,40 @@ impl Sequencer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use kestrel_types::{AccountId, KeyId, RequestId, SessionId};
+
+    fn after_a_block_at(time: Millis) -> Sequencer {
+        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+        let config = Config::new(kestrel_types::NodeId(1), 0, Vec::new(), genesis);
+        let cursor = Cursor { begun: true, block: BlockNumber(1), time, ..Cursor::default() };
+        Sequencer::new(&config, cursor, BlockNumber(0), Duration::ZERO)
+    }
 
     #[test]
     fn no_two_blocks_share_a_millisecond_while_the_clocks_catch_up() {
-        let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
-        let config = Config::new(kestrel_types::NodeId(1), 0, Vec::new(), genesis);
-        let (block, time) = (BlockNumber(1), Millis(10_400));
-        let cursor = Cursor { begun: true, block, time, ..Cursor::default() };
-        let mut sequencer = Sequencer::new(&config, cursor, BlockNumber(0), Duration::ZERO);
+        let mut sequencer = after_a_block_at(Millis(10_400));
         let times = [1, 2, 3, 4, 5].map(|n| {
             let now = Now { elapsed: BLOCK * n, wall: Millis(10_000 + 100 * u64::from(n)) };
             let Some(Entry::Close { time, .. }) = sequencer.next(now, true) else { panic!() };
             time.0
         });
         assert_eq!(times, [10_401, 10_476, 10_551, 10_626, 10_701]);
+    }
+
+    /// However slowly the leader wakes, it also logs the request.
+    #[test]
+    fn after_a_short_pause_the_time_moves_before_a_request_runs() {
+        for pause in [160, 550, 800, 1_300] {
+            let mut sequencer = after_a_block_at(Millis(10_000));
+            let now = Now { elapsed: Duration::from_millis(pause), wall: Millis(10_000 + pause) };
+            let id = RequestId { key: KeyId(0), session: SessionId(1), seq: 1 };
+            let request = Request { account: AccountId(1), id, expires: None, ops: <_>::default() };
+            sequencer.forward([&request].into_iter().collect()).unwrap();
+            let entries = Vec::from_iter(std::iter::from_fn(|| sequencer.next(now, true)));
+            assert!(
+                matches!(entries[..], [Entry::Close { time, .. }, Entry::Requests(_)] if time == now.wall),
+                "{entries:?} after {pause} ms"
+            );
+        }
     }
 }
