@@ -150,7 +150,7 @@ pub enum Reject {
     PositionLimit,
     #[error("too many open orders")]
     OpenOrderLimit,
-    #[error("too many operations in this block")]
+    #[error("too many operations in this block, or changes of settings of late")]
     RateLimit,
     #[error("no room for another key, account or market")]
     TableFull,

@@ -244,6 +244,17 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// A master and its sub-accounts have one part of the call queue, of memory and of the places for upgrades,
+    /// and customers share the room for wake-ups equally. Before, each account had its own.
+    pub fn gives_quotas_to_customers(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A customer has an allowance of the changes that cost nothing and are recorded for good.
+    pub fn bounds_free_records(self) -> bool {
+        self >= Self(6)
+    }
+
     /// There are held takers, mass quotes, maker protection and cancel on disconnect.
     pub fn serves_makers(self) -> bool {
         self >= Self::FIRST_FOR_MAKERS

@@ -1,6 +1,7 @@
 //! The tables of withdrawal requests, reversals, sub-accounts and agents, as one part of the state.
 
 use crate::agents::{KeyNote, KeyNotes};
+use crate::allowance::AllowanceRow;
 use crate::collecting::SuretyRow;
 use crate::debts::DebtRow;
 use crate::reversals::RecoveredRow;
@@ -18,6 +19,7 @@ pub(crate) struct Customers {
     pub sureties: SideTable<SuretyRow>,
     pub debts: SideTable<DebtRow>,
     pub requests: Requests,
+    pub allowances: SideTable<AllowanceRow>,
     /// What waits for the close. It is empty at every boundary, and so in no record.
     pub arrivals: Vec<Arrival>,
 }
@@ -32,6 +34,7 @@ pub(crate) struct CustomerEdits(
     Edits<SuretyRow>,
     Edits<DebtRow>,
     Edits<RequestRow>,
+    Edits<AllowanceRow>,
 );
 
 impl CustomerEdits {
@@ -43,6 +46,7 @@ impl CustomerEdits {
         self.4.net(sink);
         self.5.net(sink);
         self.6.net(sink);
+        self.7.net(sink);
     }
 }
 
@@ -51,6 +55,7 @@ impl Customers {
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         (self.requests.load(key, value))
             .or_else(|| self.key_notes.load(key, value))
+            .or_else(|| self.allowances.load(key, value).map(drop))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
             .or_else(|| self.sureties.load(key, value).map(drop))
@@ -67,6 +72,7 @@ impl Customers {
             self.sureties.take_edits(),
             self.debts.take_edits(),
             self.requests.rows.take_edits(),
+            self.allowances.take_edits(),
         )
     }
 
@@ -80,6 +86,7 @@ impl Customers {
             self.sureties.all(),
             self.debts.all(),
             requests.rows.all(),
+            self.allowances.all(),
         )
     }
 
@@ -91,5 +98,6 @@ impl Customers {
             + self.sureties.bytes()
             + self.debts.bytes()
             + requests.rows.bytes()
+            + self.allowances.bytes()
     }
 }

@@ -10,6 +10,7 @@
 
 mod admin;
 mod agents;
+mod allowance;
 mod amends;
 mod backlog;
 mod circles;

@@ -45,7 +45,7 @@ impl Machine {
     /// Begins a dry run whose heavy part can run on another thread.
     pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, QueryError> {
         let sender = self.known(sender).map_err(QueryError::Rejected)?;
-        self.slow.start_dry_run(sender, call).map_err(QueryError::Rejected)
+        self.slow.start_dry_run(sender, call, &self.exchange).map_err(QueryError::Rejected)
     }
 
     /// The same for a call that comes with a trader's key.
@@ -199,7 +199,9 @@ impl Machine {
                 Reply::Withheld(self.exchange.withheld(account))
             }
             Query::Maker(account) => Reply::Maker(self.exchange.maker(*account)?),
-            Query::Memory(account) => Reply::Memory(self.slow.memory_of(self.known(*account)?)),
+            Query::Memory(account) => {
+                Reply::Memory(self.slow.memory_of(self.known(*account)?, &self.exchange))
+            }
             Query::Marks => Reply::Marks(self.exchange.marks()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::LargestTrades { account, market } => {

@@ -292,6 +292,7 @@ impl Machine {
         call_before: CallId,
     ) -> Result<(), Reject> {
         let (account, key) = (request.account, request.id.key);
+        self.count_change(account, op)?;
         let is_own =
             matches!(op, Op::Call(_) | Op::AddKey(_) | Op::SetViewer { .. } | Op::Permit { .. });
         let is_about_program = matches!(op, Op::Manage { .. } | Op::Grant { .. });

@@ -1,6 +1,6 @@
-//! What each account's programs keep in every replica's memory, and the deposits that pay for it.
+//! What each customer's programs keep in every replica's memory, and the deposits that pay for it.
 //!
-//! It is counted by deployer, since only the operator opens accounts that can deploy. No call moves
+//! It is counted by customer, since only the operator can open a master's account. No call moves
 //! a deposit: a program could otherwise lock up, or pocket, more than its sender had granted.
 
 use crate::host::Host;
@@ -25,7 +25,7 @@ const DEPOSITORS_MAX: usize = 64;
 /// One deployer's. The default has no record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MemoryRow {
-    /// What its programs have gained since rules 4 began.
+    /// What its programs, and its sub-accounts', have gained since rules 4 began.
     used: u64,
     /// The bytes that each account has paid for.
     reserved: BTreeMap<AccountId, u64>,
@@ -50,6 +50,8 @@ impl MemoryRow {
 pub(crate) struct Memory {
     rows: BTreeMap<AccountId, MemoryRow>,
     reserved: u128,
+    /// What is reserved for each master's sub-accounts.
+    pooled: BTreeMap<AccountId, u64>,
     /// What the changed ones were at the last boundary.
     before: BTreeMap<AccountId, Option<MemoryRow>>,
 }
@@ -59,10 +61,29 @@ pub(crate) fn deposit_for(bytes: impl Into<i128>) -> Atoms {
 }
 
 impl Memory {
-    pub fn of(&self, deployer: AccountId) -> MemoryInfo {
+    pub fn of(&self, customer: AccountId) -> MemoryInfo {
         let (used, reserved) =
-            self.rows.get(&deployer).map_or((0, 0), |it| (it.used, it.reserved()));
-        MemoryInfo { used, limit: MEMORY_FREE + reserved }
+            self.rows.get(&customer).map_or((0, 0), |it| (it.used, it.reserved()));
+        let pooled = self.pooled.get(&customer).copied().unwrap_or(0);
+        MemoryInfo { used, limit: MEMORY_FREE + reserved + pooled }
+    }
+
+    /// Counts each reservation for its deployer's customer.
+    pub fn regroup(&mut self, customer: impl Fn(AccountId) -> AccountId) {
+        self.pooled.clear();
+        for (deployer, row) in self.rows.iter().filter(|it| customer(*it.0) != *it.0) {
+            *self.pooled.entry(customer(*deployer)).or_default() += row.reserved();
+        }
+    }
+
+    /// Moves what sub-accounts have used beyond their free shares to their masters, who thus stay within their limits.
+    pub fn pool(&mut self, customer: impl Fn(AccountId) -> AccountId) {
+        let subs = self.rows.iter().filter(|it| customer(*it.0) != *it.0 && it.1.used > 0);
+        for (sub, used) in Vec::from_iter(subs.map(|it| (*it.0, it.1.used))) {
+            let master = customer(sub);
+            self.set_used(master, self.of(master).used + used.saturating_sub(MEMORY_FREE));
+            self.set_used(sub, 0);
+        }
     }
 
     pub fn deposits(&self) -> Atoms {
@@ -72,7 +93,7 @@ impl Memory {
     /// The row in which `depositor` pays for these bytes, and what that adds to its deposit.
     pub fn with_reserve(
         &self,
-        [deployer, depositor]: [AccountId; 2],
+        [customer, deployer, depositor]: [AccountId; 3],
         bytes: u64,
     ) -> Result<(MemoryRow, Atoms), Reject> {
         if bytes > MEMORY_RESERVE_MAX || (1..MEMORY_RESERVE_MIN).contains(&bytes) {
@@ -81,13 +102,24 @@ impl Memory {
         let mut row = self.rows.get(&deployer).cloned().unwrap_or_default();
         let old = row.reserved.remove(&depositor).unwrap_or(0);
         row.reserved.extend((bytes > 0).then_some((depositor, bytes)));
+        let MemoryInfo { used, limit } = self.of(customer);
         if old == 0 && row.reserved.len() > DEPOSITORS_MAX && depositor != deployer && bytes > 0 {
             Err(Reject::TableFull)
-        } else if row.used > MEMORY_FREE + row.reserved() {
+        } else if used > limit - old + bytes {
             Err(Reject::MemoryFull)
         } else {
             Ok((row, deposit_for(bytes) - deposit_for(old)))
         }
+    }
+
+    /// Stores a row that [`Memory::with_reserve`] gave.
+    pub fn reserve(&mut self, [customer, deployer]: [AccountId; 2], row: MemoryRow) {
+        if customer != deployer {
+            let pooled = self.pooled.entry(customer).or_default();
+            *pooled += row.reserved();
+            *pooled -= self.rows.get(&deployer).map_or(0, MemoryRow::reserved);
+        }
+        self.put(deployer, row);
     }
 
     pub fn set_used(&mut self, deployer: AccountId, used: u64) {
@@ -95,7 +127,7 @@ impl Memory {
         self.put(deployer, MemoryRow { used, ..row });
     }
 
-    pub fn put(&mut self, deployer: AccountId, row: MemoryRow) {
+    fn put(&mut self, deployer: AccountId, row: MemoryRow) {
         let old = self.load(deployer, row.stored());
         self.before.entry(deployer).or_insert(old);
     }
@@ -131,10 +163,11 @@ impl Host<'_> {
             return true;
         }
         let mut gains = SmallVec::<[(AccountId, i64); 2]>::new();
-        let mut gain = |deployer, bytes| match gains.iter_mut().find(|it| it.0 == deployer) {
+        let mut gain = |customer, bytes| match gains.iter_mut().find(|it| it.0 == customer) {
             Some(sum) => sum.1 += bytes,
-            None => gains.push((deployer, bytes)),
+            None => gains.push((customer, bytes)),
         };
+        let sender = self.customer(sender);
         if let Some(target) = target {
             gain(sender, program_bytes(target));
         }
@@ -143,14 +176,26 @@ impl Host<'_> {
             let (program, programs) = (writes[0].0, &self.snapshot.programs);
             let known = self.block.deployers.entry(program);
             let deployer = known.or_insert_with(|| programs.read().deployer(program));
-            gain(deployer.unwrap_or(sender), writes.iter().map(|it| i64::from(it.1)).sum());
+            let deployer = deployer.unwrap_or(sender);
+            gain(self.customer(deployer), writes.iter().map(|it| i64::from(it.1)).sum());
         }
         gains.sort_unstable_by_key(|it| (it.0 != sender, it.0));
         // Or whoever filled a program's memory could keep its users from leaving it.
-        gains.into_iter().filter(|it| it.1 != 0).all(|(deployer, bytes)| {
-            self.add_memory(deployer, bytes, 1)
-                || bytes <= SPILL_MAX && self.add_memory(sender, bytes, 2)
+        gains.into_iter().filter(|it| it.1 != 0).all(|(customer, bytes)| {
+            self.add_memory(customer, bytes, 1)
+                || bytes <= SPILL_MAX && self.add_memory(self.spills_into(sender), bytes, 2)
         })
+    }
+
+    pub fn customer(&self, account: AccountId) -> AccountId {
+        crate::lane::customer(account, self.exchange, self.snapshot.rules)
+    }
+
+    /// The sender of a wake-up is a program, which has only its customer's memory.
+    fn spills_into(&self, sender: AccountId) -> AccountId {
+        let deployer = self.snapshot.programs.read().deployer(sender);
+        let deployer = deployer.filter(|_| self.snapshot.rules.gives_quotas_to_customers());
+        deployer.map_or(sender, |it| self.customer(it))
     }
 
     /// Counts bytes for an account, unless it would then use more than one part in `ratio` of its limit.

@@ -10,12 +10,12 @@ use kestrel_vm::{gas, limits};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
-/// The bounds for one sender and for all. Limits are several times what most calls use, so a bound
+/// The bounds for one customer and for all. Limits are several times what most calls use, so a bound
 /// on everyone's late gas would refuse calls for which the window has room.
 const LOADS_MAX: [Load; 2] =
     [Load::bound(10_000_000_000, 1_000_000_000), Load::bound(250_000_000_000, u64::MAX)];
 /// A gas limit costs nothing unless it is used, so others' limits do not count against this many of a
-/// sender's calls. Only the queue's memory does, of which small calls may have more.
+/// customer's calls. Only the queue's memory does, of which small calls may have more.
 const FIRST_CALLS: u64 = 8;
 const BYTES_MAX: u64 = 1_000_000_000;
 const BYTES_MAX_IF_SMALL: u64 = 3_000_000_000;
@@ -89,9 +89,9 @@ impl Queued {
         BYTES_PER_CALL + (self.call.input.len() + code_bytes(&self.call)) as u64
     }
 
-    fn ticket(&self) -> Ticket {
+    fn ticket(&self, customer: AccountId) -> Ticket {
         Ticket {
-            sender: self.sender,
+            customer,
             bytes: self.bytes() as u32,
             gas_limit: self.call.gas_limit.0 as u32,
             late_gas_limit: self.call.late_gas_limit.0 as u32,
@@ -103,7 +103,7 @@ impl Queued {
 /// What a call counts for in the queue's sums. With it, a seal need not look at the call.
 #[derive(Clone, Copy)]
 struct Ticket {
-    sender: AccountId,
+    customer: AccountId,
     bytes: u32,
     gas_limit: u32,
     late_gas_limit: u32,
@@ -194,7 +194,7 @@ pub(crate) struct Queue {
     // Sums over `calls`.
     load: Load,
     /// By account.
-    by_sender: Vec<Load>,
+    by_customer: Vec<Load>,
     escrow: Atoms,
     bytes: u64,
     edits: QueueEdits,
@@ -245,60 +245,73 @@ impl Queue {
         self.bytes
     }
 
-    /// The price for a sender's next call. A tenth of its bound on late gas is about one window, and
+    /// The price for a customer's next call. A tenth of its bound on late gas is about one window, and
     /// each call waits for all before it, so the harm of a flood grows with the square.
-    pub fn price(&self, sender: AccountId, rules: Rules) -> u64 {
+    pub fn price(&self, customer: AccountId, rules: Rules) -> u64 {
         let tenths =
-            if rules.prices_floods() { self.own_load(sender).tenths_of(LOADS_MAX[0]) } else { 0 };
+            if rules.prices_floods() { self.own_load(customer).tenths_of(LOADS_MAX[0]) } else { 0 };
         1 + self.load.weight / WEIGHT_PER_PRICE + tenths * tenths
     }
 
-    pub fn has_room_for(&self, call: &Queued, rules: Rules) -> bool {
+    pub fn has_room_for(&self, call: &Queued, customer: AccountId, rules: Rules) -> bool {
         let [own_max, all_max] = if rules.prices_floods() { LOADS_MAX } else { LOADS_MAX_3 };
-        let own = self.own_load(call.sender);
+        let own = self.own_load(customer);
         let is_first = own.calls < FIRST_CALLS && rules.prices_floods();
         let bytes_max =
             if call.bytes() <= SMALL_BYTES_MAX { BYTES_MAX_IF_SMALL } else { BYTES_MAX };
         let fits = match is_first {
             true => self.bytes + call.bytes() <= bytes_max,
-            false => self.load.plus(call.ticket().load()).within(all_max),
+            false => self.load.plus(call.ticket(customer).load()).within(all_max),
         };
-        fits && own.plus(call.ticket().load()).within(own_max)
+        fits && own.plus(call.ticket(customer).load()).within(own_max)
     }
 
-    fn own_load(&self, sender: AccountId) -> Load {
-        self.by_sender.get(sender.slot()).copied().unwrap_or_default()
+    fn own_load(&self, customer: AccountId) -> Load {
+        self.by_customer.get(customer.slot()).copied().unwrap_or_default()
     }
 
-    /// Starts to load what queueing or removing one of this sender's calls needs.
-    pub fn prefetch(&self, sender: AccountId) {
-        self.by_sender.get(sender.slot()).into_iter().for_each(prefetch);
+    /// Starts to load what queueing or removing one of this customer's calls needs.
+    pub fn prefetch(&self, customer: AccountId) {
+        self.by_customer.get(customer.slot()).into_iter().for_each(prefetch);
     }
 
-    fn load_of(&mut self, sender: AccountId) -> &mut Load {
-        let at = sender.slot();
-        if self.by_sender.len() <= at {
-            self.by_sender.resize(at + 1, Load::default());
+    fn load_of(&mut self, customer: AccountId) -> &mut Load {
+        let at = customer.slot();
+        if self.by_customer.len() <= at {
+            self.by_customer.resize(at + 1, Load::default());
         }
-        &mut self.by_sender[at]
+        &mut self.by_customer[at]
     }
 
-    pub fn push(&mut self, call: Arc<Queued>) {
+    pub fn push(&mut self, call: Arc<Queued>, customer: AccountId) {
         self.edits.pushed.push(call.clone());
         self.newest.push(call.clone());
-        self.count_in(call);
+        self.count_in(customer, call);
     }
 
-    /// Adds a call without noting the change.
+    /// Adds a call without noting the change. [`Queue::regroup`] follows the last.
     pub fn load(&mut self, call: Arc<Queued>) {
         self.newest.clear();
-        self.count_in(call);
+        self.count_in(call.sender, call);
     }
 
-    fn count_in(&mut self, call: Arc<Queued>) {
-        let ticket = call.ticket();
-        let own = self.load_of(ticket.sender);
+    /// Counts each call for its sender's customer.
+    pub fn regroup(&mut self, customer: impl Fn(AccountId) -> AccountId) {
+        self.by_customer.clear();
+        for at in 0..self.tickets.len() {
+            self.tickets[at].customer = customer(self.tickets[at].customer);
+            self.count_own(self.tickets[at]);
+        }
+    }
+
+    fn count_own(&mut self, ticket: Ticket) {
+        let own = self.load_of(ticket.customer);
         *own = own.plus(ticket.load());
+    }
+
+    fn count_in(&mut self, customer: AccountId, call: Arc<Queued>) {
+        let ticket = call.ticket(customer);
+        self.count_own(ticket);
         self.load = self.load.plus(ticket.load());
         self.escrow += Atoms(ticket.escrow.into());
         self.bytes += u64::from(ticket.bytes);
@@ -321,9 +334,9 @@ impl Queue {
     fn count_out(&mut self, count: usize) {
         const AHEAD: usize = 24;
         for _ in 0..count {
-            self.tickets.get(AHEAD).inspect(|ahead| self.prefetch(ahead.sender));
+            self.tickets.get(AHEAD).inspect(|ahead| self.prefetch(ahead.customer));
             let ticket = self.tickets.pop_front().expect("a settled call was queued");
-            let own = self.load_of(ticket.sender);
+            let own = self.load_of(ticket.customer);
             *own = own.minus(ticket.load());
             self.load = self.load.minus(ticket.load());
             self.escrow -= Atoms(ticket.escrow.into());

@@ -18,8 +18,8 @@ pub(crate) type WakeKey = (AccountId, u64);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WakeRow {
-    /// Its program's, whose turns it takes.
-    pub deployer: AccountId,
+    /// Who deployed its program, and whose turns it takes.
+    pub customer: AccountId,
     pub wake_up: WakeUp,
 }
 
@@ -64,23 +64,23 @@ pub(crate) struct WakeUps {
     by_program: BTreeSet<(AccountId, Millis, u64)>,
     /// The programs whose wake-ups get no turn.
     held: BTreeSet<AccountId>,
-    /// The earliest of each other program, by deployer and time.
+    /// The earliest of each other program, by customer and time.
     in_order: BTreeSet<(AccountId, Millis, WakeKey)>,
-    /// Each deployer, by the time of its earliest.
-    deployers: BTreeSet<(Millis, AccountId)>,
+    /// Each customer, by the time of its earliest.
+    customers: BTreeSet<(Millis, AccountId)>,
     pub escrow: Atoms,
     pub bytes: i64,
 }
 
 impl WakeUps {
-    pub fn earliest_of(&self, deployer: AccountId) -> Option<(Millis, WakeKey)> {
-        let first = self.in_order.range((deployer, Millis::ZERO, WakeKey::default())..).next();
-        first.filter(|it| it.0 == deployer).map(|&(_, at, key)| (at, key))
+    pub fn earliest_of(&self, customer: AccountId) -> Option<(Millis, WakeKey)> {
+        let first = self.in_order.range((customer, Millis::ZERO, WakeKey::default())..).next();
+        first.filter(|it| it.0 == customer).map(|&(_, at, key)| (at, key))
     }
 
-    /// Those with a wake-up that is due, the longest waiting first.
-    pub fn due_deployers(&self, now: Millis) -> impl Iterator<Item = AccountId> {
-        self.deployers.iter().take_while(move |it| it.0 <= now).map(|it| it.1)
+    /// Those with a wake-up that is due, and since when, the longest waiting first.
+    pub fn due_customers(&self, now: Millis) -> impl Iterator<Item = (Millis, AccountId)> {
+        self.customers.iter().copied().take_while(move |it| it.0 <= now)
     }
 
     pub fn set(&mut self, key: WakeKey, row: Option<WakeRow>) {
@@ -96,12 +96,12 @@ impl WakeUps {
     }
 
     fn index(&mut self, key: WakeKey, rows @ [old, new]: [&Option<WakeRow>; 2]) {
-        let Some(&WakeRow { deployer, .. }) = old.as_ref().or(new.as_ref()) else { return };
+        let Some(&WakeRow { customer, .. }) = old.as_ref().or(new.as_ref()) else { return };
         let (escrow, bytes) = growth(rows);
         self.escrow += escrow;
         self.bytes += i64::from(bytes);
         let (program, name) = key;
-        self.reorder([deployer, program], |it| {
+        self.reorder([customer, program], |it| {
             if let Some(old) = old {
                 it.by_program.remove(&(program, old.wake_up.at, name));
             }
@@ -113,7 +113,7 @@ impl WakeUps {
     pub fn hold(&mut self, held: BTreeSet<AccountId>) {
         for program in &self.held ^ &held {
             let Some((_, first)) = self.first_of(program) else { continue };
-            self.reorder([self.rows[&first].deployer, program], |it| {
+            self.reorder([self.rows[&first].customer, program], |it| {
                 _ = it.held.remove(&program) || it.held.insert(program);
             });
         }
@@ -125,18 +125,18 @@ impl WakeUps {
         first.filter(|it| it.0 == program).map(|&(_, at, name)| (at, (program, name)))
     }
 
-    /// Makes a change to one program, and moves it and its deployer to their new places.
-    fn reorder(&mut self, [deployer, program]: [AccountId; 2], change: impl FnOnce(&mut Self)) {
-        if let Some((at, _)) = self.earliest_of(deployer) {
-            self.deployers.remove(&(at, deployer));
+    /// Makes a change to one program, and moves it and its customer to their new places.
+    fn reorder(&mut self, [customer, program]: [AccountId; 2], change: impl FnOnce(&mut Self)) {
+        if let Some((at, _)) = self.earliest_of(customer) {
+            self.customers.remove(&(at, customer));
         }
         if let Some((at, key)) = self.first_of(program) {
-            self.in_order.remove(&(deployer, at, key));
+            self.in_order.remove(&(customer, at, key));
         }
         change(self);
         let first = self.first_of(program).filter(|_| !self.held.contains(&program));
-        self.in_order.extend(first.map(|(at, key)| (deployer, at, key)));
-        self.deployers.extend(self.earliest_of(deployer).map(|(at, _)| (at, deployer)));
+        self.in_order.extend(first.map(|(at, key)| (customer, at, key)));
+        self.customers.extend(self.earliest_of(customer).map(|(at, _)| (at, customer)));
     }
 }
 
@@ -155,8 +155,9 @@ impl Host<'_> {
         let deployer = deployer
             .or_else(|| self.block.deployed.last()?.row.owner)
             .expect("it is being deployed");
+        let customer = self.customer(deployer);
         let (key, new) =
-            ((program, name), (gas_limit > Gas::ZERO).then_some(WakeRow { deployer, wake_up }));
+            ((program, name), (gas_limit > Gas::ZERO).then_some(WakeRow { customer, wake_up }));
         let old = self.block.errands.wake_ups.get(&key).cloned();
         let old = old.unwrap_or_else(|| self.snapshot.wake_ups.read().rows.get(&key).cloned());
         let ((due, bytes), out) = (growth([&old, &new]), &mut self.block.output.raw);

@@ -9,6 +9,7 @@
 //! because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸ orders.
 
 mod accounts;
+mod allowance;
 mod custody;
 mod debts;
 mod exchange;
@@ -56,6 +57,7 @@ pub struct Model {
     now: Lanes,
     slow: SlowLane,
     keys: Keys,
+    allowances: allowance::Allowances,
     operators: operators::Operators,
     /// What owners have allowed or denied.
     permissions: BTreeMap<(AccountId, Permission), bool>,
@@ -107,6 +109,7 @@ impl Model {
             slow: SlowLane::new(&now),
             now,
             keys: Keys::default(),
+            allowances: <_>::default(),
             operators: operators::Operators::default(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),

@@ -10,26 +10,16 @@ const DEPOSITORS_MAX: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Memory {
-    /// By deployer.
+    /// By master.
     used: BTreeMap<AccountId, u64>,
     /// By deployer and depositor.
     reserved: BTreeMap<(AccountId, AccountId), u64>,
 }
 
 impl Memory {
-    pub fn info(&self, deployer: AccountId) -> MemoryInfo {
-        let used = self.used.get(&deployer).copied().unwrap_or(0);
-        MemoryInfo { used, limit: FREE_BYTES + self.reservations(deployer).sum::<u64>() }
-    }
-
     pub fn inherit(&mut self, deployer: AccountId, (used, reserved): (u64, Vec<(AccountId, u64)>)) {
         self.used.insert(deployer, used);
         self.reserved.extend(reserved.into_iter().map(|(who, bytes)| ((deployer, who), bytes)));
-    }
-
-    pub fn add(&mut self, deployer: AccountId, bytes: i64) {
-        let used = self.used.entry(deployer).or_default();
-        *used = used.saturating_add_signed(bytes);
     }
 
     fn reservations(&self, deployer: AccountId) -> impl Iterator<Item = u64> {
@@ -42,6 +32,20 @@ impl Memory {
 }
 
 impl Lanes {
+    /// That of an account's customer.
+    pub fn memory_info(&self, who: AccountId) -> MemoryInfo {
+        let master = self.exchange.head_of(who);
+        let family = self.exchange.with_sub_accounts(master).into_iter();
+        let reserved: u64 = family.flat_map(|it| self.memory.reservations(it)).sum();
+        let used = self.memory.used.get(&master).copied().unwrap_or(0);
+        MemoryInfo { used, limit: FREE_BYTES + reserved }
+    }
+
+    pub fn add_memory(&mut self, deployer: AccountId, bytes: i64) {
+        let used = self.memory.used.entry(self.exchange.head_of(deployer)).or_default();
+        *used = used.saturating_add_signed(bytes);
+    }
+
     pub fn reserve(
         &mut self,
         who: AccountId,
@@ -56,7 +60,7 @@ impl Lanes {
             !is_new || self.memory.reservations(deployer).count() < DEPOSITORS_MAX,
             Reject::TableFull,
         )?;
-        let MemoryInfo { used, limit } = self.memory.info(deployer);
+        let MemoryInfo { used, limit } = self.memory_info(deployer);
         need(used <= limit - had + bytes, Reject::MemoryFull)?;
         let (result_at, returned) =
             (self.exchange.events.len(), i128::from(had) - i128::from(bytes));
@@ -67,13 +71,14 @@ impl Lanes {
         Ok(())
     }
 
-    /// What each deployer's programs keep, code aside.
+    /// What each customer's programs keep, code aside.
     fn footprints(&self) -> BTreeMap<AccountId, i64> {
         let mut bytes = BTreeMap::new();
         for program in self.programs.values() {
             let values = program.storage.iter().map(|(key, value)| 96 + key.len() + value.len());
             let values = values.chain(program.wake_ups.values().map(crate::schedules::memory_of));
-            *bytes.entry(program.deployer).or_default() += 768 + values.sum::<usize>() as i64;
+            *bytes.entry(self.exchange.head_of(program.deployer)).or_default() +=
+                768 + values.sum::<usize>() as i64;
         }
         bytes
     }
@@ -86,23 +91,26 @@ impl Lanes {
         code: usize,
     ) -> Result<(), Revert> {
         let had = before.footprints();
+        let payer =
+            self.exchange.head_of(self.programs.get(&sender).map_or(sender, |it| it.deployer));
+        let sender = self.exchange.head_of(sender);
         let mut footprints = Vec::from_iter(self.footprints());
         footprints.sort_by_key(|it| it.0 != sender);
         for (deployer, bytes) in footprints {
             let code =
                 if deployer == sender && code > 0 { 4_096 - 768 + 8 * code as i64 } else { 0 };
             let more = bytes + code - had.get(&deployer).unwrap_or(&0);
-            let MemoryInfo { used, limit } = self.memory.info(deployer);
+            let MemoryInfo { used, limit } = self.memory_info(deployer);
             let used = used.saturating_add_signed(more);
             if used <= limit {
                 self.memory.used.insert(deployer, used);
                 continue;
             }
-            let own = self.memory.info(sender);
+            let own = self.memory_info(payer);
             let used = own.used.saturating_add_signed(more);
             need(more <= 8_192 && used <= own.limit / 2, Reject::MemoryFull)
                 .map_err(Revert::Refused)?;
-            self.memory.used.insert(sender, used);
+            self.memory.used.insert(payer, used);
         }
         Ok(())
     }

@@ -35,6 +35,9 @@ impl Model {
         let (who, exchange) = (request.account, &mut self.now.exchange);
         exchange.withdrawals.check_risk(who, op)?;
         exchange.make_way(who, op);
+        if reference.is_none() {
+            self.allowances.take(exchange.head_of(who), op, exchange.program_time())?;
+        }
         if matches!(op, Op::Withdraw(_)) {
             exchange.check_withdrawing(who, false)?;
         }

@@ -121,7 +121,7 @@ impl Lanes {
         let refund = self.title(program).escrow();
         if let Some(upgrade) = self.title(program).upgrade.take() {
             self.exchange.credit(upgrade.queued.sender, refund, TransferReason::Gas);
-            self.memory.add(self.programs[&program].deployer, -upgrade.memory());
+            self.add_memory(self.programs[&program].deployer, -upgrade.memory());
             self.tell_change_by(upgrade.queued.sender, program, ProgramChange::CalledOff, has_sent);
         }
     }
@@ -135,7 +135,7 @@ impl Lanes {
         program.code = Code::compile(upgrade.code().clone(), Rules::NEWEST).expect("it has run");
         program.code_bytes = upgrade.code().len();
         program.title.upgrades += 1;
-        self.memory.add(self.programs[&id].deployer, -(upgrade.queued.call.input.len() as i64));
+        self.add_memory(self.programs[&id].deployer, -(upgrade.queued.call.input.len() as i64));
         self.grants.retain(|key, _| key.1 != id);
         self.tell_change(id, ProgramChange::Upgraded(Code::hash_of(upgrade.code())), false);
     }
@@ -288,21 +288,19 @@ impl Model {
             grant: Grant::default(),
         };
         check_limits(&call)?;
-        let own = now
-            .programs
-            .values()
-            .filter(|it| it.title.upgrade.as_ref().is_some_and(|it| it.queued.sender == who));
-        need(own.count() < OWNERS_UPGRADES_MAX, Reject::TableFull)?;
-        let queued = Queued::new(who, call, self.slow.price(who));
+        let all = || now.programs.values().filter_map(|it| it.title.upgrade.as_ref());
+        let own = all().filter(|it| now.exchange.are_kin(it.queued.sender, who)).count();
+        need(own < 4 || (own < OWNERS_UPGRADES_MAX && all().count() < 4_096), Reject::TableFull)?;
+        let queued = Queued::new(who, call, self.slow.price(who, &now.exchange));
         let upgrade = Announced {
             queued,
             left: program.title.delay,
             counted_to: now.exchange.program_time(),
         };
-        let MemoryInfo { used, limit } = now.memory.info(program.deployer);
+        let MemoryInfo { used, limit } = now.memory_info(program.deployer);
         need(used + upgrade.memory() as u64 <= limit, Reject::MemoryFull)?;
         now.exchange.move_margin(who, -upgrade.queued.escrow(), TransferReason::Gas)?;
-        now.memory.add(program.deployer, upgrade.memory());
+        now.add_memory(program.deployer, upgrade.memory());
         now.title(id).upgrade = Some(upgrade);
         now.tell_change(id, ProgramChange::Announced(hash), true);
         Ok(())

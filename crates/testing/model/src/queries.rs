@@ -41,7 +41,7 @@ impl Model {
             Query::Fund => Reply::Fund(exchange.fund_info()),
             Query::Maker(who) => Reply::Maker(exchange.maker_info(who)?),
             Query::Memory(who) => {
-                Reply::Memory(exchange.check_account(who).ok().map(|()| self.now.memory.info(who))?)
+                Reply::Memory(exchange.check_account(who).ok().map(|()| self.now.memory_info(who))?)
             }
             Query::Permissions(who) => {
                 exchange.check_account(who).ok()?;

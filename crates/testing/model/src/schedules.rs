@@ -3,10 +3,8 @@
 use crate::exchange::need;
 use crate::slow_lane::{Lanes, Queued, SlowLane};
 use kestrel_types::*;
-use std::collections::VecDeque;
 
 const YEAR: Millis = Millis(366 * DAY_MS);
-const TURNS: usize = 1_024;
 const GRANTS_MAX: usize = 64;
 
 pub fn call_of(program: AccountId, wake_up: &WakeUp) -> Queued {
@@ -47,9 +45,10 @@ impl Lanes {
     }
 
     /// The time, program and name of a deployer's earliest wake-up, if that is due and its program is not `waiting`.
-    fn due(&self, deployer: AccountId, waiting: &[AccountId]) -> Option<(Millis, AccountId, u64)> {
-        let own =
-            self.programs.iter().filter(|it| it.1.deployer == deployer && !waiting.contains(it.0));
+    fn due(&self, customer: AccountId, waiting: &[AccountId]) -> Option<(Millis, AccountId, u64)> {
+        let own = self.programs.iter().filter(|it| {
+            self.exchange.head_of(it.1.deployer) == customer && !waiting.contains(it.0)
+        });
         let all =
             own.flat_map(|(id, program)| program.wake_ups.values().map(|it| (it.at, *id, it.name)));
         all.min().filter(|it| it.0 <= self.exchange.program_time())
@@ -140,23 +139,22 @@ impl SlowLane {
             now.exchange.tell(id, Event::Queued { call, ahead });
         }
         let earliest = |who| Some((now.due(who, &waiting)?.0, who));
-        let mut deployers =
-            Vec::from_iter(now.exchange.account_ids().into_iter().filter_map(earliest));
-        deployers.sort();
-        let mut line = VecDeque::from_iter(deployers.into_iter().take(TURNS).map(|it| it.1));
-        for _ in 0..TURNS {
-            let Some(deployer) = line.pop_front() else { return };
-            let (_, id, name) = now.due(deployer, &waiting).expect("it is in line");
+        let line = Vec::from_iter(now.exchange.account_ids().into_iter().filter_map(earliest));
+        loop {
+            let left = line.iter().filter(|it| now.due(it.1, &waiting).is_some());
+            let next = left.map(|it| (self.leads.get(&it.1).copied().unwrap_or(0), *it)).min();
+            let Some((lead, (_, customer))) = next else { return self.leads.clear() };
+            let (_, id, name) = now.due(customer, &waiting).expect("it is in line");
             let wake_up = now.programs[&id].wake_ups[&name].clone();
-            if self.has_room_for(&call_of(id, &wake_up)) {
-                now.program_mut(id).wake_ups.remove(&name);
-                now.memory.add(deployer, -(memory_of(&wake_up) as i64));
-                let (ahead, call) = (self.queue.len() as u32, self.push(call_of(id, &wake_up)));
-                now.exchange.tell(id, Event::Queued { call, ahead });
-            } else {
-                return;
+            if !self.has_room_for(&call_of(id, &wake_up)) {
+                return self.leads.values_mut().for_each(|it| *it = it.saturating_sub(lead));
             }
-            line.extend(now.due(deployer, &waiting).map(|_| deployer));
+            let size = (wake_up.gas_limit.0 / 250).max(wake_up.late_gas_limit.0 / 20).max(976);
+            self.leads.insert(customer, lead + size);
+            now.program_mut(id).wake_ups.remove(&name);
+            now.add_memory(customer, -(memory_of(&wake_up) as i64));
+            let (ahead, call) = (self.queue.len() as u32, self.push(call_of(id, &wake_up)));
+            now.exchange.tell(id, Event::Queued { call, ahead });
         }
     }
 

@@ -103,6 +103,8 @@ pub struct SlowLane {
     pub called: std::collections::BTreeSet<(AccountId, AccountId)>,
     /// Each family's unpaid fees, by its master.
     unpaid: BTreeMap<AccountId, i128>,
+    /// Each customer's lead in the turns of wake-ups.
+    pub leads: BTreeMap<AccountId, u64>,
     pub gas_fees: i128,
     pub last_call: u64,
     /// The last boundary, a copy of its state, and how many calls were queued at it.
@@ -163,6 +165,7 @@ impl SlowLane {
             put_off,
             called,
             unpaid,
+            leads: BTreeMap::new(),
             gas_fees: 0,
             last_call: 0,
             boundary: Boundary(0),
@@ -180,8 +183,8 @@ impl SlowLane {
         self.queue.push_back(Queued { id, ..Queued::new(sender, call, price) });
     }
 
-    pub fn price(&self, sender: AccountId) -> u64 {
-        let had = load(self.queue.iter().filter(|queued| queued.sender == sender));
+    pub fn price(&self, sender: AccountId, exchange: &Exchange) -> u64 {
+        let had = load(self.queue.iter().filter(|queued| exchange.are_kin(queued.sender, sender)));
         let tenths = (had.0 * 10 / SENDER_MAX.0).max(had.1 * 10 / SENDER_MAX.1);
         1 + load(self.queue.iter()).0 / WEIGHT_PER_PRICE_STEP + tenths * tenths
     }
@@ -211,13 +214,14 @@ impl SlowLane {
         let new = Queued {
             is_traders,
             is_restricted,
-            ..Queued::new(sender, call.clone(), self.price(sender))
+            ..Queued::new(sender, call.clone(), self.price(sender, &now.exchange))
         };
         let all = || self.queue.iter().chain([&new]);
-        let own = load(all().filter(|queued| queued.sender == sender));
+        let customers = || all().filter(|queued| now.exchange.are_kin(queued.sender, sender));
+        let own = load(customers());
         let fits = own.0 <= SENDER_MAX.0 && own.1 <= SENDER_MAX.1;
         let bytes = |call: &Call| (200 + call.input.len() + code_bytes(call)) as u64;
-        let has_room = if all().filter(|queued| queued.sender == sender).count() <= 8 {
+        let has_room = if customers().count() <= 8 {
             let most = if bytes(call) <= 1_200 { 3_000_000_000 } else { 1_000_000_000 };
             all().map(|queued| bytes(&queued.call)).sum::<u64>() <= most
         } else {

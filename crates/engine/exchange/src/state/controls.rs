@@ -106,7 +106,7 @@ impl Controls {
     }
 
     /// An account's master, or else itself.
-    fn head_of(&self, account: AccountId) -> AccountId {
+    pub fn head_of(&self, account: AccountId) -> AccountId {
         Some(self.of(account).family).filter(|it| *it != UNBOUND.family).unwrap_or(account)
     }
 

@@ -84,7 +84,7 @@ impl Machine {
             let Some(admitted) = admitted.or_else(resume) else { continue };
             let before = self.outbox.waiting.queue.updates().len();
             let debit = match request.ops.get(admitted.ops_done) {
-                Some(Op::Call(call)) => Some(self.slow.escrow_for(account, call)),
+                Some(Op::Call(call)) => Some(self.slow.escrow_for(account, call, &self.exchange)),
                 _ => None,
             };
             let place = &mut InPlace { at: start.at(last_id), debit, events };

@@ -25,6 +25,7 @@ mod permissions;
 mod planning;
 mod pools;
 mod privacy;
+mod quotas;
 mod redoing;
 mod requests;
 mod restores;

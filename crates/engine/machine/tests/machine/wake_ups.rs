@@ -6,7 +6,7 @@ use kestrel_types::*;
 
 impl Venue {
     /// That of the boundary which a call reads if it is sent now, right after another boundary.
-    fn next_time(&mut self, program: AccountId) -> Millis {
+    pub fn next_time(&mut self, program: AccountId) -> Millis {
         self.seal_all();
         let Reply::WakeUps(now, _) = self.ask(Query::WakeUps { program, from: 0 }) else {
             unreachable!()

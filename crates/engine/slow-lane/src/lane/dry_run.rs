@@ -55,8 +55,13 @@ impl DryRun {
 
 impl SlowLane {
     /// Checks a call as admission would, but for the queue's bounds and the escrow.
-    pub fn start_dry_run(&self, sender: AccountId, call: Call) -> Result<DryRun, Reject> {
-        let queued = self.check(sender, call)?;
+    pub fn start_dry_run(
+        &self,
+        sender: AccountId,
+        call: Call,
+        exchange: &Exchange,
+    ) -> Result<DryRun, Reject> {
+        let queued = self.check(sender, call, exchange)?;
         Ok(DryRun {
             snapshot: self.snapshot.clone(),
             queued,
@@ -96,7 +101,7 @@ impl SlowLane {
         if run.snapshot.rules != self.snapshot.rules {
             return None;
         }
-        let now = self.check(run.queued.sender, run.queued.call.clone()).ok()?;
+        let now = self.check(run.queued.sender, run.queued.call.clone(), exchange).ok()?;
         let mut block = Block::new(exchange, <_>::default(), 1, <_>::default());
         let before = block.mark();
         block.save_books(exchange, &before);

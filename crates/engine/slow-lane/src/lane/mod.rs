@@ -5,6 +5,7 @@ mod dry_run;
 mod holdings;
 mod managing;
 mod overrun;
+mod quotas;
 mod records;
 mod settling;
 mod signers;
@@ -19,9 +20,10 @@ use kestrel_exchange::{Exchange, Output};
 use kestrel_types::*;
 use overrun::OverrunRow;
 use records::LaneRow;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use dry_run::DryRun;
+pub(crate) use quotas::customer;
 pub use records::{Changes, TABLES};
 pub use settling::{BlockWork, SealedBlock};
 
@@ -39,6 +41,9 @@ pub struct SlowLane {
     credits: Tracked<credit::CreditRow>,
     unpaid: Tracked<credit::UnpaidRow>,
     put_off: Tracked<waking::PutOffRow>,
+    leads: Tracked<waking::LeadRow>,
+    /// How many upgrades each customer has under way.
+    upgrades_by: BTreeMap<AccountId, usize>,
     /// As of the last seal.
     overrun: Option<OverrunRow>,
     /// From its entry until the seal.
@@ -90,6 +95,8 @@ impl SlowLane {
             credits: <_>::default(),
             unpaid: <_>::default(),
             put_off: <_>::default(),
+            leads: <_>::default(),
+            upgrades_by: <_>::default(),
             overrun: None,
             logged_overrun: None,
             plan: Plan::new(
@@ -114,7 +121,7 @@ impl SlowLane {
     }
 
     /// The call as it would be queued next.
-    fn check(&self, sender: AccountId, call: Call) -> Result<Queued, Reject> {
+    fn check(&self, sender: AccountId, call: Call, exchange: &Exchange) -> Result<Queued, Reject> {
         check_limits(&call)?;
         let is_for_senders = !matches!(call.target, Target::Upgrade(..));
         check(is_for_senders && call.target.first_rules() <= self.row.rules, Reject::NotPermitted)?;
@@ -127,15 +134,19 @@ impl SlowLane {
             check((least..=UPGRADE_DELAY_MAX).contains(&delay), Reject::TimeOutOfRange)?;
         }
         let id = CallId(self.row.last_call.0 + 1);
-        Ok(Queued::new(id, sender, self.queue.price(sender, self.row.rules), call))
+        Ok(Queued::new(id, sender, self.price(sender, exchange), call))
+    }
+
+    fn price(&self, sender: AccountId, exchange: &Exchange) -> u64 {
+        self.queue.price(self.customer(sender, exchange), self.row.rules)
     }
 
     /// Numbers and queues a call whose escrow is held already.
-    fn push(&mut self, mut queued: Queued) -> CallId {
+    fn push(&mut self, mut queued: Queued, customer: AccountId) -> CallId {
         self.row.last_call.0 += 1;
         queued.id = self.row.last_call;
         self.woken.note(&queued);
-        self.queue.push(Arc::new(queued));
+        self.queue.push(Arc::new(queued), customer);
         self.row.last_call
     }
 
@@ -149,16 +160,16 @@ impl SlowLane {
         self.snapshot.programs.read().deployer(program).expect("the program exists")
     }
 
-    /// Counts bytes, or frees them, in the memory of a program's deployer. No slow block may be settling.
-    fn add_memory(&mut self, program: AccountId, bytes: i64) {
-        let deployer = self.deployer(program);
-        let used = self.memory_of(deployer).used.saturating_add_signed(bytes);
-        self.snapshot.memory.write().set_used(deployer, used);
+    /// Counts bytes, or frees them, in a customer's memory. No slow block may be settling.
+    fn add_memory(&mut self, customer: AccountId, bytes: i64) {
+        let mut memory = self.snapshot.memory.write();
+        let used = memory.of(customer).used.saturating_add_signed(bytes);
+        memory.set_used(customer, used);
     }
 
     /// The most that admitting a call would take from its sender now.
-    pub fn escrow_for(&self, sender: AccountId, call: &Call) -> Atoms {
-        let price = self.queue.price(sender, self.row.rules);
+    pub fn escrow_for(&self, sender: AccountId, call: &Call, exchange: &Exchange) -> Atoms {
+        let price = self.price(sender, exchange);
         let escrow = |()| crate::queue::fee(price, call.gas_limit, call.late_gas_limit);
         check_limits(call).map_or(Atoms::ZERO, escrow)
     }
@@ -179,8 +190,9 @@ impl SlowLane {
         exchange: &mut Exchange,
         out: &mut Output,
     ) -> Result<(), Reject> {
-        let queued = self.check(sender, call)?;
-        if !self.queue.has_room_for(&queued, self.row.rules) {
+        let queued = self.check(sender, call, exchange)?;
+        let customer = self.customer(sender, exchange);
+        if !self.queue.has_room_for(&queued, customer, self.row.rules) {
             return Err(Reject::QueueFull);
         }
         let result_at = out.events.len();
@@ -195,7 +207,7 @@ impl SlowLane {
         if let Some(program) = queued.program().filter(|_| self.row.rules.has_owners()) {
             _ = self.called.set(sender, program, true);
         }
-        self.queue.push(Arc::new(queued));
+        self.queue.push(Arc::new(queued), customer);
         Ok(())
     }
 
@@ -241,6 +253,8 @@ impl SlowLane {
     pub fn activate(&mut self, rules: Rules, exchange: &Exchange) {
         assert!(self.block.is_none(), "rules change only between slow blocks");
         self.row.rules = rules;
+        self.pool_quotas(exchange);
+        self.count_quotas(exchange);
         self.snapshot.programs.read().compile(rules);
         self.open(self.snapshot.boundary, exchange);
     }
@@ -255,27 +269,28 @@ impl SlowLane {
         self.snapshot.programs.read().code(program)?.schema()
     }
 
-    /// The memory of the programs that an account has deployed.
-    pub fn memory_of(&self, deployer: AccountId) -> MemoryInfo {
-        self.snapshot.memory.read().of(deployer)
+    /// The memory of the programs that an account and the rest of its family have deployed.
+    pub fn memory_of(&self, deployer: AccountId, exchange: &Exchange) -> MemoryInfo {
+        self.snapshot.memory.read().of(self.customer(deployer, exchange))
     }
 
     /// Takes or returns a deposit, and emits the result unless it fails.
     pub fn reserve_memory(
         &mut self,
-        accounts @ [deployer, depositor]: [AccountId; 2],
+        [deployer, depositor]: [AccountId; 2],
         bytes: u64,
         exchange: &mut Exchange,
         out: &mut Output,
     ) -> Result<(), Reject> {
+        let (customer, first) = (self.customer(deployer, exchange), out.events.len());
         let mut memory = self.snapshot.memory.write();
-        let ((row, due), first) = (memory.with_reserve(accounts, bytes)?, out.events.len());
+        let (row, due) = memory.with_reserve([customer, deployer, depositor], bytes)?;
         match due > Atoms::ZERO {
             true => exchange.debit(depositor, due, TransferReason::Gas, out)?,
             false => exchange.credit(depositor, -due, TransferReason::Gas, out)?,
         }
         out.events.insert(first, (depositor, Event::Done));
-        memory.put(deployer, row);
+        memory.reserve([customer, deployer], row);
         Ok(())
     }
 

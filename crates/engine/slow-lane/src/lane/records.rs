@@ -1,7 +1,11 @@
 //! The slow lane's state as records: listing them, and loading them.
 
 use super::{SlowLane, holdings::CalledRow, overrun::OverrunRow, stays::*, traders::TraderRow};
-use super::{credit::*, signers::*, waking::PutOffRow};
+use super::{
+    credit::*,
+    signers::*,
+    waking::{LeadRow, PutOffRow},
+};
 use crate::{
     Plan, block::Block, grants::GrantRow, memory::MemoryRow, owners::*, programs::*, queue::*,
     storage::StorageRow, viewers::ViewersRow, wake_ups::WakeRow,
@@ -54,6 +58,7 @@ pub struct Changes {
     credits: Edits<CreditRow>,
     unpaid: Edits<UnpaidRow>,
     put_off: Edits<PutOffRow>,
+    leads: Edits<LeadRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -81,6 +86,7 @@ impl Changes {
         self.credits.net(sink);
         self.unpaid.net(sink);
         self.put_off.net(sink);
+        self.leads.net(sink);
     }
 }
 
@@ -106,6 +112,7 @@ impl SlowLane {
             credits: self.credits.take_edits(),
             unpaid: self.unpaid.take_edits(),
             put_off: self.put_off.take_edits(),
+            leads: self.leads.take_edits(),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
@@ -134,6 +141,7 @@ impl SlowLane {
             credits: self.credits.all(),
             unpaid: self.unpaid.all(),
             put_off: self.put_off.all(),
+            leads: self.leads.all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
@@ -184,6 +192,7 @@ impl SlowLane {
             CreditRow::TABLE => self.credits.load(key, value)?,
             UnpaidRow::TABLE => self.unpaid.load(key, value)?,
             PutOffRow::TABLE => self.put_off.load(key, value)?,
+            LeadRow::TABLE => self.leads.load(key, value)?,
             CalledRow::TABLE => {
                 let (account, row) = CalledRow::decode(key, value)?;
                 self.called.load(account, row?);
@@ -215,6 +224,7 @@ impl SlowLane {
             self.snapshot.programs.read().compile(rules);
         }
         self.woken.forget_settled(self.queue_ends().map(|(head, _)| head));
+        self.count_quotas(exchange);
         self.open(boundary, exchange);
     }
 

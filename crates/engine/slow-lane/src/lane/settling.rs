@@ -198,7 +198,7 @@ impl SlowLane {
         for (key, row) in errands.wake_ups {
             self.snapshot.wake_ups.write().set(key, row);
         }
-        self.finish_upgrades(errands.new_code, out);
+        self.finish_upgrades(errands.new_code, exchange, out);
         self.queue_wake_ups(exchange.program_time(), out);
         self.queue_upgrades(exchange, out);
         block.output.keep_events();

@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 /// Each boundary looks at all that are under way.
 const UPGRADES_MAX: usize = 4_096;
 const OWN_UPGRADES_MAX: usize = 32;
+/// So many of a customer's need no place among all.
+const FIRST_UPGRADES: usize = 4;
 
 /// What an upgrade's code and its input count for in the deployer's memory.
 fn bytes_of(call: &Call) -> [i64; 2] {
@@ -43,14 +45,16 @@ impl SlowLane {
         let (target, grant) = (Target::Upgrade(program, code), Grant::default());
         let call = Call { target, input, gas_limit, late_gas_limit, grant };
         check_limits(&call)?;
-        check(self.has_room_for_upgrade(owner), Reject::TableFull)?;
-        let (memory, bytes) =
-            (self.memory_of(self.deployer(program)), bytes_of(&call).iter().sum());
+        let [customer, deployer] =
+            [owner, self.deployer(program)].map(|it| self.customer(it, exchange));
+        check(self.has_room_for_upgrade(customer), Reject::TableFull)?;
+        let (memory, bytes) = (self.memory_of(deployer, exchange), bytes_of(&call).iter().sum());
         check(memory.used.saturating_add_signed(bytes) <= memory.limit, Reject::MemoryFull)?;
-        let call = Queued::new(CallId(0), owner, self.queue.price(owner, self.row.rules), call);
+        let call = Queued::new(CallId(0), owner, self.price(owner, exchange), call);
         exchange.debit(owner, call.escrow(), TransferReason::Gas, out)?;
 
-        self.add_memory(program, bytes);
+        self.add_memory(deployer, bytes);
+        *self.upgrades_by.entry(customer).or_default() += 1;
         let code_hash = Code::hash_of(&upgrade.code);
         let mut owners = self.snapshot.owners.write();
         owners.upgrades.set(program, Some(UpgradeRow { code_hash, call: call.into() }));
@@ -58,10 +62,11 @@ impl SlowLane {
         Ok(code_hash)
     }
 
-    fn has_room_for_upgrade(&self, owner: AccountId) -> bool {
-        let all = &self.snapshot.owners.read().upgrades;
-        all.len() < UPGRADES_MAX
-            && all.values().filter(|it| it.call.sender == owner).count() < OWN_UPGRADES_MAX
+    fn has_room_for_upgrade(&self, customer: AccountId) -> bool {
+        let own = self.upgrades_by.get(&customer).copied().unwrap_or(0);
+        let is_first = own < FIRST_UPGRADES && self.row.rules.gives_quotas_to_customers();
+        is_first
+            || own < OWN_UPGRADES_MAX && self.snapshot.owners.read().upgrades.len() < UPGRADES_MAX
     }
 
     pub(super) fn put_off_upgrade(&mut self, program: AccountId, by: Millis) {
@@ -84,7 +89,9 @@ impl SlowLane {
             self.expire(owner, call, Millis::ZERO).expect("the call is its owner's");
             return false;
         }
-        let Some(UpgradeRow { call, .. }) = self.end_upgrade(program, false) else { return false };
+        let Some(UpgradeRow { call, .. }) = self.end_upgrade(program, false, exchange) else {
+            return false;
+        };
         let credited = exchange.credit(call.sender, call.escrow(), TransferReason::Gas, out);
         credited.expect("an account can take back its own escrow");
         true
@@ -103,12 +110,20 @@ impl SlowLane {
         }
     }
 
-    fn end_upgrade(&mut self, program: AccountId, keeps_code: bool) -> Option<UpgradeRow> {
+    fn end_upgrade(
+        &mut self,
+        program: AccountId,
+        keeps_code: bool,
+        exchange: &Exchange,
+    ) -> Option<UpgradeRow> {
         let row = self.snapshot.owners.write().upgrades.set(program, None)?;
         self.snapshot.owners.write().stages.set(program, None);
         self.announcers.set((row.call.sender, program), None);
         let [code, input] = bytes_of(&row.call.call);
-        self.add_memory(program, if keeps_code { -input } else { -input - code });
+        let [customer, deployer] =
+            [row.call.sender, self.deployer(program)].map(|it| self.customer(it, exchange));
+        *self.upgrades_by.get_mut(&customer).expect("it was counted") -= 1;
+        self.add_memory(deployer, if keeps_code { -input } else { -input - code });
         Some(row)
     }
 
@@ -116,6 +131,7 @@ impl SlowLane {
     pub(super) fn finish_upgrades(
         &mut self,
         mut new_code: BTreeMap<AccountId, Code>,
+        exchange: &Exchange,
         out: &mut Output,
     ) {
         let queued = Vec::from_iter(self.snapshot.owners.read().queued());
@@ -124,7 +140,8 @@ impl SlowLane {
                 continue;
             }
             let code = new_code.remove(&program);
-            let upgrade = self.end_upgrade(program, code.is_some()).expect("it has a stage");
+            let upgrade =
+                self.end_upgrade(program, code.is_some(), exchange).expect("it has a stage");
             let change = code.map_or(ProgramChange::CalledOff, |code| {
                 self.snapshot.programs.write().upgrade(program, code);
                 let rows = &mut self.snapshot.owners.write().rows;
@@ -148,7 +165,8 @@ impl SlowLane {
                 Stage::Waiting { left, at: now }
             } else {
                 let call = Queued::clone(&self.snapshot.owners.read().upgrades[&program].call);
-                let (owner, id) = (call.sender, self.push(call));
+                let owner = call.sender;
+                let id = self.push(call, self.customer(owner, exchange));
                 tell(program, owner, ProgramChange::Queued(id), out);
                 Stage::Queued(id)
             };

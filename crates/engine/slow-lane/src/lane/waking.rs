@@ -6,7 +6,7 @@ use kestrel_exchange::Output;
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -47,6 +47,20 @@ impl Row for PutOffRow {
     const TABLE: u8 = 0x9b;
     /// Its program, and the number that it had.
     type Key = (AccountId, CallId);
+}
+
+/// How much more of the room for wake-ups a customer has had than the one whose turn is next.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LeadRow(u64);
+
+impl Row for LeadRow {
+    const TABLE: u8 = 0x9c;
+    type Key = AccountId;
+}
+
+/// The largest part of a bound that it takes, in millionths.
+fn part_of_room(share: Share) -> u64 {
+    share.iter().zip(SHARE_MAX).map(|(part, most)| 1_000_000 * part / most).fold(0, u64::max)
 }
 
 fn plus(sum: Share, more: Share) -> Share {
@@ -98,7 +112,7 @@ impl SlowLane {
 
     fn queue_wake_up(&mut self, queued: Queued, out: &mut Output) {
         let (program, ahead) = (queued.sender, self.queued_calls());
-        out.events.push((program, Event::Queued { call: self.push(queued), ahead }));
+        out.events.push((program, Event::Queued { call: self.push(queued, program), ahead }));
     }
 
     /// Queues again what was put off and can now run in its order. Gives the programs that must go on waiting.
@@ -119,33 +133,61 @@ impl SlowLane {
             let held = self.queue_put_off(out);
             self.snapshot.wake_ups.write().hold(held);
         }
+        // Before rules 6 all turns were alike, and each boundary began afresh.
+        let by_size = self.row.rules.gives_quotas_to_customers();
+        let mut leads = BTreeMap::from_iter(self.leads.iter().map(|(key, row)| (*key, row.0)));
+        let least = self.give_turns(&mut leads, by_size, now, out).filter(|_| by_size);
+        for (customer, lead) in leads {
+            let lead = least.map_or(0, |least| lead.saturating_sub(least));
+            if self.leads.get(&customer).map_or(0, |row| row.0) != lead {
+                self.leads.set(customer, (lead > 0).then_some(LeadRow(lead)));
+            }
+        }
+    }
+
+    /// Queues what is due while there is room. Gives the lead of the customer who found none, if any did.
+    fn give_turns(
+        &mut self,
+        leads: &mut BTreeMap<AccountId, u64>,
+        by_size: bool,
+        now: Millis,
+        out: &mut Output,
+    ) -> Option<u64> {
         let wake_ups = self.snapshot.wake_ups.clone();
         let mut wake_ups = wake_ups.write();
-        let mut deployers = VecDeque::from_iter(wake_ups.due_deployers(now).take(TURNS_MAX));
+        let place =
+            |(since, customer)| (leads.get(&customer).copied().unwrap_or(0), since, customer);
+        // No later one can get a turn.
+        let first =
+            wake_ups.due_customers(now).take(leads.len() + TURNS_MAX + usize::from(by_size));
+        let mut line = BTreeSet::from_iter(first.map(place));
         let mut share = self.woken.0.iter().map(|it| it.1).fold(Share::default(), plus);
         let mut turns = 0..TURNS_MAX;
-        while let Some(deployer) = deployers.pop_front() {
-            let due = wake_ups.earliest_of(deployer).filter(|(at, _)| *at <= now);
+        while let Some((lead, since, customer)) = line.pop_first() {
+            let due = wake_ups.earliest_of(customer).filter(|(at, _)| *at <= now);
             let Some((_, key @ (program, _))) = due else { continue };
             if turns.next().is_none() {
-                return;
+                return Some(lead);
             }
-            deployers.push_back(deployer);
             let row = wake_ups.rows[&key].clone();
+            let queued = row.call(program);
+            let next = lead + if by_size { part_of_room(share_of(&queued.call)) } else { 1 };
+            line.insert((next, since, customer));
             // Only before rules 6, since when such a program is held.
             if self.stays.paused.contains(&program) || self.is_upgrade_queued(program) {
                 let wake_up = WakeUp { at: now + PUT_OFF_BY, ..row.wake_up };
-                wake_ups.set(key, Some(WakeRow { deployer, wake_up }));
+                wake_ups.set(key, Some(WakeRow { customer, wake_up }));
                 continue;
             }
-            let queued = row.call(program);
             share = plus(share, share_of(&queued.call));
             if share.iter().zip(SHARE_MAX).any(|(sum, most)| *sum > most) {
-                return;
+                return Some(lead);
             }
+            leads.insert(customer, next);
             wake_ups.set(key, None);
-            self.add_memory(program, -i64::from(row.bytes()));
+            self.add_memory(customer, -i64::from(row.bytes()));
             self.queue_wake_up(queued, out);
         }
+        None
     }
 }

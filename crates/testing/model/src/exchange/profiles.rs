@@ -9,12 +9,16 @@ impl Exchange {
 
     pub(super) fn whose_work(&self, who: AccountId) -> AccountId {
         let who = self.deployers.get(&who).copied().unwrap_or(who);
-        self.master(who).unwrap_or(who)
+        self.head_of(who)
     }
 
     /// Whether an account's customer has had its part, by these counts.
     pub(super) fn is_sated(&self, who: AccountId, counts: &BTreeMap<AccountId, u64>) -> bool {
         counts.get(&self.whose_work(who)).is_some_and(|used| *used >= CUSTOMERS_PART)
+    }
+
+    pub fn head_of(&self, who: AccountId) -> AccountId {
+        self.master(who).unwrap_or(who)
     }
 
     /// An account, and then its sub-accounts.
@@ -25,7 +29,7 @@ impl Exchange {
             .collect()
     }
 
-    pub(super) fn are_kin(&self, one: AccountId, other: AccountId) -> bool {
+    pub fn are_kin(&self, one: AccountId, other: AccountId) -> bool {
         self.master(one).unwrap_or(one) == self.master(other).unwrap_or(other)
     }
 
