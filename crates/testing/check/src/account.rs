@@ -1,6 +1,7 @@
 //! One account's stream: it must tell one story, and the venue's readings must match that story.
 
 use crate::socket::{OnSocket, Socket};
+use crate::summary::Cause;
 use crate::verdict::{Rule, Verdict, require};
 use crate::{
     Summary, cursor::Cursor, orders::Orders, payouts::Payouts, proposals::Proposals,
@@ -27,6 +28,8 @@ pub(crate) struct Account {
     calls: VecDeque<CallId>,
     /// Those that it has announced. It gets the receipt of each, but is not told when that is queued.
     upgrades: u32,
+    /// The programs to which it has given a lasting grant.
+    grantees: Vec<AccountId>,
     /// A receipt for a call below this may be for one queued before the stream was joined.
     first_call: Option<CallId>,
     /// Whether it is the venue's account, and followed from its first update.
@@ -77,6 +80,7 @@ impl Account {
             positions: BTreeMap::new(),
             calls: VecDeque::new(),
             upgrades: 0,
+            grantees: Vec::new(),
             first_call: (after == 0).then_some(CallId(0)),
             tells_all_settings: id == AccountId::VENUE && after == 0,
         }
@@ -113,7 +117,9 @@ impl Account {
             match event {
                 Event::Filled(fill) => {
                     self.fill(fill, block.id, head, all);
-                    all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
+                    let is_granted = fill.kind == FillKind::Taker && !self.grantees.is_empty();
+                    let cause = if is_granted { Cause::Grant } else { Cause::Unseen };
+                    all.trades.fill(block.id, self.id, fill, cause, &mut all.verdict);
                 }
                 Event::Transfer { amount, .. } => self.credit(amount.0),
                 Event::Queued { call, .. } => {
@@ -129,6 +135,10 @@ impl Account {
                     ProgramChange::Announced(_) if head.answer.is_some() => self.upgrades += 1,
                     ProgramChange::CalledOff if head.answer.is_some() => {
                         self.upgrades = self.upgrades.saturating_sub(1)
+                    }
+                    ProgramChange::Granted(ref grant) if it.by == self.id => {
+                        self.grantees.retain(|program| *program != it.program);
+                        self.grantees.extend(grant.as_ref().map(|_| it.program));
                     }
                     ProgramChange::Queued(call) if self.id == AccountId::VENUE => {
                         let place = (block.id.number, u32::MAX);

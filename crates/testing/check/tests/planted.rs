@@ -347,3 +347,22 @@ fn an_upgrades_receipt_goes_to_its_owner_and_not_to_another_who_announced_one() 
         }
     }
 }
+
+#[test]
+fn a_trade_outside_every_receipt_needs_its_takers_grant_and_a_committed_call() {
+    let breaks_atomicity = |is_granted: bool, commits: bool| {
+        let mut s = Story::faultless();
+        let (taker, fill) = s.receipt("receipt 1").fills.remove(0);
+        if !commits {
+            s.receipt("receipt 1").outcome = Err(Revert::OutOfGas);
+        }
+        let change = ProgramChange::Granted(is_granted.then(LastingGrant::default));
+        let granted = ProgramChanged { program: AccountId(99), by: taker, change };
+        let granted = vec![Event::ProgramChanged(granted.into())];
+        s.add("granted", 3_000, update(fast(7), (taker, 1), None, granted));
+        s.add("took", 3_000, update(slow(20), (taker, 2), None, vec![Event::Filled(fill.into())]));
+        s.verdicts().map(|it| format!("{:?}", it.violations).contains("no committed call made"))
+    };
+    let found = [(true, true), (false, true), (true, false)].map(|it| breaks_atomicity(it.0, it.1));
+    assert_eq!(found, [[false; 2], [true; 2], [true; 2]]);
+}

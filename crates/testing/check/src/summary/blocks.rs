@@ -23,6 +23,7 @@ struct Seen {
     /// A bit for each place in the block whose request was answered.
     places: Vec<u64>,
     receipts: u32,
+    has_committed_call: bool,
 }
 
 impl Blocks {
@@ -36,8 +37,15 @@ impl Blocks {
         }
     }
 
-    pub fn receipt(&mut self, block: BlockId) {
-        self.seen.entry(block).and_modify(|seen| seen.receipts += 1);
+    pub fn receipt(&mut self, block: BlockId, has_committed: bool) {
+        if let Some(seen) = self.seen.get_mut(&block) {
+            seen.receipts += 1;
+            seen.has_committed_call |= has_committed;
+        }
+    }
+
+    pub fn has_committed_call(&self, block: BlockId) -> bool {
+        self.seen.get(&block).is_some_and(|seen| seen.has_committed_call)
     }
 
     /// Whether this is a slow block of which every receipt was seen.
@@ -51,6 +59,7 @@ impl Blocks {
         for theirs in other.seen.into_values() {
             let seen = self.entry(theirs.head, verdict);
             seen.receipts += theirs.receipts;
+            seen.has_committed_call |= theirs.has_committed_call;
             for (word, bits) in theirs.places.into_iter().enumerate() {
                 seen.claim(word, bits, verdict);
             }

@@ -68,7 +68,7 @@ fn sent(account: AccountId, seq: u64, ops: Vec<Op>) -> Record {
 }
 
 /// An update, which answers request `answer.0` as number `answer.1` of its block.
-fn update(
+pub fn update(
     block: BlockHead,
     (account, seq): (AccountId, u64),
     answer: Option<(u64, u32)>,
@@ -126,7 +126,7 @@ impl Story {
         story
     }
 
-    fn add(&mut self, name: &'static str, at: u64, record: Record) {
+    pub fn add(&mut self, name: &'static str, at: u64, record: Record) {
         self.0.push((name, Millis(at), record));
     }
 
