@@ -69,7 +69,7 @@ def test_only_the_accounts_live_owner_token_lets_such_a_signature_in(venue: Venu
     for url in (bare, venue.url, ann.opened["urls"][0]):
         sdk = Exchange(ann.wallet, url)
         for action in actions:
-            with pytest.raises(ClientError, match="401.*needs an owner token"):
+            with pytest.raises(ClientError, match=r"401.*needs an owner token"):
                 action(sdk)
     sdk = Exchange(ann.wallet, bob.url)
     assert [action(sdk)["status"] for action in actions] == ["err"] * 5

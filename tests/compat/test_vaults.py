@@ -4,10 +4,12 @@ import json
 import re
 from typing import Any
 
+import pytest
 import requests
 from conftest import Venue
 from eth_account import Account
 from hyperliquid.exchange import Exchange
+from hyperliquid.utils.error import ClientError
 from test_guards import signed
 from test_rights import command, send
 from test_self_service import Customer, venue
@@ -73,11 +75,14 @@ def test_a_wallet_deposits_reads_only_its_own_holding_and_withdraws(venue: Venue
 def test_a_transfer_takes_an_owners_wallet_an_owner_token_and_a_real_vault(venue: Venue) -> None:
     ann, bob, (_, vault) = Customer(venue), Customer(venue), new_vault(venue)
     assert ann.sdk.vault_usd_transfer(vault, True, 10**8)["status"] == "ok"
-    urls = (re.sub("/t/.*", "", venue.url), venue.url, ann.opened["urls"][0], bob.url)
+    urls = (re.sub("/t/.*", "", venue.url), venue.url, ann.opened["urls"][0])
     agent = Exchange(Account.from_key(ann.sdk.approve_agent()[1]), ann.url)
-    for sdk in [agent, *(Exchange(ann.wallet, url) for url in urls)]:
-        for is_deposit in (True, False):
+    for is_deposit in (True, False):
+        for sdk in (agent, Exchange(ann.wallet, bob.url)):
             assert sdk.vault_usd_transfer(vault, is_deposit, 10**7)["status"] == "err"
+        for url in urls:
+            with pytest.raises(ClientError, match=r"401.*needs an owner token"):
+                Exchange(ann.wallet, url).vault_usd_transfer(vault, is_deposit, 10**7)
     for other in (bob.user, bob.opened["address"], deploy(venue, "lender", {})[1]):
         assert "Vault" in ann.sdk.vault_usd_transfer(other, True, 10**7)["response"]
     assert venue.info(type="vaultDetails", vaultAddress=bob.opened["address"]) is None
