@@ -70,7 +70,13 @@ impl Engine {
                 let (all, lots) =
                     (added.entry(order.account).or_default(), wanted.min(order.lots.0.into()));
                 let before = std::mem::replace(all, *all + Lots(lots as u64));
-                if self.may_not_fill(&order, before) || !self.is_surely_fit(&order, *all) {
+                // A trail's copy of an order has no client id.
+                let may_be_exit =
+                    self.shards[&order].brackets_of((order.account, id)).next().is_some();
+                if may_be_exit
+                    || self.would_pull_after(&order, before)
+                    || !self.is_surely_fit(&order, *all)
+                {
                     return None;
                 }
                 wanted -= lots;
@@ -80,11 +86,6 @@ impl Engine {
             }
         }
         Some(market.mark)
-    }
-
-    /// Whether its bracket may keep an order from filling, or protection once so many of its stake's lots have.
-    fn may_not_fill(&self, order: &Resting, before: Lots) -> bool {
-        self.would_pull_after(order, before) || self.is_exit(order)
     }
 
     /// The sides that have an order through the mark, by market.
@@ -183,7 +184,8 @@ impl Engine {
             };
             let (order, previous) = (self.books.get(slot), last.replace(slot));
             let before = added.get(&order.account).copied().unwrap_or_default();
-            let is_pulled = self.may_not_fill(&order, before);
+            // A bracket may stop its exit from filling just as protection may.
+            let is_pulled = self.would_pull_after(&order, before) || self.is_exit(&order);
             if order.id > newest || is_pulled && self.block.work.take(Phase::Samples) {
                 continue;
             }

@@ -81,7 +81,10 @@ impl Engine {
                 (maker.loss(deal, row), [maker, &run.party].map(|it| it.fee(deal, row)));
             let (value, spent) =
                 (row.value(deal.lots.0 as i64, deal.price), run.spent + fees[1] - loss);
-            let Some(due) = self.surely_fit(resting, (maker, deal), loss + fees[0]) else { break };
+            let Some(due) = self.surely_fit((met.slot, resting), (maker, deal), loss + fees[0])
+            else {
+                break;
+            };
             if spent > run.budget || !self.spend_work() {
                 break;
             }
@@ -235,13 +238,17 @@ impl Engine {
     #[inline(always)]
     fn surely_fit(
         &mut self,
-        resting: &Resting,
+        (slot, resting): (Slot, &Resting),
         offer: (&Party, &Deal),
         cost: Atoms,
     ) -> Option<Due> {
+        // A trail's copy of an order has no client id.
+        let is_exit = resting.flags.reduce_only()
+            || self.shards[resting].has_brackets(resting.account)
+                && self.is_exit(&self.books.get(slot));
         let line = &self.shards[resting].accounts[resting.account];
         let due = match line.is_metered | line.is_protected | line.has_isolated_or_exits {
-            _ if self.is_exit(resting) || self.doom_of(resting).is_some() => None,
+            _ if is_exit || self.doom_of(resting).is_some() => None,
             true => self.check_special_maker(&{ *resting }, (&{ *offer.0 }, &{ *offer.1 })),
             false => Some(Due::Later),
         };

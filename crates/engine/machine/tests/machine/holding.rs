@@ -452,3 +452,14 @@ fn a_held_replace_tells_its_earlier_fills_before_its_new_ones() {
         );
     }
 }
+
+#[test]
+fn a_crowd_of_takers_gets_nothing_from_a_plain_exit_whose_entry_has_not_filled() {
+    let mut venue = venue();
+    let [entry, exit] = [1, 2].map(ClientOrderId);
+    let bracket = Bracket { market: MARKET, side: Side::Buy, entry, exit, other_exit: None };
+    let orders = [limit(1, Side::Buy, 900, 50), limit(2, Side::Sell, 1_002, 50)];
+    venue.send(BOB, [Op::Bracket(bracket.into())].into_iter().chain(orders));
+    let takers = vec![immediate(Side::Buy, 1_002, 1); 60];
+    assert_eq!(told_bob(&mut venue, &[(CAROL, &takers)]), ["Removed Bracket"]);
+}

@@ -102,7 +102,8 @@ struct Comparison {
     last_call: Option<(AccountId, Call)>,
     queued_in: BTreeMap<CallId, BlockNumber>,
     activates: bool,
-    is_restored: bool,
+    /// Not after earlier rules, nor after random amends, which revoke single keys as no block could have.
+    owners_must_match: bool,
     budget_max: Option<u16>,
     tally: Tally,
 }
@@ -122,7 +123,7 @@ impl Comparison {
             last_call: None,
             queued_in: BTreeMap::new(),
             activates: false,
-            is_restored: false,
+            owners_must_match: rules == Rules::NEWEST,
             budget_max: None,
             tally: Tally::new(),
         };
@@ -150,7 +151,7 @@ impl Comparison {
     }
 
     fn restore(&mut self, entry: &Entry) -> Result<(), String> {
-        self.is_restored = true;
+        self.owners_must_match = false;
         self.model.restore(entry);
         self.apply(entry);
         Ok(())
@@ -328,8 +329,7 @@ impl Comparison {
             same_items(what, &output.updates, &outputs[0].updates)?;
             same_items(what, &output.not_run, &outputs[0].not_run)?;
         }
-        // Random amends revoke single keys, as no abandoned block could have.
-        if !self.is_restored {
+        if self.owners_must_match {
             check_owners(&mut self.plain, &queries)?;
         }
         self.count(due, &replies);
