@@ -12,7 +12,6 @@ from conftest import Venue, eventually, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.error import ClientError
-from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_usd_transfer_action
 from test_guards import buy, signed
 from test_privacy import run
