@@ -132,7 +132,7 @@ def test_a_moved_stop_is_last_told_as_open_and_stays_a_stop_once_it_has_fired(ve
         trader.modify_order(oid, "SOL", True, 1, 100, stop(100), cloid=cloid)
         heard = until(updates, lambda rows: rows[-1]["status"] == "iocCancelRejected")
         told = [(it["order"]["oid"] == oid, it["status"]) for rows in heard for it in rows]
-        assert told[:3] == [(True, "open"), (True, "canceled"), (False, "open")]
+        assert told[:4] == [(True, "open"), (False, "open"), (True, "canceled"), (False, "open")]
         (removed,) = until(events, lambda it: "nonUserCancel" in it)[-1]["nonUserCancel"]
         assert removed["oid"] != oid
     fired = trader.info.query_order_by_cloid(user, cloid)["order"]["order"]

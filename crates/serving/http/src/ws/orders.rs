@@ -2,13 +2,13 @@
 
 use crate::past::{OrderList, PAGE_ROWS};
 use kestrel_types::*;
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 #[derive(Default)]
 pub struct LiveOrders {
     /// Boxed, since over half of a table can be empty.
     stories: HashMap<ClientOrderId, Box<OrderStory>>,
-    tags: HashSet<OrderTag>,
+    tags: HashMap<OrderTag, ClientOrderId>,
     /// The names of the last page of accepted orders that have ended.
     ended: VecDeque<(ClientOrderId, Option<OrderTag>)>,
     /// The block of the list.
@@ -45,11 +45,13 @@ impl LiveOrders {
     /// Takes an accepted order's latest state.
     fn note(&mut self, story: OrderStory) {
         if story.fate.is_live() {
-            self.tags.extend(story.tag());
+            self.tags.extend(story.tag().zip(Some(story.id)));
             self.stories.insert(story.id, story.into());
             return;
         }
-        if let Some(tag) = self.stories.remove(&story.id).and_then(|it| it.tag()) {
+        if let Some(tag) = self.stories.remove(&story.id).and_then(|it| it.tag())
+            && self.tags.get(&tag) == Some(&story.id)
+        {
             self.tags.remove(&tag);
         }
         if self.ended.len() >= PAGE_ROWS {
@@ -60,7 +62,7 @@ impl LiveOrders {
 
     fn has_namesake(&self, refused: &OrderStory) -> bool {
         let tag = refused.tag();
-        tag.is_some_and(|tag| self.tags.contains(&tag))
+        tag.is_some_and(|tag| self.tags.contains_key(&tag))
             || self.ended.iter().any(|it| it.0 == refused.id || (tag.is_some() && it.1 == tag))
     }
 
@@ -81,19 +83,12 @@ impl LiveOrders {
     }
 }
 
-/// Puts each superseded order's end before its successor's placing, which may have its tag. Clients go by the last
-/// word on a tag.
-pub fn end_superseded_first(events: &mut [Happening]) {
-    let mut placed = None;
-    for at in 0..events.len() {
-        match events[at].event {
-            Event::Placed { .. } => placed = Some(at),
-            Event::Removed { reason: RemoveReason::Superseded, .. } => {
-                events[placed.take().unwrap_or(at)..=at].rotate_right(1)
-            }
-            _ => {}
-        }
-    }
+/// Hyperliquid too tells a superseded order's end after its successor, and clients count on that. Others go by the
+/// last word on a tag, so a successor that has the same one is told again.
+pub fn successor_to_repeat(told: &[OrderStory]) -> Option<OrderStory> {
+    let [.., new, old] = told else { return None };
+    let is_superseded = old.fate == OrderFate::Removed(RemoveReason::Superseded);
+    (is_superseded && old.tag().is_some() && old.tag() == new.tag()).then_some(*new)
 }
 
 /// The orders that the venue removed, and of which their sender did not ask for that.

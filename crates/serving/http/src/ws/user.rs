@@ -1,7 +1,7 @@
 //! The subscriptions to an account. Each begins with the recent past, since a client that comes
 //! back from another gateway has missed some of it.
 
-use super::orders::{LiveOrders, end_superseded_first, removed_unasked};
+use super::orders::{LiveOrders, removed_unasked, successor_to_repeat};
 use super::{Outbox, frames::message, lag::Lag};
 use crate::error::{ApiError, Result};
 use crate::json::{Json, object, text};
@@ -198,7 +198,6 @@ impl<'a> UserFeed<'a> {
     async fn follow(&mut self, mut events: Vec<Happening>, start: BlockHead) -> Result<News> {
         let removed = removed_unasked(&events);
         events.retain(|it| it.head.id > start.id);
-        end_superseded_first(&mut events);
         let (mut orders, mut fills) = (Vec::new(), shapes::traded(&events, self.combines()));
         if let Some(live) = &mut self.orders {
             let mut tags = HashMap::new();
@@ -208,6 +207,7 @@ impl<'a> UserFeed<'a> {
                     tags.insert(trade_of(fill), tag);
                 }
                 orders.push(story);
+                orders.extend(successor_to_repeat(&orders));
             }
             for it in &mut fills {
                 it.tag = it.tag.or(tags.get(&trade_of(&it.first)).copied());
