@@ -171,3 +171,14 @@ fn a_deposit_that_is_reversed_out_of_a_sub_account_takes_its_credit_along() {
     });
     assert_eq!(paid, [100_000, 90_000]);
 }
+
+#[test]
+#[should_panic(expected = "a credit for lost money raised the share")]
+fn known_credit_for_lost_money_raises_the_others_shares() {
+    let mut desk = in_debt(Rules::NEWEST);
+    let late = newcomer(&mut desk, 900_000);
+    let loser = newcomer(&mut desk, 50_000);
+    lose(&mut desk, loser, [2, 3]);
+    // It has 1,000,000 of claims of 2,150,000 on 1,850,000.
+    assert_eq!(withdraw_all(&mut desk, late), 860_465, "a credit for lost money raised the share");
+}
