@@ -164,3 +164,18 @@ async fn a_valid_first_part_of_a_file_that_is_being_copied_is_not_taken_up() {
     tokio::time::sleep(SETTLE_TIME).await;
     assert_eq!(file.changed().await.unwrap().unwrap().config.gateways.len(), 2);
 }
+
+#[tokio::test]
+#[should_panic(expected = "replica-2 expired on")]
+async fn known_wrong_clock_cuts_off_a_node_whose_own_certificate_is_newer() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut authority = released(&dir);
+    // Clocks here are 100 days ahead of the venue's time.
+    for (name, days) in [(ONE, 500), (TWO, -50)] {
+        authority.renew(&[name], days).unwrap();
+    }
+    let [one, two] = [ONE, TWO].map(|name| linker(&authority, name));
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    one.set_venue_time(Millis(now - 100 * 86_400_000));
+    link(&two, &one).await.unwrap();
+}

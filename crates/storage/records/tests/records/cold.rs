@@ -231,3 +231,15 @@ fn a_drill_writes_nothing_to_the_cheaper_store_of_the_venue() {
     assert!(format!("{error:#}").contains("another venue keeps its records there"), "{error:#}");
     assert!(!cold.join("drill").exists());
 }
+
+#[test]
+#[should_panic(expected = "the cheaper store is empty")]
+fn known_start_without_the_cheaper_store_stops_the_records_once_files_have_moved() {
+    let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
+    let mut mover = replica(1, own, cold, &original()).archiving(&venue.blocks);
+    run(&mut [&mut mover], 0..1);
+    std::fs::rename(cold, cold.with_extension("away")).unwrap();
+    mover.crash();
+    mover.recorder.work(&mover.source(&[]), <_>::default()).unwrap();
+}
