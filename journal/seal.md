@@ -79,7 +79,7 @@ and little can follow. It is kept only if it found more early computing than a t
 all the time, as most parked calls have generous limits, and planning them twice would cost cores for nothing.
 
 Left open: calls to different programs are planned in no fixed order, so a call that is heavy after what another program's call
-wrote still ends its block. That costs its sender about 0.50 a second at price 1. Filling a window with late gas costs 8.50, but an
+wrote still ends its block, though [the pairs behind it no longer end theirs](bugs/misplanned-pairs-held-up-all-calls.md). That costs its sender about 0.50 a second at price 1. Filling a window with late gas costs 8.50, but an
 escrow covers no more than the call's limits. The leader's word for the gas is not checked by followers, like its count.
 
 ## Cancels

@@ -53,6 +53,9 @@ pub(crate) struct Queued {
     /// Whether it is a wake-up that is to wait for the end of a pause, at no cost.
     #[serde(skip)]
     pub is_put_off: bool,
+    /// A hint for planners, which a restart loses.
+    #[serde(skip)]
+    pub customer: Option<AccountId>,
 }
 
 pub(crate) fn fee(price: u64, gas: Gas, late: Gas) -> Atoms {
@@ -64,7 +67,18 @@ impl Queued {
     #[inline]
     pub fn new(id: CallId, sender: AccountId, price: u64, call: Call) -> Self {
         let (gas_min, is_expired, is_traders, is_restricted, is_put_off) = Default::default();
-        Self { id, sender, price, call, gas_min, is_expired, is_traders, is_restricted, is_put_off }
+        Self {
+            id,
+            sender,
+            price,
+            call,
+            gas_min,
+            is_expired,
+            is_traders,
+            is_restricted,
+            is_put_off,
+            customer: None,
+        }
     }
 
     pub fn mark_as_traders(&mut self, is_allowed: bool) {

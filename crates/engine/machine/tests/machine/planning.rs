@@ -2,9 +2,10 @@
 
 use crate::venue::*;
 use kestrel_examples::probe::*;
-use kestrel_machine::{Allowance, Output, Trial, Workers};
+use kestrel_machine::{Allowance, Output, Plan, Trial, Workers};
 use kestrel_types::*;
 use kestrel_vm::gas;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -350,8 +351,7 @@ fn no_account_that_opens_or_closes_after_the_boundary_leaves_settling_much_to_co
 }
 
 /// Each sender's batch is heavy only while its account is untouched, which its first call ends.
-fn with_wasteful_batches(last_sender: u32) -> Venue {
-    let mut venue = Venue::new(5);
+fn wasteful_batches(venue: &mut Venue, calls: usize) -> impl Fn(&mut Venue, AccountId) + use<> {
     let program = venue.deploy(deploy(&[]));
     // It pays for the steps that it skips, so it needs little time.
     let skipped = "local.get 1 i32.eqz local.set 1 ".repeat(28);
@@ -359,13 +359,19 @@ fn with_wasteful_batches(last_sender: u32) -> Venue {
     let text = format!(r#"(module (memory (export "memory") 1) (func (export "call") {body}))"#);
     let target = Target::Deploy(wat::parse_str(text).unwrap().into());
     let endless = call_probe(venue.deploy(Call { target, ..deploy(&[]) }), &[], Grant::default());
-    for sender in (2..=last_sender).map(AccountId) {
+    move |venue, sender| {
         venue.queue_script(sender, program, &[take(sender, Atoms(1))]);
         let heavy = call(program, &[account(sender), endless.clone()], Grant::default());
         let heavy = Call { gas_limit: Gas(250_000_000), late_gas_limit: Gas::ZERO, ..heavy };
-        (0..17).for_each(|_| venue.queue(sender, heavy.clone()));
+        (0..calls).for_each(|_| venue.queue(sender, heavy.clone()));
         venue.queue_script(ALICE, program, &[spin(HEAVY)]);
     }
+}
+
+fn with_wasteful_batches(last_sender: u32) -> Venue {
+    let mut venue = Venue::new(5);
+    let batch = wasteful_batches(&mut venue, 17);
+    (2..=last_sender).for_each(|sender| batch(&mut venue, AccountId(sender)));
     venue
 }
 
@@ -400,4 +406,66 @@ fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
     while venue.machine.plan().step() {}
     venue.reach_boundary();
     assert_eq!(try_all(&mut venue), 1 + 3 * 19);
+}
+
+thread_local!(static OVERTAKER: Cell<Option<Plan>> = const { Cell::new(None) });
+
+/// Plans as if a second thread began the next call after each one, and finished first.
+fn plan_out_of_order(venue: &mut Venue) {
+    let plan = venue.machine.plan();
+    while {
+        OVERTAKER.set(Some(plan.clone()));
+        plan.step()
+    } {}
+    OVERTAKER.take();
+    venue.reach_boundary();
+}
+
+#[test]
+fn calls_that_are_heavy_after_another_programs_write_end_only_one_block() {
+    // The first relies on its read, and the second parks there.
+    for before in [0, 30_000] {
+        let mut venue = Venue::new(2);
+        venue.machine.set_stopwatch(|| {
+            OVERTAKER.take().inspect(|plan| _ = plan.step());
+            Duration::ZERO
+        });
+        let trios = [(); 6].map(|()| [(); 3].map(|()| venue.deploy(deploy(&[]))));
+        for [writer, reader, store] in trios {
+            let in_store = |step| call_probe(store, &[step], Grant::default());
+            // This value makes the digest odd.
+            venue.queue_script(BOB, writer, &[in_store(set(b"k", &[0]))]);
+            let script =
+                [spin(before), in_store(get(b"k")), skip_if_odd(1), abort(""), spin(HEAVY)];
+            venue.queue_script(BOB, reader, &script);
+        }
+        venue.seal_all();
+        let settled = [false, true].map(|begins_with_reader| {
+            _ = begins_with_reader && venue.machine.plan().step();
+            plan_out_of_order(&mut venue);
+            let count = try_all(&mut venue);
+            if let Trial::Stopped(Some(overrun)) =
+                venue.machine.try_settle(Allowance::Trial(gas::LATE_MAX))
+            {
+                let boundary = venue.reach_boundary();
+                venue.apply(Entry::Overran { boundary, overrun });
+            }
+            venue.seal(count).len()
+        });
+        assert_eq!(settled, [1, 11], "after {before} rounds");
+    }
+}
+
+#[test]
+fn sub_accounts_are_restrained_for_their_familys_waste() {
+    let mut venue = Venue::new(2);
+    venue.send(BOB, [Op::OpenSubAccount("desk".into())]);
+    venue.accepts(AccountId::VENUE, admin(Admin::Deposit { account: CAROL, amount: FUNDS }));
+    let batch = wasteful_batches(&mut venue, 2);
+    let reruns = [BOB, CAROL].map(|sender| {
+        batch(&mut venue, sender);
+        venue.settle();
+        venue.machine.last_slow_block().reruns
+    });
+    assert_eq!(reruns, [2, 0]);
 }

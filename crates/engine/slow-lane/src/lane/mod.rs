@@ -207,7 +207,7 @@ impl SlowLane {
         if let Some(program) = queued.program().filter(|_| self.row.rules.has_owners()) {
             _ = self.called.set(sender, program, true);
         }
-        self.queue.push(Arc::new(queued), customer);
+        self.queue.push(Arc::new(Queued { customer: Some(customer), ..queued }), customer);
         Ok(())
     }
 

@@ -41,6 +41,8 @@ pub(super) struct Planned {
     pub program: Option<AccountId>,
     pub trace: Trace,
     pub reads: BTreeMap<StorageKey, Read>,
+    /// The reads of a run past where it parks, which found it light.
+    pub looked_at: BTreeMap<StorageKey, Read>,
     pub writes: BTreeMap<StorageKey, Option<Bytes>>,
     /// The keys that it adds to.
     pub counters: BTreeSet<StorageKey>,
@@ -89,7 +91,11 @@ pub(super) fn run(basis: Basis, queued: &Queued, index: usize) -> Planned {
     }
     let bold = run_once(basis, queued, index, Manner::Bold);
     let reached = bold.trace.standing.as_ref().map_or(Used::default(), Standing::used);
-    if reached.gas() > parked.used() + reached.late() + LATE_MAX { bold } else { careful }
+    if reached.gas() > parked.used() + reached.late() + LATE_MAX {
+        bold
+    } else {
+        Planned { looked_at: bold.reads, ..careful }
+    }
 }
 
 /// The same, but it guesses only if the call is then light.

@@ -45,7 +45,7 @@ pub(super) enum Verdict {
     Right { read_from: Option<usize> },
     /// It read a value that an earlier call then wrote.
     Stale,
-    /// It staked work on a value that has since turned out to be doubtful.
+    /// It staked work on a value that has since turned out to be doubtful, or missed a linked program's.
     Rash,
 }
 
@@ -66,11 +66,13 @@ struct Part {
 pub(super) struct Forecast {
     parts: Vec<RwLock<Part>>,
     trust: HashMap<AccountId, Trust>,
+    /// The programs that share a chain have the same value here.
+    groups: HashMap<AccountId, AccountId>,
 }
 
 impl Forecast {
-    pub fn new(trust: HashMap<AccountId, Trust>) -> Self {
-        Self { parts: (0..PARTS).map(|_| RwLock::default()).collect(), trust }
+    pub fn new(trust: HashMap<AccountId, Trust>, groups: HashMap<AccountId, AccountId>) -> Self {
+        Self { parts: (0..PARTS).map(|_| RwLock::default()).collect(), trust, groups }
     }
 
     fn part(&self, program: AccountId) -> &RwLock<Part> {
@@ -127,10 +129,24 @@ impl Forecast {
         planned.trace.gas() <= STAKE_MAX && planned.reads.iter().any(is_poor)
     }
 
+    /// Whether an earlier call of its chain has written what it saw of a linked program.
+    fn missed_linked(&self, lessons: &RwLock<Lessons>, index: usize, planned: &Planned) -> bool {
+        let Some(own) = planned.program.and_then(|it| self.groups.get(&it)) else { return false };
+        let foreign = planned.reads.iter().filter(|it| Some(it.0.program) != planned.program);
+        foreign.chain(&planned.looked_at).any(|(key, read)| {
+            self.groups.get(&key.program) == Some(own) && {
+                let now = self.read(lessons, (index, read.reader), key).0;
+                (&now.value, now.late) != (&read.expected.value, read.expected.late)
+            }
+        })
+    }
+
     /// Checks a call's reads, and if they hold, expects its writes. The calls before it in its chain
     /// must have been adopted.
     pub fn adopt(&self, lessons: &RwLock<Lessons>, index: usize, planned: &Planned) -> Verdict {
-        if self.is_poor_bet(lessons, index, planned) {
+        note_links(lessons, planned);
+        if self.is_poor_bet(lessons, index, planned) || self.missed_linked(lessons, index, planned)
+        {
             return Verdict::Rash;
         }
         let mut read_from = None;
@@ -206,6 +222,17 @@ impl Forecast {
                     note_writers(&key, if key.program == program { writers } else { 0 });
                 }
             }
+        }
+    }
+}
+
+fn note_links(lessons: &RwLock<Lessons>, planned: &Planned) {
+    let Some(program) = planned.program else { return };
+    let mut last = program;
+    for key in planned.reads.keys().chain(planned.looked_at.keys()).chain(planned.writes.keys()) {
+        let is_other = ![program, std::mem::replace(&mut last, key.program)].contains(&key.program);
+        if is_other && lessons.read().links.lacks([program, key.program]) {
+            lessons.write().links.note([program, key.program]);
         }
     }
 }

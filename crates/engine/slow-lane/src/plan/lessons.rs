@@ -1,6 +1,6 @@
 //! What earlier blocks have taught the planner about programs and accounts.
 
-use super::waste::Waste;
+use super::{links::Links, waste::Waste};
 use crate::{agenda::*, storage::StorageKey};
 use foldhash::{HashMap, HashSet};
 use kestrel_types::{AccountId, Atoms, Gas};
@@ -28,6 +28,8 @@ const CALLS_PER_MISS_MIN: u64 = 16;
 
 /// For this many blocks after an overrun, planning looks past the reads at which calls park.
 const WARY_BLOCKS: u32 = 600;
+/// For this many of those, linked programs share a chain.
+const LINKED_BLOCKS: u32 = 3;
 
 /// How far to rely on guesses for one program's calls.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +70,7 @@ pub(crate) struct Lessons {
     blocks: u32,
     wary_blocks: u32,
     pub waste: Waste,
+    pub(super) links: Links,
 }
 
 impl Lessons {
@@ -142,6 +145,16 @@ impl Lessons {
     /// Notes that a call ended a block, by computing more than its plan had.
     pub fn overran(&mut self) {
         self.wary_blocks = WARY_BLOCKS;
+    }
+
+    /// The programs that are to share chains in a new plan, by the links that the last one found.
+    pub(super) fn take_groups(&mut self) -> HashMap<AccountId, AccountId> {
+        let links = std::mem::take(&mut self.links);
+        if self.wary_blocks + LINKED_BLOCKS >= WARY_BLOCKS {
+            links.groups()
+        } else {
+            <_>::default()
+        }
     }
 
     pub(super) fn is_wary(&self) -> bool {

@@ -9,6 +9,7 @@ mod ahead;
 mod forecast;
 mod horizon;
 mod lessons;
+mod links;
 mod listing;
 mod schedule;
 mod waste;
@@ -113,11 +114,12 @@ impl Plan {
     fn work(&self) -> &Work {
         self.0.work.get_or_init(|| {
             let mut lessons = self.0.lessons.write();
-            let schedule = Schedule::new(&self.calls()[..self.wanted()]);
+            let groups = lessons.take_groups();
+            let schedule = Schedule::new(&self.calls()[..self.wanted()], &groups);
             let restrained = lessons.waste.restrain(&self.calls()[..self.wanted()]);
             let trust = schedule.programs().map(|(id, calls)| (id, lessons.trust(id, calls)));
             Work {
-                forecast: Forecast::new(trust.collect()),
+                forecast: Forecast::new(trust.collect(), groups),
                 schedule: Mutex::new(schedule),
                 restrained,
                 agenda: Mutex::new(Some(Agenda::default())),
@@ -132,7 +134,7 @@ impl Plan {
         if let Some(program) = queued.program() {
             self.teach(|lessons| {
                 lessons.missed(program, agenda, item);
-                lessons.waste.note(queued.sender, unused);
+                lessons.waste.note(queued, unused);
             });
         }
     }
@@ -298,7 +300,7 @@ impl Plan {
 
 /// Plans a call as if it were the first of its block.
 pub(crate) fn alone(snapshot: &Snapshot, queued: &Queued) -> Trace {
-    let (forecast, lessons) = (&Forecast::new(<_>::default()), &RwLock::default());
+    let (forecast, lessons) = (&Forecast::new(<_>::default(), <_>::default()), &RwLock::default());
     ahead::run(Basis { snapshot, forecast, lessons }, queued, 0).trace
 }
 

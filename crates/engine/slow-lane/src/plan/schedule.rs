@@ -4,6 +4,8 @@
 //! side, but are adopted in order, and one whose reads no longer hold is planned again. A chain
 //! whose calls keep reading what their neighbours wrote runs one call at a time instead.
 //!
+//! After an overrun, [linked](super::links) programs have one chain.
+//!
 //! A thread that finds a chain's next call unstarted takes several in a row, and adopts each itself.
 //! The program's code and storage then stay in its cache, and threads seldom meet at this lock.
 
@@ -49,8 +51,6 @@ pub(super) struct Offered {
 
 #[derive(Default)]
 struct Chain {
-    /// None for the chain of deployments.
-    program: Option<AccountId>,
     /// Its calls, of which the first `adopted` are done.
     calls: Vec<usize>,
     adopted: usize,
@@ -87,6 +87,8 @@ impl Chain {
 #[derive(Default)]
 pub(super) struct Schedule {
     chains: Vec<Chain>,
+    /// Each program that is called, or none for deployments, with its chain and the number of its calls.
+    programs: Vec<(Option<AccountId>, usize, u64)>,
     /// By call.
     chain_of: Vec<usize>,
     /// Each chain's startable call. The earliest goes first, since a seal takes a prefix.
@@ -104,15 +106,23 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(calls: &[Arc<Queued>]) -> Self {
-        let mut numbers = HashMap::default();
+    pub fn new(calls: &[Arc<Queued>], groups: &HashMap<AccountId, AccountId>) -> Self {
+        let (mut places, mut numbers, mut programs) =
+            (HashMap::default(), HashMap::default(), Vec::new());
         let (mut chains, mut chain_of) = (Vec::<Chain>::new(), Vec::with_capacity(calls.len()));
         for (index, queued) in calls.iter().enumerate() {
             let program = queued.program();
-            let number = *numbers.entry(program).or_insert_with(|| {
-                chains.push(Chain { program, ..Chain::default() });
-                chains.len() - 1
+            let place = *places.entry(program).or_insert_with(|| {
+                let group = program.map(|it| groups.get(&it).copied().unwrap_or(it));
+                let number = *numbers.entry(group).or_insert_with(|| {
+                    chains.push(Chain::default());
+                    chains.len() - 1
+                });
+                programs.push((program, number, 0));
+                programs.len() - 1
             });
+            programs[place].2 += 1;
+            let number = programs[place].1;
             chains[number].calls.push(index);
             chains[number].unstarted.push_back(index);
             chain_of.push(number);
@@ -120,7 +130,7 @@ impl Schedule {
         let ready = chains.iter().filter_map(Chain::startable).collect();
         let weights: Vec<_> = calls.iter().map(|queued| queued.call.gas_limit).collect();
         let weight = weights.iter().copied().sum();
-        Self { chains, chain_of, ready, weights, weight, ..Self::default() }
+        Self { chains, programs, chain_of, ready, weights, weight, ..Self::default() }
     }
 
     /// The share of its work that is done.
@@ -133,7 +143,7 @@ impl Schedule {
 
     /// Each program that is called, and how often.
     pub fn programs(&self) -> impl Iterator<Item = (AccountId, u64)> {
-        self.chains.iter().filter_map(|chain| Some((chain.program?, chain.calls.len() as u64)))
+        self.programs.iter().filter_map(|&(program, _, calls)| Some((program?, calls)))
     }
 
     /// Whether the plan holds all that it may, or all that a block can take.
