@@ -8,8 +8,10 @@
 
 **Fix.** Under rules 6 a customer has an allowance of 10,000 such operations, and gets one back each second. It also covers reservations of memory, agents and tiny withdrawals, which had the same fault. What takes a right away is never refused: it leaves a row only once for each right that was given.
 
+Records that were flooded before stay as they are. A search now passes over each row group whose dictionary has none of the kinds that it wants.
+
 A fee would have kept an account without free margin from protecting itself.
 
-**Test.** `a_family_changes_only_so_many_settings_but_can_always_take_a_right_away`.
+**Test.** `a_family_changes_only_so_many_settings_but_can_always_take_a_right_away`, `of_a_flood_only_the_group_that_has_the_wanted_kind_is_worth_decoding`.
 
 **Cost.** A row of state for each customer that has changed a setting. A customer can still add about 30 MB a day.

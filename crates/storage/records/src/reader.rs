@@ -6,7 +6,7 @@ use crate::batch::each_record;
 use crate::catalog::Catalog;
 use crate::due::gaps;
 use crate::part::{Part, Span, Volume, before};
-use crate::schema::{self, Cells, Col};
+use crate::schema::{self, Cells, Col, KINDS};
 use crate::summary::{self, Lead};
 use crate::{Records, index};
 use anyhow::{Context, Result, bail, ensure};
@@ -318,7 +318,12 @@ impl Search<'_> {
             let groups = file.groups_with(column, id).filter(is_alike).filter(is_within);
             let mut found = Found::new(self.query, self.order);
             for at in self.in_order(groups.collect()) {
-                let group = file.group(at)?.with(column, id)?;
+                let group = file.group(at)?;
+                // Or a flood of one kind could keep a search for another from ever ending in time.
+                if !KINDS.may_have(&group, Col::Kind, |kind| self.query.kinds.contains(kind))? {
+                    continue;
+                }
+                let group = group.with(column, id)?;
                 for row in self.in_order(group.rows().collect()) {
                     let cells = Cells(&group, row);
                     if self.query.kinds.contains(cells.kind()?)
@@ -342,5 +347,29 @@ impl Search<'_> {
             Some(order) if !order.is_either(cells.client_id()?, cells.tag()?) => None,
             _ => Some((cells.record()?, cells.request()?.map(|it| it.key))),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::schema::KINDS;
+    use crate::table::{TableFile, TableWriter, Type::Word, columns};
+    use kestrel_types::{Millis, RecordKind::*};
+
+    columns! {
+        Kind: "kind" Word,
+    }
+
+    #[test]
+    fn of_a_flood_only_the_group_that_has_the_wanted_kind_is_worth_decoding() {
+        let mut table = TableWriter::new(COLUMNS).unwrap();
+        for row in 0..100_000 {
+            let kind = KINDS.of(if row == 70_000 { Custody } else { Key });
+            table.add_row(|to| to.text(Col::Kind, kind)).unwrap();
+        }
+        let file = TableFile::of_bytes(table.finish([Millis::ZERO; 2]).unwrap()).unwrap();
+        let has =
+            |at| KINDS.may_have(&file.group(at).unwrap(), Col::Kind, |it| it == Custody).unwrap();
+        assert_eq!(Vec::from_iter(file.groups().map(has)), [false, false, true, false]);
     }
 }

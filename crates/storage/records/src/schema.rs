@@ -45,10 +45,24 @@ impl<T: Copy + PartialEq> Words<T> {
         self.0.iter().find(|it| it.0 == value).expect("each variant has its word").1
     }
 
+    /// False if a group has only words that are known, and not wanted.
+    pub fn may_have(
+        &self,
+        group: &Group,
+        column: impl Into<usize>,
+        wants: impl Fn(T) -> bool,
+    ) -> Result<bool> {
+        group.may_have(column, |word| self.find(word).is_none_or(&wants))
+    }
+
+    fn find(&self, word: &[u8]) -> Option<T> {
+        self.0.iter().find(|it| it.1.as_bytes() == word).map(|it| it.0)
+    }
+
     pub fn read(&self, group: &Group, column: impl Into<usize>, row: usize) -> Result<T> {
         let word = group.bytes(column, row)?.ok_or(Damaged)?;
         let unknown = || anyhow::anyhow!("the records have a kind that only a newer build knows");
-        self.0.iter().find(|it| it.1.as_bytes() == word).map(|it| it.0).ok_or_else(unknown)
+        self.find(word).ok_or_else(unknown)
     }
 }
 

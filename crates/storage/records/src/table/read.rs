@@ -5,6 +5,7 @@ use crate::Store;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use object_store::GetRange;
+use parquet::column::page::{Page, PageReader};
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, FixedLenByteArrayType, Int64Type};
 use parquet::errors::ParquetError;
@@ -203,6 +204,26 @@ impl<'a> Group<'a> {
             Values::Bytes(all) => Ok(all[row].as_ref()),
             Values::Numbers(_) => bail!(Damaged),
         }
+    }
+
+    /// Whether a column of words may have one that passes a test. It goes by the dictionary, and decodes no row.
+    pub fn may_have(&self, column: impl Into<usize>, test: impl Fn(&[u8]) -> bool) -> Result<bool> {
+        let Some(chunk) = self.metadata.columns().get(column.into()) else { return Ok(true) };
+        let count = self.metadata.num_rows() as usize;
+        let mut pages = SerializedPageReader::new(self.piece.clone(), chunk, count, None)?;
+        let Some(Page::DictionaryPage { buf, .. }) = pages.get_next_page()? else {
+            return Ok(true);
+        };
+        let mut left = &buf[..];
+        while let Some((length, rest)) = left.split_first_chunk() {
+            let word;
+            (word, left) =
+                rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Damaged)?;
+            if test(word) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn values(&self, column: usize) -> Result<&Values> {
