@@ -95,6 +95,19 @@ fn an_upgrade_lifts_no_lock_up_of_its_owner() {
 }
 
 #[test]
+#[should_panic(expected = "it left after half of its lock-up")]
+fn known_an_owners_second_account_halves_its_lock_up() {
+    let mut world = World::new();
+    world.deposit(world.alice, 1_000_000);
+    let shares = world.deposit(world.bob, 1_000_000);
+    world.venue.announce(world.manager, world.vault, vault::WASM, &());
+    world.venue.pass_time(Millis(13 * HOUR));
+    let left = world.try_run(world.bob, redeem(shares));
+    world.venue.manage(world.manager, world.vault, Manage::CallOff);
+    assert!(left.outcome.is_err(), "it left after half of its lock-up");
+}
+
+#[test]
 fn a_holder_leaves_in_kind_from_the_most_markets_and_orders_that_terms_can_allow() {
     let (mut world, (markets, orders)) = (World::new(), vault::Limits::LEAVABLE_MAX);
     (2..markets).for_each(|_| _ = world.venue.list_market(Ticks(1_000)));

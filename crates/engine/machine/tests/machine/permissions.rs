@@ -91,6 +91,29 @@ fn a_traders_call_may_do_all_but_write_the_storage_of_a_program_that_checks_no_k
 }
 
 #[test]
+#[should_panic(expected = "a trader's key wrote")]
+fn known_a_traders_key_passes_a_program_that_checks_keys_only_elsewhere() {
+    let host = |op: probe::abi::Op| {
+        format!(
+            "(drop (call 0 (i32.const {}) {}))",
+            op as u32,
+            "(i32.const 0) (i32.const 1)".repeat(3)
+        )
+    };
+    let text = format!(
+        r#"(module (import "kestrel" "host_v1" (func (param i32 i32 i32 i32 i32 i32 i32) (result i32)))
+            (memory (export "memory") 1) (func {}) (func (export "call") {}))"#,
+        host(probe::abi::Op::Owner),
+        host(probe::abi::Op::Set),
+    );
+    let mut venue = with_bot(Rules::NEWEST, key(99));
+    let target = Target::Deploy(wat::parse_str(text).unwrap().into());
+    let program = venue.deploy(Call { target, ..probe::deploy(&[]) });
+    let outcome = bots_call(&mut venue, probe::call(program, &[], Grant::default()));
+    assert!(outcome.is_err(), "a trader's key wrote");
+}
+
+#[test]
 fn a_replica_that_loads_the_state_knows_what_was_allowed_when_each_call_was_queued() {
     let mut venue = with_bot(Rules::NEWEST, key(99));
     let program = venue.deploy(probe::deploy(&[]));

@@ -110,6 +110,18 @@ fn money_moves_once_and_leaves_a_sub_account_only_to_its_master() {
 }
 
 #[test]
+#[should_panic(expected = "the reversed deposit left the venue")]
+fn known_money_that_is_away_during_a_reversal_can_be_withdrawn_later() {
+    let mut venue = Venue::new(2);
+    venue.accepts(OPERATOR, under("wire", Funds::Deposit { account: ALICE, amount: FUNDS }));
+    venue.accepts(ALICE, transfer("away", BOB, FUNDS + FUNDS));
+    venue.accepts(OPERATOR, under("undo", Funds::ReverseDeposit("wire".parse().unwrap())));
+    venue.accepts(BOB, transfer("back", ALICE, FUNDS + FUNDS));
+    let events = venue.send(ALICE, [Op::Withdraw((FUNDS + FUNDS).into())]);
+    assert!(rejection(&events).is_some(), "the reversed deposit left the venue");
+}
+
+#[test]
 fn an_agent_trades_in_every_sub_account_moves_no_money_and_ends_in_all() {
     let mut venue = family();
     venue.send(ALICE, [agent(Some(key(7)), None)]);

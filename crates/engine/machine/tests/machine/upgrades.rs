@@ -88,6 +88,21 @@ fn a_restricted_owners_upgrade_waits_until_the_restriction_ends() {
 }
 
 #[test]
+#[should_panic(expected = "the code changed under a user who could not leave")]
+fn known_an_upgrades_delay_runs_on_for_a_restricted_user() {
+    let (mut venue, program) = sandbox();
+    venue.script(program, &[take(BOB, Atoms(100))]).outcome.unwrap();
+    let status = AccountStatus::NoWithdrawals;
+    venue.accepts(AccountId::VENUE, admin(Admin::SetAccountStatus { account: BOB, status }));
+    venue.announce(program, idle_code(MIGRATE));
+    let leaving = call(program, &[pay(BOB, Atoms(100))], Grant::default());
+    let could_leave = rejection(&venue.send(BOB, [Op::Call(leaving.into())])).is_none();
+    venue.seconds(7);
+    let has_waited = venue.ownership(program).upgrades == 0;
+    assert!(could_leave || has_waited, "the code changed under a user who could not leave");
+}
+
+#[test]
 fn an_upgrade_is_called_off_with_the_key_that_announced_it_and_with_no_other() {
     for (revoked, upgrades) in [(0, 0), (1, 1)] {
         let (mut venue, program) = sandbox();
