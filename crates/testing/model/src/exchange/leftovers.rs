@@ -28,13 +28,17 @@ impl Exchange {
             && self.orders_in(exit.owner, exit.order.market).iter().any(is_its_entry)
     }
 
+    fn is_spared(&self, exit: &Live) -> bool {
+        self.is_behind_a_held_entry(exit)
+            || exit.extras.trigger.is_some() && self.has_live_entry(*exit)
+    }
+
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
             let exits_max = if self.in_action { ACTION_EXITS_MAX } else { self.budget(EXITS_MAX) };
-            let mut exits = self.exits_of(who, market, side);
-            exits.retain(|exit| !self.is_behind_a_held_entry(exit));
-            exits.retain(|exit| exit.extras.trigger.is_none() || !self.has_live_entry(*exit));
-            for live in exits {
+            while let Some(live) =
+                self.exits_of(who, market, side).into_iter().find(|it| !self.is_spared(it))
+            {
                 if self.exits == exits_max {
                     self.remove_entries(who, market, side.opposite());
                     self.exits_of(who, market, side).into_iter().for_each(|it| self.leave_over(it));
