@@ -1,67 +1,98 @@
 //! Histories that go where usual ones seldom do: to the end of every budget, through few client ids, and through
 //! thousands of repeats at the largest size.
 
-use crate::generate::{Mix, World, first_key, history, history_after, history_with};
-use crate::limits::{MARKET, order, venue};
-use crate::script::Step;
+use crate::generate::{Mix, World, history, history_after, history_with};
+use crate::limits::{MARKET, RICH, order, venue};
+use crate::script::{Step, Writer};
+use kestrel_examples::probe;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use std::ops::Range;
 
 const MIX: Mix = Mix { size: 1, admin: 2, extreme: 1, calls: 8, restores: 0 };
 
-/// Every fourth stays under rules 5, where engines are compared only with each other.
+/// Half stay under rules 5, where engines are compared only with each other.
 fn under_either_rules(mut steps: Vec<Step>, seed: u64) -> Vec<Step> {
-    steps.extend((seed / 5 % 4 == 3).then_some(Step::Activate(Rules(5))));
+    steps.extend((seed / 5 % 2 == 1).then_some(Step::Activate(Rules(5))));
     steps
 }
 
-impl World {
-    /// All markets hold takers, so that requests run in stages. Then several accounts are swept in a row.
-    fn sweep_together(&mut self) {
-        if !self.chance(15) || self.programs.is_empty() {
-            return;
+/// Two traders and a program in one market that holds takers. Every order has one of eight client ids.
+struct SmallWorld {
+    log: Writer,
+    random: ChaCha8Rng,
+}
+
+impl SmallWorld {
+    const PROGRAM: AccountId = AccountId(3);
+
+    fn history(seed: u64, act: fn(&mut Self)) -> Vec<Step> {
+        let mut world = Self { log: venue(2), random: ChaCha8Rng::seed_from_u64(seed) };
+        world.log.admin(Admin::HoldTakers { market: MARKET, holds: true });
+        world.log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+        (0..20).for_each(|_| _ = world.log.close(100, 1));
+        world.log.admin(Admin::Deposit { account: Self::PROGRAM, amount: Atoms(RICH) });
+        for _ in 0..80 {
+            world.log.mark(world.random.random_range(980..1_020));
+            (0..world.random.random_range(0..8)).for_each(|_| act(&mut world));
+            world.log.close(100, u32::MAX);
         }
-        for market in self.markets().into_iter().map(|it| it.id) {
-            self.log.admin(Admin::HoldTakers { market, holds: true });
-        }
-        let program = self.pick(&self.programs.clone());
-        for who in self.traders.clone() {
-            self.log.send(
-                who,
-                first_key(who),
-                vec![Manage::CancelAll { market: None }.of(program)],
-            );
-        }
-        let who = self.trader();
-        self.log.send(who, first_key(who), vec![Op::CancelAll { market: None }]);
+        world.log.steps
     }
 
-    /// One trader has brackets in one market, and eight client ids for them all.
-    fn tangle_brackets(&mut self) {
-        let (who, mark) = (self.traders[0], self.mark_of(MARKET));
-        let [entry, exit, other] = [(); 3].map(|()| ClientOrderId(self.range(100..108)));
-        let (side, price) = (Side::Buy, self.near(mark, -80, 40));
-        let bid = Order { client_id: entry, price, lots: self.lots(), ..order(0, side, 1, 1) };
-        let mut stop = |client_id| {
-            let trigger = Some(Trigger::Stop(self.near(mark, -30, 10)));
-            let price = self.near(mark, -80, 30);
-            let order = Order { client_id, side: Side::Sell, price, reduce_only: true, ..bid };
-            (order, OrderExtras { tag: None, trigger })
-        };
-        let stops @ [(order, extras), _] = [stop(exit), stop(other)];
-        let stops = stops.map(|(order, extras)| Op::Place { order, extras: Some(extras.into()) });
-        let bracket = Bracket { market: MARKET, side, entry, exit, other_exit: Some(other) };
-        let ops = match self.range(0..10) {
-            0..3 => [[Op::Bracket(bracket.into()), Op::place(bid)], stops].concat(),
-            3 => vec![Op::cancel(entry)],
-            _ => {
-                let name = OrderRef::Id(other);
-                vec![Op::cancel(exit), Op::Supersede(Modify { name, order, extras }.into())]
-            }
-        };
-        self.log.send(who, first_key(who), ops);
+    fn order(&mut self, side: Side, prices: Range<u64>) -> Order {
+        let [id, price, lots] = [0..8, prices, 1..5].map(|it| self.random.random_range(it));
+        order(id, side, price, lots)
     }
+
+    fn sweep(&mut self) {
+        let bids = [(); 3].map(|()| Op::place(self.order(Side::Buy, 900..950)));
+        let owners = Manage::CancelAll { market: None }.of(Self::PROGRAM);
+        match self.random.random_range(0..4) {
+            0 => {
+                let call = probe::call(Self::PROGRAM, &[probe::trade(&bids)], Grant::default());
+                self.log.ops(1, [Op::Call(call.into())]);
+            }
+            1 => self.log.ops(1, [owners]),
+            2 => self.log.ops(2, bids.into_iter().take(1)),
+            _ => self.log.ops(2, [Op::CancelAll { market: None }]),
+        }
+    }
+
+    fn stop(&mut self) -> (Order, OrderExtras) {
+        let trigger = Some(Trigger::Stop(Ticks(self.random.random_range(970..990))));
+        let order = Order { reduce_only: true, ..self.order(Side::Sell, 990..1_020) };
+        (order, OrderExtras { tag: None, trigger })
+    }
+
+    fn tangle(&mut self) {
+        let (bid, stops) = (self.order(Side::Buy, 960..1_020), [self.stop(), self.stop()]);
+        let [entry, exit, other] = [bid, stops[0].0, stops[1].0].map(|it| it.client_id);
+        let bracket =
+            Bracket { market: MARKET, side: bid.side, entry, exit, other_exit: Some(other) };
+        let (name, (order, extras)) = (OrderRef::Id(other), stops[0]);
+        let stops = stops.map(|(order, extras)| Op::Place { order, extras: Some(extras.into()) });
+        let (who, ops) = match self.random.random_range(0..10) {
+            0..4 => (1, [[Op::Bracket(bracket.into()), Op::place(bid)], stops].concat()),
+            4 => (2, vec![Op::cancel(entry), Op::place(bid)]),
+            5 | 6 => (2, vec![Op::cancel(entry), Op::place(self.order(Side::Sell, 990..1_010))]),
+            _ => (1, vec![Op::cancel(exit), Op::Supersede(Modify { name, order, extras }.into())]),
+        };
+        self.log.ops(who, ops);
+    }
+}
+
+#[test]
+fn sweeps_that_share_a_blocks_few_removals() {
+    let history = |seed| {
+        let budgets = Step::ShrinkBudgets(3 + (seed % 7) as u16);
+        under_either_rules(
+            [vec![budgets], SmallWorld::history(seed, SmallWorld::sweep)].concat(),
+            seed,
+        )
+    };
+    crate::agree_on(history, 0..60, "Removed:CancelAll Committed");
 }
 
 #[test]
@@ -72,20 +103,18 @@ fn budgets_of_under_ten() {
             1 => history_with(World::owners_act, seed, MIX),
             2 => history_with(World::customers_act, seed, MIX),
             3 => history_after(World::fall_into_debt, seed, Mix { extreme: 0, ..MIX }),
-            4 => history(seed, MIX),
-            _ => history_with(World::sweep_together, seed, MIX),
+            _ => history(seed, MIX),
         };
         steps.insert(0, Step::ShrinkBudgets(1 + (seed % 9) as u16));
         under_either_rules(steps, seed)
     };
-    crate::agree_on(history, 0..120, "Removed:CancelAll Triggered Liquidated Takeover Committed");
+    crate::agree_on(history, 0..80, "Removed:CancelAll Triggered Liquidated Takeover Committed");
 }
 
 #[test]
 fn brackets_with_eight_client_ids() {
-    let tangle = |world: &mut World| (0..4).for_each(|_| world.tangle_brackets());
-    let history = |seed| under_either_rules(history_with(tangle, seed, MIX), seed);
-    crate::agree_on(history, 0..60, "Removed:Bracket Removed:Superseded Triggered");
+    let history = |seed| under_either_rules(SmallWorld::history(seed, SmallWorld::tangle), seed);
+    crate::agree_on(history, 0..200, "Removed:Bracket Removed:Superseded Triggered");
 }
 
 #[test]
