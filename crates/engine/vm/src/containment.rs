@@ -32,4 +32,30 @@ mod tests {
         assert_eq!(contain(|| std::panic::resume_unwind(Box::new(()))), None::<()>);
         assert!(!is_panic_contained());
     }
+
+    /// No program is known to make the interpreter panic, so a host function stands in. It runs in a child process.
+    #[test]
+    #[cfg(target_arch = "x86_64")]
+    #[should_panic(expected = "cannot unwind")]
+    fn known_panic_while_the_interpreter_runs_ends_the_process() {
+        use wasmi::{Func, Instance, Module, Store};
+        if std::env::var_os("KESTREL_TEST_CHILD").is_none() {
+            let mut child = std::process::Command::new("sh");
+            child.args(["-c", "ulimit -c 0; exec \"$0\" --nocapture known_panic_while"]);
+            child.arg(std::env::current_exe().unwrap()).env("KESTREL_TEST_CHILD", "1");
+            let ended = child.output().unwrap();
+            return assert!(
+                ended.status.code().is_some(),
+                "{}",
+                String::from_utf8_lossy(&ended.stderr)
+            );
+        }
+        let text = r#"(module (import "" "" (func)) (func (export "run") call 0))"#;
+        let mut store = Store::<()>::default();
+        let module = Module::new(store.engine(), wat::parse_str(text).unwrap()).unwrap();
+        let fault = Func::wrap(&mut store, || -> () { panic!("a fault") });
+        let instance = Instance::new(&mut store, &module, &[fault.into()]).unwrap();
+        let run = instance.get_typed_func::<(), ()>(&store, "run").unwrap();
+        assert!(contain(|| run.call(&mut store, ())).is_none());
+    }
 }

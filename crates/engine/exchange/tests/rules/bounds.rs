@@ -367,3 +367,15 @@ fn a_crowd_is_liquidated_into_the_book_by_its_makers_bounds() {
     let by_bounds = before.by_bounds + desk.out.trades.len() as u64;
     assert_eq!(desk.exchange.match_counts(), MatchCounts { by_bounds, ..before });
 }
+
+/// The real 0.4.0 rejected the last bid, since a cached bound showed too little margin for the short way.
+#[test]
+#[should_panic(expected = "0.4.0 rejects it")]
+fn known_rules_4_accept_an_order_that_their_release_rejected_by_a_cache() {
+    let mut desk = Desk::guarded(Rules(4), &[10_000; 2], &[10_000_000, RICH]);
+    desk.bulk((0..1_000).map(|id| (2, format!("sell 1@10010 #{id}"))));
+    desk.script("1 buy 10000@9900 #1");
+    desk.script(&"mark 0 10001\n mark 0 10000\n".repeat(50));
+    desk.script("mark 1 20000\n 1 buy 1001@10010 fok #2 => 1 CannotFill");
+    assert_eq!(desk.apply(1, op("buy 8000@9900 #3")), "1 RateLimit", "0.4.0 rejects it");
+}

@@ -67,3 +67,26 @@ fn every_traders_dead_man_switch_fires_at_its_close() {
     });
     assert_eq!(left, [1, 0]);
 }
+
+#[test]
+#[should_panic(expected = "stops missed the mark")]
+fn known_passing_mark_misses_one_customers_stops_beyond_twenty_thousand() {
+    let mut desk = with_stop(Rules::NEWEST, 3);
+    desk.bulk((0..20_001).map(|id| (3, format!("buy 1@1 ioc stop=1001 #{id}"))));
+    desk.script("mark 0 1001\n mark 0 1000");
+    (0..10).for_each(|_| _ = desk.close(100));
+    assert_eq!(desk.account(3).open_orders, 0, "stops missed the mark");
+}
+
+#[test]
+#[should_panic(expected = "the stop waits")]
+fn known_unfinished_fill_or_kill_stop_waits_for_all_of_another_customers() {
+    let mut desk = with_stop(Rules::NEWEST, 4);
+    desk.bulk((0..5_001).map(|id| (4, format!("sell 1@1010 #{id}"))));
+    desk.bulk((0..30).map(|id| (3, format!("buy 6000@1010 fok stop=1 #{id}"))));
+    (0..35).for_each(|_| _ = desk.close(100));
+    desk.bulk((1..=5_001).map(|id| (2, format!("sell 1@1010 m2 #{id}"))));
+    desk.script("1 buy 5001@1010 m2 fok stop=1\n close\n 2 cancel-all\n 2 sell 5001@1010 m2");
+    (0..3).for_each(|_| _ = desk.close(100));
+    assert_eq!(desk.positions(1), [10, 5_001], "the stop waits");
+}
