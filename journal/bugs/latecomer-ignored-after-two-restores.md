@@ -27,7 +27,7 @@ and an old halt cannot return after the upgrade. One mark for each history lost,
 ## Test
 
 `a_latecomers_records_count_after_two_restores_of_one_backup` and its neighbour, in `crates/kestrel/tests/promises/backups/rights.rs`; `keys_and_numbers_are_news_from_below_the_mark_too_and_only_once`,
-`a_halt_from_below_the_mark_counts_once_and_a_later_one_again` and `a_halt_that_the_first_of_two_restores_knew_of_or_could_not_place_is_no_news`.
+`a_halt_from_below_the_mark_counts_once_and_none_undoes_the_reopening` and `a_halt_that_the_first_of_two_restores_knew_of_or_could_not_place_is_no_news`.
 
 ## Cost
 

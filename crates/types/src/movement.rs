@@ -142,6 +142,22 @@ pub struct Movement {
     pub funds: Funds,
 }
 
+impl crate::Custody {
+    /// A deposit in words, for an operator.
+    pub fn describe_deposit(&self) -> String {
+        let to = match self.account {
+            AccountId::VENUE => "the insurance fund".into(),
+            account => format!("account {account}"),
+        };
+        let name =
+            self.reference.as_ref().map_or("no reference".into(), |it| format!("reference {it}"));
+        format!(
+            "a deposit of {} to {to}, with {name}",
+            crate::decimal::Scale::MONEY.format(self.amount.0)
+        )
+    }
+}
+
 impl Movement {
     /// In words, for an operator.
     pub fn describe(&self, sender: AccountId) -> String {

@@ -39,6 +39,8 @@ pub struct Ending {
     pub doubtful: Vec<PaidOut>,
     /// The programs that are paused, although their owners resumed them later.
     pub paused: Vec<AccountId>,
+    /// The programs that are paused because an account that owes has handed them over, each with that account.
+    pub stopped: Vec<(AccountId, AccountId)>,
     /// The lost rights that come back, since the rules cannot take them away.
     pub regained: Vec<Right>,
     /// The later settings that the rules lack.
@@ -168,6 +170,9 @@ impl Machine {
             self.try_requests(findings)
         };
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
+        let stopped = self.given_away_by_debtors(&amended);
+        let pause = |program| Op::Admin(Admin::PauseProgram { program, paused: true }.into());
+        ops.extend(stopped.iter().map(|it| (AccountId::VENUE, pause(it.0))));
         let entries = if rules.holds_withdrawals() {
             let paid = retaken.iter().map(|it| it.paid.clone()).collect();
             let unsure_keys = Vec::from_iter(unsure_keys.iter().copied());
@@ -194,10 +199,6 @@ impl Machine {
             roster.ending_before_rules_5(amends, ops, history)
         };
         let unsure_keys = unsure_keys.into_iter().collect();
-        let paused = findings.amends.rights.iter().filter_map(|it| match it.0 {
-            Right::Unpaused(it) => roster.awaits_resuming(it, &findings.amends).then_some(it),
-            _ => None,
-        });
         Ending {
             entries,
             rules,
@@ -210,13 +211,25 @@ impl Machine {
             redone,
             retaken,
             doubtful,
+            stopped,
             is_end_presumed,
-            paused: paused.collect(),
+            paused: roster.programs_to_resume(&findings.amends),
             regained: findings.lost_beyond(rules),
             unset: findings.settings_beyond(rules),
             sub_accounts,
             unknown_after,
         }
+    }
+
+    /// A restore puts back into a program what its owner had taken out and withdrawn.
+    fn given_away_by_debtors(&self, amended: &Amended) -> Vec<(AccountId, AccountId)> {
+        let given = amended.ops.iter().filter_map(|(owner, op)| match op {
+            Op::Manage { program, action } if matches!(**action, Manage::HandOver(Some(_))) => {
+                Some((*program, *owner))
+            }
+            _ => None,
+        });
+        given.filter(|it| self.exchange.owes(it.1)).collect()
     }
 
     fn accounts_to_set_aside(&self, findings: &Findings, has_unseen: bool) -> u32 {

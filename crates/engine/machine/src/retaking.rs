@@ -14,18 +14,43 @@ pub struct LateMoney {
     pub paid: Vec<(Moment, PaidOut)>,
     /// As in [`Findings`].
     pub movements: BTreeSet<PastMovement>,
+    /// The deposits, which are only listed.
+    pub deposits: BTreeSet<PastDeposit>,
 }
 
 impl LateMoney {
-    /// Removes what a state can never take. Gives the part of it that no restore has listed, with the senders.
-    pub fn take_out_of_reach(&mut self, machine: &Machine) -> BTreeSet<(AccountId, Movement)> {
+    /// Removes what a state can never take. Describes what is left to the operator, unless a restore has listed it.
+    pub fn take_out_of_reach(&mut self, machine: &Machine) -> Vec<String> {
         let paid = self.paid.extract_if(.., |(at, it)| !machine.can_reach(*at, it.account));
         let paid = paid.map(|(at, it)| (at, it.account, it.movement()));
         let moved =
             self.movements.extract_if(.., |(at, sender, _)| !machine.can_reach(at.0, *sender));
         let all = paid.chain(moved.map(|((at, _), sender, it)| (at, sender, it)));
-        let is_news = |at: Moment| machine.forks.restore_after(at.0).is_some_and(|it| it.to < at);
-        all.filter(|it| is_news(it.0)).map(|(_, sender, it)| (sender, it)).collect()
+        let lacks = |(_, sender, it): (Moment, _, Movement)| {
+            format!("{}, since this history lacks that account", it.describe(sender))
+        };
+        let mut left = Vec::from_iter(all.filter(|it| machine.may_have_missed(it.0)).map(lacks));
+        for ((at, _), sender, it) in &self.movements {
+            if matches!(it.funds, Funds::Transfer { to, .. } if machine.known(to).is_err())
+                && machine.may_have_missed(*at)
+            {
+                left.push(format!(
+                    "{}, which the venue collects for want of that receiver",
+                    it.describe(*sender)
+                ));
+            }
+        }
+        for (at, account, amount, reference) in std::mem::take(&mut self.deposits) {
+            let funds = Funds::Deposit { account, amount };
+            let sent = reference.clone().map(|reference| Movement { reference, funds });
+            if machine.may_have_missed(at)
+                && !sent.is_some_and(|it| Naming::new(machine).has(AccountId::VENUE, &it))
+            {
+                let what = Custody { account, amount, reference }.describe_deposit();
+                left.push(format!("{what}, which is abandoned"));
+            }
+        }
+        left
     }
 
     /// Forgets the movements that a state has, and gives the others. It looks at no more transfers than fill an
@@ -88,6 +113,14 @@ impl Machine {
     /// Whether it has a withdrawal under a reference. One that had none may have run all the same.
     pub fn has_taken(&self, paid: &PaidOut) -> bool {
         Naming::new(self).lacking(paid).is_none()
+    }
+
+    /// Whether the restore that abandoned a block may not have read it. That has noted only the last which it read.
+    fn may_have_missed(&self, at: Moment) -> bool {
+        let is_unsure = self.withdrawals.unknown_after().is_some();
+        self.forks
+            .restore_after(at.0)
+            .is_some_and(|it| it.to < at || (is_unsure && it.to.0 != at.0))
     }
 
     /// Whether it can book what an account sent in an abandoned block. A restore before rules 5 left what it knew

@@ -234,6 +234,14 @@ impl Roster {
             && amends.last_of(right) == Some(true)
     }
 
+    pub(crate) fn programs_to_resume(&self, amends: &Amends) -> Vec<AccountId> {
+        let paused = amends.rights.iter().filter_map(|it| match it.0 {
+            Right::Unpaused(it) => self.awaits_resuming(it, amends).then_some(it),
+            _ => None,
+        });
+        paused.collect()
+    }
+
     /// What gives programs the delays and the owners that they last had.
     fn last_terms_of_programs(&self, amends: &Amends) -> Vec<(AccountId, Op)> {
         let (mut actions, mut heirs) = (Vec::new(), BTreeMap::new());

@@ -1,7 +1,7 @@
 //! What must hold before money may leave a restored venue. See `docs/operators/backups.md`.
 
 use super::*;
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use kestrel_net::remark;
 use kestrel_types::client_wire::ClusterStatus;
 use kestrel_types::node_wire::{CARRYING_OVER, NOT_CARRIED_OVER, ReplicaStatus};
@@ -27,13 +27,6 @@ pub struct ReleaseArgs {
 impl ReleaseArgs {
     /// Waits until every member has offered all that it knows, and fails on what the operator has yet to accept.
     pub async fn check(&self, client: &Client, unknown_after: Option<BlockNumber>) -> Result<()> {
-        if let Some(block) = unknown_after.filter(|_| !self.accept_unknown) {
-            bail!(
-                "the restore does not know what happened after block {block}. A withdrawal that was paid \
-                 since can be made again, and a key that was revoked since works again. Check both against \
-                 your own books, and then add --accept-unknown"
-            );
-        }
         // Replicas renew their alarms at each seal.
         let head = client.query(Query::Rules).await?.0.id.number;
         let seal = Boundary(head.0 / BLOCKS_PER_BOUNDARY + 1).block();
@@ -49,7 +42,7 @@ impl ReleaseArgs {
             };
             match work {
                 None if silent.is_empty() || waited >= SILENCE_MAX => {
-                    return self.check_nothing_is_left(&view, &silent);
+                    return self.check_nothing_is_left(&view, &silent, unknown_after);
                 }
                 None => {}
                 Some(what) => {
@@ -74,7 +67,18 @@ impl ReleaseArgs {
         Some(ids.map(|id| (*id, upgrade::replica(view, *id))).collect())
     }
 
-    fn check_nothing_is_left(&self, view: &ClusterStatus, silent: &[NodeId]) -> Result<()> {
+    fn check_nothing_is_left(
+        &self,
+        view: &ClusterStatus,
+        silent: &[NodeId],
+        unknown_after: Option<BlockNumber>,
+    ) -> Result<()> {
+        let unknown = unknown_after.map(|block| {
+            format!(
+                "the restore does not know what happened after block {block}. A withdrawal that was paid \
+                 since can be made again, and a key that was revoked since works again"
+            )
+        });
         let unheard = silent.iter().map(|id| {
             format!("replica {id} does not answer, and its records may tell of payments that the restore has missed")
         });
@@ -82,10 +86,10 @@ impl ReleaseArgs {
         let left = statuses.filter_map(|it| {
             Some(format!("replica {} has {}", it.id, alarm(it, NOT_CARRIED_OVER)?))
         });
-        let all = Vec::from_iter(unheard.chain(left));
+        let all = Vec::from_iter(unknown.into_iter().chain(unheard).chain(left));
         ensure!(
             all.is_empty() || self.accept_unknown,
-            "{}. If that cannot be put right, add --accept-unknown",
+            "{}. Check that against your own books, put right what you can, and then add --accept-unknown",
             all.join("; ")
         );
         all.iter().for_each(|what| remark!("{what}"));

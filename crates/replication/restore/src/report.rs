@@ -3,7 +3,7 @@
 use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 fn money(amount: Atoms) -> String {
     Scale::MONEY.format(amount.0)
@@ -18,6 +18,7 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
     // What an account's deposits must make up for, since the new history will never collect it.
     let (mut untaken, mut sent) = (BTreeMap::<_, Atoms>::new(), BTreeMap::<_, Atoms>::new());
     deposits.iter().for_each(|it| *sent.entry(it.account).or_default() += it.amount);
+    let mut unpaid = Vec::new();
     if let Some(ending) = ending {
         let unknown = deposits.iter().map(|it| it.account).filter(|it| !ending.has_account(*it));
         untaken.extend(unknown.map(|account| (account, Atoms::ZERO)));
@@ -31,28 +32,37 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
             if outcome.is_err() && ending.has_account(*sender) {
                 continue;
             }
+            // Abandoned trades may have paid for it, and their losers have that money back.
+            let mut covered = amount;
             if !ending.has_account(from) {
-                *untaken.entry(from).or_default() += amount;
+                let spent = untaken.entry(from).or_default();
+                let left = sent.get(&from).copied().unwrap_or_default() - *spent;
+                covered = left.clamp(Atoms::ZERO, amount);
+                *spent += amount;
             }
             if !ending.has_account(to) {
                 untaken.entry(to).or_default();
-                *sent.entry(to).or_default() += amount;
+                *sent.entry(to).or_default() += covered;
+            } else if !ending.has_account(from) {
+                let (covered, name) = (money(covered), &movement.reference);
+                unpaid.push(format!(
+                    "deposit {covered} to account {to}, which is what account {from} can pay of transfer {name}"
+                ));
             }
         }
         untaken.remove(&AccountId::VENUE);
     }
-    let line = |Custody { account, amount, reference }: &Custody| {
-        let to = match *account {
-            AccountId::VENUE => "the insurance fund".into(),
-            account => format!("account {account}"),
-        };
-        let name = reference.as_ref().map_or("no reference".into(), |it| format!("reference {it}"));
-        let advice = if untaken.contains_key(account) {
+    let redone = ending.iter().flat_map(|it| &it.redone).filter(|it| it.sender == AccountId::VENUE);
+    let used_up = BTreeSet::from_iter(redone.map(|it| &it.movement.reference));
+    let line = |deposit: &Custody| {
+        let advice = if untaken.contains_key(&deposit.account) {
             "do NOT send it as it was"
+        } else if deposit.reference.as_ref().is_some_and(|it| used_up.contains(it)) {
+            "send it under a new reference, since another has that one"
         } else {
             "send it again"
         };
-        format!("a deposit of {} to {to}, with {name}, is abandoned; {advice}", money(*amount))
+        format!("{}, is abandoned; {advice}", deposit.describe_deposit())
     };
     let net = |(&account, &untaken): (&AccountId, &Atoms)| {
         let sent = sent.get(&account).copied().unwrap_or_default();
@@ -66,7 +76,7 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
             "account {account} was sent {sent}, and paid {untaken} that is not taken again; {advice}"
         )
     };
-    deposits.iter().map(line).chain(untaken.iter().map(net)).collect()
+    deposits.iter().map(line).chain(untaken.iter().map(net)).chain(unpaid).collect()
 }
 
 /// Whether part of a withdrawal is neither taken nor owed.
@@ -112,6 +122,12 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
     lines.extend(ending.paused.iter().map(|program| {
         format!(
             "program {program} is paused, as in the backup. It keeps an owner, who can resume it"
+        )
+    }));
+    lines.extend(ending.stopped.iter().map(|(program, giver)| {
+        format!(
+            "program {program} is paused, since account {giver} handed it over and owes money that may be \
+             back in it; resume it with `kestrel admin pause-program {program} --resume` once that is settled"
         )
     }));
     let regained = ending.regained.iter().map(|it| format!("the right {} is BACK", json(it)));
@@ -233,7 +249,7 @@ fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Endin
         (Funds::Transfer { to, .. }, Err(_))
             if !ending.has_account(*sender) && ending.has_account(*to) =>
         {
-            "is ABANDONED, since this history has no such payer; deposit it to the receiver"
+            "is ABANDONED, since this history has no such payer"
         }
         (_, Err(why)) => &format!("is ABANDONED: {why}"),
         (Funds::RequestWithdrawal { .. }, _) => {
@@ -242,7 +258,7 @@ fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Endin
         (Funds::ConfirmWithdrawal(_) | Funds::VoidWithdrawal(_), _) => "stands",
         (Funds::ReverseDeposit(_), _) => "stands, and the account owes what cannot be recovered",
         (Funds::Transfer { to, .. }, _) if !ending.has_account(*to) => {
-            "goes to the venue, since this history has no such number"
+            "goes to the venue, since this history has no such number; hold back from the receiver what the payer still owes"
         }
         (Funds::Transfer { .. } | Funds::SubAccountTransfer { .. }, _) => {
             "stands, and its payer owes what it cannot pay at once"
@@ -318,5 +334,23 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
         _ => Default::default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_accounts_receiver_gets_no_more_than_that_account_was_sent() {
+        let (lost, to) = (AccountId(9), AccountId(1));
+        let funds = Funds::Transfer { to, amount: Atoms(19_000_000) };
+        let movement = Movement { reference: "bill".parse().unwrap(), funds };
+        let redone = vec![Redone { sender: lost, movement, outcome: Err(Reject::UnknownAccount) }];
+        let amended = Amended { reserved: 1..2, ..Amended::default() };
+        let ending = Ending { rules: Rules::NEWEST, redone, amended, ..Ending::default() };
+        let deposit = Custody { account: lost, amount: Atoms(10_000_000), reference: None };
+        let lines = describe_deposits(&[deposit], Some(&ending));
+        assert!(lines.iter().any(|it| it.starts_with("deposit 10 to account 1")), "{lines:?}");
     }
 }

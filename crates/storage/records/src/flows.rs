@@ -106,46 +106,62 @@ impl Flows {
 
     /// The deposits that were not reversed, in the order of their blocks, with those that have references first.
     pub fn deposits(&self) -> Vec<Custody> {
-        let (reversed, mut all) = (self.reversed(), self.all_deposits());
-        all.retain(|it| it.reference.as_ref().is_none_or(|it| !reversed.contains_key(it)));
-        all
+        let (mut seen, mut all) = (BTreeSet::new(), self.standing_deposits());
+        all.retain(|(_, account, amount, it)| {
+            it.is_none() || seen.insert((*account, *amount, it.clone()))
+        });
+        all.into_iter()
+            .map(|(_, account, amount, reference)| Custody { account, amount, reference })
+            .collect()
+    }
+
+    fn standing_deposits(&self) -> Vec<PastDeposit> {
+        let reversed = self.reversed();
+        let named =
+            self.named_deposits().filter(|(_, change, it)| !reversed.contains_key(&(*change, *it)));
+        let named = named.map(|(at, change, it)| (at, change, Some(it.clone())));
+        let all = named.chain(self.unnamed().map(|(at, change, _)| (at, change, None)));
+        let all = all.map(|(at, (account, amount), reference)| (at, account, amount, reference));
+        all.filter(|it| it.2 > Atoms::ZERO).collect()
+    }
+
+    fn named_deposits(&self) -> impl Iterator<Item = (Moment, Change, &Reference)> {
+        let deposits = self.named.iter().filter(|((_, change), _)| change.1 > Atoms::ZERO);
+        deposits.flat_map(|((at, change), all)| all.iter().map(|it| (*at, *change, &it.0)))
     }
 
     /// What to run again: the movements that have no plain operation, and the deposits that those reversed.
     pub fn movements(&self) -> BTreeSet<PastMovement> {
-        let reversed = self.reversed();
-        let deposit = |Custody { account, amount, reference }| {
-            let movement =
-                Movement { reference: reference?, funds: Funds::Deposit { account, amount } };
-            Some((*reversed.get(&movement.reference)?, AccountId::VENUE, movement))
-        };
-        let deposits = self.all_deposits().into_iter().filter_map(deposit);
+        let deposits =
+            self.reversed().into_iter().map(|(((account, amount), reference), place)| {
+                let (reference, funds) = (reference.clone(), Funds::Deposit { account, amount });
+                (place, AccountId::VENUE, Movement { reference, funds })
+            });
         deposits.chain(self.to_redo.iter().cloned()).collect()
     }
 
-    /// Where each deposit was last reversed.
-    fn reversed(&self) -> BTreeMap<&Reference, (Moment, UpdateSeq)> {
-        let all = self.to_redo.iter().filter_map(|(place, _, it)| match &it.funds {
-            Funds::ReverseDeposit(deposit) => Some((deposit, *place)),
-            _ => None,
+    /// Where each deposit was last reversed. A reversal means the latest deposit before it under that reference.
+    fn reversed(&self) -> BTreeMap<(Change, &Reference), (Moment, UpdateSeq)> {
+        let deposits =
+            BTreeMap::from_iter(self.named_deposits().map(|(at, change, it)| ((it, at), change)));
+        let all = self.to_redo.iter().filter_map(|(place, _, it)| {
+            let Funds::ReverseDeposit(name) = &it.funds else { return None };
+            let (_, change) =
+                deposits.range((name, Moment::default())..=(name, place.0)).next_back()?;
+            Some(((*change, name), *place))
         });
         all.collect()
     }
 
-    /// All that a later history must not undo.
+    /// All that a later history must not undo, or must list.
     pub fn notes(&self) -> Notes {
-        Notes { payouts: self.withdrawals(), movements: self.movements(), ..Notes::default() }
-    }
-
-    fn all_deposits(&self) -> Vec<Custody> {
-        let mut seen = BTreeSet::new();
-        let named =
-            self.named.iter().flat_map(|((_, change), all)| all.iter().map(|it| (*change, &it.0)));
-        let named =
-            named.filter(|it| seen.insert(*it)).map(|(change, it)| (change, Some(it.clone())));
-        let all = named.chain(self.unnamed().map(|(_, change, _)| (change, None)));
-        let all = all.map(|((account, amount), reference)| Custody { account, amount, reference });
-        all.filter(|it| it.amount > Atoms::ZERO).collect()
+        let deposits = self.standing_deposits().into_iter().collect();
+        Notes {
+            payouts: self.withdrawals(),
+            movements: self.movements(),
+            deposits,
+            ..Notes::default()
+        }
     }
 
     /// The withdrawals, with the confirmed requests. One may come several times.
@@ -228,6 +244,20 @@ mod tests {
         assert_eq!(paid, ["already-paid:0.1.1 5", "already-paid:0.1.2 7", "earlier 5", "named 5"]);
         let named = Vec::from_iter(flows.deposits().into_iter().map(|it| it.reference.is_some()));
         assert_eq!(named, [true, false, false]);
+    }
+
+    #[test]
+    fn a_reversal_hides_no_other_historys_deposit_under_the_same_reference() {
+        let wire =
+            |it| (OWNER, moved(Funds::Deposit { account: OWNER, amount: Atoms(it) }, "wire"));
+        let reversal =
+            (AccountId::VENUE, moved(Funds::ReverseDeposit("wire".parse().unwrap()), "1"));
+        let mut flows = Flows::default();
+        for (history, (account, event)) in [(0, wire(5)), (0, reversal), (4, wire(7))] {
+            let place = RecordPlace { block: BlockId::FIRST, update: UpdateSeq(0), item: 0 };
+            flows.note((HistoryId(history), place), (account, None), &event);
+        }
+        assert_eq!(Vec::from_iter(flows.deposits().iter().map(|it| it.amount.0)), [7]);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use std::ops::Range;
 /// With the format's version.
 const PAID_PREFIX: &str = "_paid-1-";
 const MOVED_PREFIX: &str = "_movements-1-";
+const DEPOSITS_PREFIX: &str = "_deposits-1-";
 const RIGHTS_PREFIX: &str = "_rights-1-";
 const KEYS_PREFIX: &str = "_revoked-1-";
 /// The entries that a restore runs again span far fewer blocks.
@@ -58,6 +59,8 @@ pub struct Notes {
     pub payouts: Payouts,
     /// As in [`Findings`].
     pub movements: BTreeSet<PastMovement>,
+    /// The deposits that were not reversed.
+    pub deposits: BTreeSet<PastDeposit>,
     /// As in [`Amends`].
     pub rights: BTreeSet<(Right, Moment, bool)>,
     /// As in [`Amends`].
@@ -98,6 +101,7 @@ impl Notes {
     /// Notes them in a store, for good.
     pub fn keep(&self, store: &Store) -> Result<()> {
         keep_note(store, PAID_PREFIX, &self.payouts.0)?;
+        keep_note(store, DEPOSITS_PREFIX, &self.deposits)?;
         keep_note(store, RIGHTS_PREFIX, &self.rights)?;
         keep_note(store, KEYS_PREFIX, &self.barred)?;
         keep_note(store, MOVED_PREFIX, &self.movements)
@@ -108,6 +112,7 @@ impl Notes {
         let damaged = [
             read_notes(store, PAID_PREFIX, &mut self.payouts.0)?,
             read_notes(store, MOVED_PREFIX, &mut self.movements)?,
+            read_notes(store, DEPOSITS_PREFIX, &mut self.deposits)?,
             read_notes(store, RIGHTS_PREFIX, &mut self.rights)?,
             read_notes(store, KEYS_PREFIX, &mut self.barred)?,
         ];
@@ -118,6 +123,7 @@ impl Notes {
     pub fn merge(&mut self, other: Self) {
         self.payouts.0.extend(other.payouts.0);
         self.movements.extend(other.movements);
+        self.deposits.extend(other.deposits);
         self.rights.extend(other.rights);
         self.barred.extend(other.barred);
     }
@@ -125,6 +131,7 @@ impl Notes {
     /// Those of the blocks that a history has abandoned.
     pub fn abandoned_by(mut self, lineage: &Lineage) -> Self {
         self.payouts.0.retain(|it| is_abandoned(it.at, lineage));
+        self.deposits.retain(|it| is_abandoned(it.0, lineage));
         self.rights.retain(|(_, at, _)| is_abandoned(*at, lineage));
         self.movements.retain(|((at, _), ..)| is_abandoned(*at, lineage));
         self

@@ -7,6 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A movement of some history, after its place there and its sender.
 pub type PastMovement = ((Moment, UpdateSeq), AccountId, Movement);
 
+/// A deposit of some history: its block, its account, its amount and its reference.
+pub type PastDeposit = (Moment, AccountId, Atoms, Option<Reference>);
+
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
 /// arrival, and the restored state then decides what follows from the sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,8 +156,7 @@ fn splitting_a_keys_roles_is_no_replacement_and_makes_no_full_key() {
     );
 }
 
-#[test]
-fn one_atom_does_not_circle_without_end_between_customers_who_owe_each_other() {
+fn customers_who_owe_each_other() -> Venue {
     let (mut venue, desk) = (Venue::new(2), AccountId(3));
     venue.send(ALICE, [Op::Withdraw((FUNDS - Atoms(1)).into())]);
     venue.send(BOB, [Op::Withdraw(FUNDS.into()), Op::OpenSubAccount("desk".into())]);
@@ -168,9 +167,17 @@ fn one_atom_does_not_circle_without_end_between_customers_who_owe_each_other() {
     };
     let movements = vec![(ALICE, pay(desk)), (BOB, pay(ALICE))];
     restored(venue, Restore { movements, ..Restore::default() })
-        .machine
-        .check_conservation()
-        .unwrap();
+}
+
+#[test]
+fn one_atom_does_not_circle_without_end_between_customers_who_owe_each_other() {
+    customers_who_owe_each_other().machine.check_conservation().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "they cancel out")]
+fn known_debts_that_circle_through_a_sub_account_stay() {
+    assert_eq!(withdrawals(&mut customers_who_owe_each_other()).owed, [], "they cancel out");
 }
 
 #[test]
@@ -181,4 +188,75 @@ fn a_sub_account_that_unsure_entries_opened_keeps_its_masters_keys() {
     let ending =
         venue.machine.end_restore(Some(&committed), &Findings::default(), crate::restores::HISTORY);
     assert_eq!(ending.unsure_keys, []);
+}
+
+#[test]
+fn a_program_that_a_debtor_handed_over_before_the_restore_is_paused() {
+    let program = with_probe().1;
+    let hand_over = |it: &mut Venue| it.accepts(ALICE, Manage::HandOver(Some(BOB)).of(program));
+    let mut known = findings_since(with_probe().0, hand_over);
+    known.note_paid(PaidOut {
+        account: ALICE,
+        reference: "all".parse().unwrap(),
+        amount: FUNDS + FUNDS,
+    });
+    let mut venue = restored_knowing(|| with_probe().0, &known);
+    venue.accepts(BOB, Op::Call(probe::call(program, &[], Grant::default()).into()));
+    assert!(venue.settle()[0].outcome.is_err());
+}
+
+#[test]
+fn a_latecomer_lists_a_transfer_to_a_lost_account_even_after_two_restores() {
+    let known = findings_since(Venue::new(2), |it| {
+        it.accepts(ALICE, under("bill", Funds::Transfer { to: BOB, amount: Atoms(7) }))
+    });
+    let amends = Amends { known_to: (HistoryId(1 << 36), BlockId::FIRST), ..Amends::default() };
+    let venue = restored(
+        Venue::new(1),
+        Restore { amends, unknown_after: Some(BlockNumber(1)), ..Restore::default() },
+    );
+    let mut late = kestrel_machine::LateMoney { movements: known.movements, ..<_>::default() };
+    assert!(late.take_out_of_reach(&venue.machine)[0].contains("reference bill"));
+}
+
+#[test]
+#[should_panic(expected = "it is paused")]
+fn known_a_hand_over_that_only_a_latecomer_tells_of_pauses_no_debtors_program() {
+    let (venue, program) = with_probe();
+    let late = findings_since(with_probe().0, |it| {
+        it.accepts(ALICE, Manage::HandOver(Some(BOB)).of(program))
+    });
+    let paid =
+        vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount: FUNDS + FUNDS }];
+    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
+    venue.apply(Entry::Addendum(late.amends.into()));
+    venue.accepts(BOB, Op::Call(probe::call(program, &[], Grant::default()).into()));
+    assert!(venue.settle()[0].outcome.is_err(), "it is paused");
+}
+
+#[test]
+#[should_panic(expected = "custody is not told again")]
+fn known_the_feed_shows_a_withdrawal_of_the_backups_last_entries_again() {
+    let mut venue = Venue::new(1);
+    venue.apply(Entry::Branch(crate::restores::HISTORY));
+    venue.send(ALICE, [under("out", Funds::Withdraw(Atoms(9)))]);
+    let paid =
+        vec![PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(9) }];
+    venue.apply(Entry::Restore(Restore { paid, ..Restore::default() }.into()));
+    let pays = |it: &Event| matches!(it, Event::Custody(it) if it.amount < Atoms::ZERO);
+    assert!(!venue.events().any(pays), "custody is not told again");
+}
+
+#[test]
+#[should_panic(expected = "custody is not told again")]
+fn known_a_restore_that_keeps_rules_5_shows_a_confirmation_again() {
+    let backup = || {
+        let mut venue = Venue::under(Rules(5), 1);
+        venue.send(OPERATOR, [two_steps()]);
+        venue.send(ALICE, [request("a", 1)]);
+        venue
+    };
+    let venue = restored_after(backup, |it| it.accepts(OPERATOR, confirm("1", "a", 1)));
+    let steps = venue.events().filter(|it| matches!(it, Event::CustodyStep(_)));
+    assert_eq!(steps.count(), 1, "custody is not told again");
 }

@@ -70,7 +70,7 @@ impl Venue {
 
 fn late_money(findings: &Findings) -> LateMoney {
     let paid = findings.paid().map(|it| (Moment::default(), it)).collect();
-    LateMoney { movements: findings.movements.clone(), paid }
+    LateMoney { movements: findings.movements.clone(), paid, ..LateMoney::default() }
 }
 
 #[test]

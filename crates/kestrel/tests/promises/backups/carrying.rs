@@ -47,7 +47,9 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
 
     site.start(&[5]);
     site.serving(&[5]).await;
-    let said = site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    let said = site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    assert_says(&said, "to account 3, with no reference, which is abandoned");
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
     assert_says(said, "1000 from account 3, with reference lost");
 }
@@ -77,7 +79,7 @@ async fn the_sum_that_reopens_a_lost_account_allows_for_all_that_it_has_moved() 
     }
     let said = site.restore_knowing_all("backup", "first").await;
     assert_says(&said, "open it again with 6000");
-    assert_says(&said, "deposit it to the receiver");
+    assert_says(&said, "deposit 4000 to account 1");
 }
 
 async fn an_earlier_releases_backup_ends_under_the_newest_rules(rules: u32) {

@@ -6,7 +6,7 @@ use crate::{board::Board, orderer::ToOrderer, stage::World};
 use kestrel_machine::{LateMoney, Machine};
 use kestrel_types::node_wire::{CARRYING_OVER, NOT_CARRIED_OVER};
 use kestrel_types::{HistoryId, PaidOut};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const PAUSE: Duration = Duration::from_millis(1_500);
 /// How many things an alarm names. The log has them all.
@@ -31,7 +31,7 @@ pub struct Evidence {
 pub(super) struct Payouts {
     known: Evidence,
     /// What is left to the operator.
-    left: Vec<String>,
+    left: BTreeSet<String>,
     /// Whether its state may lack some of the money.
     is_offering: bool,
     due: Duration,
@@ -41,14 +41,16 @@ impl Payouts {
     pub fn add(&mut self, mut more: Evidence) {
         more.money.paid.append(&mut self.known.money.paid);
         more.money.movements.append(&mut self.known.money.movements);
+        more.money.deposits.append(&mut self.known.money.deposits);
         more.damage.drain(..).for_each(|it| self.leave(it));
         (self.known, self.due) = (more, Duration::ZERO);
     }
 
     /// Tells the operator of something that is not carried over.
     pub fn leave(&mut self, what: String) {
-        tracing::warn!(what, "this is not carried over, and is left to the operator");
-        self.left.push(what);
+        if self.left.insert(what.clone()) {
+            tracing::warn!(what, "this is not carried over, and is left to the operator");
+        }
     }
 
     /// Call it at each seal.
@@ -60,9 +62,7 @@ impl Payouts {
             return;
         }
         self.due = world.elapsed() + PAUSE;
-        for (sender, it) in self.known.money.take_out_of_reach(machine) {
-            self.leave(format!("{}, since this history lacks that account", it.describe(sender)));
-        }
+        self.known.money.take_out_of_reach(machine).into_iter().for_each(|it| self.leave(it));
         let doubtful = &mut self.known.doubtful;
         while doubtful.pop_if(|it| machine.has_taken(it)).is_some() {}
         let offer = self.known.money.next_entry(machine);
@@ -87,7 +87,7 @@ impl Payouts {
         board.alarm(CARRYING_OVER, work);
 
         let left = &self.left;
-        let named = left[..left.len().min(NAMED_MAX)].join("; ");
+        let named = Vec::from_iter(left.iter().take(NAMED_MAX).cloned()).join("; ");
         let detail = || format!("{} left to the operator, as its log lists: {named}", left.len());
         board.alarm(NOT_CARRIED_OVER, (is_held && !left.is_empty()).then(detail));
     }

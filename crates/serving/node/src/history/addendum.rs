@@ -33,19 +33,24 @@ fn read_and_tell(store: &Store, lineage: &Lineage, file: &ClusterConfig, tell: i
     };
     let damaged = patiently("may tell of paid withdrawals", || notes.read(store));
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
-    let offer = |payouts: Payouts, movements, doubtful, damage| {
+    let offer = |payouts: Payouts, (movements, deposits), doubtful, damage| {
         let paid = payouts.0.into_iter().map(|it| (it.at, it.paid)).collect();
-        let (history, money) = (last.history, LateMoney { paid, movements });
+        let (history, money) = (last.history, LateMoney { paid, movements, deposits });
         tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
-    let Notes { payouts, movements, rights, barred } = notes.abandoned_by(lineage);
+    let Notes { payouts, movements, deposits, rights, barred } = notes.abandoned_by(lineage);
     let noted = Amends { rights, barred, operators: later::operators(file), ..Amends::default() };
     if !noted.is_silent() {
         amends.get_or_insert_default().merge(noted);
     }
     amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
     let [named, unnamed] = payouts.without_parts().named_and_unnamed();
-    offer(named, movements, unnamed.0.iter().map(|it| it.paid.clone()).collect(), damage);
+    offer(
+        named,
+        (movements, deposits),
+        unnamed.0.iter().map(|it| it.paid.clone()).collect(),
+        damage,
+    );
     if !unnamed.0.is_empty() {
         let what = "tell whether abandoned withdrawals have run in this history too";
         let lacking = patiently(what, || unnamed.without_those_run(store, lineage));
