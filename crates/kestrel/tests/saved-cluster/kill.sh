@@ -4,7 +4,7 @@
 # gets what that build's `verify` makes of replica N.
 #
 # Under rules 3 a levy is open too: account 15 has paid 400,000 of what a halted mark gave it. Under
-# rules 4 that deficit waits for its market to open.
+# later rules that deficit waits for its market to open.
 #
 # Folders `1` to `4` here are from the releases: those lists, each replica's archive, checkpoint, log
 # and records, and the keys of the operator, the oracle and account 5, which protect nothing.
@@ -27,7 +27,7 @@ as 2 order buy 1 BTC 65100
 as 3 order buy 1 BTC 65050
 as 1 program deploy --example lender '{"base_rate_ppm": 0, "slope_ppm": 0,
     "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
-if kestrel status | grep -q 'rules [34] since'; then
+if kestrel status | grep -q 'rules [345] since'; then
     kestrel admin list X --lot-decimals 0 --tick 1 --mark 100 --maker-fee 0 --taker-fee 0
     kestrel admin open-account --new-key kestrel-data/keys/account-14.key --deposit 600000
     kestrel admin open-account --new-key kestrel-data/keys/account-15.key --deposit 1000000
@@ -47,7 +47,8 @@ for account in 5 6 7; do
 done
 until kestrel venue --json | grep -q '"queued_calls":3'; do sleep 0.02; done
 sleep 0.3
+# The supervisor first, or it may start a node again.
 # shellcheck disable=SC2046
-kill -9 $(pgrep -P "$venue") "$venue"
+kill -9 "$venue" $(pgrep -P "$venue")
 sleep 1
 for id in {1..5}; do kestrel verify "kestrel-data/replica-$id" >"hashes-$id.txt"; done
