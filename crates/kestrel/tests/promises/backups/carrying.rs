@@ -46,7 +46,7 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
     site.serving(&[1, 2, 3, 4]).await;
 
     site.start(&[5]);
-    site.serving(&[5]).await;
+    site.venue.status_when(NodeId(5), "an answer", |_| true).await;
     let said = site.admin(&["withdrawals", "release"]).await.unwrap_err();
     assert_says(&said, "to account 3, with no reference, which is abandoned");
     site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
