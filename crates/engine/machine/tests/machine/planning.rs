@@ -421,39 +421,47 @@ fn plan_out_of_order(venue: &mut Venue) {
     venue.reach_boundary();
 }
 
+/// The calls that two blocks settle of six pairs. Each second one computes so many rounds, and then
+/// much more if the first has written to a third program.
+fn settled_of_pairs(before: u32) -> [usize; 2] {
+    let mut venue = Venue::new(2);
+    venue.machine.set_stopwatch(|| {
+        OVERTAKER.take().inspect(|plan| _ = plan.step());
+        Duration::ZERO
+    });
+    let trios = [(); 6].map(|()| [(); 3].map(|()| venue.deploy(deploy(&[]))));
+    for [writer, reader, store] in trios {
+        let in_store = |step| call_probe(store, &[step], Grant::default());
+        // This value makes the digest odd.
+        venue.queue_script(BOB, writer, &[in_store(set(b"k", &[0]))]);
+        let script = [spin(before), in_store(get(b"k")), skip_if_odd(1), abort(""), spin(HEAVY)];
+        venue.queue_script(BOB, reader, &script);
+    }
+    venue.seal_all();
+    [false, true].map(|begins_with_reader| {
+        _ = begins_with_reader && venue.machine.plan().step();
+        plan_out_of_order(&mut venue);
+        let count = try_all(&mut venue);
+        if let Trial::Stopped(Some(overrun)) =
+            venue.machine.try_settle(Allowance::Trial(gas::LATE_MAX))
+        {
+            let boundary = venue.reach_boundary();
+            venue.apply(Entry::Overran { boundary, overrun });
+        }
+        venue.seal(count).len()
+    })
+}
+
 #[test]
 fn calls_that_are_heavy_after_another_programs_write_end_only_one_block() {
     // The first relies on its read, and the second parks there.
-    for before in [0, 30_000] {
-        let mut venue = Venue::new(2);
-        venue.machine.set_stopwatch(|| {
-            OVERTAKER.take().inspect(|plan| _ = plan.step());
-            Duration::ZERO
-        });
-        let trios = [(); 6].map(|()| [(); 3].map(|()| venue.deploy(deploy(&[]))));
-        for [writer, reader, store] in trios {
-            let in_store = |step| call_probe(store, &[step], Grant::default());
-            // This value makes the digest odd.
-            venue.queue_script(BOB, writer, &[in_store(set(b"k", &[0]))]);
-            let script =
-                [spin(before), in_store(get(b"k")), skip_if_odd(1), abort(""), spin(HEAVY)];
-            venue.queue_script(BOB, reader, &script);
-        }
-        venue.seal_all();
-        let settled = [false, true].map(|begins_with_reader| {
-            _ = begins_with_reader && venue.machine.plan().step();
-            plan_out_of_order(&mut venue);
-            let count = try_all(&mut venue);
-            if let Trial::Stopped(Some(overrun)) =
-                venue.machine.try_settle(Allowance::Trial(gas::LATE_MAX))
-            {
-                let boundary = venue.reach_boundary();
-                venue.apply(Entry::Overran { boundary, overrun });
-            }
-            venue.seal(count).len()
-        });
-        assert_eq!(settled, [1, 11], "after {before} rounds");
-    }
+    assert_eq!([0, 30_000].map(settled_of_pairs), [[1, 11]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the first pair has ended its block")]
+fn known_call_that_is_heavy_after_another_programs_write_costs_a_boundary() {
+    assert_eq!(settled_of_pairs(0), [12, 0], "the first pair has ended its block");
 }
 
 #[test]

@@ -205,3 +205,25 @@ fn a_family_changes_only_so_many_settings_but_can_always_take_a_right_away() {
     venue.seconds(3);
     assert_eq!(venue.refused(ALICE, changes(true), Reject::RateLimit), 1);
 }
+
+/// Replicas share out dry runs by the account that a run names.
+#[test]
+#[should_panic(expected = "a quota of its own")]
+fn known_sub_accounts_multiply_the_places_for_dry_runs() {
+    let run = family().machine.start_dry_run(SUB, deploy(&[])).unwrap();
+    assert_eq!(run.sender(), ALICE, "a sub-account has a quota of its own");
+}
+
+#[test]
+#[should_panic(expected = "free records without a bound")]
+fn known_sessions_from_the_future_leave_records_past_the_allowance() {
+    let mut venue = Venue::new(1);
+    for step in 2..12_000 {
+        let mut request = venue.request(ALICE, KeyId(0), [Op::CancelAll { market: None }]);
+        request.id.session = SessionId::at(START + Millis(step * NONCE_LEAD.0), 0);
+        venue.run(&request);
+    }
+    let events = venue.feed.updates.iter().flat_map(|it| &it.1.events);
+    let memos = events.filter(|it| matches!(it, Event::Memo(_))).count();
+    assert!(memos <= 10_000, "free records without a bound: {memos}");
+}
