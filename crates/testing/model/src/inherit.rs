@@ -73,6 +73,7 @@ impl Model {
         model.follow_generations(generation);
         model.number_first_updates(records);
         model.now.exchange.activate(rules);
+        model.now.pool_memory();
         model.publish();
         model.slow.open(model.last.id.number.boundary().expect("a seal came last"), &model.now);
         model

@@ -41,6 +41,14 @@ impl Lanes {
         MemoryInfo { used, limit: FREE_BYTES + reserved }
     }
 
+    /// At an activation, what a sub-account has used beyond its free share becomes its master's.
+    pub fn pool_memory(&mut self) {
+        for (who, used) in std::mem::take(&mut self.memory.used) {
+            let forgiven = self.exchange.master(who).map_or(0, |_| FREE_BYTES);
+            self.add_memory(who, used.saturating_sub(forgiven) as i64);
+        }
+    }
+
     pub fn add_memory(&mut self, deployer: AccountId, bytes: i64) {
         let used = self.memory.used.entry(self.exchange.head_of(deployer)).or_default();
         *used = used.saturating_add_signed(bytes);
