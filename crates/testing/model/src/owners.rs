@@ -189,7 +189,8 @@ impl Lanes {
         }
         for id in self.program_ids() {
             let Title { upgrade, announcer, .. } = self.title(id);
-            if upgrade.as_ref().is_some_and(|it| it.queued.sender == who) && *announcer == Some(key)
+            if upgrade.as_ref().is_some_and(|it| it.queued.sender == who)
+                && announcer.is_none_or(|it| it == key)
             {
                 self.stop_upgrade(id, false);
             }

@@ -116,6 +116,18 @@ fn an_upgrade_is_called_off_with_the_key_that_announced_it_and_with_no_other() {
 }
 
 #[test]
+fn an_upgrade_from_before_rules_6_is_called_off_with_any_owners_key() {
+    let mut venue = Venue::under(Rules(5), 1);
+    let program = venue.deploy(deploy(&[]));
+    venue.announce(program, idle_code(MIGRATE));
+    venue.seal(0);
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    let mut venue = reloaded(venue);
+    venue.send(ALICE, [add(9, Role::Owner), Op::RevokeKey(KeyId(0))]);
+    assert_eq!(venue.ownership(program).upgrade, None);
+}
+
+#[test]
 fn a_migration_and_its_code_commit_together_or_leave_nothing() {
     let not_wasm = Upgrade { code: "text".into(), ..upgrade(1, &[]) };
     let [fails, works] =

@@ -253,6 +253,7 @@ impl SlowLane {
     pub fn activate(&mut self, rules: Rules, exchange: &Exchange) {
         assert!(self.block.is_none(), "rules change only between slow blocks");
         self.row.rules = rules;
+        self.note_unknown_announcers();
         self.pool_quotas(exchange);
         self.count_quotas(exchange);
         self.snapshot.programs.read().compile(rules);

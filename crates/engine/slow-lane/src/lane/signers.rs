@@ -6,7 +6,10 @@ use kestrel_exchange::{Exchange, Output};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
 
-/// There is none for what was signed before rules 6.
+/// Stands for whichever key announced an upgrade before rules 6.
+const ANY_KEY: KeyId = KeyId(u32::MAX);
+
+/// There is none for a grant from before rules 6.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct SignerRow<const TABLE: u8>(KeyId);
 
@@ -28,6 +31,16 @@ fn signed_in<const TABLE: u8>(
 }
 
 impl SlowLane {
+    /// Call it at an activation.
+    pub(super) fn note_unknown_announcers(&mut self) {
+        for (program, upgrade) in self.snapshot.owners.read().upgrades.iter() {
+            let key = (upgrade.call.sender, *program);
+            if self.row.rules.ends_lapsed_rights() && !self.announcers.contains_key(&key) {
+                self.announcers.set(key, Some(SignerRow(ANY_KEY)));
+            }
+        }
+    }
+
     /// Notes the key of an operation that has just succeeded.
     pub fn note_signer(&mut self, (account, key): (AccountId, KeyId), op: &Op) {
         match op {
@@ -48,7 +61,7 @@ impl SlowLane {
         }
     }
 
-    /// Ends the grants and upgrades of a revoked owner's key. A grant whose key is unknown may be one of them.
+    /// Ends the grants and upgrades of a revoked owner's key. Any whose key is unknown may be among them.
     pub fn end_what_was_signed(
         &mut self,
         (account, key): (AccountId, KeyId),
@@ -61,7 +74,7 @@ impl SlowLane {
             }
         }
         for (program, announcer) in signed_in(&self.announcers, account) {
-            if announcer == key {
+            if [key, ANY_KEY].contains(&announcer) {
                 self.stop_upgrade(program, exchange, out);
             }
         }
