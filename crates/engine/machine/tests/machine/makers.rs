@@ -429,3 +429,29 @@ fn one_deployers_programs_delay_no_other_dead_man_switch() {
     });
     assert_eq!(left, [[1, 1], [0, 0]]);
 }
+
+/// A known issue. The venue cannot tell a wallet's second process from its first one on another socket.
+#[test]
+#[should_panic(expected = "the dead process's quote stays")]
+fn known_a_wallets_later_lease_keeps_a_dead_processes_quotes() {
+    let mut venue = with_wallets(Rules::NEWEST);
+    run_in(&mut venue, (1, 10), lease(60_000));
+    run_in(&mut venue, (1, 11), lease(60_000));
+    run_in(&mut venue, (1, 10), Op::Disconnect { session: SessionId(10), seq: u64::MAX });
+    assert!(!offers_a_second_later(&mut venue), "the dead process's quote stays");
+}
+
+/// A known issue. Only the maker's own gateway knows of its death.
+#[test]
+#[should_panic(expected = "the dead maker was filled")]
+fn known_a_taker_beats_word_of_a_death_that_misses_the_head_start() {
+    let mut venue = with_offer(true);
+    run_in(&mut venue, (0, 100), lease(60_000));
+    for ms in [3_000, 100, 100, 100, 100] {
+        let head = venue.machine.head();
+        venue.apply(Entry::Close { block: head.id.next().number, time: head.time + Millis(ms) });
+    }
+    answered(&mut venue, &[(BOB, &[immediate(Side::Buy, 1_001, 1)])]);
+    run_in(&mut venue, (0, 101), Op::Disconnect { session: SessionId(100), seq: u64::MAX });
+    assert!(venue.feed.trades.is_empty(), "the dead maker was filled");
+}

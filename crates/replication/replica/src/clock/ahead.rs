@@ -214,6 +214,15 @@ mod tests {
         }
     }
 
+    /// A known issue. Nothing tells this from clocks that were set during the reboot.
+    #[test]
+    #[should_panic(expected = "the outage did not count")]
+    fn known_a_long_outage_with_a_reboot_counts_only_in_part_while_the_venue_is_ahead() {
+        let (mut host, before) = Host::ahead();
+        host.1 = "second boot";
+        assert!(host.run(9 * HOUR + 3_000) > before + HOUR, "the outage did not count");
+    }
+
     #[test]
     fn a_file_from_before_a_step_back_is_passed_over() {
         let (block, venue) = (BlockNumber(5), Millis(9 * HOUR));

@@ -219,6 +219,16 @@ mod tests {
         assert_eq!(served(&[('a', 3, 1), ('B', 12, 1)]), "BBBBBaBBBBBaBBa");
     }
 
+    /// A known issue, where the cores are too few to give every caller a turn in time.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the second cancel was refused")]
+    async fn known_a_starved_gateway_refuses_a_small_makers_cancel() {
+        let (checks, _out) = busy();
+        let _first = checks.join(account(1), true, 1).unwrap();
+        tokio::time::advance(2 * WAIT_MAX).await;
+        assert!(checks.join(account(1), true, 1).is_ok(), "the second cancel was refused");
+    }
+
     #[tokio::test]
     async fn a_backlog_is_checked_while_the_sockets_threads_have_no_time() {
         let (checks, (done, checked)) = (Checks::new(1), std::sync::mpsc::channel());
