@@ -97,12 +97,11 @@ impl Inquiry {
     /// What two replicas have told a logon, and the later of their blocks. No two vouch for either head.
     fn agreed_across_blocks(&self) -> Option<(BlockId, &Reply)> {
         let answers = self.answers.iter().filter(|_| self.is_logon);
-        let replies = answers.filter_map(|(node, it)| Some((node, it.as_ref().ok()?)));
-        let pairs = replies.clone().flat_map(|one| replies.clone().map(move |other| (one, other)));
-        pairs
-            .filter(|(one, other)| one.0 < other.0 && one.1.1 == other.1.1)
-            .map(|((_, one), (_, other))| (one.0.id.max(other.0.id), &one.1))
-            .min_by_key(|(block, _)| *block)
+        let replies =
+            Vec::from_iter(answers.filter_map(|(node, it)| Some((*node, it.as_ref().ok()?))));
+        let (_, reply) = *agreement::agreed(&replies, None, |one, other| one.1 == other.1)?;
+        let blocks = replies.iter().filter(|(_, it)| it.1 == *reply).map(|(_, it)| it.0.id);
+        Some((blocks.max()?, reply))
     }
 
     /// What to say when no replica is left to ask, of `replicas` in all.
