@@ -8,6 +8,9 @@
 
 **Fix.** The leader gives the head start, and the gateways' code for it is gone. Every request passes the leader, including those that lay unread while it was frozen, and the leader knows how long no block has committed. Only cancels pass. A `Disconnect` or a lone renewal also passes its account's other sessions.
 
+An independent test of this fix showed that a dead maker's own last quote was held with the takers, and filled before the next close where takers are not held. Under rules 6 such a quote of a native session is now rejected as expired.
+For wallets, the leader ends the head start with the accounts that lost a connection, so the quote and the lease's second end go before the takers.
+
 A rule in the replicated state would need no timing, but neither candidate was good. Ending every lease at an outage pulls the quotes of live makers, and leaves the first liquidations an empty book. Holding takers until each lease is confirmed lets one silent maker stop a market.
 
 **Cost.** The first 250 ms of a newly started venue take no orders. A maker whose gateway dies too, or finds the leader later than that, is still protected only by its lease's time.

@@ -10,4 +10,4 @@
 
 **Cost.** A session that goes on without its lease after a disconnect must give the lease up first.
 
-**Tests.** `a_session_that_was_cut_off_keeps_no_quote_until_it_renews_its_lease`, `a_renewal_that_word_of_its_connections_end_has_overtaken_revives_nothing`, and the generated `test_no_quote_of_a_maker_that_is_gone_fills`.
+**Tests.** `a_session_that_was_cut_off_keeps_no_quote_until_it_renews_its_lease`, `a_quote_and_a_renewal_that_word_of_their_connections_end_has_overtaken_do_nothing`, and the generated `test_no_quote_of_a_maker_that_is_gone_fills`.

@@ -119,17 +119,22 @@ impl Leases {
         }
     }
 
-    /// Has the next close end a lease again, if it has run out and its session is still quoting.
+    /// Has the next close end a lease again, if it has ended and its session is still quoting. False
+    /// if the request has expired instead, since word of its connection's end has overtaken it.
     #[inline(always)]
-    pub fn note_request(&mut self, request: &Request) {
+    pub fn note_request(&mut self, request: &Request, rules: Rules) -> bool {
         let session = session_of(request.account, request.id);
         let may_quote = |op: &Op| match op {
             Op::Place { order, .. } => !order.reduce_only && !order.tif.is_immediate(),
             _ => matches!(op, Op::Quote(_)),
         };
         if self.lapsed.contains(&session) && request.ops.iter().any(may_quote) {
+            if rules.holds_sessions_to_leases() && request.id.seq <= self.rows[&session].seq {
+                return false;
+            }
             self.set_end(session, Some(Millis(0)));
         }
+        true
     }
 
     /// Whether [`Self::set`] needs nothing else: it renews a running lease, gives one up, or is rejected.

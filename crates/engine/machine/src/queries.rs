@@ -120,18 +120,10 @@ impl Machine {
     fn look_up(&mut self, query: &Query) -> Result<Reply, Reject> {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
-            Query::Key { .. } | Query::Keys(_) | Query::Holder { .. } | Query::IsSpent { .. } => {
-                self.look_up_rights(query)?
-            }
-            Query::Logon { account, key, session } => {
-                let found = Query::Key { account: Some(*account), key: *key };
-                let Reply::Key(key) = self.look_up_rights(&found)? else { unreachable!() };
-                let has_lease = self.leases[*account].has(((*account, key.id), *session));
-                Reply::Logon { key, has_lease }
-            }
-            Query::Permissions(_) | Query::Viewers(_) | Query::Payees(_) => {
-                self.look_up_rights(query)?
-            }
+            Query::Key { .. } | Query::Holder { .. } => self.look_up_rights(query)?,
+            Query::IsSpent { .. } => self.look_up_rights(query)?,
+            Query::Logon { .. } | Query::Permissions(_) => self.look_up_rights(query)?,
+            Query::Keys(_) | Query::Viewers(_) | Query::Payees(_) => self.look_up_rights(query)?,
             Query::Account(account) => Reply::Account(self.exchange.account_for_owner(*account)?),
             Query::Orders { account, after, limit } => {
                 Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)
@@ -153,11 +145,7 @@ impl Machine {
             Query::Book { market, depth } => {
                 Reply::Book(self.exchange.book(*market, PAGE_MAX.min(*depth))?)
             }
-            Query::Venue => {
-                let mut venue = self.exchange.venue();
-                self.slow.add_totals(&mut venue);
-                Reply::Venue(venue)
-            }
+            Query::Venue => self.totals(),
             Query::Ownership(id) => {
                 Reply::Ownership(self.slow.ownership(*id).ok_or(Reject::UnknownProgram)?)
             }
@@ -234,6 +222,12 @@ impl Machine {
             Query::Key { account: Some(account), key } => {
                 self.key_reply(self.keys.find(*account, *key).filter(|it| !it.1.revoked))?
             }
+            Query::Logon { account, key, session } => {
+                let found = Query::Key { account: Some(*account), key: *key };
+                let Reply::Key(key) = self.look_up_rights(&found)? else { unreachable!() };
+                let has_lease = self.leases[*account].has(((*account, key.id), *session));
+                Reply::Logon { key, has_lease }
+            }
             Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
             Query::Holder { key, among: Among::Only(account) } => {
                 self.key_reply(self.keys.find(*account, *key))?
@@ -260,6 +254,12 @@ impl Machine {
             }
             _ => unreachable!("`look_up` deals with the others"),
         })
+    }
+
+    fn totals(&mut self) -> Reply {
+        let mut venue = self.exchange.venue();
+        self.slow.add_totals(&mut venue);
+        Reply::Venue(venue)
     }
 
     fn schema_of(&self, program: AccountId) -> Result<Reply, Reject> {

@@ -204,9 +204,11 @@ impl Machine {
         let may_ask = is_address && self.rules().serves_wallets();
         let numbers = may_ask.then(|| self.streams[account].next(account));
         let mut numbering = Numbering::default();
-        let mut bar = (!is_live(request, self.rules(), self.head.time)).then_some(Reject::Expired);
+        let rules = self.rules();
+        let is_in_time = self.leases[account].note_request(request, rules)
+            && is_live(request, rules, self.head.time);
+        let mut bar = (!is_in_time).then_some(Reject::Expired);
         let mut is_plain = bar.is_none() && !self.exchange.owes(account);
-        self.leases[account].note_request(request);
         let turns_before = self.exchange.turns_left();
         ahead.skip(&request.ops[..ops_done]);
         for (at, op) in request.ops.iter().enumerate().skip(ops_done) {

@@ -60,6 +60,14 @@ impl Handle {
         Duration::from_millis(self.shared.status.lock().behind().0)
     }
 
+    /// The time at which a recent block's requests ran, which is that of the block before.
+    pub fn time_of_requests_in(&self, block: BlockHead) -> Option<Millis> {
+        let recent = self.shared.recent_blocks.lock();
+        let before = recent.iter().find(|it| it.id < block.id)?;
+        // After a step back, only the next block tells.
+        Some(before.time).filter(|time| *time <= block.time)
+    }
+
     /// Tells of a planned stop, which waits some seconds for it to be dropped.
     pub fn stop_notice(&self) -> StopNotice {
         StopNotice(self.shared.stop.subscribe())

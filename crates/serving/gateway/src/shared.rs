@@ -5,6 +5,7 @@ use kestrel_gateway_core::{Settings, Shard, Stats};
 use kestrel_net::ClusterConfig;
 use kestrel_types::{BlockHead, client_wire::ClusterStatus};
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tokio::sync::{broadcast, mpsc, watch};
 
@@ -20,6 +21,8 @@ pub(crate) struct Shared {
     pub to_uplink: mpsc::UnboundedSender<UplinkInput>,
     pub status: Mutex<ClusterStatus>,
     pub blocks: broadcast::Sender<BlockHead>,
+    /// The last [`BLOCKS_KEPT`] of those, newest first.
+    pub recent_blocks: Mutex<VecDeque<BlockHead>>,
     pub members: Reports,
     /// Since the start, and since the last log line.
     pub stats: Mutex<(Stats, Stats)>,
@@ -35,9 +38,28 @@ impl Shared {
         settings: Settings,
         to_uplink: mpsc::UnboundedSender<UplinkInput>,
     ) -> Self {
-        let (status, members, stats, stop) = Default::default();
+        let (status, recent_blocks, members, stats, stop) = Default::default();
         let (blocks, started) = (broadcast::Sender::new(BLOCKS_KEPT), Instant::now());
-        Self { id, config, settings, to_uplink, status, blocks, members, stats, stop, started }
+        Self {
+            id,
+            config,
+            settings,
+            to_uplink,
+            status,
+            blocks,
+            recent_blocks,
+            members,
+            stats,
+            stop,
+            started,
+        }
+    }
+
+    pub fn note_block(&self, head: BlockHead) {
+        let mut recent = self.recent_blocks.lock();
+        recent.push_front(head);
+        recent.truncate(BLOCKS_KEPT);
+        _ = self.blocks.send(head);
     }
 
     pub fn now(&self) -> Duration {

@@ -159,7 +159,7 @@ impl Task {
                 self.shards.iter().for_each(|shard| shard.post(message.clone()));
                 match &message {
                     ToShard::Chunk(Chunk { close: Some(head), .. }) => {
-                        _ = self.shared.blocks.send(*head)
+                        self.shared.note_block(*head)
                     }
                     ToShard::Route(route) => tracing::debug!(?route, "route changed"),
                     ToShard::FeedStart(block) => tracing::info!(?block, "feed started"),

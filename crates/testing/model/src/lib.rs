@@ -224,8 +224,8 @@ impl Model {
             self.now.exchange.make_way(account, op);
             self.publish();
         }
-        self.now.exchange.begin_request(request);
-        let (call_before, mut bracket) = (self.slow.last_call, Ok(()));
+        let begun = self.now.exchange.begin_request(request);
+        let (call_before, mut bracket) = (self.slow.last_call, begun);
         for (at, op) in request.ops.iter().enumerate() {
             if let [Op::Cancel(name), Op::Place { order, .. }, ..] = &request.ops[at..]
                 && is_numbered[at + 1]

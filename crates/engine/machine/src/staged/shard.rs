@@ -150,10 +150,11 @@ impl ShardRun<'_> {
                 return Outcome::NotRun;
             }
         };
-        self.leases.note_request(request);
+        let is_connected = self.leases.note_request(request, admitting.rules);
         let (role, is_address) = self.sessions.signer(admitted.slot);
         let is_usual = admitted.ahead_until.is_none()
             && trades(role)
+            && is_connected
             && is_live(request, admitting.rules, admitting.now)
             && !self.exchange.owes(account);
         if is_usual {

@@ -394,12 +394,16 @@ fn a_mass_quote_must_fit_in_what_is_left_of_the_rate_limit() {
 }
 
 #[test]
-fn a_renewal_that_word_of_its_connections_end_has_overtaken_revives_nothing() {
+fn a_quote_and_a_renewal_that_word_of_their_connections_end_has_overtaken_do_nothing() {
     let mut venue = with_offer(false);
     venue.send(ALICE, [lease(60_000)]);
-    let late = venue.request(ALICE, KeyId(0), [limit(2, Side::Sell, 1_001, 10), lease(60_000)]);
+    let quote = venue.request(ALICE, KeyId(0), [limit(2, Side::Sell, 1_001, 10)]);
+    let late = venue.request(ALICE, KeyId(0), [lease(60_000)]);
     run_in(&mut venue, (0, 100), Op::Disconnect { session: late.id.session, seq: late.id.seq });
-    venue.run(&late).expect("it runs");
+    let taker = venue.request(BOB, KeyId(0), [immediate(Side::Buy, 1_001, 1)]);
+    [quote, late, taker].iter().for_each(|it| _ = venue.run(it).expect("it runs"));
+    venue.send(ALICE, [limit(3, Side::Sell, 1_001, 10)]);
+    assert!(venue.feed.trades.is_empty());
     venue.seal(0);
     assert_eq!(venue.account(ALICE).open_orders, 0);
 }

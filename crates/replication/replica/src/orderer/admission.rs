@@ -55,6 +55,8 @@ pub(super) struct Admission {
     rationing: bool,
     /// In a head start, the sessions that have a request waiting.
     held: Option<BTreeSet<(AccountId, KeyId, SessionId)>>,
+    /// The accounts that have lost a connection in it.
+    cut_off: BTreeSet<AccountId>,
 }
 
 impl Admission {
@@ -72,8 +74,27 @@ impl Admission {
             if self.urgent.is_empty() {
                 self.unsorted = self.first;
                 self.stays_in.clear();
+                self.put_cut_off_first();
+            }
+            self.cut_off.clear();
+        }
+    }
+
+    /// A dead wallet's last quotes, and the second end of its lease that follows them, go before the takers.
+    fn put_cut_off_first(&mut self) {
+        let mut first = Vec::new();
+        for forward in self.waiting.iter_mut().filter(|_| !self.cut_off.is_empty()) {
+            let mut parts = [Packer::default(), Packer::default()];
+            for raw in forward.requests.raw() {
+                let (account, _) = decode_prefix(raw).expect(SCREENED);
+                parts[usize::from(self.cut_off.contains(&account))].push_raw(raw);
+            }
+            if parts[1].size() > 0 {
+                forward.requests = parts[0].take();
+                first.push(Forward { requests: parts[1].take(), ..*forward });
             }
         }
+        first.into_iter().rev().for_each(|forward| self.waiting.push_front(forward));
     }
 
     /// Rations from when execution is behind until it is not and no forward waits.
@@ -150,6 +171,8 @@ impl Admission {
                     );
                     let passes = (is_first || tends_lease && !held.contains(&session))
                         && ops.iter().all(|op| op.class().purpose == Purpose::Cancels);
+                    let is_cut_off = matches!(ops[..], [Op::Disconnect { .. }, ..]);
+                    self.cut_off.extend(is_cut_off.then_some(account));
                     held.extend((!passes).then_some(session));
                     passes
                 } else {
@@ -266,7 +289,7 @@ mod tests {
             let own = forwards.iter().filter(|it| it.term == 2).flat_map(|it| it.requests.iter());
             Vec::from_iter(own.map(|it| it.unwrap().id.seq))
         });
-        assert_eq!(logged, [vec![3, 4], vec![0, 1, 2, 5]]);
+        assert_eq!(logged, [vec![3, 4], vec![0, 2, 5, 1]]);
         assert_eq!(admission.waiting_bytes, 0);
     }
 

@@ -159,7 +159,7 @@ impl Venue {
     /// As if these blocks had been lost, and made again so much later.
     pub fn redate_from(&mut self, first: BlockId, later: Millis) {
         let lost = self.blocks.iter_mut().filter(|block| block.head.id >= first);
-        lost.for_each(|block| block.head.time = block.head.time + later);
+        lost.for_each(|block| block.head.time += later);
     }
 
     pub fn close(&mut self, time: Millis) {

@@ -22,13 +22,13 @@ pub struct Admitted {
 
 pub struct Outcome {
     pub body: Json,
-    /// Whether it has taken a lease, or has asked for none.
-    pub sets_lease: bool,
+    /// Its block, if it has taken a lease or has asked for none.
+    pub leased_in: Option<kestrel_types::BlockHead>,
 }
 
 impl From<Json> for Outcome {
     fn from(body: Json) -> Self {
-        Self { body, sets_lease: false }
+        Self { body, leased_in: None }
     }
 }
 

@@ -25,10 +25,10 @@ impl Leased {
         Some(Millis(self.until.load(Relaxed))).filter(|it| *it > Millis::ZERO)
     }
 
-    /// The venue has accepted it from a request that was sent after a block of this time.
-    pub fn confirm(&self, sent_after: Millis) {
+    /// The venue has accepted it at this time, or else too long ago to tell.
+    pub fn confirm(&self, at: Option<Millis>) {
         let within = self.lease.as_ref().map_or(Millis::ZERO, |it| it.within);
-        self.until.fetch_max((sent_after + within).0, Relaxed);
+        self.until.fetch_max((at.unwrap_or_default() + within).0, Relaxed);
     }
 }
 

@@ -289,6 +289,6 @@ impl Checked {
         if !ack.update.events.contains(&Event::Gone(attempt.clone())) {
             return invalid(LEASE_RESENT);
         }
-        Ok(Outcome { body, sets_lease: true })
+        Ok(Outcome { body, leased_in: Some(ack.head) })
     }
 }

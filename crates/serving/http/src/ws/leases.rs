@@ -55,17 +55,10 @@ impl Leases {
         Self { handle, outbox, cover: Cover::default(), held: Vec::new(), doubted: Vec::new() }
     }
 
-    /// Whatever is sent from now on runs at this time or later.
-    pub fn venue_time(&self) -> Millis {
-        self.handle.head().unwrap_or_default().time
-    }
-
     /// The last action that asked for a lease was accepted. It replaces all others of its account.
-    pub fn accepted(&mut self, sent_after: Millis, line: &mut Line) {
+    pub fn accepted(&mut self, block: BlockHead, line: &mut Line) {
         let Some(leased) = self.cover.take_asked() else { return };
-        // A resend only fetches the first answer, which may be of any age.
-        let is_resend = self.all().any(|it| Arc::ptr_eq(&it.leased, &leased));
-        leased.confirm(if is_resend { Millis::ZERO } else { sent_after });
+        leased.confirm(self.handle.time_of_requests_in(block));
         let is_alike = |it: &Session| it.leased.key.account == leased.key.account;
         let held = self.held.extract_if(.., |it| is_alike(&it.0)).map(|it| it.0);
         let mut new = Session::new(&self.handle, &leased);
@@ -121,10 +114,13 @@ impl Leases {
         if self.held.is_empty() {
             return;
         }
-        let next_close = self.venue_time() + Millis(BLOCK_MS);
+        let next_close = self.handle.head().unwrap_or_default().time + Millis(BLOCK_MS);
         for (session, _) in &mut self.held {
-            if session.leased.until() <= Some(next_close) {
+            // The socket's later posts wait meanwhile, and its cancels with them.
+            let may_wait = session.revived_at.is_none_or(|at| at.elapsed() >= session.within());
+            if may_wait && session.leased.until() <= Some(next_close) {
                 session.renew(line.join(), self.outbox.clone()).await;
+                session.revived_at = Some(Instant::now());
             }
         }
     }
@@ -155,12 +151,20 @@ struct Session {
     lease: Lease,
     last_seq: u64,
     renewed_at: Instant,
+    revived_at: Option<Instant>,
 }
 
 impl Session {
     fn new(handle: &Handle, leased: &Arc<Leased>) -> Option<Self> {
         let (handle, lease, leased) = (handle.clone(), leased.lease.clone()?, leased.clone());
-        Some(Self { handle, leased, lease, last_seq: 1, renewed_at: Instant::now() })
+        Some(Self {
+            handle,
+            leased,
+            lease,
+            last_seq: 1,
+            renewed_at: Instant::now(),
+            revived_at: None,
+        })
     }
 
     fn within(&self) -> Duration {
@@ -182,13 +186,14 @@ impl Session {
         self.renewed_at = Instant::now();
         let (request, leased) = (self.request(vec![self.renewal()]), self.leased.clone());
         async move {
-            let sent_after = request.handle.head().unwrap_or_default().time;
             let submitted = turn.take(|| request.send()).await.await;
             if is_over(&submitted) {
                 outbox.push(frames::error(&LOST).into());
                 outbox.close();
-            } else if submitted.is_ok_and(|ack| ack.update.events.first() == Some(&Event::Done)) {
-                leased.confirm(sent_after);
+            } else if let Ok(ack) = submitted
+                && ack.update.events.first() == Some(&Event::Done)
+            {
+                leased.confirm(request.handle.time_of_requests_in(ack.head));
             }
         }
     }

@@ -191,7 +191,7 @@ impl Posts {
         let elsewhere = action.runtime();
         let run = async move {
             let (frames, outcome) = match action.run(&api, turn).await {
-                Ok(Outcome { body, sets_lease }) => (answer(id, "action", &body), Ok(sets_lease)),
+                Ok(Outcome { body, leased_in }) => (answer(id, "action", &body), Ok(leased_in)),
                 Err(error) => (refusal(id, &error), Err(error.status())),
             };
             outbox.push(Queued::keeping(frames, (place, room)));
@@ -200,12 +200,13 @@ impl Posts {
         if elsewhere.is_none() && !takes_lease {
             return self.running.add(run.map(drop));
         }
-        let sent_after = takes_lease.then(|| self.leases.venue_time());
         let task = elsewhere.cloned().unwrap_or_else(Handle::current).spawn(run);
+        if !takes_lease {
+            return;
+        }
         // Later posts wait, since they count on the lease.
-        let Some(sent_after) = sent_after else { return };
         match task.await {
-            Ok(Ok(true)) => self.leases.accepted(sent_after, &mut self.line),
+            Ok(Ok(Some(block))) => self.leases.accepted(block, &mut self.line),
             Ok(Err(StatusCode::GATEWAY_TIMEOUT)) => self.leases.doubted(&mut self.line),
             _ => drop(self.leases.cover.take_asked()),
         }

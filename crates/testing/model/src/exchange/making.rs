@@ -251,15 +251,17 @@ impl Exchange {
     }
 
     /// A lease that has run out is due again if its session sends what could become a quote.
-    pub fn begin_request(&mut self, request: &Request) {
+    pub fn begin_request(&mut self, request: &Request) -> Result<(), Reject> {
         let rests = |it: &Order| !it.reduce_only && !orders::is_immediate(it);
         let quotes = |op: &Op| {
             matches!(op, Op::Quote(_)) || matches!(op, Op::Place { order, .. } if rests(order))
         };
         let lease = self.leases.get_mut(&(request.account, request.id.key, request.id.session));
         if let Some(lease) = lease.filter(|_| request.ops.iter().any(quotes)) {
+            need(lease.ends.is_some() || request.id.seq > lease.seq, Reject::Expired)?;
             lease.ends.get_or_insert(Millis(0));
         }
+        Ok(())
     }
 
     /// Ends the leases that have run out by this close.
