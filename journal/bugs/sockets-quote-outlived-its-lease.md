@@ -12,6 +12,6 @@ If the lease has run out, the socket waits for a renewal before it takes the nex
 The first version counted from the last block that the gateway had heard of when it sent the renewal, which spent two round trips. An independent test of the fix showed that a gateway 150 ms from the leader then expired a third of the orders under a lease of 500 ms.
 At 500 ms every order waited for a renewal of its own, and a cancel waited 35 s behind them.
 
-**Cost.** A client that wakes after its lease has run out waits one more block. With a lease of 500 ms, orders may expire once the round trip to the leader, with any queue, is over 300 ms.
+**Cost.** A client that wakes after its lease has run out waits one more block. With a lease of 500 ms, a far gateway can still expire a live maker's orders: 2 of 100 did at a round trip of 150 ms, on a busy host.
 
 **Tests.** `test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left`.

@@ -241,6 +241,9 @@ def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: 
                 if count == 30:
                     os.kill(venue.pid("gateway-2"), signal.SIGTERM)
                 time.sleep(0.005)
-        answered = sum("resting" in it for it in iter(maker.socket.recv, ""))
+        # `recv` would answer the close, when the gateway may be gone.
+        frames = iter(maker.socket.recv_frame, None)
+        frames = itertools.takewhile(lambda it: it.opcode != websocket.ABNF.OPCODE_CLOSE, frames)
+        answered = sum(b"resting" in it.data for it in frames)
         time.sleep(0.5)
         assert answered > 0 and len(maker.orders()) == 2 + answered
