@@ -92,17 +92,18 @@ impl ShardMut<'_> {
         if !may_borrow || counted_lots(order) == 0 || standing.is_below_maintenance() {
             return;
         }
-        let (need, margin) = (self.need_of_orders(stake), self.margin_of(stake, order.lots));
-        let (lack, own) = match is_held {
+        let of_position = self.margin_of(stake, self.position(stake).size());
+        let (need, own) = if is_held {
             // Its price is only a limit, and each fill takes what it costs.
-            true => (-standing.free(), margin),
-            false => (
-                self.margin_of(stake, self.position(stake).size()) + need - standing.equity,
-                margin
-                    + self.maker_fee_on(order.market, counted_lots(order))
-                    + self.cost_of_resting(order),
-            ),
+            let (reach, market) = (self.stakes.reach(stake), self.common.market_row(order.market));
+            let without = reach.exposure_with(order.side, -counted_lots(order));
+            (standing.initial - of_position, reach.more_initial(market, without, reach.exposure()))
+        } else {
+            let fee = self.maker_fee_on(order.market, counted_lots(order));
+            let own = self.margin_of(stake, order.lots) + fee + self.cost_of_resting(order);
+            (self.need_of_orders(stake), own)
         };
+        let lack = of_position + need - standing.equity;
         let borrowed = self.borrowed.get(&key).copied().unwrap_or_default();
         let left = need - borrowed - self.absorbed.get(&key).copied().unwrap_or_default();
         let amount = self.spared(stake, lack.min(own).min(left), Doubts::Counted);

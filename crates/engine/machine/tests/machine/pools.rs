@@ -71,6 +71,21 @@ fn a_held_isolated_order_keeps_only_what_its_fills_need() {
 }
 
 #[test]
+fn a_held_order_that_only_closes_puts_no_cross_money_into_an_isolated_loss() {
+    let left = since_5(|venue| {
+        let mut venue = venue.with_ten_lots_to_isolate();
+        let price = |it| (OPERATOR, ORACLE, vec![Op::SetPrices([(MARKET, Ticks(it))].into())]);
+        venue.send(BOB, [limit(1, Side::Sell, MARK, 100)]);
+        let opening = vec![isolated(20), immediate(Side::Buy, MARK, 100)];
+        venue.in_one_entry(vec![(ALICE, KeyId(0), opening)]);
+        let closing = (ALICE, KeyId(0), vec![immediate(Side::Sell, 931, 100)]);
+        venue.in_one_entry(vec![price(980), closing, price(940)]);
+        venue.account(ALICE).collateral.0
+    });
+    assert_eq!(left, [5 * LOT; 2]);
+}
+
+#[test]
 fn a_transfer_counts_for_the_orders_and_prices_that_are_logged_after_it() {
     for workers in [Workers::INLINE, Workers::shuffled(1)] {
         let left = since_5(|mut venue| {

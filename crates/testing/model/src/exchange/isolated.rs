@@ -91,9 +91,15 @@ impl Exchange {
         let lack = self.own_margin(who, id, stake.lots) + need - equity;
         let own =
             self.own_margin(who, id, lots) + self.maker_fee_at_mark(id, lots) + self.cost(live);
-        let (lack, own) = match live.is_held() {
-            true => (-self.health(who, Pool::Isolated(id)).free(), self.own_margin(who, id, lots)),
-            false => (lack, own),
+        let (initial, mut without) = (stake.initial(self.market(id)), stake);
+        without.open[live.order.side as usize] -= lots;
+        let (lack, own, need) = match live.is_held() {
+            true => (
+                initial - equity,
+                initial - without.initial(self.market(id)),
+                initial - self.own_margin(who, id, stake.lots),
+            ),
+            false => (lack, own, need),
         };
         let amount = lack.min(own).min(need - stake.borrowed - stake.absorbed).min(spare).max(0);
         self.account_mut(who).wallet.stake_mut(id).borrowed += amount;
