@@ -3,7 +3,7 @@
 use crate::{check, host::Host, queue::Queued, tracked::Tracked};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const GAS_MAX: Gas = Gas(5_000_000);
 const LATE_GAS_MAX: Gas = Gas(1_000_000);
@@ -107,6 +107,17 @@ impl WakeUps {
             }
             it.by_program.extend(new.as_ref().map(|new| (program, new.wake_up.at, name)));
         });
+    }
+
+    /// Orders all programs anew. A change of one row does that only while its program keeps its customer.
+    pub fn regroup(&mut self) {
+        let programs =
+            BTreeMap::from_iter(self.rows.iter().map(|(key, row)| (key.0, row.customer)));
+        self.in_order.clear();
+        self.customers.clear();
+        for (program, customer) in programs {
+            self.reorder([customer, program], |_| ());
+        }
     }
 
     /// Gives turns to all programs but these.

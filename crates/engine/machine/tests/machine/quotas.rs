@@ -227,3 +227,28 @@ fn known_sessions_from_the_future_leave_records_past_the_allowance() {
     let memos = events.filter(|it| matches!(it, Event::Memo(_))).count();
     assert!(memos <= 10_000, "free records without a bound: {memos}");
 }
+
+#[test]
+fn a_sub_accounts_wake_ups_outlast_the_activation_also_where_its_changes_are_loaded() {
+    for loads in [false, true] {
+        let mut venue = Venue::under(Rules(5), 2);
+        venue.send(ALICE, [Op::OpenSubAccount("hedge".into())]);
+        venue.accepts(AccountId::VENUE, admin(Admin::Deposit { account: SUB, amount: FUNDS }));
+        venue.close();
+        let program = venue.probe_of(SUB);
+        let now = venue.next_time(program);
+        let later = |(name, after)| wake(name, now + Millis(after), 100_000, &[]);
+        venue.script(program, &[(1, 8_000), (2, 7_000), (3, 9_000), (4, 9_000)].map(later));
+        let before = venue.machine.all_records();
+        venue.apply(Entry::Activate(Rules(6)));
+        venue.seal_all();
+        if loads {
+            let sealed = venue.sealed.last().unwrap();
+            venue.machine = kestrel_machine::Machine::new();
+            venue.machine.apply_records(&before).unwrap();
+            venue.machine.apply_records(&sealed.changes).unwrap();
+            venue.machine.finish_records(sealed.hash);
+        }
+        assert_eq!(venue.seconds(12).iter().filter(|it| it.outcome.is_ok()).count(), 4);
+    }
+}

@@ -23,6 +23,7 @@ impl SlowLane {
         let customer = |account| customer(account, exchange, rules);
         self.queue.regroup(customer);
         self.snapshot.memory.write().regroup(customer);
+        self.snapshot.wake_ups.write().regroup();
         self.upgrades_by.clear();
         for row in self.snapshot.owners.read().upgrades.values() {
             *self.upgrades_by.entry(customer(row.call.sender)).or_default() += 1;
@@ -30,13 +31,13 @@ impl SlowLane {
     }
 
     /// Gives each master the memory and the wake-ups that earlier rules stored under its sub-accounts.
+    /// [`SlowLane::count_quotas`] follows.
     pub(super) fn pool_quotas(&mut self, exchange: &Exchange) {
         let customer = |account| self.customer(account, exchange);
         self.snapshot.memory.write().pool(customer);
         let mut wake_ups = self.snapshot.wake_ups.write();
         let astray = wake_ups.rows.iter().filter(|(_, row)| customer(row.customer) != row.customer);
         for (key, row) in Vec::from_iter(astray.map(|(key, row)| (*key, row.clone()))) {
-            wake_ups.set(key, None);
             wake_ups.set(key, Some(WakeRow { customer: customer(row.customer), ..row }));
         }
     }
