@@ -4,6 +4,8 @@ Trigger: replica 3 stops, a withdrawal follows, and then all others stop. A fold
 Right: the backup fails. With CONTROL=1 it can ask the others.
 """
 
+import signal
+
 from suspects_tools import *
 from venue import *
 

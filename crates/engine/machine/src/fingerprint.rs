@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x47b018554f1303ab7e49cbd2ec7fa824;
+    const OPEN: u128 = 0x17d659f72c305a4198440e43e5bbf2d5;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
