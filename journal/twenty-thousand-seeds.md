@@ -30,7 +30,7 @@ The fault was the simulator's, from `cee7b3de`. Such a copy now counts as whole 
 In seed 88002100, a bit flipped in a checkpoint file of the replica that then began to ship the continuous backup. It rightly sent no damaged file. But it went on shipping the log, and checkpoints fall to whoever does that.
 The backup had no earlier checkpoint, so it could not be restored within the 20 s that the simulator allows.
 
-With that limit lifted for a trial, `backup_incomplete` was raised after 61 s, another replica shipped a checkpoint after 181 s, and every check passed. This is a [known issue](../docs/known-issues.md), which the script `RottenShipper` shows in 2 of 30 seeds.
+With that limit lifted for a trial, `backup_incomplete` was raised after 61 s, another replica shipped a checkpoint after 181 s, and every check passed. This is a [known issue](../README.md#known-issues), which the script `RottenShipper` shows in 2 of 30 seeds.
 
 Three fixes were considered, and none was built.
 

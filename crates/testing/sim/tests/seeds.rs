@@ -187,7 +187,7 @@ fn a_last_copy_that_its_replica_never_logged_is_still_dropped() {
         (0..300).flat_map(|seed| kestrel_sim::run_script(seed, Script::UnloggedWitness).violations);
     assert!(
         found.any(|it| it.contains("no voter has them")),
-        "take it out of docs/known-issues.md"
+        "take it out of the README's known issues"
     );
 }
 
@@ -198,7 +198,7 @@ fn a_shipper_with_a_damaged_checkpoint_still_holds_the_backup_up() {
         (0..300).flat_map(|seed| kestrel_sim::run_script(seed, Script::RottenShipper).violations);
     assert!(
         found.any(|it| it.contains("the backup is behind")),
-        "take it out of docs/known-issues.md"
+        "take it out of the README's known issues"
     );
 }
 

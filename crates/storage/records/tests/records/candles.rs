@@ -139,7 +139,7 @@ fn even_the_newest_candle_is_refused_until_all_old_records_are_read() {
     assert!(chart.advance(&replica.archive.reader().held()).unwrap());
     let (head, interval) = (venue.blocks[1_649].close.unwrap(), Interval::all().next().unwrap());
     let newest = ChartQuery::Candles { market: MARKET, interval, from: head.time, to: head.time };
-    let refusal = chart.answer(newest, head).expect_err("take it out of docs/known-issues.md");
+    let refusal = chart.answer(newest, head).expect_err("take it out of the README's known issues");
     assert_eq!(refusal.to_string(), "the candles are catching up");
     caught_up(chart, &replica).answer(newest, head).unwrap();
 }
