@@ -23,7 +23,8 @@ fn an_owner_runs_a_program_and_a_twap_needs_no_keeper() {
         program revoke 13 => revoked its grant
         program hand-over 13 --to 2 => handed program 13 to account 2
         events 13 !> needs the account's key
-        events 13 as2 => committed with 1 fills
+        events 13 as2 => committed with 0 fills
+        fills => bought 0.02 BTC at 65010
         program show 13 => owner 2 paused by owner yes upgrade delay its code can never change"#,
     );
 }

@@ -1,7 +1,6 @@
 //! One account's stream: it must tell one story, and the venue's readings must match that story.
 
 use crate::socket::{OnSocket, Socket};
-use crate::summary::Cause;
 use crate::verdict::{Rule, Verdict, require};
 use crate::{
     Summary, cursor::Cursor, orders::Orders, payouts::Payouts, proposals::Proposals,
@@ -117,9 +116,10 @@ impl Account {
             match event {
                 Event::Filled(fill) => {
                     self.fill(fill, block.id, head, all);
-                    let is_granted = fill.kind == FillKind::Taker && !self.grantees.is_empty();
-                    let cause = if is_granted { Cause::Grant } else { Cause::Unseen };
-                    all.trades.fill(block.id, self.id, fill, cause, &mut all.verdict);
+                    if fill.kind == FillKind::Taker && block.id.lane == Lane::Slow {
+                        all.blocks.took_under_grants(block.id, self.id, &self.grantees);
+                    }
+                    all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
                 }
                 Event::Transfer { amount, .. } => self.credit(amount.0),
                 Event::Queued { call, .. } => {

@@ -356,7 +356,8 @@ fn a_trade_outside_every_receipt_needs_its_takers_grant_and_a_committed_call() {
         if !commits {
             s.receipt("receipt 1").outcome = Err(Revert::OutOfGas);
         }
-        let change = ProgramChange::Granted(is_granted.then(LastingGrant::default));
+        s.receipt("receipt 1").program = Some(AccountId(if is_granted { 99 } else { 98 }));
+        let change = ProgramChange::Granted(Some(LastingGrant::default()));
         let granted = ProgramChanged { program: AccountId(99), by: taker, change };
         let granted = vec![Event::ProgramChanged(granted.into())];
         s.add("granted", 3_000, update(fast(7), (taker, 1), None, granted));

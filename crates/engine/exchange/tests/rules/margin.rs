@@ -166,8 +166,9 @@ fn the_largest_values_overflow_nothing() {
 /// Gives the funding rate.
 fn fund_and_crash_the_largest_values(rules: Rules) -> Ppm {
     let mut desk = Desk::new(FREE, &[], &[10i128.pow(24); 2]);
-    let terms =
-        MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop: Ppm(15), ..FREE };
+    // Rules 6 pay at most half of this, so the least would leave nothing to overflow.
+    let backstop = Ppm(if rules == Rules(5) { 1 } else { 15 });
+    let terms = MarketTerms { leverage_max: u16::MAX, maintenance: Ppm(15), backstop, ..FREE };
     let spec = MarketSpec { name: "HUGE".into(), tick_value: 25_000, lot_decimals: 0, terms };
     desk.admin(Admin::ListMarket { spec, mark: Ticks(4_000_000_000) });
     desk.admin(Admin::HoldTakers { market: MarketId(0), holds: false });

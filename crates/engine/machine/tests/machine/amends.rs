@@ -107,6 +107,7 @@ fn a_halt_from_below_the_mark_counts_once_and_none_undoes_the_reopening() {
     assert_eq!(venue.machine.is_news(&halt_at(at(7))), Some(true));
     let told = [7, 7, 6, 8].map(|block| halts(&mut venue, &halt_at(at(block))));
     assert_eq!(told, [true, false, false, false]);
+    assert!(halts(&mut restored_twice(), &halt_at(at(8))), "without a reopening it counts");
 }
 
 #[test]

@@ -372,6 +372,7 @@ async fn requests_reversals_transfers_and_a_freeze_stand_after_a_restore() {
     site.restore(&[1, 3, 4, 5], "backup", &[]).await;
     site.serving(&ALL).await;
 
+    assert_says(admin(&site, "withdrawals release").await.unwrap_err(), "--accept-unknown");
     admin(&site, "withdrawals release --accept-unknown").await.unwrap();
     assert_says(admin(&site, "deposit 1 77 --reference wrong").await.unwrap(), "a repeat");
     assert_says(admin(&site, "withdrawals void 1 paid").await.unwrap_err(), "no pending");

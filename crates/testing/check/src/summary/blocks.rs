@@ -3,7 +3,7 @@
 use crate::verdict::{Verdict, require};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Blocks in the window: about five minutes.
 const WINDOW: usize = 3_000;
@@ -23,7 +23,17 @@ struct Seen {
     /// A bit for each place in the block whose request was answered.
     places: Vec<u64>,
     receipts: u32,
-    has_committed_call: bool,
+    /// Each program with a call that committed, and up to two of those calls' senders.
+    committed: BTreeSet<(AccountId, AccountId)>,
+    /// Each account that took, with each program that had its lasting grant.
+    grants: BTreeSet<(AccountId, AccountId)>,
+}
+
+fn paired_with(
+    pairs: &BTreeSet<(AccountId, AccountId)>,
+    first: AccountId,
+) -> impl Iterator<Item = AccountId> {
+    pairs.range((first, AccountId(0))..=(first, AccountId(u32::MAX))).map(|it| it.1)
 }
 
 impl Blocks {
@@ -37,15 +47,31 @@ impl Blocks {
         }
     }
 
-    pub fn receipt(&mut self, block: BlockId, has_committed: bool) {
-        if let Some(seen) = self.seen.get_mut(&block) {
-            seen.receipts += 1;
-            seen.has_committed_call |= has_committed;
+    pub fn receipt(&mut self, block: BlockId, sender: AccountId, receipt: &Receipt) {
+        let Some(seen) = self.seen.get_mut(&block) else { return };
+        seen.receipts += 1;
+        if let Some(program) = receipt.program.filter(|_| receipt.outcome.is_ok())
+            && paired_with(&seen.committed, program).count() < 2
+        {
+            seen.committed.insert((program, sender));
         }
     }
 
-    pub fn has_committed_call(&self, block: BlockId) -> bool {
-        self.seen.get(&block).is_some_and(|seen| seen.has_committed_call)
+    pub fn took_under_grants(&mut self, block: BlockId, taker: AccountId, programs: &[AccountId]) {
+        if let Some(seen) = self.seen.get_mut(&block) {
+            seen.grants.extend(programs.iter().map(|program| (taker, *program)));
+        }
+    }
+
+    /// A receipt leaves out the fills under a lasting grant of any account but its sender.
+    pub fn may_hide_fills_of(&self, block: BlockId, taker: AccountId) -> bool {
+        block.lane == Lane::Slow
+            && self.seen.get(&block).is_some_and(|seen| {
+                let programs = paired_with(&seen.grants, taker);
+                programs
+                    .flat_map(|it| paired_with(&seen.committed, it))
+                    .any(|sender| sender != taker)
+            })
     }
 
     /// Whether this is a slow block of which every receipt was seen.
@@ -59,7 +85,8 @@ impl Blocks {
         for theirs in other.seen.into_values() {
             let seen = self.entry(theirs.head, verdict);
             seen.receipts += theirs.receipts;
-            seen.has_committed_call |= theirs.has_committed_call;
+            seen.committed.extend(theirs.committed);
+            seen.grants.extend(theirs.grants);
             for (word, bits) in theirs.places.into_iter().enumerate() {
                 seen.claim(word, bits, verdict);
             }

@@ -12,8 +12,6 @@ mod money;
 mod overtaking;
 mod trades;
 
-pub(crate) use trades::Cause;
-
 use crate::verdict::{Verdict, require};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -80,7 +78,7 @@ impl Summary {
     pub(crate) fn receipt(&mut self, sender: AccountId, block: BlockHead, receipt: &Receipt) {
         let (verdict, call) = (&mut self.verdict, receipt.call);
         self.calls.settled(sender, receipt, block.id, verdict);
-        self.blocks.receipt(block.id, receipt.outcome.is_ok());
+        self.blocks.receipt(block.id, sender, receipt);
         require!(
             verdict,
             Atomic,
@@ -88,7 +86,7 @@ impl Summary {
             "call {call} reverted, but left fills or events"
         );
         for (account, fill) in &receipt.fills {
-            self.trades.fill(block.id, *account, fill, Cause::Receipt, verdict);
+            self.trades.fill(block.id, *account, fill, true, verdict);
         }
     }
 }

@@ -30,24 +30,14 @@ struct Seen {
     taker_side: Option<Side>,
     /// The buyer and the seller.
     parties: [Option<AccountId>; 2],
-    cause: Cause,
-}
-
-/// What shows that a call made a trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Cause {
-    Unseen,
-    /// Its taker had given a lasting grant. From rules 6 on, another's receipt leaves such fills out.
-    Grant,
-    Receipt,
+    in_receipt: bool,
 }
 
 impl Trades {
     pub fn public(&mut self, block: BlockId, trade: &Trade, verdict: &mut Verdict) {
         let Trade { market, seq, price, lots, taker_side } = *trade;
         let taker_side = Some(taker_side);
-        let seen =
-            Seen { block, price, lots, taker_side, parties: [None; 2], cause: Cause::Unseen };
+        let seen = Seen { block, price, lots, taker_side, parties: [None; 2], in_receipt: false };
         self.see(market, seq, seen, verdict);
     }
 
@@ -56,7 +46,7 @@ impl Trades {
         block: BlockId,
         account: AccountId,
         fill: &Fill,
-        cause: Cause,
+        in_receipt: bool,
         verdict: &mut Verdict,
     ) {
         let taker_side = match fill.kind {
@@ -69,7 +59,12 @@ impl Trades {
         };
         let parties = [Side::Buy, Side::Sell].map(|side| (side == fill.side).then_some(account));
         let Fill { market, trade, price, lots, .. } = *fill;
-        self.see(market, trade, Seen { block, price, lots, taker_side, parties, cause }, verdict);
+        self.see(
+            market,
+            trade,
+            Seen { block, price, lots, taker_side, parties, in_receipt },
+            verdict,
+        );
     }
 
     pub fn merge(&mut self, other: Self, verdict: &mut Verdict) {
@@ -109,12 +104,13 @@ impl Trades {
                 verdict.coverage.trades += 1;
                 let both = seen.parties.iter().all(Option::is_some);
                 verdict.coverage.trades_seen_from_both_sides += u64::from(both);
-                let is_explained = seen.cause == Cause::Receipt
-                    || seen.cause == Cause::Grant && blocks.has_committed_call(seen.block);
+                let taker =
+                    seen.taker_side.and_then(|it| seen.parties[usize::from(it == Side::Sell)]);
+                let is_hidden = taker.is_some_and(|it| blocks.may_hide_fills_of(seen.block, it));
                 require!(
                     verdict,
                     Atomic,
-                    is_explained || !blocks.has_all_receipts(seen.block),
+                    seen.in_receipt || is_hidden || !blocks.has_all_receipts(seen.block),
                     "market {id}: no committed call made trade {seq}, {seen:?}"
                 );
             }
@@ -136,7 +132,7 @@ impl Trades {
         );
         seen.taker_side = seen.taker_side.or(new.taker_side);
         seen.parties = [0, 1].map(|side| seen.parties[side].or(new.parties[side]));
-        seen.cause = seen.cause.max(new.cause);
+        seen.in_receipt |= new.in_receipt;
     }
 }
 
