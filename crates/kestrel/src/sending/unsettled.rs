@@ -8,7 +8,6 @@ use anyhow::Result;
 use kestrel_client::wall_clock;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// An equal command this long after a doubt may well be a new one, and not its retry.
@@ -54,7 +53,7 @@ pub fn id_of(note: &Note<Sent>) -> String {
 
 /// The notes of one command.
 pub struct Unsettled {
-    /// The key's folder, and two of the user's own for when that is read-only.
+    /// The key's folder, and the user's own for when that is read-only.
     folders: Vec<PathBuf>,
     prefix: String,
 }
@@ -70,8 +69,7 @@ impl Unsettled {
         let state = (std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()))
             .map(PathBuf::from)
             .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        let folders =
-            [Some(folder_of(key_file).into()), state.map(|it| it.join("kestrel")), spare_folder()];
+        let folders = [Some(folder_of(key_file).into()), state.map(|it| it.join("kestrel"))];
         let hash = xxhash_rust::xxh3::xxh3_128(&codec::encode(&(cluster, account, meaning)));
         Self {
             folders: folders.into_iter().flatten().collect(),
@@ -122,16 +120,6 @@ impl Unsettled {
             Note::write(&path, sent.clone()).ok()
         })
     }
-}
-
-/// A folder that only this user can write, among temporary files that outlast a reboot.
-fn spare_folder() -> Option<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
-    let shared = std::env::var_os("TMPDIR").filter(|it| !it.is_empty());
-    let folder = Path::new(&shared.unwrap_or("/var/tmp".into())).join(format!("kestrel-{user}"));
-    _ = std::fs::DirBuilder::new().mode(0o700).create(&folder);
-    let found = folder.symlink_metadata().ok()?;
-    (found.is_dir() && found.uid() == user && found.mode() & 0o022 == 0).then_some(folder)
 }
 
 fn begins_with(path: &Path, start: &str) -> bool {

@@ -36,11 +36,15 @@ impl Copy {
         command.stderr(log).kill_on_drop(true).spawn().unwrap()
     }
 
-    /// A link that has carried a message, under one of this copy's certificates.
+    /// A link that was accepted, under one of this copy's certificates.
     async fn link(&self, name: NodeName, to: NodeId) -> std::io::Result<LinkReader> {
         let address = &self.0.replica(to).unwrap().address;
         let (mut reader, _) = Linker::new(&self.0, name).unwrap().connect(to, address).await?;
-        reader.next_frame().await.map(|_| reader)
+        // A replica says nothing to a peer until that has named its history.
+        if !matches!(name, NodeName::Replica(_)) {
+            reader.next_frame().await?;
+        }
+        Ok(reader)
     }
 
     /// Waits until each replica in turn lets the tool in, and checks that it keeps `name` out.

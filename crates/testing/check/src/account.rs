@@ -107,7 +107,7 @@ impl Account {
         }
         for event in &update.events {
             self.payouts.told(event, update.head.answer.is_some(), &mut all.verdict);
-            self.proposals.told(head, event, &mut all.verdict);
+            self.proposals.told(head, event, all.blocks.may_step_back, &mut all.verdict);
             self.requests.brackets.told(self.id, event, &mut all.verdict);
             self.orders.apply(self.id, event, &mut all.verdict);
             if self.tells_all_settings {

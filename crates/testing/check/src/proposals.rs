@@ -9,8 +9,14 @@ use std::collections::BTreeMap;
 pub(crate) struct Proposals(BTreeMap<ProposalId, Option<Proposal>>);
 
 impl Proposals {
-    /// Takes the next event of an account's stream.
-    pub fn told(&mut self, head: UpdateHead, event: &Event, verdict: &mut Verdict) {
+    /// Takes the next event of an account's stream. A step back of the time moves a proposal's end back.
+    pub fn told(
+        &mut self,
+        head: UpdateHead,
+        event: &Event,
+        may_step_back: bool,
+        verdict: &mut Verdict,
+    ) {
         let (proposal, waits) = match event {
             Event::Proposed(it) => (&**it, true),
             Event::Approved(it) => (&**it, false),
@@ -18,9 +24,14 @@ impl Proposals {
         };
         // It may have been made before the stream was joined.
         let earlier = self.0.insert(proposal.id, waits.then(|| proposal.clone()));
+        let is_same = |old: &Proposal| {
+            let expires =
+                if may_step_back { old.expires.min(proposal.expires) } else { old.expires };
+            Proposal { expires, ..old.clone() } == *proposal
+        };
         let fits = head.account == AccountId::VENUE
             && head.answer.is_some_and(|it| (it.id.key == proposal.key) == waits)
-            && earlier.as_ref().is_none_or(|it| it.as_ref() == Some(proposal));
+            && earlier.as_ref().is_none_or(|it| it.as_ref().is_some_and(is_same));
         require!(verdict, AtMostOnce, fits, "{head:?}: {event:?} cannot follow {earlier:?}");
     }
 }
