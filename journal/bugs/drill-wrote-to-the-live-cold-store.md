@@ -11,3 +11,5 @@
 **Cost.** A new venue needs a place of its own.
 
 **Test.** `a_drill_writes_nothing_to_the_cheaper_store_of_the_venue`.
+
+**Still open** for a shared `--records` bucket, and while the venue runs 0.5.0, which writes no `_venue`.

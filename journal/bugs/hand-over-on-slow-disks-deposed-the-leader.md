@@ -11,3 +11,5 @@
 **Cost.** A try that fails holds orders for up to 1.5 s more, if the disks were that slow before it.
 
 **Test.** `a_handover_on_slow_disks_reaches_its_successor_in_one_term`.
+
+**Still open** if the successor's own disk is fast.

@@ -6,8 +6,8 @@
 
 **Cause.** Each cell guessed its own mark, and a file with commas was taken to have decimal points.
 
-**Fix.** The file has one mark: that which its unambiguous numbers agree on. Without one, a number with two meanings is refused.
+**Fix.** A number with two meanings is refused unless `--decimal-mark` is given. We first took the mark from the file's other numbers. An independent test of that fix showed that one mistyped `"10,00"` then made `"25,000"` credit 25.
 
-**Cost.** A file whose only fractions have three digits needs `--decimal-mark`.
+**Cost.** A file with a fraction of three digits, such as `1.234`, needs `--decimal-mark`.
 
-**Test.** `an_amount_is_credited_as_the_file_means_it_or_not_at_all` and `a_file_has_a_mark_only_if_its_numbers_agree_on_one`.
+**Test.** `an_amount_is_credited_as_the_file_means_it_or_not_at_all`.

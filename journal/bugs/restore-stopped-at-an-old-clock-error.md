@@ -11,3 +11,5 @@
 **Cost.** Up to a checkpoint's worth of log is read twice.
 
 **Test.** `a_restore_to_a_time_reads_past_blocks_whose_time_was_ahead`.
+
+**Still open** if an outage between the same two checkpoints makes up for the step back.

@@ -6,8 +6,8 @@
 
 **Cause.** Only money insisted on a note of its request.
 
-**Fix.** There is a third folder for notes, under `/var/tmp`. If none can be written, nothing that must happen once is sent. Cancels and revocations need no note.
+**Fix.** Without a note, nothing that must happen once is sent. Cancels and revocations need none. We first added a third folder, among the temporary files. An independent test of that fix paid a withdrawal twice, since each run had its own `TMPDIR`.
 
-**Cost.** A host with no writable folder at all cannot place orders from the command line.
+**Cost.** Such a host must set `XDG_STATE_HOME` before it can place orders from the command line.
 
-**Test.** The commands without folders in `crates/kestrel/tests/commands/doubts.rs`.
+**Test.** `money_moves_only_if_a_note_or_a_reference_guards_it`.

@@ -387,18 +387,13 @@ fn money_moves_only_if_a_note_or_a_reference_guards_it() {
     let without_folders = |line: &str| {
         let key = std::fs::File::open(dir.path().join("kestrel-data/keys/account-1.key")).unwrap();
         let mut command = kestrel(up.dir, &format!("{line} --key /proc/self/fd/0"));
-        command.env("XDG_STATE_HOME", "/dev/null").env("TMPDIR", "/dev/null");
+        command.env("XDG_STATE_HOME", "/dev/null");
         outcome(command.stdin(key).output().unwrap())
     };
     up.moves(0, || assert!(without_folders("withdraw 7").1.contains("nothing was sent")));
     up.moves(-7, || assert!(without_folders("withdraw 7 --reference a").0));
     assert!(without_folders("order buy 1 ETH 2000").1.contains("nothing was sent"));
     assert!(without_folders("cancel-all").0);
-
-    let key = std::fs::File::open(dir.path().join("kestrel-data/keys/account-1.key")).unwrap();
-    let mut command = kestrel(up.dir, "order buy 1 ETH 2000 --key /proc/self/fd/0");
-    command.env("XDG_STATE_HOME", "/dev/null").env("TMPDIR", up.dir);
-    assert!(command.stdin(key).output().unwrap().status.success(), "the spare folder serves");
 }
 
 #[test]

@@ -65,8 +65,12 @@ fn an_amount_is_credited_as_the_file_means_it_or_not_at_all() {
     for (text, result) in [
         ("reference,owner,deposit,fee_tier\na,ONE,25,000,", "!> line 2: it has 5 cells"),
         ("a,ONE,7\nreference,owner,deposit\nz,TWO,7", "!> line 1: it stands above the header"),
+        ("reference,owner,deposit\na,ONE,\"10,00\"\nb,TWO,\"25,000\"", "!> in two ways"),
         ("reference,owner,deposit\na,ONE,2.000", "!> `2.000` can be read in two ways"),
-        ("reference,owner,deposit\na,ONE,\"1.250,50\"\nb,TWO,2.000", "=> deposits of 3250.5"),
+        (
+            "reference,owner,deposit\na,ONE,\"1.250,50\"\nb,TWO,2.000",
+            "--decimal-mark comma => deposits of 3250.5",
+        ),
     ] {
         let [one, two] = [1, 2].map(|it| format!("0x{it:040x}"));
         let text = text.replace("ONE", &one).replace("TWO", &two);

@@ -11,18 +11,6 @@ pub enum DecimalMark {
     Comma,
 }
 
-impl DecimalMark {
-    /// The mark of a file with these numbers: the one that some of them need, if none needs the other.
-    pub fn shown_by<'a>(numbers: impl Iterator<Item = &'a str>) -> Option<Self> {
-        let mut needed = numbers.filter_map(|text| match readings(digits_and_exponent(text).0) {
-            (Some(_), None) => Some(Self::Point),
-            (None, Some(_)) => Some(Self::Comma),
-            _ => None,
-        });
-        needed.next().filter(|first| needed.all(|it| it == *first))
-    }
-}
-
 /// The digits before and after the decimal mark.
 type Reading<'a> = Option<(String, &'a str)>;
 
@@ -91,13 +79,5 @@ mod tests {
             assert_eq!(read(text, None), None, "{text}");
         }
         assert_eq!(read("0.5", Some(Comma)), None);
-    }
-
-    #[test]
-    fn a_file_has_a_mark_only_if_its_numbers_agree_on_one() {
-        let mark = |numbers: &str| DecimalMark::shown_by(numbers.split(' '));
-        assert_eq!(mark("2.000 1.250,50 7"), Some(Comma));
-        assert_eq!(mark("2.000 0.001"), Some(Point));
-        assert_eq!([mark("2.000 7"), mark("2.000 0.5 0,5")], [None, None]);
     }
 }

@@ -109,14 +109,9 @@ impl SheetArgs {
                     let why = anyhow!("it stands above the header, which is on line {header_line}");
                     rows.push((line, Err(why)));
                 } else if line > header_line && cells.iter().any(|it| !it.is_empty()) {
-                    rows.push((line, header.row(cells)));
+                    rows.push((line, header.row(cells, self.decimal_mark)));
                 }
             }
-            let cells = rows.iter().flat_map(|it| &it.1).flat_map(|row| &row.cells);
-            let numbers = cells.filter(|(column, _)| is_number(column));
-            let numbers = numbers.map(|(_, cell)| cell.trim_end_matches('%').trim());
-            let mark = self.decimal_mark.or_else(|| DecimalMark::shown_by(numbers));
-            rows.iter_mut().flat_map(|it| &mut it.1).for_each(|row| row.mark = mark);
             return Ok(rows);
         }
         bail!("it must be CSV, with a row that names the columns {}", columns.required.join(", "))
@@ -156,9 +151,9 @@ impl Header {
         columns.iter().all(|column| filled.clone().any(|(it, _)| *it == Some(column)))
     }
 
-    fn row(&self, cells: Vec<String>) -> Result<Row> {
+    fn row(&self, cells: Vec<String>, mark: Option<DecimalMark>) -> Result<Row> {
         const QUOTE: &str = "a number with a comma in it needs quotes";
-        let (mut row, count) = (Row { cells: BTreeMap::new(), mark: None }, cells.len());
+        let (mut row, count) = (Row { cells: BTreeMap::new(), mark }, cells.len());
         let may_split_numbers = self.delimiter == b',';
         for (at, cell) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
             let is_named = self.titles.get(at).is_some_and(|it| !it.is_empty());

@@ -275,6 +275,20 @@ fn a_gap_is_filled_by_a_replica_that_comes_back_with_the_entries() {
 }
 
 #[test]
+#[should_panic(expected = "the gap is filled")]
+fn known_replicas_that_restarted_fill_no_gap() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(10, 1, &[1]);
+    venue.run(20, 1, &[]);
+    venue.checkpoint();
+    venue.trim(1);
+    venue.run(30, 1, &[1]);
+    // The others look for the first time, as after a restart.
+    venue.run(20, 1, &[1, 2, 3]);
+    assert_eq!(venue.reach(None), 40_000, "the gap is filled");
+}
+
+#[test]
 fn a_bare_mount_point_gets_nothing_and_the_log_is_kept_for_the_volume() {
     let mut venue = Venue::new(&SimDisk::new(0));
     venue.run(10, 1, &[1, 2, 3]);
