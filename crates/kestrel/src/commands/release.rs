@@ -27,9 +27,8 @@ pub struct ReleaseArgs {
 impl ReleaseArgs {
     /// Waits until every member has offered all that it knows, and fails on what the operator has yet to accept.
     pub async fn check(&self, client: &Client, unknown_after: Option<BlockNumber>) -> Result<()> {
-        // Replicas renew their alarms at each seal.
         let head = client.query(Query::Rules).await?.0.id.number;
-        let seal = Boundary(head.0 / BLOCKS_PER_BOUNDARY + 1).block();
+        let seal = Boundary(head.0 / BLOCKS_PER_BOUNDARY + 1);
         let (began, mut has_said) = (Instant::now(), false);
         loop {
             let (view, waited) = (client.status().await?, began.elapsed());
@@ -97,12 +96,31 @@ impl ReleaseArgs {
     }
 }
 
-fn work_left(status: &ReplicaStatus, seal: BlockNumber) -> Option<String> {
-    let is_behind = status.pulse.executed.number <= seal;
+/// A replica renews its alarms at each seal, and then lists that slow block. Its pulse says nothing about the
+/// alarms, since a gateway puts the newest pulse into an older status.
+fn work_left(status: &ReplicaStatus, seal: Boundary) -> Option<String> {
+    let is_behind = status.slow_blocks.last().is_none_or(|it| it.boundary < seal);
     let why = alarm(status, CARRYING_OVER).or(is_behind.then_some("it is catching up"))?;
     Some(format!("replica {} may know of more payments, and {why}", status.id))
 }
 
 fn alarm<'a>(status: &'a ReplicaStatus, name: &str) -> Option<&'a str> {
     status.alarms.iter().find(|it| it.name == name).map(|it| &*it.detail)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_types::node_wire::SlowBlockCost;
+
+    #[test]
+    fn a_new_pulse_does_not_vouch_for_the_alarms_of_an_old_status() {
+        let (mut status, seal) = (ReplicaStatus::default(), Boundary(3));
+        status.pulse.executed.number = Boundary(5).block();
+        for boundary in [Boundary(2), seal] {
+            assert!(work_left(&status, seal).is_some());
+            status.slow_blocks.push(SlowBlockCost { boundary, ..SlowBlockCost::default() });
+        }
+        assert_eq!(work_left(&status, seal), None);
+    }
 }

@@ -411,7 +411,7 @@ impl Logic for Orderer {
                 let begun = self.consensus.activate(now, rules).map(|()| Outcome::Rules(rules));
                 self.await_outcome(caller, begun, world);
             }
-            ToOrderer::OwnAddendum(amends) => self.take_own_addendum(amends, world),
+            ToOrderer::OwnAddendum(amends) => self.take_own_addendum(amends),
             ToOrderer::PeersAddendum(amends) => self.log_addendum(amends, world),
             ToOrderer::OwnRetake(late) => self.offer_retake(late, world),
             ToOrderer::PeersRetake(late) => self.log_retake(*late),

@@ -278,7 +278,7 @@ impl Input {
 
     /// What the replica's records tell of the blocks that its history abandoned.
     pub fn addendum(amends: Box<kestrel_types::Amends>) -> Self {
-        ToOrderer::OwnAddendum(amends).into()
+        ToExecutor::Addendum(amends).into()
     }
 
     /// What they tell of money.

@@ -130,9 +130,6 @@ impl Executor {
         }
         machine.set_workers(self.config.workers.clone());
         self.facts.post(|it| (it.has_machine, it.state_bytes) = (true, machine.state_bytes()));
-        // A fetched checkpoint takes it past any seal that a release waits for.
-        self.payouts.offer(&machine, world);
-        self.payouts.raise_alarms(&machine, self.addendum.is_some(), &self.board);
         world.send(ToPublisher::Resume(machine.head().id));
         self.plan(Some(Assignment::urgent(machine.plan())), world);
         let (intake, matching) = (Intake::after(position.index, world), Duration::ZERO);
@@ -381,7 +378,10 @@ impl Logic for Executor {
                 }
             }
             ToExecutor::Evidence(more) => self.payouts.add(*more),
-            ToExecutor::Addendum(amends) => self.addendum = Some(amends),
+            ToExecutor::Addendum(amends) => {
+                world.send(crate::orderer::ToOrderer::OwnAddendum(amends.clone()));
+                self.addendum = Some(amends);
+            }
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);
                 self.stop(world);

@@ -2,7 +2,7 @@
 //! did not know it. The replica offers that to the leader until its own state has it.
 
 use super::Orderer;
-use crate::{executor::ToExecutor, peer::*, stage::World};
+use crate::{peer::*, stage::World};
 use kestrel_types::{Amends, PaidOut, Retake, decimal::Scale};
 use std::time::Duration;
 
@@ -19,8 +19,7 @@ pub(super) struct Addendum {
 }
 
 impl Orderer {
-    pub(super) fn take_own_addendum(&mut self, own: Box<Amends>, world: &mut dyn World) {
-        world.send(ToExecutor::Addendum(own.clone()));
+    pub(super) fn take_own_addendum(&mut self, own: Box<Amends>) {
         self.addendum.own = Some(own);
     }
 
