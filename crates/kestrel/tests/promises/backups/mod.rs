@@ -52,6 +52,17 @@ async fn run(arguments: &[&str]) -> Result<String, String> {
     if output.status.success() { Ok(said) } else { Err(said) }
 }
 
+/// How far a folder's log is committed, and where it ends. A running replica can spoil the reading.
+fn log_positions(folder: &Path) -> Option<[kestrel_log::Position; 2]> {
+    let disk = std::sync::Arc::new(kestrel_disk::RealDisk::read_only(folder));
+    let (log, _) = kestrel_log::Log::inspect(disk).ok()?;
+    Some([log.state.commit, u64::MAX].map(|last| {
+        let mut at = log.base.clone();
+        log.entries.iter().take_while(|it| it.index <= last).for_each(|it| at.advance(it));
+        at
+    }))
+}
+
 #[track_caller]
 fn assert_says(said: impl ToString, words: &str) {
     assert!(said.to_string().contains(words), "{:?} lacks {words:?}", said.to_string());
@@ -126,6 +137,7 @@ impl Site {
     }
 
     /// Waits until a replica has sealed a boundary after all that has been acknowledged, and gives it.
+    /// Its folder then knows that as committed, which can take longer than executing it.
     async fn next_boundary(&mut self, id: u64) -> Boundary {
         let guest = self.guest().await;
         let head =
@@ -134,7 +146,11 @@ impl Site {
         let is_past =
             |it: &node_wire::ReplicaStatus| it.pulse.executed.number.0 > boundary.block().0 + 1;
         self.venue.status_when(NodeId(id), "a boundary", is_past).await;
-        boundary
+        let is_stored = || {
+            let [committed, _] = log_positions(&self.data(id))?;
+            (committed.cursor.block > boundary.block()).then_some(boundary)
+        };
+        until("its log to be stored", async || is_stored()).await
     }
 
     async fn back_up(&self, from: &Path, name: &str, flags: &[&str]) -> Result<String, String> {

@@ -70,10 +70,18 @@ async fn depose(site: &mut Site, alone: Request, sure: Option<Boundary>) -> (u64
     let leader = site.venue.cluster.leader().await.unwrap().0;
     let others = Vec::from_iter(ALL.into_iter().filter(|id| *id != leader));
     site.next_boundary(leader).await;
-    site.kill(&[leader]);
+    // The others may have entries that it had yet to store. The made-up one must not have the index and term of any.
+    site.kill(&ALL);
+    let ends = ALL.map(|id| log_positions(&site.data(id)).unwrap()[1].index);
+    while let [_, end] = log_positions(&site.data(leader)).unwrap()
+        && ends.iter().any(|it| end.index < *it)
+    {
+        log_alone((&site.data(leader), leader), &[], BlockNumber(0));
+    }
     log_alone((&site.data(leader), leader), &[alone], BlockNumber(0));
     sure.into_iter().for_each(|after| forget_commits((&site.data(leader), leader), after));
     site.back_up_out_of_reach(leader, "backup").await;
+    site.start(&others);
     site.serving(&others).await;
     (leader, others)
 }
