@@ -82,8 +82,7 @@ impl Exchange {
             .for_each(|(debtor, who)| _ = self.collect_from(who, debtor));
         for (debtor, who) in self.bound_accounts() {
             let debts = &self.withdrawals.debts;
-            let within =
-                debts.of(debtor).into_iter().filter(|it| self.are_one_customer(it.0, it.1));
+            let within = debts.of(debtor).into_iter().filter(|it| self.are_kin(it.0, it.1));
             let rest =
                 debts.totals()[&debtor] - within.map(|it| debts.between[&it].0).sum::<i128>();
             if rest > 0 {
@@ -92,16 +91,12 @@ impl Exchange {
         }
     }
 
-    fn are_one_customer(&self, one: AccountId, other: AccountId) -> bool {
-        self.master(one).unwrap_or(one) == self.master(other).unwrap_or(other)
-    }
-
     /// Each debtor, with each of its customer's other accounts.
     fn bound_accounts(&self) -> Vec<Pair> {
         let debtors = self.withdrawals.debts.totals().into_keys();
         let all =
             debtors.flat_map(|debtor| self.account_ids().into_iter().map(move |it| (debtor, it)));
-        all.filter(|it| it.0 != it.1 && self.are_one_customer(it.0, it.1)).collect()
+        all.filter(|it| it.0 != it.1 && self.are_kin(it.0, it.1)).collect()
     }
 
     /// Has an account pay a debtor's debts. Gives what it paid to other accounts.
@@ -116,7 +111,7 @@ impl Exchange {
         self.withdrawals.debts.owe_venue(debtor, owed - amount);
         let mut paid = 0;
         for pair @ (_, receiver) in self.withdrawals.debts.of(debtor) {
-            if who != debtor && self.are_one_customer(who, receiver) {
+            if who != debtor && self.are_kin(who, receiver) {
                 continue;
             }
             let (debt, is_internal) = self.withdrawals.debts.between[&pair];

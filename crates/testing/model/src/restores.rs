@@ -19,6 +19,49 @@ fn count_as_one(one: Right, other: Right) -> bool {
     }
 }
 
+/// The rights that an event gives or takes away.
+fn rights_decided_by(event: &Event) -> Vec<(Right, bool)> {
+    use {AccountStatus::*, OperatorRole::*, Right::*};
+    match event {
+        Event::Memo(memo) => match **memo {
+            Memo::Viewer { account, viewer, sees } => vec![(View { account, viewer }, sees)],
+            Memo::Permit { account, permission, allowed } => {
+                vec![(Permitted(account, permission), allowed)]
+            }
+            Memo::AgentEnd { account, agent, until } => {
+                vec![(Outlast { account, agent, until }, false)]
+            }
+            _ => Vec::new(),
+        },
+        Event::ProgramChanged(it) => match (it.program, &it.change) {
+            (program, &ProgramChange::Paused(paused)) => vec![(Unpaused(program), !paused)],
+            (program, &ProgramChange::HandedOver(to)) => {
+                vec![(Own { program, owner: to.unwrap_or(it.by) }, true)]
+            }
+            _ => Vec::new(),
+        },
+        Event::Administered(admin) => match **admin {
+            Admin::SetStatus { market, status } => vec![
+                (Open(market), status == MarketStatus::Open),
+                (Unhalted(market), status != MarketStatus::Halted),
+            ],
+            Admin::PauseProgram { program, paused } => vec![(Run(program), !paused)],
+            Admin::SetAccountLimits { account, limits } => {
+                vec![(OwnLimits(account), limits != AccountLimits::default())]
+            }
+            Admin::SetOperator { key, ref roles } => [Custody, Markets, Risk, Cluster]
+                .map(|it| (Holds(key, it), roles.contains(&it)))
+                .into(),
+            Admin::SetAccountStatus { account, status } => [NoWithdrawals, ReduceOnly, Frozen]
+                .map(|it| (Unrestricted(account, it), status < it))
+                .into(),
+            Admin::SetTwoStepWithdrawals { on } => vec![(OneStepWithdrawals, !on)],
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
+}
+
 impl Model {
     /// What a new nonce, and a new native session, must be above.
     pub(crate) fn cutoffs(&self) -> [SessionId; 2] {
@@ -125,14 +168,11 @@ impl Model {
 
     /// A latecomer leaves alone what a request has given, by the events from this place on.
     pub(crate) fn count_what_is_given(&mut self, from: usize) {
-        let (mut given, exchange) = (Amends::default(), &self.now.exchange);
-        for (who, event) in exchange.events[from..].iter().filter(|_| self.amended.is_some()) {
-            given.note_event((*who, (exchange.history, self.last.id.next())), event, exchange.now);
-        }
-        for change @ (right, _, holds) in given.rights {
+        let now = (self.now.exchange.history, self.last.id.next());
+        let events = self.now.exchange.events[from..].iter().filter(|_| self.amended.is_some());
+        for (right, is_given) in Vec::from_iter(events.flat_map(|it| rights_decided_by(&it.1))) {
             self.counted.retain(|it| !count_as_one(it.0, right));
-            let lasts = holds || matches!(right, Right::Own { .. } | Right::UpgradeSooner { .. });
-            self.counted.extend(lasts.then_some(change));
+            self.counted.extend(is_given.then_some((right, now, true)));
         }
     }
 

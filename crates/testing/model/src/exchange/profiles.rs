@@ -30,7 +30,7 @@ impl Exchange {
     }
 
     pub fn are_kin(&self, one: AccountId, other: AccountId) -> bool {
-        self.master(one).unwrap_or(one) == self.master(other).unwrap_or(other)
+        self.head_of(one) == self.head_of(other)
     }
 
     pub(super) fn with_master(&self, who: AccountId) -> impl Iterator<Item = &Account> {
