@@ -8,6 +8,7 @@
 //! A staged engine gets the same requests in pieces of any size, and shares its work among shuffled tasks
 //! or 1, 2, 4 or 8 threads.
 
+use crate::promises::Promises;
 use crate::script::{self, Step};
 use crate::tally;
 use kestrel_check::{Reference, output_of};
@@ -16,7 +17,7 @@ use kestrel_model::Block;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
@@ -102,8 +103,7 @@ struct Comparison {
     last_call: Option<(AccountId, Call)>,
     queued_in: BTreeMap<CallId, BlockNumber>,
     activates: bool,
-    /// Not after earlier rules, nor after random amends, which revoke single keys as no block could have.
-    owners_must_match: bool,
+    promises: Promises,
     budget_max: Option<u16>,
     tally: Tally,
 }
@@ -123,7 +123,7 @@ impl Comparison {
             last_call: None,
             queued_in: BTreeMap::new(),
             activates: false,
-            owners_must_match: rules == Rules::NEWEST,
+            promises: Promises::default(),
             budget_max: None,
             tally: Tally::new(),
         };
@@ -151,7 +151,7 @@ impl Comparison {
     }
 
     fn restore(&mut self, entry: &Entry) -> Result<(), String> {
-        self.owners_must_match = false;
+        self.promises.restore();
         self.model.restore(entry);
         self.apply(entry);
         Ok(())
@@ -185,6 +185,7 @@ impl Comparison {
                     self.last_call = Some((request.account, (**call).clone()));
                 }
                 self.model.request(request);
+                self.promises.request(request);
                 self.apply(&Entry::Requests([request].into_iter().collect()));
                 Ok(())
             }
@@ -329,13 +330,15 @@ impl Comparison {
             same_items(what, &output.updates, &outputs[0].updates)?;
             same_items(what, &output.not_run, &outputs[0].not_run)?;
         }
-        if self.owners_must_match {
-            check_owners(&mut self.plain, &queries)?;
+        let broken = self.promises.broken_by(&outputs[0], &mut self.plain);
+        if self.plain.rules() == Rules::NEWEST && !broken.is_empty() {
+            return Err(format!("{:?} breaks {broken:?}", due.head.id));
         }
+        self.tally.extend(broken.into_iter().map(|it| (format!("Broken:{it}"), 1)));
         self.count(due, &replies);
         // Only what the model has judged counts as covered.
         if matches!(self.model, Reference::Engine(..)) {
-            self.tally.clear();
+            self.tally.retain(|name, _| name.starts_with("Broken:"));
         }
         Ok(())
     }
@@ -358,25 +361,6 @@ impl Comparison {
         }
         names.into_iter().for_each(|name| *self.tally.entry(name).or_default() += 1);
     }
-}
-
-/// The model could share a broken promise with the engine, so this one is checked by itself.
-fn check_owners(machine: &mut Machine, queries: &[Query]) -> Result<(), String> {
-    let owners = |machine: &mut Machine, account| {
-        let Ok((_, Reply::Keys(keys))) = machine.query(&Query::Keys(account)) else { return None };
-        let owners = keys.into_iter().filter(|it| it.1.role == Role::Owner);
-        Some(BTreeSet::from_iter(owners.map(|it| it.1.key)))
-    };
-    for query in queries {
-        if let Query::Profile(account) = *query
-            && let Ok((_, Reply::Profile(AccountProfile { master: Some(master), .. }))) =
-                machine.query(query)
-            && owners(machine, account) != owners(machine, master)
-        {
-            return Err(format!("account {account} has other owners than its master"));
-        }
-    }
-    Ok(())
 }
 
 fn workers(seed: u64) -> Workers {

@@ -3,6 +3,7 @@
 //! `KESTREL_SEEDS=1000..5000` runs other seeds. A failure prints its seed and a shrunken history.
 
 mod brackets;
+mod broken;
 mod calls;
 mod compare;
 mod customers;
@@ -14,9 +15,12 @@ mod making;
 mod marks;
 mod operator;
 mod owners;
+mod promises;
+mod readings;
 mod restores;
 mod roles;
 mod script;
+mod sharing;
 mod strain;
 mod tally;
 mod waterfall;
