@@ -27,8 +27,8 @@ pub(crate) struct Account {
     calls: VecDeque<CallId>,
     /// Those that it has announced. It gets the receipt of each, but is not told when that is queued.
     upgrades: u32,
-    /// The programs to which it has given a lasting grant.
-    grantees: Vec<AccountId>,
+    /// Its lasting grants, by program.
+    grants: BTreeMap<AccountId, LastingGrant>,
     /// A receipt for a call below this may be for one queued before the stream was joined.
     first_call: Option<CallId>,
     /// Whether it is the venue's account, and followed from its first update.
@@ -79,7 +79,7 @@ impl Account {
             positions: BTreeMap::new(),
             calls: VecDeque::new(),
             upgrades: 0,
-            grantees: Vec::new(),
+            grants: BTreeMap::new(),
             first_call: (after == 0).then_some(CallId(0)),
             tells_all_settings: id == AccountId::VENUE && after == 0,
         }
@@ -107,7 +107,7 @@ impl Account {
         }
         for event in &update.events {
             self.payouts.told(event, update.head.answer.is_some(), &mut all.verdict);
-            self.proposals.told(head, event, all.blocks.may_step_back, &mut all.verdict);
+            self.proposals.told(block, head, event, all);
             self.requests.brackets.told(self.id, event, &mut all.verdict);
             self.orders.apply(self.id, event, &mut all.verdict);
             if self.tells_all_settings {
@@ -117,7 +117,7 @@ impl Account {
                 Event::Filled(fill) => {
                     self.fill(fill, block.id, head, all);
                     if fill.kind == FillKind::Taker && block.id.lane == Lane::Slow {
-                        all.blocks.took_under_grants(block.id, self.id, &self.grantees);
+                        all.blocks.took(block, self.id, fill, &self.grants);
                     }
                     all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
                 }
@@ -137,8 +137,8 @@ impl Account {
                         self.upgrades = self.upgrades.saturating_sub(1)
                     }
                     ProgramChange::Granted(ref grant) if it.by == self.id => {
-                        self.grantees.retain(|program| *program != it.program);
-                        self.grantees.extend(grant.as_ref().map(|_| it.program));
+                        self.grants.remove(&it.program);
+                        self.grants.extend(grant.clone().map(|grant| (it.program, grant)));
                     }
                     ProgramChange::Queued(call) if self.id == AccountId::VENUE => {
                         let place = (block.id.number, u32::MAX);

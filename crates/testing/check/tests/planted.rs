@@ -349,21 +349,58 @@ fn an_upgrades_receipt_goes_to_its_owner_and_not_to_another_who_announced_one() 
 }
 
 #[test]
-fn a_trade_outside_every_receipt_needs_its_takers_grant_and_a_committed_call() {
-    let breaks_atomicity = |is_granted: bool, commits: bool| {
+fn a_trade_outside_every_receipt_needs_rules_6_a_committed_call_and_a_grant_that_allows_it() {
+    let breaks_atomicity = |plant: fn(&mut Story, &mut LastingGrant)| {
         let mut s = Story::faultless();
         let (taker, fill) = s.receipt("receipt 1").fills.remove(0);
-        if !commits {
-            s.receipt("receipt 1").outcome = Err(Revert::OutOfGas);
-        }
-        s.receipt("receipt 1").program = Some(AccountId(if is_granted { 99 } else { 98 }));
-        let change = ProgramChange::Granted(Some(LastingGrant::default()));
+        s.receipt("receipt 1").program = Some(AccountId(99));
+        let markets = vec![GrantedLots { market: fill.market, buy: fill.lots, sell: Lots(9) }];
+        let mut grant = LastingGrant { until: slow(20).time, markets, ..LastingGrant::default() };
+        plant(&mut s, &mut grant);
+        let change = ProgramChange::Granted(Some(grant));
         let granted = ProgramChanged { program: AccountId(99), by: taker, change };
         let granted = vec![Event::ProgramChanged(granted.into())];
         s.add("granted", 3_000, update(fast(7), (taker, 1), None, granted));
         s.add("took", 3_000, update(slow(20), (taker, 2), None, vec![Event::Filled(fill.into())]));
         s.verdicts().map(|it| format!("{:?}", it.violations).contains("no committed call made"))
     };
-    let found = [(true, true), (false, true), (true, false)].map(|it| breaks_atomicity(it.0, it.1));
-    assert_eq!(found, [[false; 2], [true; 2], [true; 2]]);
+    assert_eq!(breaks_atomicity(|_, _| {}), [false; 2]);
+    let faults: [fn(&mut Story, &mut LastingGrant); 6] = [
+        |s, _| s.receipt("receipt 1").outcome = Err(Revert::OutOfGas),
+        |s, _| s.receipt("receipt 1").program = Some(AccountId(98)),
+        |s, _| s.add("rules", 0, Record::Rules { since: Boundary(0), rules: Rules(5) }),
+        |_, grant| grant.until.0 -= 1,
+        |_, grant| grant.markets[0].buy.0 -= 1,
+        |_, grant| grant.markets[0].market.0 += 1,
+    ];
+    assert_eq!(faults.map(breaks_atomicity), [[true; 2]; 6]);
+}
+
+#[test]
+fn a_proposals_end_moves_only_back_under_rules_6_and_with_wrong_clocks() {
+    let is_flagged = |(end, rules, has_wrong_clocks): (u64, u32, bool)| {
+        let mut s = Story::default();
+        s.add("rules", 0, Record::Rules { since: Boundary(0), rules: Rules(rules) });
+        s.0.extend(has_wrong_clocks.then_some(("clocks", Millis(0), Record::WrongClocks)));
+        for (seq, expires) in [(1, Millis(9_000)), (2, Millis(end))] {
+            let (key, op) = (KeyId(0), Op::RevokeKey(KeyId(1)));
+            let events =
+                vec![Event::Proposed(Proposal { id: ProposalId(1), key, op, expires }.into())];
+            s.add(
+                "proposed",
+                900,
+                update(fast(seq), (AccountId::VENUE, seq), Some((seq, 0)), events),
+            );
+        }
+        let [verdict, _] = s.verdicts();
+        verdict.violations.iter().any(|it| it.rule == Rule::AtMostOnce)
+    };
+    let cases = [
+        (9_000, 5, false),
+        (8_000, 6, true),
+        (8_000, 5, true),
+        (8_000, 6, false),
+        (9_001, 6, true),
+    ];
+    assert_eq!(cases.map(is_flagged), [false, false, true, true, true]);
 }

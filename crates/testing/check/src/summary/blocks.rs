@@ -25,8 +25,8 @@ struct Seen {
     receipts: u32,
     /// Each program with a call that committed, and up to two of those calls' senders.
     committed: BTreeSet<(AccountId, AccountId)>,
-    /// Each account that took, with each program that had its lasting grant.
-    grants: BTreeSet<(AccountId, AccountId)>,
+    /// Each trade that a lasting grant allowed, with its taker and that grant's program.
+    granted: BTreeSet<((MarketId, TradeSeq), AccountId, AccountId)>,
 }
 
 fn paired_with(
@@ -57,21 +57,33 @@ impl Blocks {
         }
     }
 
-    pub fn took_under_grants(&mut self, block: BlockId, taker: AccountId, programs: &[AccountId]) {
-        if let Some(seen) = self.seen.get_mut(&block) {
-            seen.grants.extend(programs.iter().map(|program| (taker, *program)));
-        }
+    /// Takes a taker's fill in a slow block, and the lasting grants that it has given.
+    pub fn took(
+        &mut self,
+        block: BlockHead,
+        taker: AccountId,
+        fill: &Fill,
+        grants: &BTreeMap<AccountId, LastingGrant>,
+    ) {
+        let Some(seen) = self.seen.get_mut(&block.id) else { return };
+        let has_room = |it: &GrantedLots| {
+            it.market == fill.market
+                && fill.lots <= if fill.side == Side::Buy { it.buy } else { it.sell }
+        };
+        let allowing = grants
+            .iter()
+            .filter(|(_, it)| block.time <= it.until && it.markets.iter().any(has_room));
+        seen.granted
+            .extend(allowing.map(|(program, _)| ((fill.market, fill.trade), taker, *program)));
     }
 
     /// A receipt leaves out the fills under a lasting grant of any account but its sender.
-    pub fn may_hide_fills_of(&self, block: BlockId, taker: AccountId) -> bool {
-        block.lane == Lane::Slow
-            && self.seen.get(&block).is_some_and(|seen| {
-                let programs = paired_with(&seen.grants, taker);
-                programs
-                    .flat_map(|it| paired_with(&seen.committed, it))
-                    .any(|sender| sender != taker)
-            })
+    pub fn may_hide(&self, block: BlockId, trade: (MarketId, TradeSeq)) -> bool {
+        let Some(seen) = self.seen.get(&block) else { return false };
+        let from = seen.granted.range((trade, AccountId(0), AccountId(0))..);
+        from.take_while(|it| it.0 == trade).any(|&(_, taker, program)| {
+            paired_with(&seen.committed, program).any(|sender| sender != taker)
+        })
     }
 
     /// Whether this is a slow block of which every receipt was seen.
@@ -86,7 +98,7 @@ impl Blocks {
             let seen = self.entry(theirs.head, verdict);
             seen.receipts += theirs.receipts;
             seen.committed.extend(theirs.committed);
-            seen.grants.extend(theirs.grants);
+            seen.granted.extend(theirs.granted);
             for (word, bits) in theirs.places.into_iter().enumerate() {
                 seen.claim(word, bits, verdict);
             }

@@ -28,6 +28,8 @@ pub struct Summary {
     pub(crate) majority: majority::Majority,
     pub(crate) money: money::Money,
     pub(crate) overtaking: overtaking::Overtaking,
+    /// The blocks that told of a proposal whose end had moved back.
+    pub(crate) with_moved_ends: std::collections::BTreeSet<BlockNumber>,
 }
 
 impl Summary {
@@ -42,6 +44,7 @@ impl Summary {
         self.majority.merge(other.majority);
         self.money.merge(other.money);
         self.overtaking.merge(other.overtaking);
+        self.with_moved_ends.extend(other.with_moved_ends);
         self.trim();
     }
 
@@ -54,6 +57,14 @@ impl Summary {
     pub fn finish(mut self) -> Verdict {
         let verdict = &mut self.verdict;
         self.trades.retire(0, &self.blocks, verdict);
+        for block in &self.trades.with_hidden_fills {
+            let may_hide = self.overtaking.rules_of(*block).hides_granted_fills();
+            require!(verdict, Atomic, may_hide, "no committed call made a trade of block {block}");
+        }
+        for block in &self.with_moved_ends {
+            let may_move = self.overtaking.rules_of(*block).moves_every_deadline();
+            require!(verdict, AtMostOnce, may_move, "a proposal's end had moved by block {block}");
+        }
         self.calls.finish(&mut self.overtaking, verdict);
         self.overtaking.finish(verdict);
         self.blocks.retire(0, verdict);

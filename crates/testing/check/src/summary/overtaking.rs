@@ -64,7 +64,7 @@ impl Overtaking {
         }
     }
 
-    fn rules_of(&self, block: BlockNumber) -> Rules {
+    pub fn rules_of(&self, block: BlockNumber) -> Rules {
         let earlier = self.rules.iter().take_while(|(since, _)| since.block() < block);
         let first = if self.rules.is_empty() { Rules::NEWEST } else { Rules::FIRST };
         earlier.last().map_or(first, |(_, rules)| *rules)

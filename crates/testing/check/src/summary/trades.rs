@@ -4,7 +4,7 @@ use super::blocks::Blocks;
 use crate::verdict::{Verdict, require};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Trades in the window, in about 100 bytes each.
 const WINDOW: usize = 2_000_000;
@@ -13,6 +13,8 @@ const WINDOW: usize = 2_000_000;
 pub(crate) struct Trades {
     markets: BTreeMap<MarketId, Market>,
     len: usize,
+    /// The slow blocks with a trade that only a lasting grant explains. The rules are known only at the end.
+    pub with_hidden_fills: BTreeSet<BlockNumber>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl Trades {
     }
 
     pub fn merge(&mut self, other: Self, verdict: &mut Verdict) {
+        self.with_hidden_fills.extend(other.with_hidden_fills);
         for (id, theirs) in other.markets {
             let market = self.markets.entry(id).or_default();
             market.retired = market.retired.max(theirs.retired);
@@ -104,15 +107,16 @@ impl Trades {
                 verdict.coverage.trades += 1;
                 let both = seen.parties.iter().all(Option::is_some);
                 verdict.coverage.trades_seen_from_both_sides += u64::from(both);
-                let taker =
-                    seen.taker_side.and_then(|it| seen.parties[usize::from(it == Side::Sell)]);
-                let is_hidden = taker.is_some_and(|it| blocks.may_hide_fills_of(seen.block, it));
-                require!(
-                    verdict,
-                    Atomic,
-                    seen.in_receipt || is_hidden || !blocks.has_all_receipts(seen.block),
-                    "market {id}: no committed call made trade {seq}, {seen:?}"
-                );
+                if !seen.in_receipt && blocks.has_all_receipts(seen.block) {
+                    let is_granted = blocks.may_hide(seen.block, (*id, seq));
+                    self.with_hidden_fills.extend(is_granted.then_some(seen.block.number));
+                    require!(
+                        verdict,
+                        Atomic,
+                        is_granted,
+                        "market {id}: no committed call made trade {seq}, {seen:?}"
+                    );
+                }
             }
         }
     }
