@@ -6,10 +6,14 @@
 
 **Cause.** It stopped at the first block whose time was past `--at`.
 
-**Fix.** It ends with the last block whose time is not. To find that it reads on to the next checkpoint, and also after each later checkpoint where the blocks took less time than their number needs.
+**The first fix** ended with the last block whose time is not past it, but searched only after those checkpoints where the blocks took less time than their number needs.
+An independent test beat that with an outage, which made up for the step back.
 
-**Cost.** Up to a checkpoint's worth of log is read twice.
+**Fix.** It searches all later log, in the newest timeline first, and skips only blocks whose file of the records has a later earliest time. If the records have a fitting block that the log lacks, it refuses.
+Notes of each step, written by the shipper, would be quicker to read, but the backups of 0.5.0 have none.
 
-**Test.** `a_restore_to_a_time_reads_past_blocks_whose_time_was_ahead`.
+**Cost.** It reads the footer of each later file of the records, 8,640 for a day, and the log after each later timeline's last checkpoint.
 
-**Still open** if an outage between the same two checkpoints makes up for the step back.
+**Limit.** A step back within a gap of the log shows only if a later file of the records reaches back to the time.
+
+**Tests.** `a_restore_to_a_time_reads_past_blocks_whose_time_was_ahead`, `an_outage_hides_no_step_back_from_a_restore_to_a_time`, `the_records_tell_which_blocks_can_lie_before_a_time`.

@@ -126,8 +126,10 @@ impl Continuous {
     fn lay_out(&self, wanted: Wanted) -> Result<Moment> {
         let (copy, replica) = (TempDir::with_prefix("kestrel-backup-")?, NodeId(1));
         let log = kestrel_log::Options::new(replica, rand::random());
+        let records = self.place.0.location().join(RECORDS_FOLDER);
+        let to = Arc::new(RealDisk::new(copy.path())?);
         let Fetched { cluster, lineage, time, recorded, lack, damage } =
-            self.place.fetch(wanted, Arc::new(RealDisk::new(copy.path())?), log)?;
+            self.place.fetch(wanted, &|cluster| Store::new(&records, cluster), (to, log))?;
         ensure!(
             self.drill.as_ref() != Some(&cluster),
             "a drill needs a cluster of its own, so that it cannot harm the venue. Make one with \
@@ -137,7 +139,6 @@ impl Continuous {
         if let (Wanted::EndOf(_), Some(lack)) = (wanted, &lack) {
             remark!("what came last in {} is not known: {lack}", lineage.history());
         }
-        let records = self.place.0.location().join(RECORDS_FOLDER);
         SavedRecords::point_to((records, &cluster), (lineage, recorded), copy.path())?;
         let kind = Kind::Backup { files: checksums(copy.path())?, lacks: Vec::from_iter(lack) };
         let owner = Owner { cluster: self.drill.clone().unwrap_or(cluster), replica };

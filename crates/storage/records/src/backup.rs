@@ -8,7 +8,7 @@ use crate::table::TableFile;
 use crate::{Records, Register, batch, tidy};
 use anyhow::{Result, ensure};
 use kestrel_archive::Blocks;
-use kestrel_types::{BlockId, Lineage};
+use kestrel_types::{BlockId, Lineage, Millis};
 use object_store::GetRange;
 use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -93,6 +93,31 @@ impl Extent {
             }
         }
         Ok(found)
+    }
+
+    /// Of its files that begin after a block: the blocks of those that lie wholly after a time, and
+    /// the first block of the last one that does not. A file that is damaged or partial tells nothing.
+    pub fn split_at(
+        &self,
+        store: &Store,
+        after: BlockId,
+        time: Millis,
+    ) -> Result<(Blocks, Option<BlockId>)> {
+        let survey = Survey::of(store, &self.lineage)?;
+        let mut files = Vec::from_iter(survey.chosen(&self.lineage));
+        files.retain(|it| after < it.part.first && it.part.first < self.end && !it.part.is_partial);
+        let times = store.at_once(&files, |file| {
+            unless_lost(TableFile::open(store, file.name()).and_then(|it| it.times()))
+        })?;
+        let (mut later, mut last) = (Blocks::new(), None);
+        for (file, times) in files.iter().zip(times) {
+            match times {
+                Some([earliest, _]) if earliest <= time => last = last.max(Some(file.part.first)),
+                Some(_) => later.extend(file.part.kept(&self.lineage)),
+                None => {}
+            }
+        }
+        Ok((later, last))
     }
 
     /// Says what is wrong with a backup's store, apart from files that fail their checksums. One that

@@ -72,7 +72,9 @@ fn before(time: Millis, env: &mut Env) -> Millis {
 
 fn restore_moment(wanted: Wanted, env: &mut Env) -> Option<(SimDisk, Copied, Verified)> {
     let (to, log) = (SimDisk::new(0), Options::new(NodeId(1), env.random.random()));
-    let fault = match marks::unheard(|| place(env).fetch(wanted, Arc::new(to.clone()), log)) {
+    let records = |_: &str| Ok(stores::store(&env.bucket));
+    let fetch = || place(env).fetch(wanted, &records, (Arc::new(to.clone()), log));
+    let fault = match marks::unheard(fetch) {
         Err(error) if error.is::<Uncovered>() => return None,
         Err(error) => format!("cannot be read: {error:#}"),
         Ok(it) if matches!(wanted, Wanted::At(at) if it.time > at) => {

@@ -1,6 +1,6 @@
 //! Lays one moment of a continuous backup out as a data folder. It only reads the backup.
 
-use super::place::*;
+use super::{moment::OpenRecords, place::*};
 use crate::offline::{hard_state, starting_at};
 use crate::{DUE_FILE, RULES_FILE, board::last_block, checkpointer::position_at};
 use anyhow::{Result, ensure};
@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::{Store, Tuning};
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
-use kestrel_types::{BLOCK_MS, Chunk, Entry, HistoryId, Lineage, Millis};
+use kestrel_log::{Body, Log, Options, Position, Witness, Write};
+use kestrel_types::{Chunk, Entry, HistoryId, Lineage, Millis};
 use std::sync::Arc;
 
 /// What has been laid out. It is unchecked until [`crate::verify`] has replayed it.
@@ -52,22 +52,26 @@ pub enum Wanted {
 
 /// How many checkpoints may be damaged before the log from an earlier one is too long to replay.
 const BASES_TRIED: usize = 4;
-/// Blocks that follow each other a little early are no step back.
-const STEP_MS_MIN: u64 = 1_000;
 
 impl BackupPlace {
     /// Fills an empty folder. Where it ends does not depend on which base it starts from, so every
     /// voter gets the same.
-    pub fn fetch(&self, wanted: Wanted, to: Arc<dyn Disk>, log: Options) -> Result<Fetched> {
+    pub fn fetch(
+        &self,
+        wanted: Wanted,
+        records: OpenRecords,
+        (to, log): (Arc<dyn Disk>, Options),
+    ) -> Result<Fetched> {
         let bases = self.bases()?;
         let first = bases.first().map(|base| base.time);
+        let at = if let Wanted::At(time) = wanted { Some(time) } else { None };
+        let found = at.map(|at| self.last_by(at, &bases, records)).transpose()?;
         let chosen = bases.iter().rposition(|base| match wanted {
             Wanted::Newest => true,
-            Wanted::At(time) => base.time <= time,
+            Wanted::At(_) => found.is_some_and(|it| it.base == *base),
             Wanted::EndOf(history) => base.upload.history == history,
         });
         let chosen = chosen.ok_or(Uncovered { before: None, after: first })?;
-        let at = if let Wanted::At(time) = wanted { Some(time) } else { None };
         let (base, damage) = self.fetch_any_base(&bases[..=chosen], &to)?;
         let history = base.lineage.history();
 
@@ -75,9 +79,7 @@ impl BackupPlace {
         let (mut log, _) = Log::open(to, Witness::on(Arc::new(SimDisk::new(0))), log)?;
         let start = position_at(&base.manifest.stamp)?;
         log.write(&[starting_at(&start)])?;
-        let own = &bases[chosen..bases.partition_point(|it| it.upload.history <= history)];
-        let end = at.map(|at| anyhow::Ok((at, self.last_by(at, &start, own, head.as_ref())?)));
-        let end = end.transpose()?;
+        let end = at.zip(found.map(|it| it.index));
         let (time, read) = self.fetch_log((history, start), end, &mut log)?;
         if end.is_some_and(|(at, index)| read.index < index || time != at && read.cursor.time <= at)
         {
@@ -93,42 +95,6 @@ impl BackupPlace {
         let lack = lack.or(later.map(|it| format!("{it} came later, but has no checkpoint there")));
         let Base { cluster, lineage, recorded, .. } = base;
         Ok(Fetched { cluster, lineage, time, recorded, lack, damage })
-    }
-
-    /// The last entry whose time is not past `at`. After a step back of the venue's time it follows
-    /// some that are, so this also reads from each later base after which time has been lost.
-    pub(super) fn last_by(
-        &self,
-        at: Millis,
-        start: &Position,
-        bases: &[BaseName],
-        head: Option<&Head>,
-    ) -> Result<u64> {
-        let (history, mut last) = (bases[0].upload.history, start.index);
-        for (place, base) in bases.iter().enumerate() {
-            let next = bases.get(place + 1);
-            let end = next.map(|it| (it.boundary.block(), it.time));
-            let end = end.or(head.map(|it| (it.end.cursor.block, it.end.cursor.time)));
-            let has_lost_time = end.is_none_or(|(block, time)| {
-                let blocks = block.0.saturating_sub(base.boundary.block().0);
-                time.0 + STEP_MS_MIN < base.time.0 + blocks * BLOCK_MS
-            });
-            let mut read = match place {
-                0 => start.clone(),
-                _ if !has_lost_time => continue,
-                _ => position_at(&self.get::<Base>(&base.name())?.manifest.stamp)?,
-            };
-            let mut listed = Vec::new();
-            while next.is_none_or(|next| read.index < next.index)
-                && let Some(piece) = self.entries_after((history, &read), &mut listed)?
-            {
-                for entry in piece {
-                    read.advance(&entry);
-                    last = if read.cursor.time <= at { read.index } else { last };
-                }
-            }
-        }
-        Ok(last)
     }
 
     /// The last of these that is whole, within one history. With it comes what was wrong with a later one.
@@ -184,10 +150,12 @@ impl BackupPlace {
         };
         let (mut time, mut open_block, mut listed) = (read.cursor.time, Vec::new(), Vec::new());
         while !is_past(&read)
-            && let Some(piece) = self.entries_after((history, &read), &mut listed)?
+            && let Some(piece) = self.piece_after((history, read.index), &mut listed)?
         {
+            let next = read.index + 1;
+            ensure!(piece.after == read, "its entry {next} is of another run of the venue");
             let mut entries = Vec::new();
-            for entry in piece {
+            for entry in piece.entries {
                 read.advance(&entry);
                 if is_past(&read) {
                     break;
@@ -207,13 +175,13 @@ impl BackupPlace {
         Ok((time, read))
     }
 
-    /// From any intact piece that has the next entry. `listed` remembers the last folder's pieces.
-    fn entries_after(
+    /// The rest of any intact piece that has the next entry. `listed` remembers the last folder's pieces.
+    pub(super) fn piece_after(
         &self,
-        (history, read): (HistoryId, &Position),
+        (history, index): (HistoryId, u64),
         listed: &mut Vec<[u64; 2]>,
-    ) -> Result<Option<Vec<LogEntry>>> {
-        let next = read.index + 1;
+    ) -> Result<Option<Piece>> {
+        let next = index + 1;
         if listed.first().is_none_or(|[first, _]| first / FOLDER_ENTRIES != next / FOLDER_ENTRIES) {
             *listed = self.numbers_in(&log_folder(history, next))?;
         }
@@ -222,8 +190,7 @@ impl BackupPlace {
             if let Some(Piece { mut after, mut entries }) = self.get_unless_lost(&name)? {
                 let known = entries.partition_point(|entry| entry.index < next);
                 entries.drain(..known).for_each(|entry| after.advance(&entry));
-                ensure!(after == *read, "{name} is of another run of the venue");
-                return Ok(Some(entries).filter(|it| !it.is_empty()));
+                return Ok((!entries.is_empty()).then_some(Piece { after, entries }));
             }
         }
         Ok(None)

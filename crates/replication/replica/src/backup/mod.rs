@@ -11,6 +11,7 @@ mod base_shipper;
 mod fetch;
 mod holding;
 mod log_shipper;
+mod moment;
 mod place;
 mod retention;
 mod sighting;

@@ -123,6 +123,10 @@ impl Upload {
 }
 
 impl BaseName {
+    pub fn last_block(self) -> BlockId {
+        crate::board::last_block(self.boundary)
+    }
+
     pub fn name(self) -> String {
         let Self { boundary: Boundary(boundary), index, time: Millis(time), upload } = self;
         let (folder, begun, salt) = (folder_of(upload.history), upload.boundary.0, upload.salt);

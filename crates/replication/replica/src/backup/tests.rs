@@ -20,6 +20,14 @@ fn place_on(bucket: &SimDisk) -> BackupPlace {
     BackupPlace(Store::on_disk(Arc::new(bucket.clone()), "backup"))
 }
 
+/// Its name is all that these tests need of a base.
+fn name_base(place: &BackupPlace, at: &Position) {
+    let boundary = Boundary(at.cursor.block.0 / BLOCKS_PER_BOUNDARY);
+    let upload = Upload { history: HISTORY, boundary, salt: 0 };
+    let base = BaseName { boundary, index: at.index, time: at.cursor.time, upload };
+    place.0.replace(&base.name(), "base".into()).unwrap();
+}
+
 /// Three replicas, of which the first leads.
 struct Venue {
     place: BackupPlace,
@@ -61,6 +69,7 @@ impl Venue {
             (shipper, board, pen)
         };
         let replicas = [1, 2, 3].map(replica).into();
+        name_base(&place, &Position::default());
         Self {
             place,
             disk,
@@ -77,7 +86,9 @@ impl Venue {
         for _ in 0..looks {
             self.now += LOOK_EVERY;
             let time = Millis(self.now.as_millis() as u64 + self.clock_error_ms);
-            let close = Body::Venue(Entry::Close { block: BlockNumber(1), time });
+            // None ends a boundary, which would need a seal.
+            let block = BlockNumber((self.end.cursor.block.0 + 1) | 1);
+            let close = Body::Venue(Entry::Close { block, time });
             let bodies = (1..entries).map(|_| Body::Noop).chain([close]).zip(self.end.index + 1..);
             let entries =
                 Vec::from_iter(bodies.map(|(body, index)| LogEntry { index, term: 1, body }));
@@ -129,10 +140,9 @@ impl Venue {
     /// The time of the last block that a restore would get.
     fn reach(&self, at: Option<u64>) -> u64 {
         let start = (HISTORY, Position::default());
-        let (boundary, time) = Default::default();
-        let upload = Upload { history: HISTORY, boundary, salt: 0 };
-        let base = [BaseName { boundary, index: 0, time, upload }];
-        let end = |at| (at, self.place.last_by(at, &start.1, &base, None).unwrap());
+        let (bases, records) =
+            (self.place.bases_of(HISTORY).unwrap(), |_: &str| Ok(self.place.0.clone()));
+        let end = |at| (at, self.place.last_by(at, &bases, &records).unwrap().index);
         let end = at.map(Millis).map(end);
         self.place.fetch_log(start, end, &mut empty_log()).unwrap().0.0
     }
@@ -353,6 +363,19 @@ fn a_restore_to_a_time_reads_past_blocks_whose_time_was_ahead() {
         venue.run(10, 1, &[2]);
     }
     assert_eq!([4_000, 8_000, 12_000].map(|at| venue.reach(Some(at))), [4_000, 5_000, 12_000]);
+}
+
+#[test]
+fn an_outage_hides_no_step_back_from_a_restore_to_a_time() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    for (error, has_base) in [(0, false), (30_000, true), (0, false), (60_000, true)] {
+        venue.clock_error_ms = error;
+        venue.run(10, 1, &[2]);
+        if has_base {
+            name_base(&venue.place, &venue.end);
+        }
+    }
+    assert_eq!([12_000, 38_000].map(|at| venue.reach(Some(at))), [12_000, 15_000]);
 }
 
 fn claim(cluster: &str, history: u64, host: &str) -> Claim {

@@ -118,3 +118,19 @@ fn a_backup_mends_what_has_rotted_in_its_place_and_refuses_one_that_replicas_use
     let refusal = extent.back_up(&[shared], &own[0], None).unwrap_err();
     assert!(refusal.to_string().contains("a place of its own"), "{refusal}");
 }
+
+#[test]
+fn the_records_tell_which_blocks_can_lie_before_a_time() {
+    let (mut venue, folder) = (Venue::new(5), tempdir().unwrap());
+    for (delay, last) in [(0, 100), (DAY_MS, 340), (0, 350), (DAY_MS, 500)] {
+        venue.delay = Millis(delay);
+        venue = venue.run_to(last, 1);
+    }
+    run(&mut [&mut Replica::new(1, folder.path(), &original()).archiving(&venue.blocks)], 0..1);
+    let time = venue.blocks.iter().find(|it| it.block == fast(345)).unwrap().close.unwrap().time;
+    let extent = kestrel_records::Extent { lineage: original(), end: fast(501) };
+    assert_eq!(
+        extent.split_at(&store_in(folder.path()), fast(50), time).unwrap(),
+        ([fast(101)..fast(301), fast(401)..fast(501)].into(), Some(fast(301)))
+    );
+}
