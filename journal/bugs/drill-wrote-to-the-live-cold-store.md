@@ -6,10 +6,10 @@
 
 **Cause.** The guard was within each venue's folder.
 
-**Fix.** The file `_venue` names the venue of a place. No other begins to write there, though one that already does may go on.
+**The first fix** was a file that named the venue of a cheaper store. A second test got past it twice: with the venue's `--records` bucket, and beside a venue of 0.5.0, which writes no such file.
 
-**Cost.** A new venue needs a place of its own.
+**Fix.** No venue begins to write to a place in which another has a folder of records, though one that already does may go on. That holds for `--records`, `--cold-records`, `--backup-to` and `restore --drill`.
 
-**Test.** `a_drill_writes_nothing_to_the_cheaper_store_of_the_venue`.
+**Cost.** A new venue needs a place of its own, and keys that can list it.
 
-**Still open** for a shared `--records` bucket, and while the venue runs 0.5.0, which writes no `_venue`.
+**Tests.** `a_drill_writes_nothing_to_a_store_of_the_venue`, `test_it_outlasts_its_store_and_its_shipper_and_a_drill_and_then_starts_a_standby`.

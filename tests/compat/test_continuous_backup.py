@@ -6,7 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime
@@ -76,7 +76,9 @@ def restore(folder: Path, replica: str, *flags: str) -> Done:
 
 
 @contextmanager
-def restored(folder: Path, flags: list[str], replica_flags: list[str]) -> Iterator[None]:
+def restored(
+    folder: Path, flags: list[str], replica_flags: list[str], last_flags: Sequence[str] = ()
+) -> Iterator[None]:
     with ExitStack() as stack, ThreadPoolExecutor(5) as pool:
 
         def start(*words: str | Path) -> None:
@@ -86,7 +88,8 @@ def restored(folder: Path, flags: list[str], replica_flags: list[str]) -> Iterat
         for done in pool.map(lambda it: restore(folder, it, *flags), "12345"):
             assert done.returncode == 0, done.stderr
         for replica in "12345":
-            start("replica", "--id", replica, "--data", folder / replica, *replica_flags)
+            own = last_flags if replica == "5" else ()
+            start("replica", "--id", replica, "--data", folder / replica, *replica_flags, *own)
         start("gateway", "--id", "1")
         yield
 
@@ -130,15 +133,18 @@ def test_it_outlasts_its_store_and_its_shipper_and_a_drill_and_then_starts_a_sta
 
             assert "still runs" in restore(standby, "1").stderr
             assert "a cluster of its own" in restore(standby, "1", "--drill").stderr
-            # The drill is wrongly given both of the venue's stores, and keys that can write them.
-            with restored(drill, ["--drill", "--at", time, *stores[:2]], stores):
+            # The drill is wrongly given the venue's stores, and keys that can write them.
+            assert "another venue" in restore(drill, "1", "--drill", *stores[:2]).stderr
+            with restored(drill, ["--drill", "--at", time], stores[2:], last_flags=stores[:2]):
                 assert fills(drill) == 3
                 eventually(lambda: "backup of another cluster" in status(drill), 120)
+                eventually(lambda: "another venue keeps its records" in status(drill), 120)
                 trade(venue, 5)
                 shipped_moment(venue)
             names = " ".join(str(it.object_name) for it in bucket.list_objects("venue", "", True))
             assert set(re.findall(r"backup/\S*histor(?:y-|ies/)(\d+)", names)) == {"0"}
             assert re.search(r"backup/\S*\.parquet", names) and "records_" not in status(venue.dir)
+            assert len(set(re.findall(r"records/(\w+)/", names))) == 1
             assert fills(venue.dir) == 5
 
         with restored(standby, [], []):

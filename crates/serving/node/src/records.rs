@@ -50,6 +50,9 @@ impl RecordsArgs {
         };
         let mut store = open(&places.stores[0])?;
         store.goes_with_data = places.stores[0] == beside(data)?;
+        if !store.goes_with_data {
+            store = store.alone(&owner.cluster)?;
+        }
         store.has_own_volume =
             matches!(store.location(), Location::Folder(it) if volume(it) != volume(data));
         if let [own, cold] = &places.stores[..] {
@@ -59,7 +62,7 @@ impl RecordsArgs {
             let is_own = matches!(cold, Location::Folder(it) if is_same(it, folder));
             ensure!(!is_own, "--cold-records names the replica's own folder");
             let after = Millis(u64::from(self.cold_after) * DAY_MS);
-            let cold = open(cold)?.alone(&owner.cluster, owner.replica.0)?;
+            let cold = open(cold)?.alone(&owner.cluster)?;
             store = store.with_cold(Cold { store: cold, after }, owner.replica);
         }
         let given_up_before =

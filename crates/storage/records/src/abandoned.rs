@@ -157,6 +157,7 @@ impl Abandoned {
     /// Spares a replica's later starts the reading, unless they may be able to read more.
     pub fn keep_summary(&self, store: &Store, history: HistoryId) -> Result<()> {
         self.damage().map_or(Ok(()), |why| Err(anyhow!(why)))?;
+        store.check_is_alone()?;
         store.replace(SUMMARY, codec::encode(&(history, &self.findings.amends)).into())
     }
 

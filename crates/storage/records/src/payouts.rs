@@ -73,7 +73,11 @@ fn note_name(prefix: &str, bytes: &[u8]) -> String {
 
 fn keep_note<T: Serialize>(store: &Store, prefix: &str, all: &BTreeSet<T>) -> Result<()> {
     let bytes = codec::encode(all);
-    if all.is_empty() { Ok(()) } else { store.upload(&note_name(prefix, &bytes), bytes.into()) }
+    if all.is_empty() {
+        return Ok(());
+    }
+    store.check_is_alone()?;
+    store.upload(&note_name(prefix, &bytes), bytes.into())
 }
 
 /// Gives the names of the notes that are damaged.

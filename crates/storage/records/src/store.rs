@@ -6,6 +6,7 @@
 mod bucket;
 mod folder;
 mod listing;
+mod neighbours;
 
 use crate::{Cold, batch::is_alike, location::Location, part::Part, table::TableFile};
 use anyhow::{Context, Result};
@@ -24,7 +25,7 @@ pub struct Store {
     location: Location,
     /// Has the files that were moved out of it.
     pub(crate) cold: Option<Arc<Cold>>,
-    /// The whole place and the venue, if no other venue may come to share it.
+    /// The whole place and the venue, if it may not begin beside another venue.
     pub(crate) place: Option<Arc<(Store, String)>>,
     /// Whether it is a folder on another volume than its replica's data.
     pub has_own_volume: bool,
@@ -62,12 +63,6 @@ impl Store {
     /// The place itself, and no venue's folder within it.
     pub fn top(location: &Location) -> Result<Self> {
         Self::new(location, if let Location::Folder(_) = location { "." } else { "" })
-    }
-
-    /// The same cheaper store, which keeps further venues out of its place.
-    pub fn alone(self, venue: &str, writer: u64) -> Result<Self> {
-        let place = Self::top(&self.location)?.shared_by(writer);
-        Ok(Self { place: Some((place, venue.into()).into()), ..self })
     }
 
     /// As [`Self::new`], with a bucket's settings from `variable` and not from the environment.

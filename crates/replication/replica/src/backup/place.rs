@@ -260,6 +260,10 @@ impl BackupPlace {
                 "{place} has the backup of replicas at other addresses, which may still run. Give \
                  these a place of their own"
             );
+        } else {
+            self.0
+                .check_is_free_for(&own.cluster)
+                .with_context(|| format!("cannot use {place}"))?;
         }
         // Also if it is known, since its addresses may have changed.
         self.check_room()?;

@@ -19,8 +19,6 @@ const SHARED: &str = "_shared";
 const HOSTS: &str = "_hosts";
 /// Begins a further line there, with the time at which their folder was made.
 const BORN: &str = "born ";
-/// Names the venue that uses a cheaper store, beside its folder there.
-const VENUE: &str = "_venue";
 /// Names the cheaper store that a folder's files have moved to.
 const MOVED_TO: &str = "_moved_to";
 
@@ -54,19 +52,6 @@ pub fn check_cold_is_there(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// Queries read every venue's folder in a place, so a drill's records there would pass for real ones.
-fn claim_place(cold: &Store) -> Result<()> {
-    let Some((place, own)) = cold.place.as_deref() else { return Ok(()) };
-    match unless_lost(place.read_own(VENUE))? {
-        None => place.replace(VENUE, own.clone().into()),
-        Some(first) if first == *own || cold.has(SHARED)? => Ok(()),
-        Some(_) => bail!(
-            "another venue keeps its records there. Give a drill a place of its own. If that venue \
-             is gone for good, delete the file `{VENUE}`"
-        ),
-    }
-}
-
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
     let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());
@@ -78,6 +63,9 @@ impl Recorder {
     /// Tidies and lists the store at first, and again if it is another than it was, as an empty mount point is.
     pub(super) fn check_store(&mut self, source: &Source) -> Result<()> {
         let Records { store, lineage, catalog, must_list, .. } = &*self.records;
+        if catalog.read().is_none() {
+            store.check_is_alone()?;
+        }
         self.claim_folder(source).inspect_err(|_| *catalog.write() = None)?;
         if shown(store)?.as_ref() != Some(lineage)
             || must_list.swap(false, Relaxed)
@@ -115,7 +103,7 @@ impl Recorder {
             };
             let prepare = || {
                 check_cold_is_there(store)?;
-                claim_place(cold)?;
+                cold.check_is_alone()?;
                 self.claim_for_hosts(cold)?;
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;

@@ -2,8 +2,10 @@
 
 use crate::location::s3_client;
 use bytes::Bytes;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result};
-use object_store::{aws::AmazonS3, list::PaginatedListStore, path::Path};
+use object_store::{aws::AmazonS3, path::Path};
+use std::collections::BTreeSet;
 use tokio::runtime::{Builder, Runtime};
 
 /// A larger file of a backup travels in pieces of this size, since each request has a time limit.
@@ -13,6 +15,10 @@ pub struct Bucket {
     objects: AmazonS3,
     root: Path,
     runtime: Runtime,
+}
+
+fn prefix_of(folder: &Path) -> String {
+    folder.parts().map(|part| format!("{}/", part.as_ref())).collect()
 }
 
 impl Bucket {
@@ -91,9 +97,28 @@ impl Bucket {
 
     pub fn list(&self, within: Option<&str>, each: &mut dyn FnMut(&str)) -> Result<()> {
         let top = within.map_or_else(|| self.root.clone(), |folder| self.path(folder));
-        let prefix = String::from_iter(top.parts().map(|part| format!("{}/", part.as_ref())));
+        let prefix = prefix_of(&top);
         let page = |from| self.runtime.block_on(self.objects.list_paginated(Some(&prefix), from));
         super::listing::list(&prefix, page, each)
+    }
+
+    /// The folders right within one, whose name ends with a slash unless it is the root.
+    pub fn folders(&self, within: &str) -> Result<Vec<String>> {
+        let prefix = prefix_of(&self.root) + within;
+        let mut found = BTreeSet::new();
+        let page = |from| {
+            let from = PaginatedListOptions { delimiter: Some("/".into()), ..from };
+            let page = self.runtime.block_on(self.objects.list_paginated(Some(&prefix), from))?;
+            // A store that ignores the delimiter gives their files instead.
+            let files = page.result.objects.iter().map(|it| it.location.to_string());
+            for path in page.result.common_prefixes.iter().map(|it| format!("{it}/")).chain(files) {
+                let folder = path.strip_prefix(&prefix).and_then(|it| it.split_once('/'));
+                found.extend(folder.map(|it| it.0.to_owned()).filter(|it| !it.is_empty()));
+            }
+            Ok(page)
+        };
+        super::listing::list(&prefix, page, &mut |_| {})?;
+        Ok(Vec::from_iter(found))
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {

@@ -216,20 +216,23 @@ fn a_replica_that_has_every_file_starts_without_the_cheaper_store() {
 }
 
 #[test]
-fn a_drill_writes_nothing_to_the_cheaper_store_of_the_venue() {
-    let (venue, folders) = (Venue::new(2).run_to(300, 1), [(); 3].map(|()| tempdir().unwrap()));
-    let [own, drills, cold] = folders.each_ref().map(|it| it.path());
-    let replica = |own, name| {
-        let store = kestrel_records::Store::new(store_in(cold).location(), name).unwrap();
-        let cold = Cold { store: store.alone(name, 1).unwrap(), after: Millis::ZERO };
-        Replica::on(1, store_in(own).with_cold(cold, NodeId(1)), &original())
-            .archiving(&venue.blocks)
-    };
-    run(&mut [&mut replica(own, "venue")], 0..1);
-    let mut drill = replica(drills, "drill");
-    let error = drill.recorder.work(&drill.source(&[]), <_>::default()).unwrap_err();
-    assert!(format!("{error:#}").contains("another venue keeps its records there"), "{error:#}");
-    assert!(!cold.join("drill").exists());
+fn a_drill_writes_nothing_to_a_store_of_the_venue() {
+    let (venue, live) = (Venue::new(2).run_to(300, 1), tempdir().unwrap());
+    run(&mut [&mut Replica::new(1, live.path(), &original()).archiving(&venue.blocks)], 0..1);
+    for is_cheaper in [false, true] {
+        let drills = tempdir().unwrap();
+        let mut stores = [live.path(), drills.path()].map(|place| {
+            let store = kestrel_records::Store::new(store_in(place).location(), "drill");
+            store.unwrap().alone("drill").unwrap()
+        });
+        stores.rotate_left(is_cheaper.into());
+        let [own, store] = stores;
+        let own = own.with_cold(Cold { store, after: Millis::ZERO }, NodeId(1));
+        let mut drill = Replica::on(1, own, &original()).archiving(&venue.blocks);
+        let error = drill.recorder.work(&drill.source(&[]), <_>::default()).unwrap_err();
+        assert!(format!("{error:#}").contains("another venue keeps its records"), "{error:#}");
+        assert_eq!(live.path().read_dir().unwrap().count(), 1);
+    }
 }
 
 #[test]

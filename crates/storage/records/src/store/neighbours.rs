@@ -1,0 +1,58 @@
+//! Keeps a venue out of a place that another uses.
+//!
+//! Queries read every venue's folder in a place, so a drill's records there would pass for real ones.
+//! Only the folders tell whose a place is, since every release leaves those.
+
+use super::{Home, Store};
+use crate::tidy::MARKER;
+use anyhow::{Result, ensure};
+use kestrel_disk::RECORDS_FOLDER;
+
+/// A venue's folder has one of these. The second is of version 3.
+const SIGNS: [&str; 2] = [MARKER, "history-0/lineage.json"];
+
+impl Store {
+    /// The same store of a venue, for [`Self::check_is_alone`].
+    pub fn alone(self, venue: &str) -> Result<Self> {
+        Ok(Self { place: Some((Self::top(&self.location)?, venue.into()).into()), ..self })
+    }
+
+    /// Fails if its venue has yet to use its place, and another has. It writes nothing.
+    pub fn check_is_alone(&self) -> Result<()> {
+        self.place.as_deref().map_or(Ok(()), |(place, venue)| place.check_is_free_for(venue))
+    }
+
+    /// The same for the [place itself](Self::top).
+    pub fn check_is_free_for(&self, venue: &str) -> Result<()> {
+        if self.is_a_venues(venue)? {
+            return Ok(());
+        }
+        // A backup has them one level down.
+        for within in ["", &format!("{RECORDS_FOLDER}/")] {
+            let folders = match &self.home {
+                Home::Folder(it) => {
+                    it.disk.folders(format!("{}/{within}", it.root).trim_end_matches('/'))?
+                }
+                Home::Bucket(bucket) => bucket.folders(within)?,
+            };
+            for other in folders.iter().filter(|it| *it != venue) {
+                let is_used = match self.is_a_venues(&format!("{within}{other}")) {
+                    // As with `lost+found`.
+                    Err(_) if self.is_folder() => false,
+                    is_used => is_used?,
+                };
+                ensure!(
+                    !is_used,
+                    "another venue keeps its records there, in `{within}{other}`. Give a drill a \
+                     place of its own. If that venue is gone for good, move its folder away"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn is_a_venues(&self, folder: &str) -> Result<bool> {
+        let [new, old] = SIGNS.map(|sign| format!("{folder}/{sign}"));
+        Ok(self.has(&new)? || self.has(&old)?)
+    }
+}
