@@ -65,6 +65,7 @@ pub(crate) struct Sections {
     pub saving: Posted<Saving>,
     pub shipping: Posted<crate::backup::Shipping>,
     pub basing: Posted<crate::backup::Basing>,
+    pub mending: Posted<crate::backup::Mending>,
     pub judging: Posted<Judging>,
     pub notes: Posted<Notes>,
     timings: Mutex<BTreeMap<&'static str, Samples>>,

@@ -126,8 +126,9 @@ pub fn open(
     let consensus = founding::consensus_config(&config, &recovered, &board);
     let consensus = Consensus::new(consensus, recovered, &checkpointer.position()?, now);
     let records = config.records.as_ref();
-    let recording =
-        records.map(|it| recorder::stages((&config, it), &board, disk.clone(), &archive.reader()));
+    let recording = records.map(|it| {
+        recorder::stages((&config, it), &board, disk.clone(), &archive.reader(), log.reader())
+    });
     let shipper = records.zip(config.backup.as_ref()).map(|(records, backup)| {
         let who = (config.id(), records.lineage.history());
         backup::LogShipper::new(who, backup, &board, (disk.clone(), log.reader()))

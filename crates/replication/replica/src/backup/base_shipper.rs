@@ -1,8 +1,9 @@
 //! Ships the records and the bases, and removes what has aged out.
 //!
 //! That falls to the replica that ships the log. The others step in for a base that is long overdue.
+//! Each also looks for [gaps](super::gaps) here, where that holds up no new entry.
 
-use super::{BackupConfig, Basing, LAG_AIM, log_lag, place::*, rank};
+use super::{BackupConfig, Basing, LAG_AIM, gaps::Gaps, log_lag, place::*, rank};
 use crate::checkpointer::position_at;
 use crate::{Config, DUE_FILE, RULES_FILE, board::*, recorder::DueFile, stage::*};
 use anyhow::{Result, ensure};
@@ -50,6 +51,7 @@ pub(crate) struct BaseShipper {
     expire_from: Duration,
     due_since: Option<Duration>,
     job: Option<Job>,
+    gaps: Gaps,
 }
 
 /// A base on its way. It reads the checkpoint as a peer would, so that no file has to be held back.
@@ -69,8 +71,10 @@ impl BaseShipper {
         config: &BackupConfig,
         board: &Board,
         (disk, archive, records): (Arc<dyn Disk>, ArchiveReader, Arc<Records>),
+        log: kestrel_log::LogReader,
     ) -> Self {
         Self {
+            gaps: Gaps::new((replica.id(), lineage.history()), &config.place, board, log),
             id: replica.id(),
             salt: replica.consensus.seed,
             lineage,
@@ -289,6 +293,10 @@ impl Logic for BaseShipper {
 
     fn work(&mut self, world: &mut dyn World) -> crate::Result<Wake> {
         let crate::Now { elapsed: now, wall } = world.now();
+        let mends = self.gaps.step(now).unwrap_or_else(|error| {
+            tracing::debug!(error = format!("{error:#}"), "cannot look for gaps in the backup");
+            false
+        });
         match self.step(now, wall) {
             Ok(has_more) => {
                 if self.due_since.is_none() {
@@ -300,6 +308,6 @@ impl Logic for BaseShipper {
             }
             Err(error) => self.hindered(format!("{error:#}"), now + TROUBLE_MAX),
         }
-        Ok(Some(now + LOOK_EVERY))
+        Ok(if mends { AGAIN } else { Some(now + LOOK_EVERY) })
     }
 }

@@ -43,7 +43,7 @@ impl Holding {
     /// The furthest trim that the backup has passed, or that there is no room to put off.
     pub fn release(&mut self) -> Option<Box<Position>> {
         self.trims.front()?;
-        let shipped = self.board.shipping.get().shipped.unwrap_or(u64::MAX);
+        let shipped = super::needless(&self.board);
         let bytes_max = HELD_BYTES_MAX.min(self.board.spare_bytes());
         let (mut base, newest, mut due) = (self.log.base(), self.newest(), None);
         while let Some((trim, bytes)) = self.trims.pop_front_if(|(trim, _)| {

@@ -46,16 +46,8 @@ pub(crate) struct LogShipper {
     watch: Option<Watch>,
     /// The changes of shipper since the backup was last up to date.
     changes: u32,
-    gap: Option<Gap>,
     sighting: Option<Sighting>,
     looked_at: Duration,
-}
-
-/// Entries that another shipper has skipped, and that this replica still has.
-struct Gap {
-    after: Position,
-    last: u64,
-    seen_at: Duration,
 }
 
 fn checksum(entry: &LogEntry) -> u64 {
@@ -87,7 +79,6 @@ impl LogShipper {
             unshipped: VecDeque::new(),
             watch: None,
             changes: 0,
-            gap: None,
             looked_at: Duration::ZERO,
         }
     }
@@ -161,8 +152,7 @@ impl LogShipper {
         // shippers would always find its own.
         let goes_on = std::mem::take(&mut self.has_shipped) && may_ship && !is_trimmed(&before);
         let sent = if goes_on { self.send_pieces(before.clone(), commit)? } else { None };
-        self.read_head(log_start, commit, now)?;
-        self.fill_gap(log_start, now)?;
+        self.read_head(log_start, commit)?;
         if sent.is_some() && self.head == before {
             return self.write_head(sent, commit);
         }
@@ -200,7 +190,7 @@ impl LogShipper {
         self.write_head(sent, commit)
     }
 
-    fn read_head(&mut self, log_start: u64, commit: u64, now: Duration) -> Result<()> {
+    fn read_head(&mut self, log_start: u64, commit: u64) -> Result<()> {
         let name = head_name(self.claim.history);
         let head: Option<Head> = self.place.get_unless_lost(&name)?;
         // A replica that was paused may have set it back, further than any log reaches.
@@ -210,7 +200,7 @@ impl LogShipper {
         }
         let has_moved = self.head.is_some() && self.head != head;
         self.is_foreign &= !has_moved;
-        let old = std::mem::replace(&mut self.head, head.clone());
+        self.head.clone_from(&head);
         let Some(head) = head else { return Ok(()) };
         let own = self.log.read(head.end.index, head.end.index.min(commit), 0)?;
         self.is_foreign |= own.first().is_some_and(|entry| checksum(entry) != head.last);
@@ -219,31 +209,10 @@ impl LogShipper {
             "{} has the log of another run of this venue. Give this one a place of its own",
             self.place.0.location()
         );
-        if let Some(Head { end, .. }) = old.filter(|old| old.end.index < head.since) {
-            let after = self.gap.take().map_or(end, |gap| gap.after);
-            self.gap = Some(Gap { after, last: head.since, seen_at: now });
-        }
         // One that stands still ahead of this log may yet prove to be another run's.
         if has_moved || head.end.index <= commit {
             self.note(head);
         }
-        Ok(())
-    }
-
-    /// Sends one round of a gap. Replicas cut it into the same pieces, so later ones find them there.
-    fn fill_gap(&mut self, log_start: u64, now: Duration) -> Result<()> {
-        self.gap.take_if(|gap| !(log_start..gap.last).contains(&gap.after.index));
-        let turn = PATIENCE * rank(&self.board, self.id);
-        let Some(gap) = self.gap.as_ref().filter(|it| now >= it.seen_at + turn) else {
-            return Ok(());
-        };
-        let last = gap.last.min(self.board.ordering.get().stored_commit);
-        let (pieces, after) = self.read_pieces(gap.after.clone(), last)?;
-        self.place.0.at_once(&pieces, |piece| {
-            let name = piece.name(self.claim.history);
-            if self.place.0.has(&name)? { Ok(()) } else { self.place.put(&name, piece) }
-        })?;
-        self.gap = Some(Gap { after, ..*gap });
         Ok(())
     }
 
@@ -253,7 +222,7 @@ impl LogShipper {
         self.facts.post(|facts| {
             facts.fresh_at = fresh_at.or(facts.fresh_at);
             facts.remembered.take_if(|_| fresh_at.is_some());
-            facts.shipped = Some(self.gap.as_ref().map_or(head.end.index, |gap| gap.after.index));
+            facts.shipped = Some(head.end.index);
             facts.head = Some((head.shipper, head.since));
         });
         self.head = Some(head);
@@ -266,7 +235,7 @@ impl LogShipper {
             None => checkpoint_position(&*self.disk).map(|it| (it.index, it))?,
         };
         let (history, first) = (self.claim.history, after.index + 1);
-        let (pieces, end) = self.read_pieces(after, commit)?;
+        let (pieces, end) = read_pieces(&self.log, after, commit)?;
         let Some(last) = pieces.last().and_then(|it| it.entries.last()).map(checksum) else {
             return Ok(None);
         };
@@ -294,22 +263,26 @@ impl LogShipper {
         (self.watch, self.has_shipped) = (None, true);
         Ok(has_more)
     }
+}
 
-    /// Gives where they end too.
-    fn read_pieces(&self, mut end: Position, commit: u64) -> Result<(Vec<Piece>, Position)> {
-        let (mut pieces, last_block) = (Vec::new(), end.cursor.block.0 + ROUND_BLOCKS);
-        while pieces.len() < Store::REQUESTS_MAX && end.cursor.block.0 < last_block {
-            let (after, first) = (end.clone(), end.index + 1);
-            let folders_last = (first / FOLDER_ENTRIES + 1) * FOLDER_ENTRIES - 1;
-            let entries = self.log.read(first, commit.min(folders_last), PIECE_BYTES)?;
-            if entries.is_empty() {
-                break;
-            }
-            entries.iter().for_each(|entry| end.advance(entry));
-            pieces.push(Piece { after, entries });
+/// One round of the entries after a position, and where it ends.
+pub(super) fn read_pieces(
+    log: &LogReader,
+    mut end: Position,
+    commit: u64,
+) -> Result<(Vec<Piece>, Position)> {
+    let (mut pieces, last_block) = (Vec::new(), end.cursor.block.0 + ROUND_BLOCKS);
+    while pieces.len() < Store::REQUESTS_MAX && end.cursor.block.0 < last_block {
+        let (after, first) = (end.clone(), end.index + 1);
+        let folders_last = (first / FOLDER_ENTRIES + 1) * FOLDER_ENTRIES - 1;
+        let entries = log.read(first, commit.min(folders_last), PIECE_BYTES)?;
+        if entries.is_empty() {
+            break;
         }
-        Ok((pieces, end))
+        entries.iter().for_each(|entry| end.advance(entry));
+        pieces.push(Piece { after, entries });
     }
+    Ok((pieces, end))
 }
 
 impl Logic for LogShipper {

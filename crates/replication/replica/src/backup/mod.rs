@@ -5,10 +5,11 @@
 //! being only one, since committed entries are the same everywhere and each base has its own files.
 //!
 //! A store may hang. So no other stage touches it or waits for these two, and the unshipped log
-//! is [kept](holding) only within a budget. Past that, the backup has a gap until its next base.
+//! is [kept](holding) only within a budget. Past that, the backup has a [gap](gaps) until its next base.
 
 mod base_shipper;
 mod fetch;
+mod gaps;
 mod holding;
 mod log_shipper;
 mod moment;
@@ -21,6 +22,7 @@ mod watch;
 
 pub(crate) use base_shipper::{BaseShipper, ToBaseShipper};
 pub use fetch::{Fetched, Uncovered, Wanted};
+pub(crate) use gaps::Mending;
 pub(crate) use holding::Holding;
 pub(crate) use log_shipper::{LogShipper, ToLogShipper};
 pub use place::BackupPlace;
@@ -91,6 +93,15 @@ fn log_lag(board: &Board, now: Duration) -> Option<Duration> {
     Some(remembered.map_or(seen, |(lag, at)| seen.max(lag + now.saturating_sub(at))))
 }
 
+/// The last entry of this replica's log that the backup has no use for.
+fn needless(board: &Board) -> u64 {
+    let shipping = board.shipping.get();
+    let Some(shipped) = shipping.shipped else { return u64::MAX };
+    let since = shipping.head.map(|(_, since)| since);
+    let needless = board.mending.get().needless.filter(|it| Some(it.1) == since);
+    needless.map_or(0, |(index, _)| index.min(shipped))
+}
+
 pub(crate) fn shipper(board: &Board) -> Option<NodeId> {
     board.shipping.get().head.map(|(shipper, _)| shipper)
 }
@@ -105,8 +116,18 @@ pub(crate) fn alarms(board: &Board, now: Duration) -> Vec<Alarm> {
         let why = if basing.hindrance.is_empty() { SILENT } else { &basing.hindrance };
         ("backup_incomplete", format!("the continuous backup lacks a checkpoint or records: {why}"))
     });
+    let missing = &board.mending.get().missing;
+    let gap = missing.first().zip(missing.last()).map(|(first, last)| {
+        let (count, first, last) = (missing.len(), first.start, last.end - 1);
+        let detail = format!(
+            "the continuous backup's log has {count} gap(s) from entry {first} to {last}. Unless a \
+             replica still has those entries, the moments from each to the next checkpoint cannot be \
+             restored"
+        );
+        ("backup_gap", detail)
+    });
     let alarm = |(name, detail): (&str, _)| Alarm { name: name.into(), detail };
-    Vec::from_iter(behind.or(incomplete).map(alarm))
+    Vec::from_iter(behind.or(incomplete).into_iter().chain(gap).map(alarm))
 }
 
 /// How many members step in before this one. The leader has the most to do, so it comes last, but

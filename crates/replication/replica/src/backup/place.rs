@@ -190,12 +190,16 @@ impl BackupPlace {
 
     /// Nothing but a claim goes to a folder without one, which may be a bare mount point.
     pub(super) fn check_may_write(&self) -> Result<()> {
+        self.check_is_mounted().and_then(|()| self.check_room())
+    }
+
+    pub(super) fn check_is_mounted(&self) -> Result<()> {
         ensure!(
             !self.is_bare_folder()?,
             "{} is empty, as if it were not mounted",
             self.0.location()
         );
-        self.check_room()
+        Ok(())
     }
 
     /// Whether a history has shipped any entry.

@@ -1,6 +1,6 @@
 //! Shippers of one log, which the test drives by hand. The simulator covers bases and whole restores.
 
-use super::{log_shipper::LOOK_EVERY, place::*, *};
+use super::{gaps::Gaps, log_shipper::LOOK_EVERY, place::*, *};
 use crate::board::{Ordering, Pen};
 use crate::{helpers::LogWriter, stage::*};
 use kestrel_checkpoint::{Stamp, Tuning};
@@ -37,6 +37,7 @@ struct Venue {
     now: Duration,
     clock_error_ms: u64,
     replicas: Vec<(LogShipper, Board, Pen<Ordering>)>,
+    gaps: Vec<Gaps>,
 }
 
 impl Venue {
@@ -45,7 +46,7 @@ impl Venue {
     }
 
     fn on(bucket: &SimDisk, disk: Arc<SimDisk>) -> Self {
-        let (place, mut logs) = (place_on(bucket), Vec::new());
+        let (place, mut logs, mut gaps) = (place_on(bucket), Vec::new(), Vec::new());
         let config = BackupConfig {
             place: place.clone(),
             records: place.0.clone(),
@@ -65,6 +66,7 @@ impl Venue {
             });
             let (who, log) = ((NodeId(id), HISTORY), empty_log());
             let shipper = LogShipper::new(who, &config, &board, (disk.clone(), log.reader()));
+            gaps.push(Gaps::new(who, &place, &board, log.reader()));
             logs.push((LogWriter::new(log, &board), board.spare.take_pen()));
             (shipper, board, pen)
         };
@@ -78,6 +80,7 @@ impl Venue {
             now: Duration::ZERO,
             clock_error_ms: 0,
             replicas,
+            gaps,
         }
     }
 
@@ -99,6 +102,7 @@ impl Venue {
                 pen.post(|it| it.stored_commit = self.end.index);
                 shipper.remember(self.now, time);
                 while shipper.look(self.now) {}
+                while self.gaps[id - 1].step(self.now).unwrap_or(false) {}
             }
         }
     }
@@ -217,6 +221,7 @@ fn a_gap_is_left_only_if_no_replica_has_the_entries() {
         venue.trim(trimmed);
         venue.run(20, 1, &[1, 2, 3]);
         assert_eq!((venue.head().since, venue.head().end.index), (since, 50));
+        assert_eq!(venue.alarm().is_some_and(|it| it.contains("entry 11 to 30")), since > 0);
     }
 }
 
@@ -285,8 +290,7 @@ fn a_gap_is_filled_by_a_replica_that_comes_back_with_the_entries() {
 }
 
 #[test]
-#[should_panic(expected = "the gap is filled")]
-fn known_replicas_that_restarted_fill_no_gap() {
+fn a_gap_is_filled_by_replicas_that_never_saw_it_arise() {
     let mut venue = Venue::new(&SimDisk::new(0));
     venue.run(10, 1, &[1]);
     venue.run(20, 1, &[]);
@@ -295,7 +299,28 @@ fn known_replicas_that_restarted_fill_no_gap() {
     venue.run(30, 1, &[1]);
     // The others look for the first time, as after a restart.
     venue.run(20, 1, &[1, 2, 3]);
-    assert_eq!(venue.reach(None), 40_000, "the gap is filled");
+    assert_eq!(venue.reach(None), 40_000);
+    assert_eq!(venue.alarm(), None);
+}
+
+#[test]
+fn a_piece_that_goes_missing_is_sent_again_or_named_until_it_has_aged_out() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.run(20, 1, &[1, 2, 3]);
+    let lose =
+        |venue: &Venue| venue.place.0.rename(&piece_name(HISTORY, [15, 15]), "lost").unwrap();
+    lose(&venue);
+    venue.run(40, 1, &[1, 2, 3]);
+    assert_eq!((venue.alarm(), venue.reach(None)), (None, 30_000));
+
+    venue.trim(0);
+    lose(&venue);
+    venue.run(60, 1_000, &[1, 2, 3]);
+    assert!(venue.alarm().unwrap().contains("1 gap(s) from entry 15 to 15"));
+    name_base(&venue.place, &venue.end);
+    venue.place.expire(HISTORY, venue.end.cursor.time).unwrap();
+    venue.run(21, 1, &[1, 2, 3]);
+    assert_eq!(venue.alarm(), None);
 }
 
 #[test]

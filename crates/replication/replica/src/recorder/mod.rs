@@ -87,6 +87,7 @@ pub(crate) fn stages(
     board: &Board,
     disk: Arc<dyn Disk>,
     archive: &ArchiveReader,
+    log: kestrel_log::LogReader,
 ) -> Vec<Stage> {
     let mut records = Records::new(settings.store.clone(), settings.lineage.clone())
         .with_register(Register(disk.clone()));
@@ -130,7 +131,7 @@ pub(crate) fn stages(
     let copier = Copier::new(board, seed, config.records_piece_bytes);
     let shipper = config.backup.as_ref().map(|backup| {
         let sources = (disk.clone(), archive.clone(), records.clone());
-        BaseShipper::new((config, settings.lineage.clone()), backup, board, sources).into()
+        BaseShipper::new((config, settings.lineage.clone()), backup, board, sources, log).into()
     });
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
