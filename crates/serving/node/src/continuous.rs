@@ -11,13 +11,9 @@ use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Location, Store};
 use kestrel_replica::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
 use kestrel_types::{DAY_MS, HistoryId, Millis, NodeId};
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 use tempfile::TempDir;
 use time::{OffsetDateTime, format_description::well_known::Rfc3339};
-
-/// For how long a log must stand still to count as ended. The shorter time outlasts a round to
-/// a slow store. The longer allows for a change of shipper too, and is for a log whose last block is recent.
-const STILL: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(10)];
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ContinuousArgs {
@@ -66,7 +62,7 @@ impl ContinuousArgs {
 
 /// A continuous backup, for reading.
 pub(crate) struct Continuous {
-    place: BackupPlace,
+    pub place: BackupPlace,
     /// In a drill, the id of the cluster that its moments are laid out for.
     pub drill: Option<String>,
 }
@@ -89,20 +85,6 @@ impl Continuous {
 
     pub fn histories(&self) -> Result<Vec<HistoryId>> {
         self.place.histories()
-    }
-
-    /// A restored venue would trade beside one that still runs, and stop it as soon as they met.
-    pub fn check_has_ended(&self) -> Result<()> {
-        let ends = self.place.ends()?;
-        let last = ends.iter().map(|end| end.cursor.time.0).max().unwrap_or_default();
-        let age = Duration::from_millis(crate::wiring::now().wall.0.saturating_sub(last));
-        std::thread::sleep(STILL[1].saturating_sub(age).max(STILL[0]));
-        ensure!(
-            self.place.ends()? == ends,
-            "its venue still runs, and ships there. Stop all its replicas first. To practise beside \
-             it, add --drill"
-        );
-        Ok(())
     }
 
     /// The moment at a time, or else the newest.

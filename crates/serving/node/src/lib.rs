@@ -4,6 +4,7 @@ mod bucket_backup;
 mod continuous;
 mod currency;
 mod dump;
+mod ended;
 mod folder;
 mod history;
 mod inventory;

@@ -6,7 +6,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::{CLUSTER_FILE_NAME, ClusterConfig, Linker, NodeName, ReplicaConfig};
 use kestrel_restore::Claim;
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, Pulse, ToReplica};
-use kestrel_types::{HistoryId, LinkVersion, NodeId};
+use kestrel_types::{HistoryId, Lineage, LinkVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{io, time::Duration};
@@ -76,15 +76,36 @@ fn ask_all(file: &Path, owner: &Owner) -> Result<Heard> {
     let cluster = ClusterConfig::load(file)?;
     let is_own = Owner::new(&cluster, owner.replica) == *owner;
     ensure!(is_own, "{} is of another cluster", file.display());
-    // Few hosts have a tool's certificate.
-    let [own, tool] = [NodeName::Replica(owner.replica), NodeName::Tool]
-        .map(|name| Linker::new(&cluster, name).context("it has no certificate to ask with"));
-    let linkers = match tool {
+    let mut heard = Heard::default();
+    for answer in visit_all(&linkers(&cluster, owner.replica)?, &cluster.replicas)? {
+        match answer {
+            Ok(answer) => heard.answers.push(answer),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                heard.obstacle = Some(error.to_string());
+            }
+            Err(_) => {}
+        }
+    }
+    Ok(heard)
+}
+
+/// What a replica's host can ask with, best first. Few hosts have a tool's certificate.
+pub(crate) fn linkers(cluster: &ClusterConfig, replica: NodeId) -> Result<Vec<Linker>> {
+    let [own, tool] = [NodeName::Replica(replica), NodeName::Tool]
+        .map(|name| Linker::new(cluster, name).context("it has no certificate to ask with"));
+    Ok(match tool {
         Ok(tool) => [tool].into_iter().chain(own).collect(),
         Err(_) => vec![own?],
-    };
+    })
+}
+
+/// Each replica's answer, in order.
+pub(crate) fn visit_all(
+    linkers: &[Linker],
+    replicas: &[ReplicaConfig],
+) -> Result<Vec<io::Result<Answer>>> {
     let ask = |replica: ReplicaConfig| {
-        let linkers = linkers.clone();
+        let linkers = linkers.to_vec();
         async move {
             let mut answer = visit(&linkers[0], &replica).await;
             if let (Err(error), Some(own)) = (&answer, linkers.get(1))
@@ -96,18 +117,8 @@ fn ask_all(file: &Path, owner: &Owner) -> Result<Heard> {
         }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let visits = Vec::from_iter(cluster.replicas.iter().map(|it| runtime.spawn(ask(it.clone()))));
-    let mut heard = Heard::default();
-    for visit in visits {
-        match runtime.block_on(visit)? {
-            Ok(answer) => heard.answers.push(answer),
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                heard.obstacle = Some(error.to_string());
-            }
-            Err(_) => {}
-        }
-    }
-    Ok(heard)
+    let visits = Vec::from_iter(replicas.iter().map(|it| runtime.spawn(ask(it.clone()))));
+    visits.into_iter().map(|visit| Ok(runtime.block_on(visit)?)).collect()
 }
 
 async fn visit(linker: &Linker, replica: &ReplicaConfig) -> io::Result<Answer> {
@@ -118,8 +129,11 @@ async fn visit(linker: &Linker, replica: &ReplicaConfig) -> io::Result<Answer> {
                 reader.receive::<Claim>().await?.begun().ok_or(io::ErrorKind::NotFound)?.id;
             return Ok(Answer { id: replica.id, history, pulse: None });
         }
-        let FromReplica::History(lineage) = reader.receive().await? else {
-            return Err(io::ErrorKind::InvalidData.into());
+        let lineage = match reader.receive().await? {
+            FromReplica::History(lineage) => lineage,
+            // It waits for a history to begin.
+            FromReplica::Pulse(_) => Lineage::default(),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
         };
         writer.send(&ToReplica::Control { id: 0, control: Control::Status }).await?;
         loop {

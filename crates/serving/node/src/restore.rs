@@ -136,12 +136,11 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
 impl RestoreArgs {
     fn fetch(&self) -> Result<(Local, Option<Continuous>)> {
         let mut continuous = Continuous::at(&self.from)?;
+        let cluster = ClusterConfig::load(&self.cluster)?;
+        let owner = Owner::new(&cluster, self.id);
         match &mut continuous {
-            Some(backup) if self.drill => {
-                backup.drill =
-                    Some(Owner::new(&ClusterConfig::load(&self.cluster)?, self.id).cluster);
-            }
-            Some(backup) => backup.check_has_ended()?,
+            Some(backup) if self.drill => backup.drill = Some(owner.cluster),
+            Some(backup) => crate::ended::check(&backup.place, &cluster, &owner)?,
             None => ensure!(
                 !self.drill,
                 "--drill needs a continuous backup, and none can be read there"

@@ -52,7 +52,7 @@ pub use catalog::Records;
 pub use chart::Chart;
 pub use cold::Cold;
 pub use flows::Flows;
-pub use location::{Location, local_path};
+pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};
 pub use peers::Holdings;

@@ -7,7 +7,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use url::{Host, Url};
 
 /// A part at peak load is tens of megabytes.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request to a bucket that takes longer fails.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A folder, or `s3://BUCKET/PREFIX`.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

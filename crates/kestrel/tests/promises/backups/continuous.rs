@@ -160,3 +160,16 @@ async fn a_store_that_cannot_delete_gets_checkpoints_and_a_slow_one_does_not_pas
         () = ship_slowly => unreachable!("it has no end"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_stands_still_does_not_pass_for_ended_while_its_replicas_answer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut site = shipping_to(text(folder.path()), "1").await;
+    site.shipped_moment(text(folder.path())).await;
+    site.kill(&ALL);
+    crate::disks::copy_folder(folder.path(), &site.path("stalled"));
+    site.start(&ALL);
+    site.serving(&ALL).await;
+    let refusal = site.restore_to(1, &site.path("standby"), "stalled", &[]).await.unwrap_err();
+    assert_says(refusal, "its venue still runs: replica");
+}

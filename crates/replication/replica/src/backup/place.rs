@@ -216,6 +216,22 @@ impl BackupPlace {
         Ok(ends)
     }
 
+    /// What changes with every write of the log: each history's last entry, and the pieces around it.
+    pub fn progress(&self) -> Result<Vec<(u64, Vec<[u64; 2]>)>> {
+        let of = |history| {
+            let head: Option<Head> = self.get_unless_lost(&head_name(history))?;
+            let end = head.map_or(0, |it| it.end.index);
+            Ok((end, self.numbers_in(&log_folder(history, end + 1))?))
+        };
+        self.histories()?.into_iter().map(of).collect()
+    }
+
+    /// The addresses of the last history's replicas, if it is of this cluster.
+    pub fn hosts(&self, cluster: &str) -> Result<Vec<String>> {
+        let last = self.histories()?.pop().map(|it| self.claim_of(it)).transpose()?.flatten();
+        Ok(last.filter(|it| it.cluster == cluster).map(|it| it.hosts).unwrap_or_default())
+    }
+
     pub(super) fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {
         self.check_may_write()?;
         self.upload(name, value)
@@ -244,8 +260,8 @@ impl BackupPlace {
         codec::decode(&plain).map(Some).with_context(unknown)
     }
 
-    pub(super) fn claim_of(&self, history: HistoryId) -> Result<Claim> {
-        self.get(&format!("{CLAIMS}/{}", history.0))
+    fn claim_of(&self, history: HistoryId) -> Result<Option<Claim>> {
+        self.get_unless_lost(&format!("{CLAIMS}/{}", history.0))
     }
 
     /// Enters a history, unless the place is another's. It then writes nothing.
@@ -253,7 +269,7 @@ impl BackupPlace {
         let (place, history, known) = (self.0.location(), own.history, self.histories()?);
         ensure!(!self.0.has("identity.json")?, "{place} is a data folder or a single backup");
         if let Some(last) = known.last() {
-            let last = self.claim_of(*last)?;
+            let last = self.claim_of(*last)?.context("its last claim is damaged")?;
             // Writing needs room, which only a shipper can make.
             if last == *own {
                 return Ok(());

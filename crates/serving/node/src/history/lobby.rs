@@ -121,7 +121,9 @@ impl Lobby {
             let (Caller { name, reader, writer, .. }, lobby) = (door.next().await, self.clone());
             links.spawn(async move {
                 match name {
-                    NodeName::Replica(peer) => lobby.answer(peer, reader, writer).await,
+                    NodeName::Replica(peer) if !reader.is_visit => {
+                        lobby.answer(peer, reader, writer).await
+                    }
                     _ => lobby.tell_status(reader, writer).await,
                 }
             });
