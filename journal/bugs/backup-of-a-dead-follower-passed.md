@@ -8,6 +8,9 @@
 
 **Tried, on paper.** A tool's certificate is on no replica's host. Gateways need none, but they may be down or out of that host's reach while replicas run. An open port proves nothing, since replicas with new disks listen too. So the replica's own certificate is used, with one more byte in the hello that makes the link an onlooker's. Release 0.4.0 passes over that byte and tells only its history. A stopped folder then fails, unless the host has a tool's certificate to ask with.
 
-**What is left.** If no replica answers, a venue that is down looks like one that is out of reach. The backup then passes, and says so.
+**If no replica answers,** a venue that is down looks like one that is out of reach. The backup at first passed then, with a remark, as it did for a folder of 0.4.0, which names no cluster file.
+An independent test of backups showed both without an acknowledged withdrawal. It now fails without `--accept-stale`, unless the folders of most voters lie beside it and none has a later request.
+
+**Cost.** A script that backs up a stopped venue of several hosts needs that flag.
 
 **Tests.** `a_stopped_replica_is_not_backed_up_once_the_venue_has_gone_on_without_it`, `a_replica_that_lags_is_not_backed_up_though_its_hosts_clock_is_slow`.

@@ -57,7 +57,7 @@ pub use kestrel_machine::{LateMoney, Workers};
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };
-pub use offline::{Copied, Copying, Verified, checkpoint_position, log_ends};
+pub use offline::{Copied, Copying, Verified, checkpoint_position, goes_beyond, log_ends};
 pub use offline::{replay_to_end, verify, verify_reading};
 pub use peer::PeerMessage;
 pub use recorder::DUE_FILE;

@@ -2,13 +2,14 @@
 
 use crate::folder::{self, Kind, Owner};
 use crate::onlooker::{self, Heard};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Witness;
 use kestrel_net::remark;
 use kestrel_replica::Verified;
 use kestrel_restore::Standing;
-use kestrel_types::{BlockNumber, Millis};
+use kestrel_types::{BlockNumber, HistoryId, Millis};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -52,13 +53,13 @@ impl Source<'_> {
     }
 
     /// Says if the venue has gone on without a folder whose replica has stopped, and of which this is a copy.
-    pub fn left_behind(self, copy: &Verified) -> Result<Option<String>> {
+    /// Fails if nothing tells either way, unless it `may_be_stale`.
+    pub fn left_behind(self, copy: &Verified, may_be_stale: bool) -> Result<Option<String>> {
         let (owner, kind) = folder::finished(self.data)?;
         if !has_run(&kind) {
             return Ok(None);
         }
-        let Heard { answers, obstacle, is_in_place } =
-            onlooker::ask(self.data, &owner, self.cluster)?;
+        let Heard { answers, obstacle } = onlooker::ask(self.data, &owner, self.cluster)?;
         let (history, end) = (copy.lineage.history(), copy.end.cursor.block);
         for onlooker::Answer { id, history: theirs, pulse } in &answers {
             let Some(pulse) = pulse else {
@@ -77,24 +78,53 @@ impl Source<'_> {
                      replica {id} is at block {block}"
                 )));
             }
-            if *theirs != history && pulse.leads && is_in_place {
+            if *theirs != history && pulse.leads && onlooker::moved_from(self.data).is_none() {
                 return Ok(Some(format!(
                     "it is of {history}, and replica {id} leads {theirs}; to keep it as it is, move \
                      it away first"
                 )));
             }
         }
-        let unasked =
-            |why| format!("its replica has stopped, and the others cannot be asked: {why}");
-        match obstacle.map(unasked) {
-            Some(lack) if is_in_place => return Ok(Some(lack)),
-            Some(doubt) => remark!("{doubt}"),
-            None if answers.is_empty() => remark!(
-                "no replica answers, so it cannot tell whether one went past block {end} before it stopped"
-            ),
-            None => {}
+        if let Some(doubt) = self.compare_with_folders(&owner, copy)? {
+            let asked = obstacle.map(|why| format!(" (the others cannot be asked: {why})"));
+            let doubt = format!(
+                "its replica stopped at block {end}, and {doubt}{}",
+                asked.unwrap_or_default()
+            );
+            ensure!(may_be_stale, "{doubt}. If no replica has a newer folder, add --accept-stale");
+            remark!("{doubt}");
         }
         Ok(None)
+    }
+
+    /// Whatever was acknowledged is in the logs of most voters. On one host, their folders lie side
+    /// by side. Says why those do not show that this one has it all.
+    fn compare_with_folders(self, owner: &Owner, copy: &Verified) -> Result<Option<String>> {
+        let (data, mut compared) = (self.data.canonicalize()?, BTreeSet::from([owner.replica]));
+        let beside = data.parent().and_then(|it| it.read_dir().ok());
+        let beside = beside.into_iter().flatten().flatten().map(|it| it.path());
+        // Copies that were made together agree, however far their originals have gone since.
+        for folder in beside.flat_map(|it| [onlooker::moved_from(&it), Some(it)]).flatten() {
+            let Ok((other, kind)) = folder::finished(&folder) else { continue };
+            let history = match kind {
+                None => HistoryId::ORIGINAL,
+                Some(Kind::Data(Standing::Begun(begun))) => begun.id,
+                Some(Kind::Abandoned { history, .. }) => history,
+                Some(_) => continue,
+            };
+            let is_peers = other.cluster == owner.cluster && other.replica != owner.replica;
+            if !is_peers || history != copy.lineage.history() {
+                continue;
+            }
+            match kestrel_replica::goes_beyond(Arc::new(RealDisk::read_only(&folder)), &copy.end) {
+                Ok(Some(true)) => return Ok(Some(format!("{} goes further", folder.display()))),
+                Ok(Some(false)) => _ = compared.insert(other.replica),
+                _ => {}
+            }
+        }
+        let members = &copy.end.membership;
+        let is_sure = members.voters.intersection(&compared).count() >= members.majority();
+        Ok((!is_sure).then(|| "nothing shows that the venue did not go on without it".into()))
     }
 }
 

@@ -57,6 +57,10 @@ pub struct BackupArgs {
     /// For how many seconds to wait for a running replica that is behind or cut off
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u64,
+    /// Take a stopped replica's folder although the venue may have gone on without it, as when no
+    /// other replica answers
+    #[arg(long)]
+    accept_stale: bool,
     /// Take what a damaged or rejoining folder has. The backup records what it lacks
     #[arg(long)]
     partial: bool,
@@ -115,7 +119,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         let job = Job { from, to, owner, until: None, before: None, partial, lack };
         job.run(kind, |copied, verified| {
             if has_stopped {
-                copied.lacks.extend(source.left_behind(verified)?);
+                copied.lacks.extend(source.left_behind(verified, args.accept_stale || partial)?);
                 job.accept(&copied.lacks)?;
             }
             let backup = Backup(to, &job.owner.cluster);

@@ -36,6 +36,17 @@ pub(crate) fn note(data: &Path, cluster: &Path) -> Result<()> {
     Ok(())
 }
 
+fn whereabouts(data: &Path) -> Option<Whereabouts> {
+    let json = RealDisk::read_only(data).read(WHEREABOUTS_FILE).ok()??;
+    serde_json::from_slice(&json).ok().filter(|it: &Whereabouts| it.version == 1)
+}
+
+/// Where a folder's replica last ran, if it says that this was elsewhere.
+pub(crate) fn moved_from(data: &Path) -> Option<PathBuf> {
+    let ran = whereabouts(data)?.data;
+    (data.canonicalize().ok()? != ran).then_some(ran)
+}
+
 /// What a running replica said.
 pub(crate) struct Answer {
     pub id: NodeId,
@@ -50,24 +61,19 @@ pub(crate) struct Heard {
     pub answers: Vec<Answer>,
     /// Why it could not ask, or was turned away. A replica that is down is no such reason.
     pub obstacle: Option<String>,
-    /// Whether the folder is where its replica last ran, and so was not put aside on purpose.
-    pub is_in_place: bool,
 }
 
 /// Asks the replicas of the cluster file that is given, or else of the one that the folder names.
 pub(crate) fn ask(data: &Path, owner: &Owner, given: Option<&Path>) -> Result<Heard> {
-    let json = RealDisk::read_only(data).read(WHEREABOUTS_FILE)?.unwrap_or_default();
-    let noted = serde_json::from_slice::<Whereabouts>(&json).ok().filter(|it| it.version == 1);
-    let data = data.canonicalize()?;
-    let is_in_place = noted.as_ref().is_some_and(|it| it.data == data);
+    let (noted, data) = (whereabouts(data), data.canonicalize()?);
     // Earlier releases left no word. `kestrel up` has the file beside the folders.
     let usual = noted.map_or_else(|| data.with_file_name(CLUSTER_FILE_NAME), |it| it.cluster);
     match ask_all(given.unwrap_or(&usual), owner) {
-        Ok(heard) => Ok(Heard { is_in_place, ..heard }),
+        Ok(heard) => Ok(heard),
         Err(error) if given.is_some() => Err(error),
         Err(error) => {
             let obstacle = Some(format!("{error:#}; name the cluster file with --cluster"));
-            Ok(Heard { answers: Vec::new(), obstacle, is_in_place })
+            Ok(Heard { answers: Vec::new(), obstacle })
         }
     }
 }

@@ -155,7 +155,10 @@ impl Site {
 
     async fn back_up(&self, from: &Path, name: &str, flags: &[&str]) -> Result<String, String> {
         let to = self.path(name);
-        run(&[&["backup", "--data", text(from), "--to", text(&to)], flags].concat()).await
+        // A test that puts a folder on the shelf has chosen it.
+        let chosen = from.starts_with(self.shelf.path()).then_some("--accept-stale");
+        let line = ["backup", "--data", text(from), "--to", text(&to)];
+        run(&[&line[..], chosen.as_slice(), flags].concat()).await
     }
 
     /// Backs up a running replica, once it has all that has been acknowledged.

@@ -40,14 +40,25 @@ async fn a_stopped_replica_is_not_backed_up_once_the_venue_has_gone_on_without_i
     site.kill(&Vec::from_iter(others.iter().map(|id| id.0)));
     assert_says(site.back_up(&data, "refused", &[]).await.unwrap_err(), gone_on);
     site.kill(&[leader.0]);
-    assert_says(site.back_up(&data, "unknown", &[]).await.unwrap(), "no replica answers");
-    site.start(&[dead.0]);
-    site.venue.status_when(*dead, "a status", |_| true).await;
-    site.back_up(&site.data(leader.0), "furthest", &[]).await.unwrap();
+    assert_says(site.back_up(&data, "refused", &[]).await.unwrap_err(), "goes further");
+    let mut passed = 0;
+    for id in others.iter().chain([leader]) {
+        let made = site.back_up(&site.data(id.0), &format!("furthest-{id}"), &[]).await;
+        passed += usize::from(made.is_ok());
+    }
+    assert!(passed > 0, "the folders beside the furthest show that it is current");
+
+    // As on a host of its own.
+    site.shelve(&Vec::from_iter(others.iter().chain([leader]).map(|id| id.0)), "away");
+    assert_says(site.back_up(&data, "refused", &[]).await.unwrap_err(), "add --accept-stale");
+    assert_says(
+        site.back_up(&data, "unknown", &["--accept-stale"]).await.unwrap(),
+        "nothing shows",
+    );
 
     let (file, moved) = (site.venue.cluster.config().path(), site.path("cluster.toml"));
     fs::rename(&file, &moved).unwrap();
-    let refusal = site.back_up(&site.data(leader.0), "refused", &[]).await.unwrap_err();
+    let refusal = site.back_up(&data, "refused", &[]).await.unwrap_err();
     assert_says(refusal, "name the cluster file with --cluster");
 }
 

@@ -104,6 +104,19 @@ pub fn log_ends(disk: Arc<dyn Disk>) -> io::Result<[Cursor; 2]> {
     }))
 }
 
+/// Whether a stopped replica's log has a request or a change of members that a log with this `end`
+/// lacks. None if it may have lost some of what it promised.
+pub fn goes_beyond(disk: Arc<dyn Disk>, end: &Position) -> io::Result<Option<bool>> {
+    let (log, _) = Log::inspect(disk)?;
+    let is_later = |term, index| (term, index) > (end.term, end.index);
+    let matters = |entry: &LogEntry| {
+        is_later(entry.term, entry.index)
+            && matches!(entry.body, Body::Members(_) | Body::Venue(Entry::Requests(_)))
+    };
+    let goes_beyond = is_later(log.base.term, log.base.index) || log.entries.iter().any(matters);
+    Ok((goes_beyond || log.state.doubt != Doubt::Lost).then_some(goes_beyond))
+}
+
 /// Where in its log a folder's checkpoint stands.
 pub fn checkpoint_position(disk: &dyn Disk) -> Result<Position> {
     position_at(&Manifest::read(disk)?.map(|it| it.stamp).unwrap_or_default())
