@@ -6,8 +6,9 @@
 
 **Cause.** Preparing that store came before listing the replica's own.
 
-**Fix.** A replica whose own folder has every file goes on from that, and lists the other store once it is back.
+**Fix.** The replica goes on from its own folder, and lists the other store once that is back. Meanwhile the blocks before its first own file count as neither stored nor lost:
+it does not copy them, give them up, or answer for them. A stored list of what has moved would also let the archive drop them, but folders of 0.5.0 and new disks have none.
 
-**Still open** once files have moved: they would pass for lost. The replica would have to keep a list of what it has moved.
+**Cost.** An archive that still has such blocks grows until the store is back.
 
-**Test.** `a_replica_that_has_every_file_starts_without_the_cheaper_store`.
+**Tests.** `a_replica_that_has_every_file_starts_without_the_cheaper_store`, `a_replica_whose_old_files_have_moved_records_on_without_the_cheaper_store`.

@@ -307,6 +307,8 @@ impl Records {
 
     /// Removes the index of a part's volume, and all that is made of that.
     pub(crate) fn drop_index(&self, part: Part) -> Result<()> {
+        let lacks_cold = self.catalog.read().as_ref().is_some_and(|it| it.lacks_cold);
+        ensure!(!lacks_cold, "it needs the cheaper store to replace {}", part.name());
         let volume = Span::of(part.first).volume();
         self.drafts.write().remove(&volume);
         self.drop_summaries(|summary| summary.has(volume))?;

@@ -5,7 +5,7 @@
 
 use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume};
-use crate::recorder::OWNER;
+use crate::recorder::{OWNER, check_cold_answers};
 use crate::store::{Store, unless_lost};
 use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_types::{BLOCK_MS, Lineage, Millis};
@@ -32,10 +32,32 @@ impl Records {
     /// Takes one step of moving, and says whether there was one to take. That store may hang, so this
     /// is for another thread than the recorder's.
     pub fn move_next(&self, is_short_of_room: bool, now: Duration) -> bool {
-        let is_listed = self.catalog.read().is_some();
-        let Some(cold) = self.store.cold.as_ref().filter(|_| is_listed) else { return false };
+        self.await_cold(now);
+        self.in_cold(false, now, |cold| {
+            cold.check(self).and_then(|()| cold.step(self, is_short_of_room))
+        })
+    }
+
+    /// Has a cheaper store that was away at the start listed once it answers. It moves nothing.
+    pub fn await_cold(&self, now: Duration) {
+        self.in_cold(true, now, |_| {
+            check_cold_answers(&self.store)?;
+            self.must_list.store(true, Relaxed);
+            bail!("it has yet to be listed")
+        });
+    }
+
+    /// Takes a step, if the catalog does or does not lack that store, and notes any failure.
+    fn in_cold(
+        &self,
+        lacks_cold: bool,
+        now: Duration,
+        step: impl FnOnce(&Cold) -> Result<bool>,
+    ) -> bool {
+        let is_due = self.catalog.read().as_ref().is_some_and(|it| it.lacks_cold == lacks_cold);
+        let Some(cold) = self.store.cold.as_ref().filter(|_| is_due) else { return false };
         *self.moving_since.lock() = Some(now);
-        let step = cold.check(self).and_then(|()| cold.step(self, is_short_of_room));
+        let step = step(cold);
         *self.moving_since.lock() = None;
         *self.cold_failure.lock() = step.as_ref().err().map(|error| cold.failure(error));
         step.unwrap_or(false)
@@ -80,10 +102,6 @@ impl Cold {
 
     fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
         let Records { store, lineage, catalog, .. } = records;
-        if catalog.read().as_ref().is_some_and(|it| it.lacks_cold) {
-            records.must_list.store(true, Relaxed);
-            bail!("it has yet to be listed");
-        }
         let next = catalog.read().as_ref().and_then(|it| self.next(it, lineage, is_short_of_room));
         let name = match next {
             None => return Ok(false),

@@ -5,7 +5,7 @@ mod partial;
 mod proof;
 mod usage;
 
-pub(crate) use claim::{OWNER, check_cold_is_there};
+pub(crate) use claim::{OWNER, check_cold_answers, check_cold_is_there};
 pub use claim::{is_live, moved_to};
 pub use usage::Usage;
 
@@ -94,7 +94,7 @@ pub struct Stock {
     pub offered: Blocks,
     /// Those that are due, and that no voter has.
     pub nowhere: Blocks,
-    /// Those whose files are there, and have yet to be checked against the archive.
+    /// Those whose files are there, and have yet to be checked against the archive, or to be listed.
     pub unproven: Blocks,
     /// A file that was set aside, for it is of another run of its blocks.
     pub foreign: Option<String>,
@@ -132,6 +132,8 @@ pub struct Recorder {
     /// The blocks that the operator has given up, and that a majority of the voters lacks.
     given_up: Blocks,
     proof: proof::Proof,
+    /// The blocks whose files may be in a cheaper store that is away. They count as neither stored nor lost.
+    unlisted: Blocks,
     /// The block before which it next looks for a file that no replica has, and when.
     look_again: (BlockId, Duration),
 }
@@ -158,6 +160,7 @@ impl Recorder {
             growth: <_>::default(),
             given_up: Blocks::new(),
             proof: <_>::default(),
+            unlisted: Blocks::new(),
             look_again: <_>::default(),
         };
         this.due.is_new = due.is_none();
@@ -240,7 +243,7 @@ impl Recorder {
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
         self.records.watch_moving(now);
         let has_more = self.step(source, now);
-        self.due.add(&self.listed());
+        self.due.add(&(&self.records.covered() | &self.proof.awaited.covered));
         let recordable = source.level_from.map(|it| self.first_part_from(it));
         self.due.update(source, recordable, &self.given_up, now);
         *self.records.excused.write() = self.excused(source, now);
@@ -258,7 +261,11 @@ impl Recorder {
 
     /// The blocks that have a file in the store, checked or not.
     fn listed(&self) -> Blocks {
-        &self.records.covered() | &self.proof.awaited.covered
+        &self.records.covered() | &self.unproven()
+    }
+
+    fn unproven(&self) -> Blocks {
+        &self.proof.awaited.covered | &self.unlisted
     }
 
     /// The blocks that are due, and that neither this replica nor a running peer can give.
@@ -326,7 +333,8 @@ impl Recorder {
         let mut excused = &(&self.due.never() & &gone) | &given_up;
         let recordable =
             source.archive.held().into_iter().map(|it| self.first_part_from(it.start)..it.end);
-        recordable.filter(|run| !run.is_empty()).for_each(|run| excused.remove(run));
+        let awaited = recordable.filter(|run| !run.is_empty()).chain(self.unlisted.clone());
+        awaited.for_each(|run| excused.remove(run));
         excused
     }
 
@@ -348,8 +356,7 @@ impl Recorder {
         let (offered, usage) = (self.peers.offered(&source.alive, now), self.usage(source));
         let cold_failure = self.records.cold_failure.lock().clone();
         let foreign = self.records.catalog.read().as_ref().and_then(|it| it.foreign.clone());
-        let (nowhere, unproven) =
-            (self.records.nowhere.read().clone(), self.proof.awaited.covered.clone());
+        let (nowhere, unproven) = (self.records.nowhere.read().clone(), self.unproven());
         Stock {
             safe,
             stored,

@@ -79,6 +79,9 @@ impl Logic for RecordsReader {
         let Some(board) = &self.board else { return Ok(None) };
         let may_move = board.ordering.get().pulse.rules.moves_records();
         let is_tight = board.space.get().records.is_tight;
+        if !may_move {
+            self.records.await_cold(world.elapsed());
+        }
         let has_more = may_move && self.records.move_next(is_tight, world.elapsed());
         Ok(if has_more { AGAIN } else { Some(world.elapsed() + MOVE_EVERY) })
     }

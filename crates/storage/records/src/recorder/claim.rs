@@ -3,7 +3,7 @@
 use super::{Recorder, Source, proof::Proof};
 use crate::store::{Store, unless_lost};
 use crate::tidy::{MARKER, of_version_3, shown, tidy};
-use crate::{Cold, Records, part::Part};
+use crate::{Cold, Records, due::gaps, part::Part, part::Span};
 use anyhow::{Result, bail, ensure};
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, NodeId};
@@ -52,6 +52,12 @@ pub fn check_cold_is_there(store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// The same, and also if that does not answer.
+pub fn check_cold_answers(store: &Store) -> Result<()> {
+    store.cold.iter().try_for_each(|cold| cold.store.has(SHARED).map(drop))?;
+    check_cold_is_there(store)
+}
+
 /// The file has the id twice, so that damage cannot name another replica. Version 3 had it once.
 fn owner_in(file: &[u8]) -> Option<NodeId> {
     let mut ids = str::from_utf8(file).ok()?.split_whitespace().map(|id| id.parse().ok());
@@ -84,7 +90,7 @@ impl Recorder {
             start <= part.first
                 && (end <= part.first || held.gaps(&(part.first..end)).next().is_none())
         };
-        let (was_tidy, mut lacks_cold) = (shown(store)?.as_ref() == Some(lineage), false);
+        let mut lacks_cold = false;
         self.claim_for_hosts(store)?;
         store.remove_drafts()?;
         if !store.is_folder() {
@@ -102,7 +108,6 @@ impl Recorder {
                     .unwrap_or(false)
             };
             let prepare = || {
-                check_cold_is_there(store)?;
                 cold.check_is_alone()?;
                 self.claim_for_hosts(cold)?;
                 self.check_may_change(cold, source)?;
@@ -114,11 +119,11 @@ impl Recorder {
                 }
                 anyhow::Ok(())
             };
-            if let Err(error) = prepare() {
-                // Files that have moved would pass for lost.
-                let has_all = |own: Blocks| own.len() == 1 && own.contains(&BlockId::FIRST);
-                lacks_cold =
-                    was_tidy && has_moved(store, cold)? && has_all(self.records.own_listing()?.own);
+            lacks_cold = check_cold_answers(store).is_err();
+            if !lacks_cold && let Err(error) = prepare() {
+                // One that it has used before may only be full or read-only.
+                lacks_cold = has_moved(store, cold)?
+                    && shown(cold).is_ok_and(|it| it.as_ref() == Some(lineage));
                 ensure!(lacks_cold, error.context(format!("cannot use {}", cold.location())));
             }
         }
@@ -128,8 +133,13 @@ impl Recorder {
             false => self.records.listing()?,
         };
         listed.lacks_cold = lacks_cold;
+        // The oldest files move first.
+        let first_own =
+            listed.own.first().map_or(Span::of(source.resumed_at).start(), |it| it.start);
+        self.unlisted = gaps(&Blocks::new(), if lacks_cold { first_own } else { BlockId::FIRST });
         self.proof = Proof::of(&mut listed, source, lineage);
         *catalog.write() = Some(listed);
+        self.records.cold_failure.lock().take_if(|_| !lacks_cold);
         Ok(())
     }
 

@@ -88,7 +88,9 @@ fn a_cheaper_store_that_is_not_mounted_is_away_and_loses_nothing() {
     assert!(stock.cold_failure.is_some());
     assert_eq!(stock.stored, [BlockId::FIRST..fast(901)].into());
     mover.crash();
-    assert!(mover.recorder.work(&mover.source(&[]), <_>::default()).is_err());
+    run(&mut [&mut mover], 1..9);
+    let stock = mover.recorder.stock(&mover.source(&[]), <_>::default());
+    assert!(stock.cold_failure.is_some() && stock.nowhere.is_empty() && stock.excused.is_empty());
 
     std::fs::remove_dir(cold).expect("nothing has gone under the mount point");
     std::fs::rename(away, cold).unwrap();
@@ -236,13 +238,26 @@ fn a_drill_writes_nothing_to_a_store_of_the_venue() {
 }
 
 #[test]
-#[should_panic(expected = "the cheaper store is empty")]
-fn known_start_without_the_cheaper_store_stops_the_records_once_files_have_moved() {
-    let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
+fn a_replica_whose_old_files_have_moved_records_on_without_the_cheaper_store() {
+    let (venue, folders) = (Venue::new(2).run_to(900, 1), [(); 2].map(|()| tempdir().unwrap()));
     let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
-    let mut mover = replica(1, own, cold, &original()).archiving(&venue.blocks);
-    run(&mut [&mut mover], 0..1);
-    std::fs::rename(cold, cold.with_extension("away")).unwrap();
-    mover.crash();
-    mover.recorder.work(&mover.source(&[]), <_>::default()).unwrap();
+    let (early, late) = venue.blocks.split_at(660);
+    run(&mut [&mut replica(1, own, cold, &original()).archiving(early)], 0..1);
+    let away = cold.with_extension("away");
+    std::fs::rename(cold, &away).unwrap();
+    let mut aged = replica(1, own, cold, &original()).archiving(late);
+    run(&mut [&mut aged], 1..40);
+    let stock = aged.recorder.stock(&aged.source(&[]), <_>::default());
+    assert_eq!(stock.stored, [fast(401)..fast(901)].into());
+    assert!(stock.cold_failure.is_some() && stock.nowhere.is_empty());
+    let recent = RecordsQuery { past: Some(RecordPlace::before(fast(450))), ..all_of(1) };
+    let mut due = venue.answer(&all_of(1));
+    due.retain(|it| it.place.block >= fast(450));
+    assert_eq!(aged.read(recent, venue.head()), (due, None));
+    assert!(aged.records.page(&all_of(1), venue.head(), &aged.archive.reader()).is_err());
+
+    std::fs::rename(away, cold).unwrap();
+    run(&mut [&mut aged], 40..60);
+    assert_eq!(aged.read(all_of(1), venue.head()), (venue.answer(&all_of(1)), None));
+    assert_eq!((parts(own), rows_in_sight(cold)), (2, venue.rows));
 }
