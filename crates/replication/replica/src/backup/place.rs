@@ -268,22 +268,30 @@ impl BackupPlace {
     pub(super) fn claim(&self, own: &Claim) -> Result<()> {
         let (place, history, known) = (self.0.location(), own.history, self.histories()?);
         ensure!(!self.0.has("identity.json")?, "{place} is a data folder or a single backup");
-        if let Some(last) = known.last() {
-            let last = self.claim_of(*last)?.context("its last claim is damaged")?;
+        match known.last().map(|last| self.claim_of(*last)).transpose()?.flatten() {
             // Writing needs room, which only a shipper can make.
-            if last == *own {
-                return Ok(());
+            Some(last) if last == *own => return Ok(()),
+            Some(last) => {
+                ensure!(last.cluster == own.cluster, "{place} has the backup of another cluster");
+                ensure!(
+                    known.contains(&history) || last.hosts.iter().any(|it| own.hosts.contains(it)),
+                    "{place} has the backup of replicas at other addresses, which may still run. \
+                     Give these a place of their own"
+                );
             }
-            ensure!(last.cluster == own.cluster, "{place} has the backup of another cluster");
-            ensure!(
-                known.contains(&history) || last.hosts.iter().any(|it| own.hosts.contains(it)),
-                "{place} has the backup of replicas at other addresses, which may still run. Give \
-                 these a place of their own"
-            );
-        } else {
-            self.0
-                .check_is_free_for(&own.cluster)
-                .with_context(|| format!("cannot use {place}"))?;
+            None => {
+                let check = self.0.check_is_free_for(&own.cluster);
+                check.with_context(|| format!("cannot use {place}"))?;
+                // The last claim is damaged, if there is one. Each base names the cluster too.
+                let base =
+                    self.bases()?.pop().map(|it| self.get::<Base>(&it.name())).transpose()?;
+                let is_own = base.is_none_or(|it| it.cluster == own.cluster);
+                ensure!(
+                    is_own && (known.is_empty() || known.contains(&history)),
+                    "{place} has another backup, whose file in `{CLAIMS}` is damaged. Give these \
+                     replicas a place of their own"
+                );
+            }
         }
         // Also if it is known, since its addresses may have changed.
         self.check_room()?;

@@ -417,6 +417,23 @@ fn neither_another_cluster_nor_a_restore_elsewhere_gets_into_a_place() {
 }
 
 #[test]
+fn a_damaged_claim_is_made_again_by_its_own_history_alone() {
+    let (place, own) = (place_on(&SimDisk::new(0)), claim("a", 0, "east"));
+    place.claim(&own).unwrap();
+    name_base(&place, &Position::default());
+    let venue = Venue::new(&SimDisk::new(0));
+    venue.checkpoint();
+    let manifest = kestrel_checkpoint::Manifest::read(&*venue.disk).unwrap().unwrap();
+    let (lineage, files, archive, recorded) = Default::default();
+    let base = Base { cluster: "a".into(), lineage, manifest, files, archive, recorded };
+    place.put(&place.bases().unwrap()[0].name(), &base).unwrap();
+    place.0.replace("histories/0", "rot".into()).unwrap();
+    let claims = [claim("b", 0, "east"), claim("a", 1, "west"), own];
+    assert_eq!(claims.map(|it| place.claim(&it).is_ok()), [false, false, true]);
+    assert_eq!(place.hosts("a").unwrap(), ["east"]);
+}
+
+#[test]
 fn retention_keeps_just_what_its_oldest_moment_needs() {
     let place = place_on(&SimDisk::new(0));
     let add = |(history, at): (u64, u64)| {
