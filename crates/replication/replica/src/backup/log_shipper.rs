@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use kestrel_disk::Disk;
 use kestrel_log::{LogEntry, LogReader, Position};
 use kestrel_records::Store;
-use kestrel_types::{HistoryId, Millis, NodeId, codec, node_wire::ReplicaRole};
+use kestrel_types::{BLOCK_MS, HistoryId, Millis, NodeId, codec, node_wire::ReplicaRole};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +47,8 @@ pub(crate) struct LogShipper {
     /// The changes of shipper since the backup was last up to date.
     changes: u32,
     sighting: Option<Sighting>,
+    /// Whether it started without a log, and has yet to learn whether the venue is older.
+    is_new: bool,
     looked_at: Duration,
 }
 
@@ -68,6 +70,7 @@ impl LogShipper {
             board: board.clone(),
             facts,
             sighting: Sighting::read(&*disk, &config.place.0.location().to_string()),
+            is_new: log.base() == 0 && log.bytes(1, 1) == 0,
             disk,
             log,
             place: config.place.clone(),
@@ -104,6 +107,14 @@ impl LogShipper {
 
     /// Keeps what a restart needs in order to tell the lag while the store is away.
     pub(super) fn remember(&mut self, now: Duration, wall: Millis) {
+        if self.board.serves() && std::mem::take(&mut self.is_new) {
+            // A new disk cannot know that an older venue has no backup yet, so it assumes one.
+            let age = Duration::from_millis(self.board.ordering.get().committed.0 * BLOCK_MS);
+            if age > now + LOOK_EVERY {
+                let place = self.place.0.location().to_string();
+                self.sighting.insert(Sighting { place, fresh_at: wall }).write(&*self.disk);
+            }
+        }
         if self.board.shipping.get().head.is_none() {
             let fresh_at = self.sighting.as_ref().map(|it| it.fresh_at);
             let age = fresh_at.map(|at| Duration::from_millis(wall.0.saturating_sub(at.0)));
@@ -136,7 +147,7 @@ impl LogShipper {
         self.unshipped.push_back((commit, now));
         if !self.has_claimed || self.place.is_bare_folder()? {
             // Until then it may be an empty replica that has yet to learn its history.
-            if !self.has_claimed && !self.board.serves() {
+            if !self.has_claimed && (self.is_new || !self.board.serves()) {
                 self.facts.post(|facts| facts.fresh_at = Some(now));
                 self.unshipped.clear();
                 return Ok(false);

@@ -337,6 +337,15 @@ fn a_bare_mount_point_gets_nothing_and_the_log_is_kept_for_the_volume() {
 }
 
 #[test]
+fn a_replica_with_a_new_disk_begins_no_backup_at_an_older_venues_bare_mount_point() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    venue.replicas[2].2.post(|it| it.committed = BlockNumber(1_000));
+    venue.run(30, 1, &[3]);
+    assert_eq!(venue.place.histories().unwrap(), []);
+    assert!(venue.alarm().unwrap().contains("not mounted"));
+}
+
+#[test]
 fn a_restart_in_an_outage_keeps_the_lag() {
     let bucket = SimDisk::new(0);
     let mut first = Venue::new(&bucket);
