@@ -6,7 +6,7 @@ Ten seeds failed, none by losing data or giving a wrong answer.
 | Failure | Seeds | Cause | Now |
 |---|---|---|---|
 | `StreamOrder` | 88000028, 88003421, 88006245, 88008048, 88008525, 88009763, 88011310, 88014869 | The simulator | Fixed. All eight pass |
-| The backup is behind | 88002100 | The product | A known issue. It still fails |
+| The backup is behind | 88002100 | The product | [Fixed later](bugs/damaged-checkpoint-held-the-backup-up.md) |
 | `archive_short` stays | 88003547 | Slow recovery with the simulator's tiny segments | It still fails |
 
 Runs were excused 44 times (0.22%, where 1% is allowed), and so not judged in full.
@@ -30,7 +30,7 @@ The fault was the simulator's, from `cee7b3de`. Such a copy now counts as whole 
 In seed 88002100, a bit flipped in a checkpoint file of the replica that then began to ship the continuous backup. It rightly sent no damaged file. But it went on shipping the log, and checkpoints fall to whoever does that.
 The backup had no earlier checkpoint, so it could not be restored within the 20 s that the simulator allows.
 
-With that limit lifted for a trial, `backup_incomplete` was raised after 61 s, another replica shipped a checkpoint after 181 s, and every check passed. This is a [known issue](../README.md#known-issues), which the script `RottenShipper` shows in 2 of 30 seeds.
+With that limit lifted for a trial, `backup_incomplete` was raised after 61 s, another replica shipped a checkpoint after 181 s, and every check passed. The script `RottenShipper` showed it in 2 of 30 seeds.
 
 Three fixes were considered, and none was built.
 

@@ -191,15 +191,9 @@ fn a_last_copy_that_its_replica_never_logged_is_still_dropped() {
     );
 }
 
-/// A known issue.
 #[test]
-fn a_shipper_with_a_damaged_checkpoint_still_holds_the_backup_up() {
-    let mut found =
-        (0..300).flat_map(|seed| kestrel_sim::run_script(seed, Script::RottenShipper).violations);
-    assert!(
-        found.any(|it| it.contains("the backup is behind")),
-        "take it out of the README's known issues"
-    );
+fn a_shipper_with_a_damaged_checkpoint_has_another_replica_ship_one() {
+    assert!(run_script(Script::RottenShipper, 48, "path: passing the backup's checkpoint on") > 0);
 }
 
 const MOVED_NEARER: &str = "path: making way for a replica that answers sooner";

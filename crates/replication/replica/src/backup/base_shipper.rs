@@ -1,6 +1,7 @@
 //! Ships the records and the bases, and removes what has aged out.
 //!
-//! That falls to the replica that ships the log. The others step in for a base that is long overdue.
+//! That falls to the replica that ships the log. The others step in for a base that is long overdue,
+//! or that a replica has passed on.
 //! Each also looks for [gaps](super::gaps) here, where that holds up no new entry.
 
 use super::{BackupConfig, Basing, LAG_AIM, gaps::Gaps, log_lag, place::*, rank};
@@ -18,6 +19,8 @@ use std::{sync::Arc, time::Duration};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For how long a base may be due before each further replica makes one too.
 const PATIENCE: Duration = Duration::from_secs(180);
+/// The same for a base that was passed on, until one has taken it.
+const TURN: Duration = Duration::from_secs(2);
 /// For how long the backup may be failing, or of no use, before the alarm.
 const TROUBLE_MAX: Duration = Duration::from_secs(60);
 /// The same for a base that is only late, which makes a restore slower.
@@ -51,8 +54,22 @@ pub(crate) struct BaseShipper {
     expire_from: Duration,
     due_since: Option<Duration>,
     job: Option<Job>,
+    relief: Relief,
     gaps: Gaps,
 }
+
+/// A replica's part in a base that one of them could not make.
+#[derive(Clone, Copy, PartialEq)]
+enum Relief {
+    None,
+    WantedSince(Duration),
+    Taken,
+    PassedOn,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read its checkpoint")]
+struct Unreadable;
 
 /// A base on its way. It reads the checkpoint as a peer would, so that no file has to be held back.
 struct Job {
@@ -91,6 +108,7 @@ impl BaseShipper {
             expire_from: Duration::ZERO,
             due_since: None,
             job: None,
+            relief: Relief::None,
         }
     }
 
@@ -118,7 +136,12 @@ impl BaseShipper {
         let is_overdue = due_for > Some(PATIENCE * (rank(&self.board, self.id) + 1));
         // Another replica's base has made this one's needless.
         self.job.take_if(|_| due_for.is_none());
-        if shipper != self.id && !is_overdue && self.job.is_none() {
+        match due_for {
+            None => self.relief = Relief::None,
+            Some(_) if shipper != self.id => self.relieve(now)?,
+            Some(_) => {}
+        }
+        if shipper != self.id && !is_overdue && self.relief != Relief::Taken && self.job.is_none() {
             self.recorded = None;
             return Ok(false);
         }
@@ -145,13 +168,41 @@ impl BaseShipper {
         }
         let Some(job) = &mut self.job else { return Ok(false) };
         match (job.upload, job.manifest.clone().filter(|_| job.unsent.is_empty())) {
-            (_, None) => job.send_files(&*self.disk, &self.config.place)?,
+            (_, None) => {
+                let sent = job.send_files(&*self.disk, &self.config.place);
+                if sent.as_ref().is_err_and(|it| it.is::<Unreadable>())
+                    && self.relief != Relief::PassedOn
+                {
+                    self.config.place.put(&relief_name(self.lineage.history()), &true)?;
+                    tracing::warn!("passing the backup's checkpoint on");
+                    self.relief = Relief::PassedOn;
+                }
+                sent?;
+            }
             (upload, Some(manifest)) => {
                 (self.newest, self.job) = (Some(self.finish(upload, manifest)?), None);
                 self.due_since = None;
             }
         }
         Ok(true)
+    }
+
+    /// Takes a base that has been passed on, once it is this replica's turn.
+    fn relieve(&mut self, now: Duration) -> Result<()> {
+        let (place, name) = (&self.config.place, relief_name(self.lineage.history()));
+        let since = match self.relief {
+            Relief::None => now,
+            Relief::WantedSince(since) => since,
+            Relief::Taken | Relief::PassedOn => return Ok(()),
+        };
+        self.relief = if place.get_unless_lost(&name)? != Some(true) {
+            Relief::None
+        } else if now < since + TURN * rank(&self.board, self.id) {
+            Relief::WantedSince(since)
+        } else {
+            place.put(&name, &false).map(|()| Relief::Taken)?
+        };
+        Ok(())
     }
 
     /// A store that refuses to delete still gets all that is new.
@@ -267,7 +318,7 @@ impl Job {
                 // A file may have been merged away since the manifest was read.
                 Progress::Stuck => {
                     self.memory = SimDisk::new(0);
-                    ensure!(!std::mem::replace(&mut is_fresh, true), "cannot read its checkpoint");
+                    ensure!(!std::mem::replace(&mut is_fresh, true), Unreadable);
                 }
                 Progress::Done(manifest) => self.manifest = Some(manifest),
             }

@@ -103,6 +103,11 @@ pub(super) fn head_name(history: HistoryId) -> String {
     format!("{}/head", folder_of(history))
 }
 
+/// Says whether a base waits for another replica to make it.
+pub(super) fn relief_name(history: HistoryId) -> String {
+    format!("{}/relief", folder_of(history))
+}
+
 impl Upload {
     /// Lets retention find its folder, even if it never became a base.
     pub fn marker(self) -> String {
