@@ -4,14 +4,14 @@
 // PATH), and SCREENSHOTS a folder for pictures. The tests share one cluster and run in order.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn, spawnSync } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { launch } from "./launch.js";
 
 const binary = process.env.KESTREL ?? join(import.meta.dirname, "../../../target/debug/kestrel");
 const dir = mkdtempSync(join(tmpdir(), "kestrel-console-"));
@@ -76,9 +76,7 @@ before(async () => {
   [base, otherGateway] = urls.map((url) => new URL(url).origin);
   operatorsPage = `${urls[0]}/`;
 
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  browser = await launch();
   page = await browser.newPage({ viewport: { width: 1360, height: 860 }, colorScheme: "dark" });
   page.setDefaultTimeout(60_000);
   page.on("request", (request) => requested.push(request.url()));
@@ -205,15 +203,18 @@ async function search(on, call) {
   return on.locator("#found", { hasNotText: "Searching" }).textContent();
 }
 
-test("a receipt is found by its number, and only the operator is told why it reverted", async (t) => {
+test("a receipt is found by its number, and only the operator and its sender are told why it reverted", async (t) => {
   const reverted = page.locator("#receipts tr", { hasText: "the program aborted" });
   const call = await reverted.first().locator("td").first().textContent();
   assert.equal(page.url(), `${base}/`);
   assert.match(await search(page, call), /the program aborted/);
   assert.match(await search(page, "1"), /committed/);
   assert.match(await search(page, "99,999,999"), /is not among/);
-  const made = kestrel("token", "new", "--json");
-  const tradersPage = `${base}/t/${JSON.parse(made.stdout).token}/`;
+  const pageOf = (...flags) =>
+    `${base}/t/${JSON.parse(kestrel("token", "new", "--json", ...flags).stdout).token}/`;
+  const sendersPage = await newPage(t, pageOf());
+  await eventually(async () => assert.match(await search(sendersPage, call), /program aborted/));
+  const tradersPage = pageOf("--key", join(dir, "keys/account-2.key"));
   for (const url of [base, tradersPage, operatorsPage.replace(/.{8}\/$/, "00000000/")]) {
     const other = await newPage(t, url);
     assert.match(await search(other, call), /reverted$/);

@@ -56,6 +56,21 @@ async fn the_quickest_replica_is_not_believed_when_its_state_or_output_is_wrong(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium, and `npm ci` in crates/serving/console"]
+async fn a_browser_shows_which_replica_has_diverged() {
+    let mut venue = Venue::open(&[RICH; 2]).await;
+    let wrong = venue.replicas().await[2];
+    venue.inject(wrong, Fault::SkipRequests).await.unwrap();
+    venue.trade(1).await;
+    venue.only_diverges(wrong).await;
+    let mut look = std::process::Command::new("node");
+    look.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../serving/console/diverged.test.js"));
+    look.arg(format!("http://{}/", venue.cluster.config().gateways[0].http));
+    let looked = tokio::task::block_in_place(|| look.arg(wrong.to_string()).status());
+    assert!(looked.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_wrong_reply_of_one_replica_reaches_a_client() {
     let mut venue = Venue::open(&[RICH; 2]).await;
     let program = venue.deploy_probe().await;

@@ -11,12 +11,12 @@ mod fund;
 mod market;
 mod metrics;
 mod observer;
-mod operators;
 mod overview;
 mod receipts;
 mod shared;
 mod sight;
 mod throughput;
+mod tokens;
 mod trouble;
 mod verdict;
 
@@ -43,6 +43,8 @@ use std::sync::Arc;
 pub enum Messages {
     /// They do.
     Shown,
+    /// They do in a search for a call whose receipt this account was sent.
+    Of(kestrel_types::AccountId),
     /// They show only that the call reverted.
     Hidden,
 }
@@ -57,7 +59,7 @@ pub fn router(
     let messages = move |observer: Arc<Observer>, headers: HeaderMap| async move {
         match messages(&headers) {
             Messages::Shown => Ok(Messages::Shown),
-            Messages::Hidden => observer.operators.messages(&observer.handle, &headers).await,
+            _ => observer.tokens.messages(&observer.handle, &headers).await,
         }
     };
     let overview = move |State(observer): State<Arc<Observer>>, headers| async move {

@@ -3,7 +3,7 @@
 use crate::failures::{Failures, Try};
 use crate::{FundPosition, receipts::Receipts, throughput::Throughput};
 use crate::{Load, Market, Sight, Trouble, ask_gateway, outage, troubles};
-use crate::{market::Views, operators::Operators};
+use crate::{market::Views, tokens::Tokens};
 use futures_util::future::join_all;
 use kestrel_gateway::Handle;
 use kestrel_gateway_core::Stats;
@@ -34,7 +34,7 @@ pub struct Observer {
     pub handle: Handle,
     pub seen: Mutex<Seen>,
     pub views: Views,
-    pub operators: Operators,
+    pub tokens: Tokens,
     /// When the last search for a receipt began. It is locked while one is under way.
     pub searches: tokio::sync::Mutex<tokio::time::Instant>,
     /// Is told whenever somebody looks at the receipts.
@@ -76,7 +76,7 @@ impl Observer {
             handle,
             seen: Mutex::default(),
             views: Views::default(),
-            operators: Operators::default(),
+            tokens: Tokens::default(),
             searches: tokio::time::Instant::now().into(),
             looked: Notify::new(),
         });

@@ -69,10 +69,31 @@ pub async fn find(
     let mut last = observer.searches.try_lock().map_err(|_| QueryError::Busy)?;
     tokio::time::sleep_until(*last + SEARCH_GAP).await;
     *last = Instant::now();
-    match observer.handle.query(BlockId::default(), Query::Receipt(call)).await? {
-        (_, Reply::Receipts(found)) => Ok(found.first().map(|it| public(it, messages))),
-        _ => Err(QueryError::Unavailable),
-    }
+    let found = observer.handle.query(BlockId::default(), Query::Receipt(call)).await?;
+    let (_, Reply::Receipts(found)) = found else { return Err(QueryError::Unavailable) };
+    let Some(receipt) = found.first() else { return Ok(None) };
+    let messages = match messages {
+        Messages::Of(account) if was_sent(observer, account, receipt).await? => Messages::Shown,
+        _ => messages,
+    };
+    Ok(Some(public(receipt, messages)))
+}
+
+/// Whether a receipt is in an account's own stream.
+async fn was_sent(
+    observer: &Observer,
+    account: AccountId,
+    receipt: &Receipt,
+) -> Result<bool, QueryError> {
+    let block = BlockId { number: receipt.settled.block(), lane: Lane::Slow };
+    let cursors = vec![(Stream::Account(account), 0, u64::MAX - 1)];
+    let sweep = Sweep { from: block, until: block, pages: Sweep::PAGES_MAX, cursors };
+    let (_, Reply::Sweep(swept)) = observer.handle.query(block, Query::Sweep(sweep)).await? else {
+        return Err(QueryError::Unavailable);
+    };
+    let is_it = |event: &Event| matches!(event, Event::Receipt(it) if it.call == receipt.call);
+    let mut items = swept.runs.iter().flat_map(|run| run.items.iter());
+    Ok(items.any(|(_, item)| matches!(item, StreamItem::Update(it) if it.events.iter().any(is_it))))
 }
 
 pub fn public(receipt: &Receipt, messages: Messages) -> PublicReceipt {

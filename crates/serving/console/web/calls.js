@@ -36,9 +36,11 @@ export function showCalls({
       Reruns: whole(slow_block?.reruns),
     }),
   );
-  const hint = "To see why calls revert, open this page at the address of the operator's token.";
+  const hint =
+    "To see why calls revert, open this page at the address of the operator's token. " +
+    "With your own token, search for your call.";
   fill("receipts", receiptTable(receipts, "This gateway has seen no call settle."));
-  const refusal = isTokenRefused ? "This page's token is revoked, or is not the operator's. " : "";
+  const refusal = isTokenRefused ? "This page's token is revoked, or is not of this venue. " : "";
   fill("receipts-note", shows_reasons ? "" : refusal + hint);
   lastSettled = receipts[0]?.call ?? lastSettled;
 }

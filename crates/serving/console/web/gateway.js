@@ -1,4 +1,4 @@
-// Asks the gateway, with the operator's token if the page was opened with one.
+// Asks the gateway, with a token if the page was opened with one.
 
 const TIMEOUT_MS = 3000;
 
