@@ -6,18 +6,18 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'up{job="kestrel"}', values: 1x10 0x10 }
-      - { series: kestrel_has_leader, values: 1x10 0x10 }
+      - { series: 'kestrel_trouble{name="no_leader"}', values: 0x10 1x10 }
       - { series: kestrel_trading, values: 1x10 0x10 }
       - { series: kestrel_markets_trading, values: 3x10 0x10 }
       - { series: 'kestrel_trouble{name="gateway_down"}', values: _x11 1x10 }
-      - { series: kestrel_block_age_seconds, values: 0.1x10 9x10 }
-      - { series: 'kestrel_replica_hash_agrees{replica="1"}', values: 1x10 0x10 }
-      - { series: kestrel_stale_markets, values: 0x10 1x10 }
+      - { series: 'kestrel_trouble{name="no_blocks"}', values: 0x10 1x10 }
+      - { series: 'kestrel_trouble{name="hash_differs",replica="1"}', values: _x11 1x10 }
+      - { series: 'kestrel_trouble{name="stale_marks"}', values: 0x10 1x10 }
       - { series: 'kestrel_trouble{name="wrong_clock",replica="1"}', values: _x11 1x10 }
       - { series: kestrel_insurance_fund, values: 100x10 70x10 }
       - { series: 'kestrel_replica_disk_free_bytes{replica="1"}', values: 50e9x10 9e9x10 }
       - { series: 'kestrel_replica_state_bytes{replica="1"}', values: 8e9x21 }
-      - { series: 'kestrel_replica_up{replica="1"}', values: 1x10 0x10 }
+      - { series: 'kestrel_trouble{name="replica_down",replica="1"}', values: _x11 1x10 }
       - { series: 'kestrel_replica_lag_seconds{replica="1"}', values: 0x10 4x10 }
       - { series: 'kestrel_replica_term{replica="1"}', values: 2x10 3+1x10 }
       - { series: 'kestrel_gateway_stage_seconds_bucket{stage="acknowledge",le="0.115"}', values: 0+100x10 1000x10 }
@@ -25,7 +25,7 @@ tests:
       - { series: 'kestrel_gateway_stage_seconds_bucket{stage="acknowledge",le="+Inf"}', values: 0+100x21 }
       - { series: kestrel_gateway_refused_overloaded_total, values: 0x10 5+5x10 }
       - { series: 'kestrel_replica_stage_p99_seconds{replica="1",stage="log_sync"}', values: 0.005x10 0.1x10 }
-      - { series: kestrel_call_wait_seconds, values: 1x10 9x10 }
+      - { series: 'kestrel_trouble{name="calls_stuck"}', values: 0x10 1x10 }
       - { series: 'kestrel_replica_window_use_ratio{replica="1"}', values: 0.3x10 1x10 }
     promql_expr_test:
       - expr: ALERTS
@@ -44,10 +44,8 @@ tests:
       - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="a"}', values: 1x8 }
       - { series: 'kestrel_trouble{name="from_a_newer_build",replica="4",instance="b"}', values: 1x8 }
       - { series: 'kestrel_trouble{name="gateway_clock"}', values: 1x8 }
-      - { series: 'kestrel_replica_up{replica="5",instance="a"}', values: 1x8 }
-      - { series: 'kestrel_replica_up{replica="5",instance="b"}', values: 0x8 }
-      - { series: 'kestrel_replica_queued_calls{replica="1"}', values: 1x8 }
-      - { series: kestrel_call_wait_seconds, values: 0+15x8 }
+      - { series: 'kestrel_trouble{name="replica_down",replica="5",instance="b"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="calls_stuck"}', values: 0 1x7 }
     alert_rule_test:
       - alertname: KestrelReplicaDown
         eval_time: 1m

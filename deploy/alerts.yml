@@ -12,7 +12,7 @@ groups:
 
       # Every trouble that has no rule of its own, so that a newer build's alarms fire too.
       - alert: KestrelAlarm
-        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|no_answers|markets_closed|gateway_down|backup_behind|withdrawals_held"}) == 1
+        expr: max by (name, replica) (kestrel_trouble{name!~"no_leader|no_blocks|stale_marks|calls_stuck|overloaded|hash_differs|replica_down|replica_behind|rules_waiting|markets_closed|gateway_down|backup_behind|withdrawals_held"}) == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "Alarm {{ $labels.name }}{{ with $labels.replica }} on replica {{ . }}{{ end }}; see kestrel status" }
@@ -38,33 +38,33 @@ groups:
 
       # An average, since a mark that keeps jumping never stops its market for long.
       - alert: KestrelMarketsNotTrading
-        expr: max(avg_over_time(kestrel_trading[2m])) < 0.75
+        expr: max(avg_over_time(kestrel_trading[2m])) < 0.75 or max(kestrel_trouble{name="markets_closed"}) == 1
         for: 1m
         labels: { severity: warn }
         annotations: { summary: "Some market is closed, or keeps stopping; see kestrel status" }
 
       - alert: KestrelNoLeader
-        expr: kestrel_has_leader == 0
+        expr: kestrel_trouble{name="no_leader"} == 1
         for: 10s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} sees no leader, and refuses orders" }
 
       - alert: KestrelBlocksStalled
-        expr: kestrel_block_age_seconds > 2
+        expr: kestrel_trouble{name="no_blocks"} == 1
         for: 10s
         labels: { severity: page }
-        annotations: { summary: "No blocks reach {{ $labels.instance }}" }
+        annotations: { summary: "Blocks reach {{ $labels.instance }} late, or not at all" }
 
       - alert: KestrelHashMismatch
-        expr: min by (replica) (kestrel_replica_hash_agrees) == 0
+        expr: max by (replica) (kestrel_trouble{name="hash_differs"}) == 1
         labels: { severity: page }
         annotations: { summary: "The state of replica {{ $labels.replica }} differs" }
 
       - alert: KestrelOracleStale
-        expr: max(kestrel_stale_markets) > 0
+        expr: max(kestrel_trouble{name="stale_marks"}) == 1
         for: 10s
         labels: { severity: page }
-        annotations: { summary: "{{ $value }} markets have a stale mark, which rejects orders" }
+        annotations: { summary: "Some market has a stale mark, which rejects orders; see kestrel status" }
 
       - alert: KestrelFeederDown
         expr: up{job="kestrel-feeder"} == 0
@@ -95,7 +95,7 @@ groups:
         annotations: { summary: "Replica {{ $labels.replica }} is short of disk" }
 
       - alert: KestrelReplicaDown
-        expr: min by (replica) (kestrel_replica_up) == 0
+        expr: max by (replica) (kestrel_trouble{name="replica_down"}) == 1
         for: 30s
         labels: { severity: warn }
         annotations: { summary: "Some gateway does not hear from replica {{ $labels.replica }}" }
@@ -107,7 +107,7 @@ groups:
         annotations: { summary: "Replica {{ $labels.replica }} is cut off, or too far behind to take over" }
 
       - alert: KestrelBackupBehind
-        expr: max by (replica) (kestrel_replica_backup_lag_seconds) > 10
+        expr: max by (replica) (kestrel_trouble{name="backup_behind"}) == 1
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Replica {{ $labels.replica }} finds the continuous backup behind; see kestrel status" }
@@ -136,7 +136,7 @@ groups:
         annotations: { summary: "The slowest 1% of requests wait over 150 ms" }
 
       - alert: KestrelOverloaded
-        expr: sum(rate(kestrel_gateway_refused_overloaded_total[2m])) > 0
+        expr: sum(rate(kestrel_gateway_refused_overloaded_total[2m])) > 0 or max(kestrel_trouble{name="overloaded"}) == 1
         for: 1m
         labels: { severity: warn }
         annotations: { summary: "Requests are refused for overload" }
@@ -149,7 +149,7 @@ groups:
 
       # A call normally waits up to 2 s.
       - alert: KestrelCallBacklog
-        expr: max(kestrel_call_wait_seconds) > 5
+        expr: max(kestrel_trouble{name="calls_stuck"}) == 1
         for: 30s
         labels: { severity: warn }
         annotations: { summary: "Calls wait for more than five seconds" }
