@@ -1,49 +1,31 @@
 //! Lists the source of the authors' libraries, which `kestrel program new` copies into a project.
+//!
+//! The folder `libraries` links to the library, the test kit and all that they depend on, so that
+//! `cargo package` takes them along. It would leave out a folder with a manifest, so the names of
+//! those links end in `.link`.
 
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-/// The library and the test kit, and all that they depend on.
-const CRATES: [&str; 12] = [
-    "program",
-    "program-test",
-    "types",
-    "programs/abi",
-    "programs/program-build",
-    "programs/schema",
-    "engine/book",
-    "engine/exchange",
-    "engine/machine",
-    "engine/slow-lane",
-    "engine/vm",
-    "engine/workers",
-];
-/// What Cargo reads to build a crate's library.
-const PARTS: [&str; 5] = ["Cargo.toml", "src", "benches", "template", "workloads"];
-
 fn main() -> io::Result<()> {
-    let folder = |name| PathBuf::from(env::var_os(name).expect("cargo sets it"));
-    let root = Path::new("../..");
-    let parts = CRATES.iter().flat_map(|name| PARTS.map(|part| format!("crates/{name}/{part}")));
+    println!("cargo::rerun-if-changed=libraries");
     let mut list = String::new();
-    for part in parts.chain(["Cargo.toml", "Cargo.lock", "LICENSE"].map(String::from)) {
-        if root.join(&part).exists() {
-            println!("cargo::rerun-if-changed={}", root.join(&part).display());
-            add(root, &part, &mut list)?;
-        }
-    }
-    fs::write(folder("OUT_DIR").join("libraries.rs"), format!("&[{list}]"))
+    add(Path::new("libraries"), &mut list)?;
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));
+    fs::write(out.join("libraries.rs"), format!("&[{list}]"))
 }
 
-fn add(root: &Path, path: &str, list: &mut String) -> io::Result<()> {
-    if root.join(path).is_file() {
-        let file = format!(r#"concat!(env!("CARGO_MANIFEST_DIR"), "/../../", {path:?})"#);
-        *list += &format!("({path:?}, include_bytes!({file})),\n");
+fn add(path: &Path, list: &mut String) -> io::Result<()> {
+    if path.is_file() {
+        let path = path.display().to_string();
+        let name = path.trim_start_matches("libraries/").trim_end_matches(".link");
+        let file = format!(r#"concat!(env!("CARGO_MANIFEST_DIR"), "/", {path:?})"#);
+        *list += &format!("({name:?}, include_bytes!({file})),\n");
         return Ok(());
     }
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
-    let mut names = fs::read_dir(root.join(path))?.map(name).collect::<io::Result<Vec<_>>>()?;
+    let mut names = fs::read_dir(path)?.map(name).collect::<io::Result<Vec<_>>>()?;
     names.retain(|name| !name.starts_with('.'));
     names.sort();
-    names.iter().try_for_each(|name| add(root, &format!("{path}/{name}"), list))
+    names.iter().try_for_each(|name| add(&path.join(name), list))
 }
