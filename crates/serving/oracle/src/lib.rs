@@ -57,10 +57,9 @@ pub struct OracleArgs {
 
 impl OracleArgs {
     fn ages(&self) -> Ages {
-        // Lines on standard input are the operator's own word that each price holds now.
-        let is_relayed = self.layout.is_json() || !self.source.is_pipe();
-        let quiet_max = is_relayed.then(|| Duration::from_secs(self.quiet_max));
-        Ages { max: Duration::from_millis(self.age_max), quiet_max }
+        let (max, quiet_max) =
+            (Duration::from_millis(self.age_max), Duration::from_secs(self.quiet_max));
+        Ages { max, quiet_max, is_relayed: self.layout.is_json() || !self.source.is_pipe() }
     }
 }
 

@@ -83,14 +83,14 @@ impl Feed {
     pub fn offer(
         &mut self,
         offer: Offer,
-        quiet_max: Option<Duration>,
+        ages: super::Ages,
         now: Instant,
     ) -> Result<Option<Skip>, Skip> {
         let may_repeat =
             std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
         if let Some((price, latest)) = self.earlier.take()
             && price == offer.price
-            && offer.time.map_or(quiet_max.is_some(), |time| time <= latest)
+            && offer.time.map_or(ages.is_relayed, |time| time <= latest)
         {
             self.newest = Some(offer);
             return Err(Reason::NotNewer.because("this key may have sent that wild quote before"));
@@ -106,8 +106,8 @@ impl Feed {
         }
         self.still_since.take_if(|_| same.is_none_or(|same| same.exact != offer.exact));
         let still = now - *self.still_since.get_or_insert(now);
-        if let (Some(same), None, Some(quiet_max)) = (same, offer.time, quiet_max)
-            && (same.changes == offer.changes || still > quiet_max)
+        if let (Some(same), None) = (same, offer.time)
+            && (still > ages.quiet_max || (ages.is_relayed && same.changes == offer.changes))
         {
             let why = format!("it has no time, and has not changed for {still:.0?}");
             return Err(Reason::Unchanged.because(why));

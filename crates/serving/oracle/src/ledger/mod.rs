@@ -37,8 +37,11 @@ pub(crate) type Report = Box<dyn FnMut(&Skip, u64) + Send>;
 pub(crate) struct Ages {
     /// The oldest that a quote may be when it reaches the venue.
     pub max: Duration,
-    /// How long a price without a time may stand still. With none, every repeat of it is believed.
-    pub quiet_max: Option<Duration>,
+    /// How long a price without a time may stand still.
+    pub quiet_max: Duration,
+    /// Whether the quotes are another party's. Lines on standard input are the operator's own word
+    /// that a price holds, so they need no other price to have changed.
+    pub is_relayed: bool,
 }
 
 /// How things stood when a message came. Its quotes are judged by that, however late.
@@ -196,7 +199,7 @@ impl Ledger {
             let feed = self.feeds.get_mut(&name).expect("it was just weighed");
             let taken = match ambiguous.contains(&(name.clone(), offer.time)) {
                 true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
-                false => feed.offer(offer, self.ages.quiet_max, arrival.at),
+                false => feed.offer(offer, self.ages, arrival.at),
             };
             is_usable |= taken.is_ok();
             if let Err(skip) | Ok(Some(skip)) = taken {

@@ -290,6 +290,23 @@ fn without_a_time_a_source_that_is_stuck_gives_no_price() {
 }
 
 #[test]
+fn a_line_without_a_time_is_believed_only_as_long_as_a_price_may_stand_still() {
+    let mut rig = Rig::new("");
+    let mut gives = |seconds, line| {
+        rig.now += Duration::from_secs(seconds);
+        rig.gives(line)
+    };
+    assert_eq!([gives(0, "BTC 5"), gives(59, "BTC 5")], ["BTC=5", "BTC=5"]);
+    assert_eq!([gives(2, "BTC 5"), gives(1, "BTC 6")], ["unchanged", "BTC=6"]);
+}
+
+#[test]
+fn known_a_repeated_line_is_sent_again_and_so_confirms_its_own_jump() {
+    let mut rig = Rig::new("");
+    assert_eq!(["BTC 5", "BTC 50", "BTC 50"].map(|it| rig.gives(it)), ["BTC=5", "BTC=50", "BTC=50"]);
+}
+
+#[test]
 fn a_price_that_moves_within_one_tick_is_not_taken_for_stuck() {
     let mut rig = Rig::new("--quotes $.all.* --symbol key --price @");
     for step in 1..9 {
