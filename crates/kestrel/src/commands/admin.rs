@@ -183,6 +183,7 @@ pub enum AdminCommand {
         market: String,
         /// on or off
         #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        #[arg(hide_possible_values = true)]
         setting: bool,
     },
     /// Change the venue's limits, or one account's

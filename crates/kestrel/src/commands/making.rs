@@ -90,10 +90,10 @@ impl ToOp for QuoteArgs {
 pub struct ProtectArgs {
     /// A market's name or number [default: all of them together]
     market: Option<String>,
-    /// The most money's worth that may be bought and sold, at the mark
+    /// The money's worth, bought and sold at the mark, that pulls the quotes. The last fill is not cut
     #[arg(long, value_parser = parse_money, group = "limit")]
     size: Option<Atoms>,
-    /// The most that may be bought less sold, or sold less bought
+    /// The same for what is bought less sold, or sold less bought
     #[arg(long, value_parser = parse_money, group = "limit")]
     net: Option<Atoms>,
     /// How long fills add up, from the first

@@ -24,7 +24,7 @@ pub enum PermissionArg {
         program: AccountId,
     },
     /// Wallets' actions without your account's vaultAddress, which could have been signed for
-    /// another venue. Allowed at first
+    /// another venue. Allowed at first, except in a sub-account
     UnboundActions,
 }
 

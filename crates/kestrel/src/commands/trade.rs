@@ -10,7 +10,7 @@ pub enum TradeCommand {
     ///
     /// For example: kestrel order buy 0.5 BTC 65000.5
     Order(With<OrderArgs>),
-    /// Give a live order a new size and price. Only a reduction keeps its place in the queue
+    /// Give a live order a new size and price. A new price or a larger size loses its place in the queue
     Replace(With<ReplaceArgs>),
     /// Cancel an order
     Cancel(With<CancelArgs>),

@@ -16,6 +16,7 @@ pub enum Change {
     TwoStep {
         /// on or off
         #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        #[arg(hide_possible_values = true)]
         setting: bool,
     },
     /// List the requests that wait for custody
