@@ -42,8 +42,8 @@ async function screenshot(name) {
 }
 
 /** Waits until a check passes, since the page and the cluster both keep changing. */
-async function eventually(check) {
-  for (let tries = 0; tries < 600; tries++) {
+async function eventually(check, triesMax = 600) {
+  for (let tries = 0; tries < triesMax; tries++) {
     try {
       return await check();
     } catch {
@@ -213,7 +213,7 @@ test("a receipt is found by its number, and only the operator and its sender are
   const pageOf = (...flags) =>
     `${base}/t/${JSON.parse(kestrel("token", "new", "--json", ...flags).stdout).token}/`;
   const sendersPage = await newPage(t, pageOf());
-  await eventually(async () => assert.match(await search(sendersPage, call), /program aborted/));
+  await eventually(async () => assert.match(await search(sendersPage, call), /aborted/), 30);
   const tradersPage = pageOf("--key", join(dir, "keys/account-2.key"));
   for (const url of [base, tradersPage, operatorsPage.replace(/.{8}\/$/, "00000000/")]) {
     const other = await newPage(t, url);

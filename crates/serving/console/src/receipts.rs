@@ -92,7 +92,7 @@ async fn was_sent(
         return Err(QueryError::Unavailable);
     };
     let is_it = |event: &Event| matches!(event, Event::Receipt(it) if it.call == receipt.call);
-    let mut items = swept.runs.iter().flat_map(|run| run.items.iter());
+    let mut items = swept.runs.iter().flat_map(|run| run.items.iter().flatten());
     Ok(items.any(|(_, item)| matches!(item, StreamItem::Update(it) if it.events.iter().any(is_it))))
 }
 
@@ -100,7 +100,7 @@ pub fn public(receipt: &Receipt, messages: Messages) -> PublicReceipt {
     let Receipt { call, program, read, settled, gas, late_gas, .. } = *receipt;
     let revert = receipt.outcome.as_ref().err().map(|revert| match messages {
         Messages::Shown => revert.to_string(),
-        Messages::Hidden => "reverted".into(),
+        Messages::Of(_) | Messages::Hidden => "reverted".into(),
     });
     PublicReceipt {
         call,

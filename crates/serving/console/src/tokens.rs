@@ -3,7 +3,7 @@
 use crate::Messages;
 use axum::http::{HeaderMap, StatusCode};
 use kestrel_gateway::{Handle, KeyWatch};
-use kestrel_net::KeyFile;
+use kestrel_http::Token;
 use kestrel_types::{AccountId, Role};
 use parking_lot::Mutex;
 use std::{collections::HashMap, time::Duration};
@@ -36,8 +36,8 @@ impl Tokens {
     ) -> Result<Messages, (StatusCode, String)> {
         let refusal = || (StatusCode::FORBIDDEN, "it is not a live token\n".into());
         let Some(token) = headers.get("kestrel-token") else { return Ok(Messages::Hidden) };
-        let token = token.to_str().ok().and_then(KeyFile::from_token).ok_or_else(refusal)?;
-        let (account, key) = (token.account, token.public_bytes());
+        let token = token.to_str().ok().and_then(Token::parse).ok_or_else(refusal)?;
+        let (account, key) = (token.account, token.public());
         let is_operator = account == AccountId::VENUE;
         let shown = if is_operator { Messages::Shown } else { Messages::Of(account) };
         if self.live.lock().get(&(account, key)).is_some_and(KeyWatch::is_live) {
@@ -47,7 +47,7 @@ impl Tokens {
         let Ok(Ok(found)) = timeout(PATIENCE, handle.watch_key(account, key)).await else {
             return Ok(Messages::Hidden);
         };
-        let found = found.filter(|it| !is_operator || it.key.role == Role::Reader);
+        let found = found.filter(|it| it.key.role == Role::Reader);
         let (found, mut live) = (found.ok_or_else(refusal)?, self.live.lock());
         live.retain(|_, watch| watch.is_live());
         if is_operator || live.len() < REMEMBERED_MAX {
