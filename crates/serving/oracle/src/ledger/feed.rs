@@ -3,7 +3,6 @@
 use super::Due;
 use crate::skip::{Reason, Skip};
 use kestrel_types::{Limits, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
-use std::time::Duration;
 use tokio::time::Instant;
 
 /// A quote that is readable and recent.

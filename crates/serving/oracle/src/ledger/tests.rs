@@ -303,7 +303,10 @@ fn a_line_without_a_time_is_believed_only_as_long_as_a_price_may_stand_still() {
 #[test]
 fn known_a_repeated_line_is_sent_again_and_so_confirms_its_own_jump() {
     let mut rig = Rig::new("");
-    assert_eq!(["BTC 5", "BTC 50", "BTC 50"].map(|it| rig.gives(it)), ["BTC=5", "BTC=50", "BTC=50"]);
+    assert_eq!(
+        ["BTC 5", "BTC 50", "BTC 50"].map(|it| rig.gives(it)),
+        ["BTC=5", "BTC=50", "BTC=50"]
+    );
 }
 
 #[test]
