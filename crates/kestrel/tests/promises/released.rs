@@ -74,6 +74,11 @@ async fn a_killed_cluster_of_the_fourth_release_opens_whole_with_a_deficit_open(
     opens_whole_and_activates(4).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_fifth_release_opens_whole_with_a_deficit_open() {
+    opens_whole_and_activates(5).await;
+}
+
 async fn opens_whole_and_activates(release: u32) {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = stopped_cluster(release, dir.path()).await;

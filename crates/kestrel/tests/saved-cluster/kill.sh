@@ -6,7 +6,7 @@
 # Under rules 3 a levy is open too: account 15 has paid 400,000 of what a halted mark gave it. Under
 # later rules that deficit waits for its market to open.
 #
-# Folders `1` to `4` here are from the releases: those lists, each replica's archive, checkpoint, log
+# Folders `1` to `5` here are from the releases: those lists, each replica's archive, checkpoint, log
 # and records, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
 # usage: kill.sh PATH_TO_KESTREL FOLDER
@@ -27,7 +27,7 @@ as 2 order buy 1 BTC 65100
 as 3 order buy 1 BTC 65050
 as 1 program deploy --example lender '{"base_rate_ppm": 0, "slope_ppm": 0,
     "collateral": null, "credit": {"accounts": [3]}, "credit_limit": 1000000000}'
-if kestrel status | grep -q 'rules [345] since'; then
+if kestrel status | grep -q 'rules [3-9] since'; then
     kestrel admin list X --lot-decimals 0 --tick 1 --mark 100 --maker-fee 0 --taker-fee 0
     kestrel admin open-account --new-key kestrel-data/keys/account-14.key --deposit 600000
     kestrel admin open-account --new-key kestrel-data/keys/account-15.key --deposit 1000000
