@@ -70,3 +70,7 @@ The HTTP clients could not settle their doubts, so their record was not judged.
 
 A second run kept its logs. A gateway paces its welcomes, and it looked up a connection that had ended while it waited for one. It now passes over such a connection.
 The test is `clients_may_leave_while_they_wait_for_their_welcome`. No release had the bug. The long run has not been repeated with the fix.
+
+## The run that passed
+
+With the logon's check for a rollback mended, the unchanged scenario passed at 982133c4, in its only run, on 32 cores that ran nothing else of weight. Of 360 million operations, 314 million were acknowledged, 46 million were refused and none went unanswered. Of 18 million calls, 4.7 million were refused, and the median one waited 29 s. Neither the native record nor that of 29,686 HTTP actions had a violation. There were 135 elections, and the longest gap was 16 s.
