@@ -9,7 +9,7 @@
 //!
 //! All times here are on the [`AwakeClock`].
 
-use crate::Timing;
+use crate::{Timing, lap::Lap};
 use kestrel_log::Membership;
 use kestrel_types::NodeId;
 use rand::{Rng, SeedableRng};
@@ -62,6 +62,8 @@ pub(crate) struct Election {
     terms: u32,
     term_began_at: Option<Duration>,
     rivals: Rivals,
+    /// How long a majority takes to store an entry, and so to store its votes.
+    pub commits: Lap,
     /// To the furthest voter.
     pub round_trip: Duration,
 }
@@ -79,6 +81,7 @@ impl Election {
             terms: 0,
             term_began_at: None,
             rivals: Rivals::default(),
+            commits: Lap::default(),
             round_trip: Duration::ZERO,
         }
     }
@@ -134,15 +137,17 @@ impl Election {
     pub fn entered_term(&mut self, now: Duration) {
         (self.terms, self.term_began_at) = (self.terms + 1, Some(now));
         self.rivals = Rivals::default();
+        self.commits.abandon();
         self.await_votes(now);
     }
 
-    /// Leaves time for votes to be synced. The others may need as long as this replica did, and
-    /// each failed term doubles the rest.
+    /// Leaves time for votes to be synced. The others may need as long as this replica did, or as
+    /// they did for entries. Each failed term doubles the rest.
     pub fn await_votes(&mut self, now: Duration) {
         let syncs = doubled(self.timing.election / 3, self.terms.saturating_sub(1));
         let own_sync = (now - self.term_began_at.unwrap_or(now)).min(SYNC_WAIT_MAX);
-        self.wait(now, syncs + own_sync + self.round_trip);
+        let slowest = own_sync.max(self.commits.vote_time(self.round_trip + self.timing.heartbeat));
+        self.wait(now, syncs + slowest + self.round_trip);
     }
 
     fn wait(&mut self, now: Duration, least: Duration) {

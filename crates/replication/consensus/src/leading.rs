@@ -3,11 +3,8 @@
 mod activation;
 
 use crate::{
-    Change, ChangeError, Config, Effect, Now, Timing,
-    election::{AwakeClock, SYNC_WAIT_MAX},
-    engine::Engine,
-    message::Health,
-    sequencer::Sequencer,
+    Change, ChangeError, Config, Effect, Now, Timing, election::AwakeClock, engine::Engine,
+    lap::Lap, message::Health, sequencer::Sequencer,
 };
 use kestrel_log::Body;
 use kestrel_types::{BlockNumber, EQUALLY_NEAR, Entry, Lineup, NodeId, Rules};
@@ -37,19 +34,7 @@ struct Follower {
     is_lost: bool,
     /// When it was last offered the lead, which it did not take.
     offered_at: Option<Duration>,
-    /// An entry that it has yet to store, and since when.
-    timed: Option<(u64, Duration)>,
-    /// How long the last such entry took.
-    stores_in: Duration,
-}
-
-impl Follower {
-    fn time_storing(&mut self, now: Duration, matched: u64, last: u64) {
-        if let Some((_, since)) = self.timed.take_if(|(index, _)| *index <= matched) {
-            self.stores_in = now - since;
-        }
-        self.timed = self.timed.or((matched < last).then_some((last, now)));
-    }
+    storing: Lap,
 }
 
 #[derive(Clone, Copy)]
@@ -234,8 +219,7 @@ impl Leading {
         // Up to two round trips bring the successor level, and in a third its request for votes comes
         // back, once it has synced its own. A request that comes after the try only deposes the leader.
         let round_trip = engine.distances.to(to).usual;
-        // Its vote may wait for a write that is under way.
-        let sync = (2 * follower.stores_in.saturating_sub(round_trip)).min(SYNC_WAIT_MAX);
+        let sync = follower.storing.vote_time(round_trip);
         let lasts = self.timing.election / 2 + 3 * round_trip + sync;
         self.handover =
             Some(Handover { to, lasts, until: now + lasts, matched: engine.matched(to) });
@@ -318,7 +302,7 @@ impl Leading {
         }
         engine.broadcast();
         for (id, follower) in &mut self.followers {
-            follower.time_storing(clock.now, engine.matched(*id), engine.store().last().index);
+            follower.storing.see(clock.now, engine.matched(*id), engine.store().last().index);
         }
         self.read_for_laggards(engine);
         if clock.now >= self.heartbeat_at {

@@ -12,6 +12,7 @@ mod config;
 mod distances;
 mod election;
 mod engine;
+mod lap;
 mod leading;
 mod marks;
 mod members;

@@ -232,6 +232,7 @@ impl Consensus {
         if term == engine.term() {
             if from_leader {
                 self.election.heard_leader(now, from);
+                self.time_commits();
             } else if let Some(leading) = self.leading.as_mut().filter(|_| follows) {
                 leading.heard(now, from, health);
             }
@@ -500,9 +501,15 @@ impl Consensus {
         if let Some(leading) = &mut self.leading {
             leading.sequencer.pace = self.pace;
             leading.tick(&mut self.engine, &self.clock, now);
+            self.time_commits();
         }
         self.engine.trim();
         self.engine.outbox.flush();
+    }
+
+    fn time_commits(&mut self) {
+        let (commit, last) = (self.commit_index(), self.engine.store().last().index);
+        self.election.commits.see(self.clock.now, commit, last);
     }
 
     fn ask(&mut self) {

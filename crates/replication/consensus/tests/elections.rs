@@ -284,3 +284,39 @@ fn a_handover_on_slow_disks_reaches_its_successor_in_one_term() {
         assert_eq!(found, (Some(successor), term + 1), "with syncs of {sync_ms} ms");
     }
 }
+
+/// Hands over to a fast disk beside three slow ones, at each point of their syncs. Gives the most
+/// milliseconds without a leader.
+fn hand_over_among_slow_disks(sync_ms: u64) -> usize {
+    let gap = |tenth| {
+        let mut cluster = Cluster::new(sync_ms);
+        let [leader, successor, slow @ ..] = cluster.roles();
+        let term = cluster.status(leader).term;
+        slow.into_iter().for_each(|id| cluster.node(id).sync_ms = sync_ms);
+        cluster.run(3_000 + sync_ms * tenth / 10);
+        let now = cluster.now();
+        cluster.process(leader).consensus.hand_over(now, Some(NodeId(successor))).unwrap();
+        let is_leaderless = |_: &u64| {
+            cluster.run(1);
+            cluster.leader().is_none()
+        };
+        let gap = (0..3_000).filter(is_leaderless).count();
+        let found = (cluster.leader(), cluster.status(leader).term);
+        assert_eq!(found, (Some(successor), term + 1), "with syncs of {sync_ms} ms");
+        gap
+    };
+    (0..10).map(gap).max().unwrap()
+}
+
+#[test]
+fn a_handover_to_a_fast_disk_waits_for_the_votes_of_slow_ones() {
+    for sync_ms in [250, 400] {
+        assert!(hand_over_among_slow_disks(sync_ms) as u64 <= 2 * sync_ms + 20);
+    }
+}
+
+#[test]
+fn known_handover_among_very_slow_disks_outlasts_a_gateways_patience() {
+    // A gateway holds requests for 700 ms.
+    assert!(hand_over_among_slow_disks(400) > 700);
+}
