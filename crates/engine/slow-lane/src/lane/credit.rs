@@ -5,7 +5,7 @@
 
 use super::SlowLane;
 use crate::{output::BlockOutput, queue::Queued};
-use kestrel_exchange::Exchange;
+use kestrel_exchange::{Exchange, Output};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
 
@@ -39,11 +39,28 @@ impl SlowLane {
         self.unpaid.get(&customer).map_or(Atoms::ZERO, |row| row.0)
     }
 
+    /// Adds a fee to the unpaid ones of a sender's family, and takes them all if the sender can withdraw their sum.
+    pub(super) fn collect_unpaid(
+        &mut self,
+        sender: AccountId,
+        fee: Atoms,
+        exchange: &mut Exchange,
+        out: &mut Output,
+    ) {
+        let customer = self.customer(sender, exchange);
+        let due = self.unpaid_by(customer) + fee;
+        if due > Atoms::ZERO {
+            let is_paid = exchange.debit(sender, due, TransferReason::Gas, out).is_ok();
+            self.unpaid.set(customer, (!is_paid).then_some(UnpaidRow(due)));
+            self.row.fees += if is_paid { due } else { Atoms::ZERO };
+        }
+    }
+
     /// Lets a call go without an escrow, if it may.
     #[cold]
     pub(super) fn give_credit(&mut self, queued: &Queued, exchange: &Exchange) -> bool {
         let sender = queued.sender;
-        let customer = exchange.controls().own(sender).master.unwrap_or(sender);
+        let customer = self.customer(sender, exchange);
         let is_given = self.row.rules.lends_gas()
             && queued.call.grant.spend == Atoms::ZERO
             && queued.program().is_some_and(|it| self.may_have_chosen(sender, it))
@@ -68,13 +85,11 @@ impl SlowLane {
             (at < output.payouts().len()).then_some((at, *customer, row.escrow))
         });
         for (at, customer, escrow) in std::collections::BTreeSet::from_iter(settled) {
-            let due = self.unpaid_by(customer) + escrow - output.keep_refund(at);
-            let sender = output.payouts()[at].sender;
-            let is_paid = exchange.debit(sender, due, TransferReason::Gas, &mut output.raw).is_ok();
+            let (fee, sender) = (escrow - output.keep_refund(at), output.payouts()[at].sender);
+            self.collect_unpaid(sender, fee, exchange, &mut output.raw);
             self.credits.set(customer, None);
-            self.unpaid.set(customer, (!is_paid).then_some(UnpaidRow(due)));
             // Paying out counts all escrow that is not refunded.
-            self.row.fees += if is_paid { due - escrow } else { -escrow };
+            self.row.fees -= escrow;
         }
     }
 }

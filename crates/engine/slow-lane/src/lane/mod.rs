@@ -196,10 +196,9 @@ impl SlowLane {
             return Err(Reject::QueueFull);
         }
         let result_at = out.events.len();
-        if let Err(short) = exchange.debit(sender, queued.escrow(), TransferReason::Gas, out)
-            && !self.give_credit(&queued, exchange)
-        {
-            return Err(short);
+        match exchange.debit(sender, queued.escrow(), TransferReason::Gas, out) {
+            Ok(()) => self.collect_unpaid(sender, Atoms::ZERO, exchange, out),
+            Err(short) => check(self.give_credit(&queued, exchange), short)?,
         }
         let result = Event::Queued { call: queued.id, ahead: self.queued_calls() };
         out.events.insert(result_at, (sender, result));
