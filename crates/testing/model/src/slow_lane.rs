@@ -231,6 +231,9 @@ impl SlowLane {
         let result_at = now.exchange.events.len();
         let paid = now.exchange.move_margin(sender, -new.escrow(), TransferReason::Gas);
         paid.or_else(|why| need(self.gets_credit(now, &new), why))?;
+        if paid.is_ok() {
+            self.collect(now, sender, 0);
+        }
         self.called.extend(call.target.program().map(|it| (sender, it)));
         let (ahead, call) =
             (self.queue.len() as u32, self.push(Queued { is_on_credit: paid.is_err(), ..new }));
