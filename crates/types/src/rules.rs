@@ -202,6 +202,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A revoked key's held orders and queued calls do not run. Before, they traded and spent after the revocation.
+    pub fn stops_revoked_keys(self) -> bool {
+        self >= Self(6)
+    }
+
     /// Every replica answers [`crate::Among::Signed`].
     pub fn finds_used_nonces(self) -> bool {
         self >= Self(6)

@@ -38,6 +38,15 @@ impl KeyNotes {
         self.note_row(key, old);
     }
 
+    /// Whether an agent's name has been taken from it, so that the close will revoke it.
+    pub fn is_replaced(&self, key: KeyRef) -> bool {
+        self.ends.contains(&(Millis::ZERO, key))
+    }
+
+    pub fn has_replaced(&self) -> bool {
+        self.ends.first().is_some_and(|it| it.0 == Millis::ZERO)
+    }
+
     fn set_end(&mut self, key: KeyRef, until: Millis) {
         if let Some(KeyNote::Agent { name, .. }) = self.rows.get(&(Letter, key)).cloned() {
             self.set(key, Some(KeyNote::Agent { name, until: Some(until) }));

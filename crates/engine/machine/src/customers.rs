@@ -22,6 +22,8 @@ pub(crate) struct Customers {
     pub allowances: SideTable<AllowanceRow>,
     /// What waits for the close. It is empty at every boundary, and so in no record.
     pub arrivals: Vec<Arrival>,
+    /// The keys that could act, and have been revoked since. The same holds for them.
+    pub revoked: std::collections::BTreeSet<crate::keys::KeyRef>,
 }
 
 /// In the order of their letters.

@@ -49,6 +49,7 @@ mod requests;
 mod restrictions;
 mod retaking;
 mod reversals;
+mod revoking;
 mod rights;
 mod roster;
 mod roster_3;

@@ -321,7 +321,7 @@ impl Machine {
                 }
                 self.note_holding_markets();
             }
-            Op::Grant { .. } | Op::Manage { .. } => {
+            Op::Call(_) | Op::Grant { .. } | Op::Manage { .. } => {
                 self.run_op(account, op, None)?;
                 self.slow.note_signer((account, key), op);
             }
@@ -336,8 +336,9 @@ impl Machine {
             self.exchange.forget_oracle(id);
             self.operators.forget(id);
         }
-        let was_owner = self.keys.get((account, id)).is_some_and(|it| it.grant.role == Role::Owner);
-        if was_owner && self.rules().ends_lapsed_rights() {
+        let role = self.keys.get((account, id)).map(|it| it.grant.role);
+        self.customers.revoked.extend(trades(role).then_some((account, id)));
+        if role == Some(Role::Owner) && self.rules().ends_lapsed_rights() {
             self.customers.arrivals.push(Arrival::OwnerGone((account, id)));
         }
         self.customers.key_notes.set((account, id), None);

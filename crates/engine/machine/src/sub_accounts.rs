@@ -150,6 +150,7 @@ impl Machine {
                 .into_iter()
                 .for_each(|it| self.deliver(it));
         }
+        self.cancel_calls_of_revoked();
     }
 
     fn deliver(&mut self, arrival: Arrival) {

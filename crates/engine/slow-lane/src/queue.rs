@@ -8,7 +8,10 @@ use kestrel_types::{
 };
 use kestrel_vm::{gas, limits};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 /// The bounds for one customer and for all. Limits are several times what most calls use, so a bound
 /// on everyone's late gas would refuse calls for which the window has room.
@@ -232,6 +235,12 @@ impl QueueEdits {
 impl Queue {
     pub fn calls(&self) -> &VecDeque<Arc<Queued>> {
         &self.calls
+    }
+
+    /// Those of some customers. It reads no other call.
+    pub fn calls_of(&self, customers: &BTreeSet<AccountId>) -> impl Iterator<Item = &Queued> {
+        let all = self.tickets.iter().zip(&self.calls);
+        all.filter(|(ticket, _)| customers.contains(&ticket.customer)).map(|(_, call)| &**call)
     }
 
     /// Its oldest calls, for a plan.

@@ -109,6 +109,15 @@ impl Engine {
         Ok(())
     }
 
+    /// Removes the order whose turn is so many after the next, if it is still live.
+    pub fn remove_held(&mut self, turn: usize, reason: RemoveReason, out: &mut Output) {
+        let HeldOrder { slot, id, .. } = self.held.left()[turn];
+        if self.books.is_at(slot, id) {
+            self.evict(slot, reason, out);
+            self.return_vacated();
+        }
+    }
+
     /// How many orders have been held, and have yet to have their turn.
     pub fn turns_left(&self) -> usize {
         self.held.left().len()

@@ -107,15 +107,6 @@ fn a_revoked_keys_grants_end_in_the_whole_family_and_those_of_other_keys_stay() 
 }
 
 #[test]
-#[should_panic(expected = "the revoked key's call spent")]
-fn known_a_revoked_keys_queued_call_still_spends() {
-    let (mut venue, program) = sandbox();
-    venue.queue_script(CAROL, program, &[take(CAROL, Atoms(100))]);
-    venue.send(CAROL, [add(9, Role::Owner), Op::RevokeKey(KeyId(0))]);
-    assert!(venue.settle()[0].outcome.is_err(), "the revoked key's call spent");
-}
-
-#[test]
 fn a_receipt_shows_no_other_accounts_fills_under_a_grant() {
     let (mut venue, program) = trusted();
     venue.send(ALICE, [limit(1, Side::Sell, MARK, 2)]);

@@ -285,8 +285,10 @@ fn the_end_of_a_lease_pulls_a_held_order() {
 }
 
 #[test]
-fn a_revoked_key_sends_no_more_takers_and_a_cancel_all_pulls_the_one_that_it_has_held() {
-    for (pulls, first) in [(false, "Placed, Buy 1 to 1"), (true, "Placed, Removed CancelAll")] {
+fn a_revoked_key_sends_no_more_takers_and_loses_the_one_that_is_held() {
+    for (pulls, first) in
+        [(false, "Placed, Removed Disconnected"), (true, "Placed, Removed CancelAll")]
+    {
         let (mut venue, bot) = (venue(), KeyId(1));
         venue.send(BOB, [Op::AddKey(KeyGrant { key: key(77), role: Role::Trader }.into())]);
         let seen = venue.feed.updates.len();
@@ -300,7 +302,7 @@ fn a_revoked_key_sends_no_more_takers_and_a_cancel_all_pulls_the_one_that_it_has
         take(&mut venue);
         venue.close();
         let told = told_bob_since(&venue, seen);
-        assert_eq!((told[0].as_str(), venue.feed.trades.len()), (first, usize::from(!pulls)));
+        assert_eq!((told[0].as_str(), venue.feed.trades.len()), (first, 0));
         assert!(told.last().unwrap().starts_with("NotPermitted"), "{told:?}");
     }
 }

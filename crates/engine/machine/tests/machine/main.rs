@@ -29,6 +29,7 @@ mod quotas;
 mod redoing;
 mod requests;
 mod restores;
+mod revocations;
 mod safeguards;
 mod schedules;
 mod sealing;

@@ -1,5 +1,6 @@
 //! The slow lane as the state machine drives it: admit, settle, seal.
 
+mod call_notes;
 mod credit;
 mod dry_run;
 mod holdings;
@@ -33,7 +34,8 @@ pub struct SlowLane {
     row_at_boundary: Option<LaneRow>,
     queue: Queue,
     stays: stays::Stays,
-    traders: traders::TradersCalls,
+    traders: call_notes::CallNotes<traders::TraderRow>,
+    callers: call_notes::CallNotes<signers::CallerRow>,
     woken: waking::Woken,
     called: holdings::Called,
     givers: Tracked<signers::GiverRow>,
@@ -88,6 +90,7 @@ impl SlowLane {
             queue: Queue::default(),
             stays: <_>::default(),
             traders: <_>::default(),
+            callers: <_>::default(),
             woken: <_>::default(),
             called: <_>::default(),
             givers: <_>::default(),
@@ -236,7 +239,7 @@ impl SlowLane {
             *head = overrun.charge(head);
         }
         self.stays.mark_expired(&mut calls, exchange.time());
-        self.traders.mark(&mut calls);
+        self.mark_traders_calls(&mut calls);
         self.mark_put_off(&mut calls);
         self.plan = Plan::new(
             self.snapshot.clone(),

@@ -59,6 +59,7 @@ pub struct Changes {
     unpaid: Edits<UnpaidRow>,
     put_off: Edits<PutOffRow>,
     leads: Edits<LeadRow>,
+    callers: Edits<CallerRow>,
     /// These take milliseconds to free.
     _spent: Option<(Plan, Block)>,
 }
@@ -87,6 +88,7 @@ impl Changes {
         self.unpaid.net(sink);
         self.put_off.net(sink);
         self.leads.net(sink);
+        self.callers.net(sink);
     }
 }
 
@@ -113,6 +115,7 @@ impl SlowLane {
             unpaid: self.unpaid.take_edits(),
             put_off: self.put_off.take_edits(),
             leads: self.leads.take_edits(),
+            callers: std::mem::take(&mut self.callers.edits),
             storage: Box::new(move || storage.take_edits()),
             queue: self.queue.take_edits(),
             viewers: self.snapshot.viewers.write().take_edits(),
@@ -142,6 +145,7 @@ impl SlowLane {
             unpaid: self.unpaid.all(),
             put_off: self.put_off.all(),
             leads: self.leads.all(),
+            callers: self.callers.all(),
             storage: Box::new(|| storage),
             queue: self.queue.all(),
             viewers: self.snapshot.viewers.read().all(),
@@ -193,6 +197,7 @@ impl SlowLane {
             UnpaidRow::TABLE => self.unpaid.load(key, value)?,
             PutOffRow::TABLE => self.put_off.load(key, value)?,
             LeadRow::TABLE => self.leads.load(key, value)?,
+            CallerRow::TABLE => self.callers.load(key, value)?,
             CalledRow::TABLE => {
                 let (account, row) = CalledRow::decode(key, value)?;
                 self.called.load(account, row?);

@@ -164,6 +164,7 @@ impl SlowLane {
         let head = self.queue_ends().map(|(head, _)| head);
         self.stays.forget_settled(head);
         self.traders.forget_settled(head);
+        self.callers.forget_settled(head);
         self.woken.forget_settled(head);
 
         let mut programs = self.snapshot.programs.write();

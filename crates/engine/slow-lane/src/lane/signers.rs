@@ -1,10 +1,11 @@
-//! Which owner's key gave each lasting grant and announced each upgrade, so that they end with it.
+//! Which key sent each queued call, gave each lasting grant and announced each upgrade, so that they end with it.
 
 use super::SlowLane;
 use crate::tracked::Tracked;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Stands for whichever key announced an upgrade before rules 6.
 const ANY_KEY: KeyId = KeyId(u32::MAX);
@@ -21,6 +22,15 @@ impl<const TABLE: u8> Row for SignerRow<TABLE> {
 
 pub(super) type GiverRow = SignerRow<0x97>;
 pub(super) type AnnouncerRow = SignerRow<0x98>;
+
+/// There is none for a call from before rules 6, a wake-up or an upgrade.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct CallerRow(KeyId);
+
+impl Row for CallerRow {
+    const TABLE: u8 = 0x9d;
+    type Key = CallId;
+}
 
 fn signed_in<const TABLE: u8>(
     rows: &Tracked<SignerRow<TABLE>>,
@@ -45,6 +55,7 @@ impl SlowLane {
     pub fn note_signer(&mut self, (account, key): (AccountId, KeyId), op: &Op) {
         match op {
             _ if !self.row.rules.ends_lapsed_rights() => {}
+            Op::Call(_) => self.callers.set(self.row.last_call, CallerRow(key)),
             Op::Grant { program, grant: Some(_) } => {
                 self.givers.set((account, *program), Some(SignerRow(key)));
                 // Giving a grant has dropped the dead ones.
@@ -58,6 +69,26 @@ impl SlowLane {
                 self.announcers.set((account, *program), Some(SignerRow(key)));
             }
             _ => {}
+        }
+    }
+
+    /// Cancels the queued calls of some revoked keys. Any whose key is unknown may be among them.
+    pub fn cancel_calls_signed(
+        &mut self,
+        keys: &BTreeSet<(AccountId, KeyId)>,
+        exchange: &Exchange,
+    ) {
+        let accounts = BTreeSet::from_iter(keys.iter().map(|it| it.0));
+        let customers = accounts.iter().map(|it| self.customer(*it, exchange)).collect();
+        let signed =
+            self.queue.calls_of(&customers).filter(|it| match self.callers.rows.get(&it.id) {
+                Some(caller) => keys.contains(&(it.sender, caller.0)),
+                None => {
+                    accounts.contains(&it.sender) && !matches!(it.call.target, Target::Upgrade(..))
+                }
+            });
+        for (sender, call) in Vec::from_iter(signed.map(|it| (it.sender, it.id))) {
+            self.expire(sender, call, Millis::ZERO).expect("it is queued");
         }
     }
 

@@ -5,12 +5,9 @@
 
 use super::SlowLane;
 use crate::queue::Queued;
-use kestrel_types::{
-    table::{Edits, Row},
-    *,
-};
+use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct TraderRow {
@@ -23,49 +20,19 @@ impl Row for TraderRow {
     type Key = CallId;
 }
 
-#[derive(Default)]
-pub(super) struct TradersCalls {
-    calls: BTreeMap<CallId, TraderRow>,
-    pub edits: Edits<TraderRow>,
-}
-
-impl TradersCalls {
+impl SlowLane {
     /// Marks those of a block's calls.
-    pub fn mark(&self, calls: &mut [Arc<Queued>]) {
+    pub(super) fn mark_traders_calls(&self, calls: &mut [Arc<Queued>]) {
         let Some(last) = calls.last().map(|call| call.id) else { return };
-        for (id, row) in self.calls.range(..=last) {
+        for (id, row) in self.traders.rows.range(..=last) {
             if let Ok(at) = calls.binary_search_by_key(id, |call| call.id) {
                 Arc::make_mut(&mut calls[at]).mark_as_traders(row.is_allowed);
             }
         }
     }
 
-    /// Forgets the calls before the queue's `head`.
-    pub fn forget_settled(&mut self, head: Option<CallId>) {
-        let kept = head.map(|head| self.calls.split_off(&head)).unwrap_or_default();
-        for (call, row) in std::mem::replace(&mut self.calls, kept) {
-            self.edits.note(call, Some(row), None);
-        }
-    }
-
-    pub fn all(&self) -> Edits<TraderRow> {
-        self.calls.clone().into_iter().collect()
-    }
-
-    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
-        match TraderRow::decode(key, value)? {
-            (call, Some(row)) => self.calls.insert(call, row),
-            (call, None) => self.calls.remove(&call),
-        };
-        Some(())
-    }
-}
-
-impl SlowLane {
     /// Notes that the call which has just been admitted came with a trader's key.
     pub fn note_traders_call(&mut self, is_allowed: bool) {
-        let row = TraderRow { is_allowed };
-        self.traders.calls.insert(self.row.last_call, row);
-        self.traders.edits.note(self.row.last_call, None, Some(row));
+        self.traders.set(self.row.last_call, TraderRow { is_allowed });
     }
 }
