@@ -159,6 +159,31 @@ impl Model {
         self.pass_on(who, Deferred::Revocation(self.keys.public(who, key)));
     }
 
+    /// Call it just before a key is revoked.
+    pub(crate) fn cancel_calls_of(&mut self, who: AccountId, key: KeyId) {
+        if matches!(self.keys.role_of(who, key), Some(Role::Owner | Role::Trader)) {
+            let calls =
+                self.slow.queue.iter().filter(|it| !matches!(it.call.target, Target::Upgrade(..)));
+            let own = calls.filter(|it| it.sender == who && it.key.is_none_or(|it| it == key));
+            self.now.expiries.extend(own.map(|it| (it.id, Millis(0))));
+        }
+    }
+
+    /// Whether a request has revoked a key or its master's, or taken an agent's name from it.
+    pub(crate) fn is_dismissed(&self, who: AccountId, key: KeyId) -> bool {
+        let public = self.keys.public(who, key);
+        let has_lost_name = |who| {
+            self.agents_of(who)
+                .iter()
+                .any(|it| it.1.key == Some(public) && it.1.until == Some(Millis(0)))
+        };
+        let is_coming = |it: &(AccountId, Deferred)| matches!(*it, (sub, Deferred::Revocation(key)) if sub == who && key == public);
+        self.keys.role_of(who, key).is_none()
+            || self.deferred.iter().any(is_coming)
+            || has_lost_name(who)
+            || self.now.exchange.master(who).is_some_and(has_lost_name)
+    }
+
     pub(crate) fn do_what_waits(&mut self, time: Millis) {
         let live =
             self.agents.iter().filter(|((who, key), _)| self.keys.role_of(*who, *key).is_some());

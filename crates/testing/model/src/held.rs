@@ -5,6 +5,15 @@ use kestrel_types::*;
 use std::collections::BTreeMap;
 
 impl Model {
+    pub(crate) fn remove_held_of_revoked(&mut self) {
+        for Update { head, events } in &self.open.updates {
+            if head.answer.is_some_and(|it| self.is_dismissed(head.account, it.id.key)) {
+                self.now.exchange.remove_held_among(events);
+            }
+        }
+        self.publish();
+    }
+
     pub(crate) fn run_held(&mut self) {
         let updates = self.open.updates.iter();
         let last_told = updates.map(|it| (it.head.account, it.events.last().cloned())).collect();

@@ -273,6 +273,7 @@ impl Model {
     /// Closes the open fast block.
     pub fn close(&mut self, time: Millis) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
+        self.remove_held_of_revoked();
         self.now.exchange.end_leases(time);
         self.run_held();
         self.do_what_waits(time);

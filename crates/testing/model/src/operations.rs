@@ -122,7 +122,8 @@ impl Model {
                 let is_traders = self.keys.role_of(who, request.id.key) == Some(Role::Trader);
                 let is_restricted = is_traders
                     && matches!(call.target, Target::Program(it) if !self.allows(who, Permission::TraderCalls(it)));
-                self.slow.admit(&mut self.now, who, call, (is_traders, is_restricted))?
+                self.slow.admit(&mut self.now, who, call, (is_traders, is_restricted))?;
+                self.slow.queue.back_mut().expect("it was admitted").key = Some(request.id.key);
             }
             _ => exchange.execute(who, op),
         }

@@ -341,6 +341,7 @@ impl Model {
 
     /// Revokes a key without any check, and says whether it was live.
     pub(crate) fn strike(&mut self, who: AccountId, id: KeyId) -> bool {
+        self.cancel_calls_of(who, id);
         if self.keys.role_of(who, id) == Some(Role::Owner) {
             self.deferred.push((who, crate::accounts::Deferred::End(id)));
         }

@@ -83,6 +83,8 @@ pub struct Queued {
     pub id: CallId,
     pub sender: AccountId,
     pub call: Call,
+    /// The key that sent it, if that is known.
+    pub key: Option<KeyId>,
     pub is_traders: bool,
     /// Whether its program may write only if it checks keys.
     pub is_restricted: bool,
@@ -142,6 +144,7 @@ impl Queued {
             id,
             sender,
             call,
+            key: None,
             is_traders,
             is_restricted,
             is_on_credit,

@@ -75,6 +75,18 @@ impl Exchange {
         }
     }
 
+    /// Removes the orders that are still held, and whose results are among these.
+    pub fn remove_held_among(&mut self, answer: &[Event]) {
+        for at in 0..self.holds.len() {
+            let held =
+                self.as_it_is(&self.holds[at].order).filter(|it| it.holding == Holding::Waits(at));
+            if let Some(held) = held.filter(|_| answer.contains(&self.holds[at].first_result)) {
+                self.remove(held, RemoveReason::Disconnected);
+                self.clear_leftovers();
+            }
+        }
+    }
+
     /// Gives each order that is still held its turn. `last_told` has the last event of each account's
     /// last update.
     pub fn take_turns(&mut self, last_told: &BTreeMap<AccountId, Option<Event>>) -> Vec<Hold> {
