@@ -628,6 +628,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A restricted account can leave a program whose upgrade is announced. Before, the new code got its money.
+    pub fn lets_the_restricted_flee(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A pause only delays wake-ups. Before, it changed their times, and reverted those in the queue for good.
     pub fn keeps_paused_wake_ups(self) -> bool {
         self >= Self(6)

@@ -34,6 +34,8 @@ pub(crate) struct Attempt<'a> {
     host: Host<'a>,
     queued: &'a Queued,
     allowance: Allowance,
+    /// Dry runs are how accounts read programs, so no debt or status bars one.
+    pub is_dry_run: bool,
     /// The item at which the plan was wrong, so that the call had to run again.
     pub missed: Option<usize>,
     /// The gas that it had used, if it was given up for that.
@@ -46,7 +48,16 @@ pub(crate) struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     pub fn new(host: Host<'a>, queued: &'a Queued, allowance: Allowance) -> Self {
-        Self { host, queued, allowance, missed: None, overran: None, detour: None, messages: 0 }
+        Self {
+            host,
+            queued,
+            allowance,
+            is_dry_run: false,
+            missed: None,
+            overran: None,
+            detour: None,
+            messages: 0,
+        }
     }
 
     /// Settles the call, or gives false and leaves no trace of it if the allowance is too small.
@@ -72,8 +83,11 @@ impl<'a> Attempt<'a> {
         };
         if has_expired {
             ended = self.end(Err(Revert::Expired), ended.used);
-        } else if ended.committed && self.host.leaves_debtor_unpaid(listed.sender) {
-            ended = self.end(Err(Revert::Refused(Reject::OwesWithdrawal)), ended.used);
+        } else if ended.committed
+            && !self.is_dry_run
+            && let Some(why) = self.host.why_barred(listed.sender)
+        {
+            ended = self.end(Err(Revert::Refused(why)), ended.used);
         } else if ended.committed
             && self.host.snapshot.rules.counts_memory()
             && !self.host.count_memory(listed.sender, &self.queued.call.target)

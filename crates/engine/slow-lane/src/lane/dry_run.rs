@@ -116,6 +116,7 @@ impl SlowLane {
             let (listed, standing) = (block.agenda.calls[0], planned.0.standing.as_mut());
             let host = Host::new(&run.snapshot, exchange, &mut block, wait);
             let mut attempt = Attempt::new(host, &run.queued, allowance);
+            attempt.is_dry_run = true;
             attempt.settle(&listed, standing, false);
             // A wrong plan that was not run again has read an account that is now closed to it.
             if attempt.missed.is_some() && attempt.detour.is_none() {
