@@ -142,7 +142,7 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             "the whole deposit has been recovered".into()
         }
         Event::Unrecovered(ref left) => {
-            format!("{} of the deposit could not be recovered", money(**left))
+            format!("{} of the deposit could not be recovered so far", money(**left))
         }
         Event::FilledSoFar(ref it) => {
             format!("order {} had traded {}", it.client_id, size(it.market, it.lots))

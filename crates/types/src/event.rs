@@ -184,10 +184,12 @@ pub enum Reject {
     VenueInDebt,
     #[error("a fill-or-kill order would have to meet too many resting orders; send a smaller one")]
     TooManyMatches,
-    #[error("the operator holds withdrawals, or the account still owes one from before a restore")]
+    #[error(
+        "the operator holds withdrawals, or the account still owes one from before a restore or a reversed deposit"
+    )]
     WithdrawalsHeld,
     #[error(
-        "the account still owes a withdrawal from before a restore, and may only cancel and reduce"
+        "the account still owes a withdrawal from before a restore or a reversed deposit, and may only cancel and reduce"
     )]
     OwesWithdrawal,
     #[error("that takes a second operator's key with the same roles")]

@@ -19,6 +19,11 @@ pub struct Reference(String);
 pub struct BadReference;
 
 impl Reference {
+    /// The first in their order.
+    pub fn lowest() -> Self {
+        "!".parse().expect("it is one")
+    }
+
     /// Its text.
     pub fn as_str(&self) -> &str {
         &self.0

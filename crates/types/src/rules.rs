@@ -329,6 +329,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// An account owes what a reversal could not recover. Before, it could withdraw any money that came later.
+    pub fn pursues_reversals(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A takeover, what stopped a fill-or-kill order, and an account's limit that would have no
     /// effect are told as such. Before, they passed for a sale, a thin book and a success.
     pub fn tells_true_outcomes(self) -> bool {

@@ -1,4 +1,4 @@
-//! Collects what customers owe after a restore, and keeps them from passing it on. See `docs/operators/backups.md`.
+//! Collects what customers owe after a restore or a reversal, and keeps them from passing it on. See `docs/operators/backups.md`.
 //!
 //! A debt is one account's. The customer's other accounts stand *surety* for it: they pay what the debtor
 //! cannot, and the exchange counts the rest against each as if it were its own.
@@ -71,6 +71,7 @@ impl Machine {
     fn collect_from(&mut self, pairs: Vec<[AccountId; 2]>) -> bool {
         let mut has_paid = false;
         for pair in pairs {
+            self.collect_reversed(pair);
             self.collect_for_venue(pair);
             while self.pay_next_debt(pair) {
                 has_paid = true;
@@ -80,7 +81,7 @@ impl Machine {
     }
 
     /// Lets `take` collect up to so much of a debt, as if the payer owed it.
-    fn out_of(
+    pub(crate) fn out_of(
         &mut self,
         [debtor, payer]: [AccountId; 2],
         most: Atoms,

@@ -4,7 +4,7 @@ use crate::agents::{KeyNote, KeyNotes};
 use crate::allowance::AllowanceRow;
 use crate::collecting::SuretyRow;
 use crate::debts::DebtRow;
-use crate::reversals::RecoveredRow;
+use crate::reversals::{RecoveredRow, RestRow};
 use crate::side_table::SideTable;
 use crate::sub_accounts::{Arrival, NameRow};
 use crate::two_steps::{RequestRow, Requests, TwoStepRow};
@@ -18,6 +18,7 @@ pub(crate) struct Customers {
     pub recovered: SideTable<RecoveredRow>,
     pub sureties: SideTable<SuretyRow>,
     pub debts: SideTable<DebtRow>,
+    pub rests: SideTable<RestRow>,
     pub requests: Requests,
     pub allowances: SideTable<AllowanceRow>,
     /// What waits for the close. It is empty at every boundary, and so in no record.
@@ -35,6 +36,7 @@ pub(crate) struct CustomerEdits(
     Edits<RecoveredRow>,
     Edits<SuretyRow>,
     Edits<DebtRow>,
+    Edits<RestRow>,
     Edits<RequestRow>,
     Edits<AllowanceRow>,
 );
@@ -49,6 +51,7 @@ impl CustomerEdits {
         self.5.net(sink);
         self.6.net(sink);
         self.7.net(sink);
+        self.8.net(sink);
     }
 }
 
@@ -62,6 +65,7 @@ impl Customers {
             .or_else(|| self.recovered.load(key, value).map(drop))
             .or_else(|| self.sureties.load(key, value).map(drop))
             .or_else(|| self.debts.load(key, value).map(drop))
+            .or_else(|| self.rests.load(key, value).map(drop))
             .or_else(|| self.two_step.load(key, value).map(drop))
     }
 
@@ -73,6 +77,7 @@ impl Customers {
             self.recovered.take_edits(),
             self.sureties.take_edits(),
             self.debts.take_edits(),
+            self.rests.take_edits(),
             self.requests.rows.take_edits(),
             self.allowances.take_edits(),
         )
@@ -87,6 +92,7 @@ impl Customers {
             recovered.all(),
             self.sureties.all(),
             self.debts.all(),
+            self.rests.all(),
             requests.rows.all(),
             self.allowances.all(),
         )
@@ -99,6 +105,7 @@ impl Customers {
             + recovered.bytes()
             + self.sureties.bytes()
             + self.debts.bytes()
+            + self.rests.bytes()
             + requests.rows.bytes()
             + self.allowances.bytes()
     }

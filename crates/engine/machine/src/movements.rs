@@ -73,7 +73,7 @@ impl Movements {
 
     /// All that one account has sent.
     pub fn of(&self, sender: AccountId) -> impl Iterator<Item = (&Reference, &Funds)> {
-        let first = (sender, "!".parse().expect("it is the lowest reference"));
+        let first = (sender, Reference::lowest());
         let rows = self.rows.range(first..).take_while(move |(name, _)| name.0 == sender);
         rows.map(|(name, row)| (&name.1, &row.funds))
     }
@@ -163,7 +163,7 @@ impl Machine {
                 if opened { Event::AccountOpened(first.account) } else { Event::Done },
             );
             if let Funds::ReverseDeposit(deposit) = &sent.funds
-                && let Ok((_, left)) = self.unrecovered(deposit)
+                && let Ok(left) = self.uncollected(deposit)
             {
                 self.emit(sender, Event::Unrecovered(left.into()));
             }

@@ -162,7 +162,7 @@ fn describe(info: &WithdrawalsInfo) -> String {
         text += &format!("\nrequests for {} are pending", money(info.pending));
     }
     if info.taken_again != Atoms::ZERO {
-        text += &format!("\nrestores have taken {} again", money(info.taken_again));
+        text += &format!("\nreversals and restores have taken {} again", money(info.taken_again));
     }
     for (account, owed) in &info.owed {
         text += &format!("\naccount {account} still owes {}", money(*owed));

@@ -1,4 +1,4 @@
-//! Accounts that owe money which they spent before a restore.
+//! Accounts that owe money which they spent before a restore, or the rest of a reversed deposit.
 //!
 //! What one owes counts against it wherever money could leave by its own choice, as a loss in doubt
 //! does. It never makes the account fail.

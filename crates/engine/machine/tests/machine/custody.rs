@@ -208,11 +208,37 @@ fn reversals_take_a_deposit_back_once_even_from_a_sub_account_and_tell_what_is_l
     assert_eq!(venue.unrecovered(), Some(30));
     venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 30));
     let mut venue = reloaded(venue);
-    for (own, left, gain) in [("r", 30, 30), ("s", 0, 0), ("t", 0, 0)] {
+    for (own, unreported) in [("r", 30), ("s", 0), ("t", 0)] {
         venue.accepts(OPERATOR, reverse(own, "wire"));
-        assert_eq!((venue.unrecovered(), venue.gain(ALICE)), (Some(left), gain));
+        assert_eq!((venue.unrecovered(), venue.gain(ALICE)), (Some(0), 0));
+        assert_eq!(withdrawals(&mut venue).taken_again, Atoms(unreported));
+        venue.assert_feed_balances();
     }
-    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_restore_collects_the_rest_of_a_reversed_deposit_once() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps(), deposit("wire", 100)]);
+        venue.send(ALICE, [request("a", FUNDS.0 + 30)]);
+        venue.send(OPERATOR, [reverse("r", "wire")]);
+        venue.seal(0);
+        venue
+    };
+    for reverses_again in [false, true] {
+        let mut venue = restored_after(backup, |venue| {
+            venue.send(OPERATOR, [void("v", "a", FUNDS.0 + 30)]);
+            venue.close();
+            if reverses_again {
+                venue.send(OPERATOR, [reverse("s", "wire")]);
+            }
+        });
+        assert_eq!((venue.gain(ALICE), withdrawals(&mut venue).owed), (0, Vec::new()));
+        venue.accepts(OPERATOR, reverse("t", "wire"));
+        assert_eq!((venue.unrecovered(), venue.gain(ALICE)), (Some(0), 0));
+        venue.assert_feed_balances();
+    }
 }
 
 #[test]

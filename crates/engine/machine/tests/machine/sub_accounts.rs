@@ -110,15 +110,26 @@ fn money_moves_once_and_leaves_a_sub_account_only_to_its_master() {
 }
 
 #[test]
-#[should_panic(expected = "the reversed deposit left the venue")]
-fn known_money_that_is_away_during_a_reversal_can_be_withdrawn_later() {
-    let mut venue = Venue::new(2);
-    venue.accepts(OPERATOR, under("wire", Funds::Deposit { account: ALICE, amount: FUNDS }));
-    venue.accepts(ALICE, transfer("away", BOB, FUNDS + FUNDS));
-    venue.accepts(OPERATOR, under("undo", Funds::ReverseDeposit("wire".parse().unwrap())));
-    venue.accepts(BOB, transfer("back", ALICE, FUNDS + FUNDS));
-    let events = venue.send(ALICE, [Op::Withdraw((FUNDS + FUNDS).into())]);
-    assert!(rejection(&events).is_some(), "the reversed deposit left the venue");
+fn money_that_is_away_during_a_reversal_is_collected_when_it_comes_back_to_any_account() {
+    let kept = |rules, back_to| {
+        let mut venue = Venue::under(rules, 2);
+        venue.accepts(ALICE, Op::OpenSubAccount("other".into()));
+        venue.accepts(OPERATOR, under("wire", Funds::Deposit { account: ALICE, amount: FUNDS }));
+        venue.accepts(ALICE, transfer("away", BOB, FUNDS + FUNDS));
+        venue.accepts(OPERATOR, under("undo", Funds::ReverseDeposit("wire".parse().unwrap())));
+        let mut venue = reloaded(venue);
+        venue.accepts(BOB, transfer("back", back_to, FUNDS + FUNDS));
+        let mut tries = (0..2).map(|_| {
+            let events = venue.send(ALICE, [Op::Withdraw((FUNDS + FUNDS).into())]);
+            venue.close();
+            rejection(&events)
+        });
+        let may_withdraw = tries.any(|it| it.is_none());
+        venue.assert_feed_balances();
+        (may_withdraw, venue.account(back_to).collateral)
+    };
+    assert_eq!(kept(Rules(5), ALICE), (true, Atoms::ZERO));
+    assert_eq!([ALICE, CAROL].map(|it| kept(Rules::NEWEST, it)), [(false, FUNDS); 2]);
 }
 
 #[test]
