@@ -37,6 +37,7 @@ mod prices;
 mod protection;
 mod quote;
 mod rate;
+mod rations;
 mod rebooking;
 mod rungs;
 mod settlement;

@@ -1,13 +1,14 @@
 //! Whose trigger comes next. Markets take turns, and within a market accounts do. A customer who has had its part of
 //! the work waits behind all the others.
 
-use crate::export::Versioned;
-use crate::limits::CUSTOMER_WORK;
-use crate::state::{ALL_MARKETS, Firing, Phase};
+use crate::state::{Firing, Phase};
 use crate::{Engine, Output};
 use kestrel_book::Slot;
 use kestrel_types::*;
 use std::collections::{BTreeSet, VecDeque};
+
+/// An unfinished order's, among all those.
+type Place = (MarketId, OrderId);
 
 /// A walk through one market's firing order, in which each account fires once.
 struct Pass {
@@ -41,13 +42,87 @@ impl Engine {
         let is_shared = self.rules.shares_work_among_customers();
         let mut next = self.fire_from(first, is_shared, out);
         if is_shared && !self.block.work.is_spent(Phase::Triggers) {
-            self.forget_firing_work();
+            self.forget_rations(Phase::Triggers);
             next = self.fire_from(first, false, out);
         }
         if is_shared && self.block.work.is_spent(Phase::Triggers) {
-            self.carry_firing_work();
+            self.carry_rations(Phase::Triggers);
         }
         self.venue.turns.triggers = next.unwrap_or_default();
+    }
+
+    /// They have a budget of their own, as doubt can hold up any number of them for days.
+    fn finish_triggers(&mut self, out: &mut Output) {
+        let (mut skipped, mut passed) = (None, Vec::new());
+        let is_spent = |this: &Self| {
+            [Phase::Unfinished, Phase::Retries].into_iter().any(|it| this.block.work.is_spent(it))
+        };
+        let stopped = self.finish_rationed(&mut skipped, &mut passed, out).or_else(|| {
+            if !is_spent(self) {
+                self.forget_rations(Phase::Unfinished);
+            }
+            passed.into_iter().find(|&place| {
+                let live = self.waiting.first_unfinished(place).filter(|it| it.0 == place);
+                live.is_some_and(|order| !self.finish(order, &mut skipped, out))
+            })
+        });
+        if self.rules.shares_work_among_customers() && is_spent(self) {
+            self.carry_rations(Phase::Unfinished);
+        }
+        self.venue.turns.unfinished = stopped.or(skipped).unwrap_or_default();
+    }
+
+    /// Goes round them once, and lists those that it has `passed`. Gives the one at which the work ran out.
+    fn finish_rationed(
+        &mut self,
+        skipped: &mut Option<Place>,
+        passed: &mut Vec<Place>,
+        out: &mut Output,
+    ) -> Option<Place> {
+        let first = self.venue.turns.unfinished;
+        for (mut from, to) in [(first, None), (Default::default(), Some(first))] {
+            while let Some((place @ (market, id), slot)) = self.waiting.first_unfinished(from)
+                && to.is_none_or(|to| place < to)
+            {
+                from = (market, OrderId(id.0 + 1));
+                let customer = self.controls.customer_of(self.books.owner(slot));
+                if self.rules.shares_work_among_customers()
+                    && self.passes_over(customer, Phase::Unfinished)
+                {
+                    passed.push(place);
+                } else if !self.finish((place, slot), skipped, out) {
+                    return Some(place);
+                }
+            }
+        }
+        None
+    }
+
+    /// Lets one go on, or says that no work is left. It notes the first fill-or-kill order that it has `skipped`.
+    fn finish(
+        &mut self,
+        (place, slot): (Place, Slot),
+        skipped: &mut Option<Place>,
+        out: &mut Output,
+    ) -> bool {
+        let used = |this: &Self| {
+            this.block.work.used(Phase::Unfinished) + this.block.work.used(Phase::Retries)
+        };
+        let (order, before) = (self.books.get(slot), used(self));
+        if !self.block.work.take(Phase::Unfinished) {
+            return false;
+        }
+        if self.live_mark(order.market).is_some() {
+            let is_retry = order.flags.tif() == TimeInForce::FillOrKill;
+            if is_retry && self.block.work.is_spent(Phase::Retries) {
+                skipped.get_or_insert(place);
+            } else {
+                self.fire(slot, out);
+            }
+        }
+        let (customer, units) = (self.controls.customer_of(order.account), used(self) - before);
+        self.block.work.ascribe(Phase::Unfinished, customer, units);
+        true
     }
 
     /// Gives the market at which the work ran out.
@@ -62,24 +137,6 @@ impl Engine {
         passes.rotate_left(passes.partition_point(|pass| pass.market < first));
         let round = Round { budget: Phase::Triggers, tally: Phase::Triggers, is_rationed };
         self.in_turns(passes, round, |this, slot| this.reach(slot, out))
-    }
-
-    fn carried_firing_work(&self, customer: AccountId) -> u32 {
-        self.firing_work.get(&(customer, ALL_MARKETS)).map_or(0, |it| it.0)
-    }
-
-    fn carry_firing_work(&mut self) {
-        for (customer, used) in self.block.work.take_customers(Phase::Triggers) {
-            let all = self.carried_firing_work(customer).saturating_add(used);
-            self.firing_work.set((customer, ALL_MARKETS), Versioned::stored(all));
-        }
-    }
-
-    fn forget_firing_work(&mut self) {
-        self.block.work.take_customers(Phase::Triggers);
-        while let Some(&key) = self.firing_work.keys().next() {
-            self.firing_work.set(key, None);
-        }
     }
 
     /// Lets the orders that these markets' marks reach fire at a close, whatever the mark is by then.
@@ -133,7 +190,8 @@ impl Engine {
                     pass.from = place.next();
                     let account = self.books.get(slot).account;
                     let customer = self.controls.customer_of(account);
-                    if !self.passes_over(customer, round) && pass.served.insert(account) {
+                    let is_passed = round.is_rationed && self.passes_over(customer, round.tally);
+                    if !is_passed && pass.served.insert(account) {
                         return Some((slot, customer));
                     }
                 }
@@ -141,15 +199,5 @@ impl Engine {
                 None => (pass.from, pass.served) = (pass.start, BTreeSet::new()),
             }
         }
-    }
-
-    fn passes_over(
-        &mut self,
-        customer: AccountId,
-        Round { tally, is_rationed, .. }: Round,
-    ) -> bool {
-        let carried = if tally == Phase::Triggers { self.carried_firing_work(customer) } else { 0 };
-        let used = carried.saturating_add(self.block.work.used_by(tally, customer));
-        is_rationed && used >= CUSTOMER_WORK && self.block.work.take(Phase::Passing)
     }
 }

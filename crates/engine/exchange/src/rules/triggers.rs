@@ -2,7 +2,7 @@
 //! One that is held up waits as *unfinished*, and goes on at the next close.
 
 use super::entry::Incoming;
-use crate::state::{Firing, Phase, StakeId};
+use crate::state::{Firing, StakeId};
 use crate::{Engine, Output};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
@@ -15,33 +15,6 @@ impl Incoming<'_> {
 }
 
 impl Engine {
-    /// They have a budget of their own, as doubt can hold up any number of them for days.
-    pub(super) fn finish_triggers(&mut self, out: &mut Output) {
-        let first = std::mem::take(&mut self.venue.turns.unfinished);
-        let mut skipped = None;
-        for (mut from, to) in [(first, None), (Default::default(), Some(first))] {
-            while let Some((place @ (market, id), slot)) = self.waiting.first_unfinished(from)
-                && to.is_none_or(|to| place < to)
-            {
-                if !self.block.work.take(Phase::Unfinished) {
-                    self.venue.turns.unfinished = place;
-                    return;
-                }
-                from = (market, OrderId(id.0 + 1));
-                if self.live_mark(market).is_none() {
-                    continue;
-                }
-                let is_retry = self.books.get(slot).flags.tif() == TimeInForce::FillOrKill;
-                if is_retry && self.block.work.is_spent(Phase::Retries) {
-                    skipped.get_or_insert(place);
-                } else {
-                    self.fire(slot, out);
-                }
-            }
-        }
-        self.venue.turns.unfinished = skipped.unwrap_or_default();
-    }
-
     /// Deals with an order that is due, or that the close's mark reaches.
     pub(super) fn reach(&mut self, slot: Slot, out: &mut Output) {
         let order = &self.books.get(slot);
@@ -54,7 +27,7 @@ impl Engine {
         self.fire(slot, out);
     }
 
-    fn fire(&mut self, slot: Slot, out: &mut Output) {
+    pub(super) fn fire(&mut self, slot: Slot, out: &mut Output) {
         let waiting @ Resting { account, client_id, market, lots, .. } = self.books.get(slot);
         let extras = self.extras_of(slot);
         let incoming = &Incoming {

@@ -194,6 +194,8 @@ pub struct Engine {
     pub(crate) discredited: VenueTable<Millis>,
     /// What each customer's triggers have used of the closes that have run out of work in a row.
     pub(crate) firing_work: VenueTable<crate::export::Versioned<u32>>,
+    /// The same for its unfinished ones.
+    pub(crate) finishing_work: VenueTable<crate::export::Versioned<u32>>,
     /// What gains have paid into the fund, and may yet get back.
     pub(crate) levies: VenueTable<Atoms>,
     pub(crate) levying: Levying,
@@ -261,6 +263,7 @@ impl Engine {
             late_money: Table::new(Some(b'n')),
             discredited: Table::new(Some(b'd')),
             firing_work: Table::new(Some(b'q')),
+            finishing_work: Table::new(Some(b'r')),
             levies: Table::new(Some(b'l')),
             levying: Levying::default(),
             fee_table: FeeTable::default(),

@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 10;
+pub const VENUE_TABLES: usize = 11;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -41,6 +41,7 @@ impl Engine {
             &self.controls.rows,
             &self.discredited,
             &self.firing_work,
+            &self.finishing_work,
             &self.levies,
             &self.own_limits,
             &self.withheld,
@@ -57,6 +58,7 @@ impl Engine {
             &mut self.common.controls.rows,
             &mut self.discredited,
             &mut self.firing_work,
+            &mut self.finishing_work,
             &mut self.levies,
             &mut self.common.own_limits,
             &mut self.withheld,

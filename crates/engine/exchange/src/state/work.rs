@@ -49,6 +49,8 @@ pub enum Phase {
     SpareDue,
     /// Passing over the triggers of customers who have had their part.
     Passing,
+    /// The same among the unfinished ones.
+    PassingUnfinished,
     /// Returning what withdrawals have left behind.
     Withheld,
     /// Forgetting the levies of rules 3.
@@ -62,7 +64,7 @@ impl Phase {
     pub const fn share(self) -> u32 {
         match self {
             Self::SpareDue => 200_000,
-            Self::Takers | Self::SpareTakers | Self::Passing => 100_000,
+            Self::Takers | Self::SpareTakers | Self::Passing | Self::PassingUnfinished => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
             Self::TakersDust | Self::WaterfallDust | Self::CloseDust | Self::Removals => 50_000,
             Self::Doomed => 50_000,

@@ -79,14 +79,17 @@ fn known_passing_mark_misses_one_customers_stops_beyond_twenty_thousand() {
 }
 
 #[test]
-#[should_panic(expected = "the stop waits")]
-fn known_unfinished_fill_or_kill_stop_waits_for_all_of_another_customers() {
-    let mut desk = with_stop(Rules::NEWEST, 4);
-    desk.bulk((0..5_001).map(|id| (4, format!("sell 1@1010 #{id}"))));
-    desk.bulk((0..30).map(|id| (3, format!("buy 6000@1010 fok stop=1 #{id}"))));
-    (0..35).for_each(|_| _ = desk.close(100));
-    desk.bulk((1..=5_001).map(|id| (2, format!("sell 1@1010 m2 #{id}"))));
-    desk.script("1 buy 5001@1010 m2 fok stop=1\n close\n 2 cancel-all\n 2 sell 5001@1010 m2");
-    (0..3).for_each(|_| _ = desk.close(100));
-    assert_eq!(desk.positions(1), [10, 5_001], "the stop waits");
+fn an_interrupted_stop_goes_on_before_another_customers_many() {
+    let positions = BOTH.map(|rules| {
+        let mut desk = with_stop(rules, 4);
+        desk.bulk((0..5_001).map(|id| (4, format!("sell 1@1010 #{id}"))));
+        desk.bulk((0..30).map(|id| (3, format!("buy 6000@1010 fok stop=1 #{id}"))));
+        (0..35).for_each(|_| _ = desk.close(100));
+        desk.bulk((1..=5_001).map(|id| (2, format!("sell 1@1010 m2 #{id}"))));
+        desk.script(
+            "1 buy 5001@1010 m2 fok stop=1\n close\n 2 cancel-all\n 2 sell 5001@1010 m2\n close",
+        );
+        desk.positions(1)
+    });
+    assert_eq!(positions, [vec![10], vec![10, 5_001]]);
 }
