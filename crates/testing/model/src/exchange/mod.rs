@@ -103,6 +103,7 @@ pub struct Exchange {
     pub deployers: BTreeMap<AccountId, AccountId>,
     /// By customer: the work of its triggers during a backlog, and its orders made due and met in this block.
     fired_by: BTreeMap<AccountId, u64>,
+    resumed_by: BTreeMap<AccountId, u64>,
     made_due_by: BTreeMap<AccountId, u64>,
     met_by: BTreeMap<AccountId, u64>,
     /// What long orders have met since the block was full.

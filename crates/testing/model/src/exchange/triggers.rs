@@ -49,19 +49,31 @@ impl Exchange {
         let mut orders: Vec<Live> = self.all_orders().copied().filter(is_unfinished).collect();
         orders.sort_by_key(|live| (place(live) < first, place(live)));
         let (mut spent, mut whole_steps, mut skipped) = (0, 0, None);
-        for live in orders {
-            let Some(live) = self.as_it_is(&live) else { continue };
-            if spent >= self.budget(TRIGGER_WORK) {
-                return self.next_unfinished = place(&live);
-            }
-            spent += 1;
-            match (self.is_live(live.order.market), live.order.tif == TimeInForce::FillOrKill) {
-                (false, _) => {}
-                (true, false) => spent += self.fire(live),
-                (true, true) if whole_steps < self.budget(TRIGGER_WORK) => {
-                    whole_steps += self.fire(live)
+        let mut passed = Vec::new();
+        for is_rationed in [true, false] {
+            for live in std::mem::take(if is_rationed { &mut orders } else { &mut passed }) {
+                let Some(live) = self.as_it_is(&live) else { continue };
+                if is_rationed && self.is_sated(live.owner, &self.resumed_by) {
+                    passed.push(live);
+                    continue;
+                } else if spent >= self.budget(TRIGGER_WORK) {
+                    return self.next_unfinished = place(&live);
                 }
-                (true, true) => _ = skipped.get_or_insert(place(&live)),
+                let before = spent + whole_steps;
+                spent += 1;
+                match (self.is_live(live.order.market), live.order.tif == TimeInForce::FillOrKill) {
+                    (false, _) => {}
+                    (true, false) => spent += self.fire(live),
+                    (true, true) if whole_steps < self.budget(TRIGGER_WORK) => {
+                        whole_steps += self.fire(live)
+                    }
+                    (true, true) => _ = skipped.get_or_insert(place(&live)),
+                }
+                *self.resumed_by.entry(self.whose_work(live.owner)).or_default() +=
+                    spent + whole_steps - before;
+            }
+            if spent.max(whole_steps) < self.budget(TRIGGER_WORK) {
+                self.resumed_by.clear();
             }
         }
         self.next_unfinished = skipped.unwrap_or_default();
