@@ -1,6 +1,6 @@
-# One lot that waits for a jump stops another market's funding samples
+# One lot that waits for a jump stopped another market's funding samples
 
-Open. It is the cost of [an earlier fix](mistyped-price-stops-funding.md), which stays because that bug stopped funding for ten minutes.
+It was the cost of [an earlier fix](mistyped-price-stops-funding.md), and is described here as it is under rules 5.
 
 **Found by.** An independent test of that fix.
 
@@ -10,10 +10,10 @@ With an interval of one second, four intervals paid nothing in place of 0.25% ea
 
 **Cause.** A sample that meets an order that waits for a jump is not taken, whatever lies behind that order.
 
-| Way | Why not |
+| Way | Result |
 |---|---|
 | Pass over the order, and take the sample if the rest has the depth | Built. It mends this case. But with deep bids that wait at 2% over and others at 1%, a price that was corrected after two closes made a rate of 1,666 in place of 2,500. That trades a missing sample for a wrong one |
-| Take it only if it is the same with and without the orders that wait | Not built. One order of `funding_depth` in place of one lot would still stop it |
+| Take it only if it is the same with and without the orders that wait | Chosen for rules 6. A waiting order of `funding_depth` at a better price still stops it, but nobody knows that sample until the jump has ended |
 | Count the order | No taker can reach it, so in a real jump it would move funding at no risk |
 
-**Test.** `known_waiting_lot_stops_funding_samples` asserts the fault, and that it ends once the mark is stale.
+**Test.** `a_bid_that_waits_for_a_jump_stops_funding_samples_only_if_it_would_change_them`.

@@ -317,6 +317,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A funding sample is taken unless the orders that wait for a jump would change it. Before, any one stopped it.
+    pub fn samples_past_waiting_orders(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A withdrawal leaves its share of any debt behind, and a pool that doubt may have bankrupted gives
     /// next to nothing away. Before, the last to withdraw bore both.
     pub fn shares_debt(self) -> bool {

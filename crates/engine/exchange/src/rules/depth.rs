@@ -24,7 +24,7 @@ const OPERATIONS_A_PRICE: usize = 4;
 
 impl Engine {
     /// The price at which one side has its depth if that is through the mark, or else the mark.
-    /// None if it meets an order that waits for a jump: until that ends, nobody knows the depth.
+    /// None if that depends on orders that wait for a jump: until that ends, nobody knows the depth.
     pub(super) fn depth_price(
         &mut self,
         id: MarketId,
@@ -178,9 +178,13 @@ impl Engine {
         let (mut last, mut added) = (None, BTreeMap::<AccountId, Lots>::new());
         let newest = self.newest_exposed(id);
         let (mut looks, mut passed, mut wasted) = (0, 0, BTreeMap::<AccountId, u32>::new());
+        // The lots of the orders that wait, and where the depth would be if those counted.
+        let (mut waiting, mut with_waiting) = (0, None);
+        let unless_moved =
+            |price, other: Option<Ticks>| other.is_none_or(|it| it == price).then_some(price);
         while looks < FUNDING_ORDERS {
             let Some(slot) = self.next_to_sample((id, side), limit, last, &mut passed) else {
-                return Some(mark);
+                return unless_moved(mark, with_waiting);
             };
             let (order, previous) = (self.books.get(slot), last.replace(slot));
             let before = added.get(&order.account).copied().unwrap_or_default();
@@ -200,7 +204,7 @@ impl Engine {
             }
             match fit {
                 None => {}
-                Some(Ok(())) if wanted == lots => return Some(order.price),
+                Some(Ok(())) if wanted == lots => return unless_moved(order.price, with_waiting),
                 Some(Ok(())) => {
                     wanted -= lots;
                     added.insert(order.account, all);
@@ -208,7 +212,10 @@ impl Engine {
                 Some(Err(RemoveReason::MarginShort))
                     if self.waits_for_jump(&maker, &deal, -(all.0 as i64)) =>
                 {
-                    return None;
+                    if !self.rules.samples_past_waiting_orders() {
+                        return None;
+                    }
+                    waiting += lots;
                 }
                 // A price that is soon corrected must take no order from the book.
                 Some(Err(RemoveReason::MarginShort))
@@ -219,6 +226,13 @@ impl Engine {
                     last = previous;
                 }
             }
+            if waiting >= wanted {
+                with_waiting.get_or_insert(order.price);
+            }
+        }
+        // A price that is soon corrected must discredit nobody.
+        if waiting > 0 {
+            return None;
         }
         if let Some((worst, _)) = wasted.into_iter().max_by_key(|it| it.1) {
             self.discredit_stake((worst, id));

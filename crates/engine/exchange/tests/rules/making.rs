@@ -309,21 +309,30 @@ fn a_mistyped_price_elsewhere_changes_no_funding_rate() {
     }
 }
 
-/// A known issue. The deep bid alone gives 2,500 throughout.
+/// The deep bid alone gives 2,500 throughout. The wait ends when the other mark is stale.
 #[test]
-fn known_waiting_lot_stops_funding_samples() {
-    let mut desk = sampled(&[20_000, RICH]);
-    desk.script("2 sell 500@100 m1\n 1 buy 500@100 m1\n 1 buy 1@103\n 2 buy 1000@102");
-    let (funding_interval, price_age_max) = (Millis(1_000), Limits::default().price_age_max);
-    desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
-    desk.script("mark 1 100");
-    assert_eq!(next_rate(&mut desk), 2_500);
-    desk.script("mark 1 10");
-    let rates = [(); 6].map(|()| {
-        desk.script("mark 0 100");
-        next_rate(&mut desk)
-    });
-    assert_eq!(rates, [0, 0, 0, 0, 2_500, 2_500], "it ends when the other mark is stale");
+fn a_bid_that_waits_for_a_jump_stops_funding_samples_only_if_it_would_change_them() {
+    let rates = |rules, bid: &str| {
+        let mut desk = sampled(&[20_000, RICH]).under(rules);
+        desk.script(&format!(
+            "2 sell 500@100 m1\n 1 buy 500@100 m1\n 1 buy {bid}\n 2 buy 1000@102"
+        ));
+        let (funding_interval, price_age_max) = (Millis(1_000), Limits::default().price_age_max);
+        desk.hasten_funding(Limits { funding_interval, price_age_max, ..Limits::default() });
+        desk.script("mark 1 100");
+        next_rate(&mut desk);
+        desk.script("mark 1 10");
+        [(); 6].map(|()| {
+            desk.script("mark 0 100");
+            next_rate(&mut desk)
+        })
+    };
+    let stopped = [0, 0, 0, 0, 2_500, 2_500];
+    assert_eq!(since_5(|rules| rates(rules, "1@103")), [stopped, [2_500; 6]]);
+    assert_eq!(
+        ["1000@102", "1000@103"].map(|bid| rates(Rules::NEWEST, bid)),
+        [[2_500; 6], stopped]
+    );
 }
 
 #[test]
