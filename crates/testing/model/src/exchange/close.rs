@@ -187,6 +187,17 @@ impl Exchange {
             self.queue(id, side).take_while(is_through).filter(is_exposed).collect();
         let (mut added, mut looks) = (BTreeMap::<AccountId, i128>::new(), 0..FUNDING_LOOKS);
         let (whole, mut wasted) = (wanted, Vec::new());
+        // Each order that counts or waits, with its lots, and the impact price if all of them counted.
+        let (mut met, mut has_waited) = (Vec::new(), false);
+        let with_all = |met: &[(Ticks, i128)]| {
+            let mut sum = 0;
+            met.iter()
+                .find(|it| {
+                    sum += it.1;
+                    sum >= whole
+                })
+                .map_or(mark, |it| it.0)
+        };
         for live in queue {
             let Some(live) = self.as_it_is(&live).filter(|it| !it.is_passed_over()) else {
                 continue;
@@ -210,7 +221,9 @@ impl Exchange {
                 wasted.push(live.owner);
             } else if let Some(reason) = self.unfitness(live, deal) {
                 if reason == RemoveReason::MarginShort && self.waits_for_a_jump(live, deal) {
-                    return None;
+                    met.push((deal.price, lots));
+                    has_waited = true;
+                    continue;
                 }
                 wasted.push(live.owner);
                 if reason != RemoveReason::MarginShort
@@ -219,11 +232,16 @@ impl Exchange {
                     self.remove_unfit(live, deal, reason);
                 }
             } else if lots == wanted {
-                return Some(deal.price);
+                met.push((deal.price, lots));
+                return Some(deal.price).filter(|it| *it == with_all(&met));
             } else {
+                met.push((deal.price, lots));
                 wasted.extend((lots * (FUNDING_LOOKS as i128) < whole).then_some(live.owner));
                 (*added, wanted) = (deal.lots, wanted - lots);
             }
+        }
+        if looks.is_empty() && has_waited {
+            return None;
         }
         let count = |who: &&AccountId| (wasted.iter().filter(|it| it == who).count(), **who);
         if looks.is_empty()
@@ -231,7 +249,7 @@ impl Exchange {
         {
             self.discredited.insert((who, id), self.program_time() + Millis(600_000));
         }
-        Some(mark)
+        Some(mark).filter(|it| *it == with_all(&met))
     }
 
     fn shown_price(&self, id: MarketId, side: Side) -> Option<Ticks> {
