@@ -643,6 +643,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A program that does not check keys passes a trader's call on as a trader's. Before, it counted as an owner.
+    pub fn passes_traders_on(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A pause only delays wake-ups. Before, it changed their times, and reverted those in the queue for good.
     pub fn keeps_paused_wake_ups(self) -> bool {
         self >= Self(6)

@@ -81,9 +81,11 @@ fn a_traders_call_may_do_all_but_write_the_storage_of_a_program_that_checks_no_k
             assert_eq!(is_kept_from_writing(&outcome), rules > Rules(4), "{outcome:?}");
         }
         let trade = probe::orders(program, &[limit(1, Side::Buy, MARK - 1, 1_000_000)]).handled();
-        for step in
-            [probe::get(b"k"), trade, probe::call_probe(other, &[write()], Grant::default())]
-        {
+        for step in [
+            probe::get(b"k"),
+            trade,
+            probe::call_probe(other, &[probe::get(b"k")], Grant::default()),
+        ] {
             assert_eq!(bots_call(&mut venue, call(step)), Ok(()));
         }
         assert_eq!(bots_call(&mut venue, probe::deploy(&[write()])), Ok(()));
@@ -235,4 +237,20 @@ fn the_last_key_that_can_change_keys_stays() {
             assert_eq!(rejection(&venue.send(account, [Op::RevokeKey(KeyId(0))])), refusal);
         }
     }
+}
+
+#[test]
+fn a_program_that_may_not_write_passes_a_traders_call_on_as_a_traders() {
+    let wrote = [Rules(5), Rules::NEWEST].map(|rules| {
+        let mut venue = with_bot(rules, key(99));
+        let [first, second] = [(); 2].map(|()| venue.deploy(probe::deploy(&[])));
+        let step = probe::call_probe(second, &[probe::set(b"a", b"b")], Grant::default());
+        let call = probe::call(first, &[step], Grant::default());
+        [false, true].map(|allowed| {
+            venue
+                .accepts(ALICE, Op::Permit { permission: Permission::TraderCalls(first), allowed });
+            bots_call(&mut venue, call.clone()).is_ok()
+        })
+    });
+    assert_eq!(wrote, [[true, true], [false, true]]);
 }

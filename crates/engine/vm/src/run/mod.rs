@@ -39,7 +39,7 @@ pub struct Context {
     pub sender: AccountId,
     /// What it may do to the sender's account.
     pub grant: Grant,
-    /// Whether the sender sent the call with a key that may only trade.
+    /// Whether the sender sent the call with a key that may only trade, or is a restricted program.
     pub is_traders: bool,
     /// Whether it may write its storage only if its code [asks whose key that is](Code::checks_keys).
     pub is_restricted: bool,
@@ -142,8 +142,7 @@ impl Run {
             wakes: 0,
             recorder: recorder.inspect(|it| drop(it.take())).cloned(),
         };
-        let is_restricted = context.is_restricted && !code.checks_keys();
-        let stop = run.enter(code, entry, Context { is_restricted, ..context }, input.to_vec());
+        let stop = run.enter(code, entry, context, input.to_vec());
         let step = run.drive(stop, None);
         (run, step)
     }
@@ -290,12 +289,13 @@ impl Run {
         &mut self,
         code: &Code,
         entry: Entry,
-        context: Context,
+        mut context: Context,
         input: Vec<u8>,
     ) -> Result<Stop, Revert> {
         assert_eq!(code.rules(), self.rules, "a call runs under one version of the rules");
         self.meter.charge(code.start_gas() + gas::copy(input.len()))?;
         self.wakes += 1;
+        context.is_restricted &= !code.checks_keys();
         let (program, before_script) =
             (Program::Running(Instance::new(code)?.into()), Before::default());
         self.frames.push(Frame { program, script: None, before_script, context, unfetched: input });
@@ -505,12 +505,13 @@ impl Run {
         let call = HostCall::Code(program);
         self.meter.charge(gas::request(&call))?;
         let caller = self.top().context;
+        let is_traders = caller.is_restricted && self.rules.passes_traders_on();
         let context = Context {
             program,
             sender: caller.program,
             grant,
-            is_traders: false,
-            is_restricted: false,
+            is_traders,
+            is_restricted: is_traders,
             ..caller
         };
         self.waiting = Some(Waiting::Enter { context, input, handles_refusal });
