@@ -143,12 +143,20 @@ impl Model {
         let ((account, due), exchange) = (self.unrecovered(deposit)?, &mut self.now.exchange);
         let mut family = exchange.with_sub_accounts(exchange.master(account).unwrap_or(account));
         family.sort_by_key(|it| *it != account);
-        let taken = exchange.gather(&family, due, |exchange, who, amount| {
-            exchange.take_out(who, amount, TransferReason::DepositReversed)
-        });
+        let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
+        let collected = due - rest.unwrap_or(due);
+        exchange.withdrawals.let_off(account, rest.unwrap_or(0));
+        exchange.withdrawals.taken_again -= collected;
+        let taken = collected
+            + exchange.gather(&family, due - collected, |exchange, who, amount| {
+                exchange.take_out(who, amount, TransferReason::DepositReversed)
+            });
         exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
         let owed = if again { due - taken } else { 0 };
-        exchange.withdrawals.debts.owe_venue(account, owed);
+        exchange.withdrawals.debts.owe_venue(account, due - taken);
+        if !again && taken < due {
+            exchange.withdrawals.rests.insert((account, deposit.clone()), due - taken);
+        }
         *self.recovered.entry(deposit.clone()).or_default() += taken + owed;
         let recovered =
             RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };

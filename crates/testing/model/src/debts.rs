@@ -101,6 +101,7 @@ impl Exchange {
 
     /// Has an account pay a debtor's debts. Gives what it paid to other accounts.
     fn collect_from(&mut self, who: AccountId, debtor: AccountId) -> i128 {
+        self.collect_rests(who, debtor);
         let owed = self.withdrawals.debts.to_venue.remove(&debtor).unwrap_or(0);
         let reason = match self.withdrawals.two_step {
             true => TransferReason::WithdrawalRequested,

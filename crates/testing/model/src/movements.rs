@@ -25,7 +25,14 @@ impl Model {
             };
             self.now.exchange.tell(who, result);
             if let Funds::ReverseDeposit(deposit) = &sent.funds {
-                let (_, left) = self.unrecovered(deposit)?;
+                let (account, due) = self.unrecovered(deposit)?;
+                let left = *self
+                    .now
+                    .exchange
+                    .withdrawals
+                    .rests
+                    .get(&(account, deposit.clone()))
+                    .unwrap_or(&due);
                 self.now.exchange.tell(who, Event::Unrecovered(Atoms(left).into()));
             }
             self.now.exchange.tell(who, Event::Moved(Box::new(Moved { repeat: true, ..first })));

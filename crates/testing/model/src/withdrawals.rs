@@ -9,6 +9,8 @@ pub struct Withdrawals {
     hold: Option<WithdrawalHold>,
     pub debts: Debts,
     pub taken_again: i128,
+    /// What each account still owes of a deposit whose last reversal fell short. It is part of its debt to the venue.
+    pub rests: BTreeMap<(AccountId, Reference), i128>,
     pub two_step: bool,
     pub requests: BTreeMap<(AccountId, Reference), WithdrawalRequest>,
     pub requested_again: i128,
@@ -43,6 +45,11 @@ impl Withdrawals {
 
     pub fn check(&self, who: AccountId) -> Result<(), Reject> {
         need(self.hold.is_none() && self.owed_by(who) == 0, Reject::WithdrawalsHeld)
+    }
+
+    pub fn let_off(&mut self, who: AccountId, amount: i128) {
+        let owed = self.debts.to_venue.remove(&who).unwrap_or(0);
+        self.debts.owe_venue(who, owed - amount);
     }
 
     pub fn request_again(&mut self, who: AccountId, amount: i128) {
@@ -97,6 +104,19 @@ impl Exchange {
         need(self.master(who).is_none(), Reject::NotPermitted)?;
         self.withdrawals.check(who)?;
         self.check_status(who, AccountStatus::NoWithdrawals)
+    }
+
+    /// Has an account pay what a debtor owes of reversed deposits.
+    pub fn collect_rests(&mut self, who: AccountId, debtor: AccountId) {
+        for (name, rest) in self.withdrawals.rests.clone().into_iter().filter(|it| it.0.0 == debtor)
+        {
+            let taken = self.gather(&[who], rest, |this, who, part| {
+                this.take_out(who, part, TransferReason::DepositReversed)
+            });
+            self.withdrawals.rests.insert(name, rest - taken);
+            self.withdrawals.let_off(debtor, taken);
+            self.withdrawals.taken_again += taken;
+        }
     }
 
     pub fn withdrawals_info(&self) -> WithdrawalsInfo {
