@@ -8,6 +8,7 @@ mod calls;
 mod compare;
 mod customers;
 mod dooms;
+mod extremes;
 mod generate;
 mod holding;
 mod limits;
