@@ -39,6 +39,9 @@ two totals. The lower of them is exact when the rate has moved the same way for 
 It is also too high while an account keeps a credit for money that it has lost. I had missed that: a test expected 860,465 and got 858,247. Both errors favour those who wait, so neither starts a run,
 and no withdrawal leaves more than the debt. A venue that holds nothing has no rate, so a credit is at most 10^9 times its deposit, which then bears a billionth of the debt.
 
+Counting only the late money that an account still has would end the second error, and make a worse one. The venue cannot tell money that is lost from money that is with a friend or in a program. A late depositor could send its money away, let a friend
+withdraw older money at the lower rate, and then fetch its own back to use the credit. Ending the credit for good instead would charge whoever parks money in a vault, or has a passing loss. Neither was built.
+
 ## What it does not do
 
 Shares return only once the whole debt is covered. If the operator covers half, later withdrawals leave less behind than earlier ones did, or nothing.

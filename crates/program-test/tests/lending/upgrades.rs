@@ -93,3 +93,14 @@ fn a_loan_that_falls_short_after_the_upgrade_is_auctioned() {
     assert_about(world.enforce(world.maker, world.alice).0.amount, 30_000);
     assert_about(world.withdraw_all(world.supplier), 990_000);
 }
+
+#[test]
+#[should_panic(expected = "the code changed under a pledge that could not be released")]
+fn known_an_upgrades_delay_runs_on_while_the_lender_of_a_pledge_is_paused() {
+    let mut world = announced();
+    world.venue.admin(Admin::PauseProgram { program: world.pool, paused: true });
+    [DAY, Millis(2_000)].into_iter().for_each(|time| world.venue.pass_time(time));
+    let is_waiting =
+        world.venue.ownership(world.vault).upgrade.is_some_and(|it| it.left > Millis::ZERO);
+    assert!(is_waiting, "the code changed under a pledge that could not be released");
+}
