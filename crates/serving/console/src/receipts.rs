@@ -85,15 +85,12 @@ async fn was_sent(
     account: AccountId,
     receipt: &Receipt,
 ) -> Result<bool, QueryError> {
-    let block = BlockId { number: receipt.settled.block(), lane: Lane::Slow };
-    let cursors = vec![(Stream::Account(account), 0, u64::MAX - 1)];
-    let sweep = Sweep { from: block, until: block, pages: Sweep::PAGES_MAX, cursors };
-    let (_, Reply::Sweep(swept)) = observer.handle.query(block, Query::Sweep(sweep)).await? else {
-        return Err(QueryError::Unavailable);
-    };
-    let is_it = |event: &Event| matches!(event, Event::Receipt(it) if it.call == receipt.call);
-    let mut items = swept.runs.iter().flat_map(|run| run.items.iter().flatten());
-    Ok(items.any(|(_, item)| matches!(item, StreamItem::Update(it) if it.events.iter().any(is_it))))
+    let (topic, from, to) = (Topic::Receipt(receipt.call), Millis::ZERO, Millis(u64::MAX));
+    let wanted = Activity { topic, from, to, newest: true, limit: 1 };
+    match observer.handle.query(BlockId::default(), Query::Activity { account, wanted }).await? {
+        (_, Reply::Activity(found)) => Ok(!found.items.is_empty()),
+        _ => Err(QueryError::Unavailable),
+    }
 }
 
 pub fn public(receipt: &Receipt, messages: Messages) -> PublicReceipt {
