@@ -18,6 +18,6 @@
 
 An independent test of that fix slowed only three disks, and handed over to a fast one: 21 of 24 tries ended in elections. A candidate's own sync says nothing of its voters'. Each replica now also times how long an entry takes to commit, which is what a majority needs for a sync, and waits for votes twice that much longer.
 
-A first test did not fail without the fix. The bug needs the votes to queue behind a write that is under way, so `a_handover_to_a_fast_disk_waits_for_the_votes_of_slow_ones` tries ten points of the sync.
+A first test did not fail without the fix. How long a vote takes depends on where its disk is in a sync, so `a_handover_to_a_fast_disk_waits_for_the_votes_of_slow_ones` tries ten points of the sync.
 
 On real processes, six hand-overs of six now take one term, with syncs of 250 and of 400 ms. At 250 ms nothing is refused. At 400 ms the votes take up to 800 ms, and 29 of 451 orders were refused. That stays open, since a gateway must refuse within about a second of losing its leader. With syncs of 700 ms a hand-over can still take several terms.
