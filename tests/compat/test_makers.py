@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -227,6 +228,45 @@ def test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left(venue: Ve
                 pass
         time.sleep(1)
         assert new.coins() == []
+
+
+def test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up(maker: Maker) -> None:
+    with closing(Maker(maker.venue, gateway=1)) as first:
+        for process in (first, maker):
+            process.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        first.bid_in_both()
+    eventually(lambda: maker.coins() == [])
+    maker.do("kestrelCancelOnDisconnect")
+
+
+def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
+    maker: Maker, venue: Venue
+) -> None:
+    def is_out() -> bool:
+        return venue.post("/exchange", maker.sign("noop")).status_code == 503
+
+    def results_of_the_lease() -> list[Any]:
+        ask = {"type": "kestrelHistory", "stream": {"account": venue.wallets[0]["account"]}}
+        page = venue.post("/info", {**ask, "after": 0})
+        updates = [it["item"]["update"] for it in page.json()] if page.ok else []
+        return [it["events"] for it in updates if str(lease["nonce"]) in str(it["head"]["answer"])]
+
+    with closing(Maker(venue)) as old:
+        lease = old.sign("kestrelCancelOnDisconnect", withinMs=1_500)
+        maker.bid_in_both()
+        old.send(lease)
+        eventually(lambda: maker.coins() == [])
+        maker.bid_in_both()
+        with frozen(venue, *REPLICAS):
+            eventually(is_out)
+            old.socket.ping()
+            old.socket.sock.shutdown(socket.SHUT_WR)
+            while old.socket.sock.recv(4_096):
+                pass
+            eventually(is_out)
+    venue.command("cluster", "wait")
+    eventually(lambda: any(it[-1] == "done" for it in results_of_the_lease()))
+    assert maker.coins() == ["ETH", "SOL"]
 
 
 def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: Path) -> None:

@@ -28,7 +28,6 @@ RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
-    "far_gateway_expires_leased_orders",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
 }

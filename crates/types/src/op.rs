@@ -207,6 +207,12 @@ impl Op {
         Self::Cancel(OrderRef::Id(client_id))
     }
 
+    /// Ends nothing, as requests are numbered from 1. Just before the cancel that ends a wallet's action, it
+    /// makes the action expire unless this session's lease is running.
+    pub fn under_lease(session: SessionId) -> Self {
+        Self::Disconnect { session, seq: 0 }
+    }
+
     /// The live order that it acts on, if it names one.
     pub fn target(&self) -> Option<&OrderRef> {
         self.class().target

@@ -76,6 +76,15 @@ impl Request {
     pub fn is_bound(&self) -> bool {
         matches!(self.ops.last(), Some(Op::Cancel(OrderRef::Id(id))) if id.0 % 1_024 == BOUND_MARK)
     }
+
+    /// The session whose lease must be running for it to run. See [`Op::under_lease`].
+    #[inline]
+    pub fn needed_lease(&self) -> Option<SessionId> {
+        match self.ops[..] {
+            [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] => Some(session),
+            _ => None,
+        }
+    }
 }
 
 /// Says which request an update answers.

@@ -686,6 +686,12 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// An action can be sent [under a lease](Op::under_lease), and a wallet's lease takes over only from one whose
+    /// socket has posted no later order.
+    pub fn ties_actions_to_leases(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A mass quote must fit in what is left of the rate limit. It used to need only 1 of that.
     pub fn fits_ladders_in_the_rate(self) -> bool {
         self >= Self(6)

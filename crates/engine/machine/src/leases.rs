@@ -6,6 +6,8 @@
 //!
 //! A native session takes its lease to another gateway. A wallet cannot, as each lease that it signs is a
 //! new session. So its later leases stand in for its earlier ones, whatever their gateways still send.
+//! Those number a lease's renewals from the nonce of its socket's last order. A lease that was signed before
+//! that order is another process's, and stands in for nothing.
 
 use crate::{
     Machine,
@@ -98,6 +100,11 @@ impl Leases {
         self.rows.get(&session).is_some_and(|row| row.until.is_some())
     }
 
+    /// The same, unless it has ended and is due at zero only to pull a late quote.
+    fn is_in_force(&self, session: SessionRef) -> bool {
+        self.rows.get(&session).is_some_and(|row| row.until > Some(Millis(0)))
+    }
+
     /// The markets of each running lease in a later session of the same key.
     fn successors(&self, (key, id): SessionRef) -> impl Iterator<Item = &[MarketId]> {
         let later = self.rows.range((Excluded((key, id)), Included((key, SessionId(u64::MAX)))));
@@ -120,10 +127,16 @@ impl Leases {
     }
 
     /// Has the next close end a lease again, if it has ended and its session is still quoting. False
-    /// if the request has expired instead, since word of its connection's end has overtaken it.
+    /// if the request has expired instead, since word of its connection's end has overtaken it, or the
+    /// lease that it was sent under has ended.
     #[inline(always)]
     pub fn note_request(&mut self, request: &Request, rules: Rules) -> bool {
         let session = session_of(request.account, request.id);
+        if rules.ties_actions_to_leases()
+            && request.needed_lease().is_some_and(|id| !self.is_in_force((session.0, id)))
+        {
+            return false;
+        }
         let may_quote = |op: &Op| match op {
             Op::Place { order, .. } => !order.reduce_only && !order.tif.is_immediate(),
             _ => matches!(op, Op::Quote(_)),
@@ -139,10 +152,8 @@ impl Leases {
 
     /// Whether [`Self::set`] needs nothing else: it renews a running lease, gives one up, or is rejected.
     pub fn has_room_for(&self, request: &Request, lease: Option<&Lease>, markets: usize) -> bool {
-        // One that is due at zero has ended, and only waits to pull a late quote.
-        let row = self.rows.get(&session_of(request.account, request.id));
         lease.is_none_or(|it| check(it, markets).is_err())
-            || row.is_some_and(|row| row.until > Some(Millis(0)))
+            || self.is_in_force(session_of(request.account, request.id))
     }
 
     /// Takes, renews or gives up the lease of a request's session, in a venue with so many markets.
@@ -206,8 +217,7 @@ impl Machine {
             if ended.is_some_and(|row| request.id.seq <= row.seq)
                 && self.rules().holds_sessions_to_leases()
             {
-                self.emit(account, Event::Done);
-                return Ok(());
+                return Err(Reject::Expired);
             }
             // It pays for its end, which is never refused.
             let is_new = ended.is_none();
@@ -224,11 +234,17 @@ impl Machine {
     }
 
     /// A connection has ended after request `seq`. The session may have come back on another since.
-    pub(crate) fn disconnect(&mut self, session: SessionRef, seq: u64) {
-        self.emit(session.0.0, Event::Done);
+    pub(crate) fn disconnect(&mut self, request: &Request, id: SessionId, seq: u64) {
+        let session = ((request.account, request.id.key), id);
+        self.emit(request.account, Event::Done);
+        if seq == 0 && self.rules().ties_actions_to_leases() {
+            return;
+        }
         if let Some(row) = self.leases[session.0.0].rows.get(&session).filter(|row| row.seq <= seq)
         {
-            let ended = LeaseRow { until: None, seq, markets: row.markets.clone() };
+            // A session that says so itself is plainly going on.
+            let last = if id == request.id.session { request.id.seq.saturating_sub(1) } else { seq };
+            let ended = LeaseRow { until: None, seq: seq.min(last), markets: row.markets.clone() };
             // The quotes of one that has run out are gone, and any there now are a successor's.
             if row.until.is_some() {
                 self.pull_quotes_of(session);
@@ -255,7 +271,9 @@ impl Machine {
         let (account, leases) = (session.0.0, &self.leases[session.0.0]);
         let hands_over = self.rules().hands_leases_over()
             && self.keys.get(session.0).is_some_and(|key| key.is_address());
-        let successors = if hands_over { leases.successors(session).collect() } else { Vec::new() };
+        let last_order = self.rules().ties_actions_to_leases().then(|| leases.rows[&session].seq);
+        let after = (session.0, session.1.max(SessionId(last_order.unwrap_or(0))));
+        let successors = if hands_over { leases.successors(after).collect() } else { Vec::new() };
         let looks = (successors.iter().map(|it| it.len()).sum::<usize>() / MARKETS_PER_UNIT) as u32;
         let own = &leases.rows[&session].markets;
         let Some(markets) = uncovered(own, &successors, self.exchange.market_count()) else {

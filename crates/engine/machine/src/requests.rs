@@ -313,7 +313,7 @@ impl Machine {
                 self.emit(account, Event::Done);
             }
             Op::CancelOnDisconnect(ref lease) => self.set_lease(request, lease.as_deref())?,
-            Op::Disconnect { session, seq } => self.disconnect(((account, key), session), seq),
+            Op::Disconnect { session, seq } => self.disconnect(request, session, seq),
             _ if account == AccountId::VENUE => {
                 match self.rules().has_operator_roles() {
                     true => self.operate(key, op)?,

@@ -171,8 +171,7 @@ impl Orderer {
         self.admission.lead((status.leader == Some(self.id)).then_some(status.term));
         let committed = self.consensus.committed_position().cursor;
         let holds = self.head_start.holds(now.elapsed, status.leads, committed.block);
-        // Rules without leases have nothing to wait for.
-        self.admission.hold(holds && committed.rules.serves_makers());
+        self.admission.hold(holds, committed.rules);
         while self.consensus.has_room()
             && let Some(Forward { term, requests, .. }) = self.admission.pop()
         {

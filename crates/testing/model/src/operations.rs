@@ -94,7 +94,7 @@ impl Model {
                 exchange.lease(who, request.id, lease.as_deref(), is_wallets)?;
             }
             Op::Disconnect { session, seq } => {
-                exchange.disconnect((who, request.id.key, *session), *seq)
+                exchange.disconnect(who, request.id, *session, *seq)
             }
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
             Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {

@@ -193,6 +193,10 @@ impl ShardRun<'_> {
                 && self.exchange.has_brackets(account);
             if !hands_on && self.exchange.accept(account, op, at, self.events) {
                 echo_if_rejected(account, op, self.events);
+            } else if let Op::Disconnect { seq: 0, .. } = op
+                && admitting.rules.ties_actions_to_leases()
+            {
+                self.events.events.push((account, Event::Done));
             } else if let Op::CancelOnDisconnect(lease) = op
                 && self.leases.has_room_for(request, lease.as_deref(), markets)
                 && self.leases.set(request, lease.as_deref(), markets, admitting.now).is_ok()

@@ -434,15 +434,54 @@ fn one_deployers_programs_delay_no_other_dead_man_switch() {
     assert_eq!(left, [[1, 1], [0, 0]]);
 }
 
-/// A known issue. The venue cannot tell a wallet's second process from its first one on another socket.
 #[test]
-#[should_panic(expected = "the dead process's quote stays")]
-fn known_a_wallets_later_lease_keeps_a_dead_processes_quotes() {
+fn a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order() {
+    let cases = [(Rules::NEWEST, 21, false), (Rules::NEWEST, 19, true), (Rules(5), 21, true)];
+    for ((rules, last_order, stays), closes) in cases.iter().flat_map(|it| [(*it, false), (*it, true)]) {
+        let mut venue = with_wallets(rules);
+        run_in(&mut venue, (1, 20), lease(60_000));
+        let mut renewal = venue.request(ALICE, KeyId(1), [lease(if closes { 60_000 } else { 500 })]);
+        (renewal.id.session, renewal.id.seq) = (SessionId(10), last_order);
+        venue.run(&renewal).expect("it runs");
+        if closes {
+            run_in(&mut venue, (1, 30), Op::Disconnect { session: SessionId(10), seq: u64::MAX });
+        }
+        assert_eq!(offers_a_second_later(&mut venue), stays, "{rules} {last_order} {closes}");
+    }
+}
+
+#[test]
+fn an_action_that_is_sent_under_a_lease_runs_only_while_that_does() {
     let mut venue = with_wallets(Rules::NEWEST);
-    run_in(&mut venue, (1, 10), lease(60_000));
-    run_in(&mut venue, (1, 11), lease(60_000));
-    run_in(&mut venue, (1, 10), Op::Disconnect { session: SessionId(10), seq: u64::MAX });
-    assert!(!offers_a_second_later(&mut venue), "the dead process's quote stays");
+    let quote = |venue: &mut Venue, id: u64| {
+        let ops = [limit(id, Side::Sell, 1_002, 1), Op::under_lease(SessionId(10)), cancel(999)];
+        let mut request = venue.request(ALICE, KeyId(1), ops);
+        request.id.session = SessionId(id);
+        venue.run(&request).expect("it runs");
+        venue.account(ALICE).open_orders
+    };
+    assert_eq!(quote(&mut venue, 11), 1);
+    run_in(&mut venue, (1, 10), lease(500));
+    assert_eq!([quote(&mut venue, 12), quote(&mut venue, 13)], [2, 3]);
+    venue.seal(0);
+    assert_eq!(quote(&mut venue, 14), 0);
+    run_in(&mut venue, (1, 10), lease(500));
+    assert_eq!(quote(&mut venue, 15), 1);
+}
+
+#[test]
+fn a_lease_after_a_disconnect_with_a_high_number_holds_or_is_rejected() {
+    for is_own in [true, false] {
+        let mut venue = with_offer(false);
+        let first = venue.request(ALICE, KeyId(0), [lease(60_000)]);
+        venue.run(&first);
+        let end = Op::Disconnect { session: first.id.session, seq: u64::MAX };
+        run_in(&mut venue, (0, if is_own { first.id.session.0 } else { 100 }), end);
+        let answer = rejection(&venue.send(ALICE, [lease(1_500)]));
+        assert_eq!(answer, (!is_own).then_some(Reject::Expired));
+        venue.send(ALICE, [limit(2, Side::Sell, 1_001, 10)]);
+        assert_eq!([(); 2].map(|()| offers_a_second_later(&mut venue)), [is_own, false]);
+    }
 }
 
 /// A known issue. Only the maker's own gateway knows of its death.

@@ -11,7 +11,7 @@
 //! In a [head start](super::head_start) all forwards wait, and only cancels pass. A price could set off
 //! a liquidation, so it waits too.
 
-use kestrel_types::{AccountId, KeyId, Op, Purpose, Request, SessionId, codec::*};
+use kestrel_types::{AccountId, KeyId, Op, Purpose, Request, Rules, SessionId, codec::*};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ pub(super) struct Admission {
     held: Option<BTreeSet<(AccountId, KeyId, SessionId)>>,
     /// The accounts that have lost a connection in it.
     cut_off: BTreeSet<AccountId>,
+    /// Those in force.
+    rules: Rules,
 }
 
 impl Admission {
@@ -68,7 +70,10 @@ impl Admission {
     }
 
     /// Begins or ends a head start. What waits is then sorted again, by the other rule.
-    pub fn hold(&mut self, holds: bool) {
+    pub fn hold(&mut self, holds: bool, rules: Rules) {
+        // Rules without leases have nothing to wait for.
+        let holds = holds && rules.serves_makers();
+        self.rules = rules;
         if holds != self.held.is_some() && (!holds || self.urgent.is_empty()) {
             self.held = holds.then(BTreeSet::new);
             if self.urgent.is_empty() {
@@ -80,7 +85,7 @@ impl Admission {
         }
     }
 
-    /// A dead wallet's last quotes, and the second end of its lease that follows them, go before the takers.
+    /// A dead maker's last quotes, and the end of its lease that follows them, go before the takers.
     fn put_cut_off_first(&mut self) {
         let mut first = Vec::new();
         for forward in self.waiting.iter_mut().filter(|_| !self.cut_off.is_empty()) {
@@ -169,10 +174,14 @@ impl Admission {
                         ops[..],
                         [Op::Disconnect { .. }, ..] | [Op::CancelOnDisconnect(Some(_))]
                     );
-                    let passes = (is_first || tends_lease && !held.contains(&session))
+                    let mut passes = (is_first || tends_lease && !held.contains(&session))
                         && ops.iter().all(|op| op.class().purpose == Purpose::Cancels);
-                    let is_cut_off = matches!(ops[..], [Op::Disconnect { .. }, ..]);
-                    self.cut_off.extend(is_cut_off.then_some(account));
+                    if let [Op::Disconnect { session: ended, .. }, ..] = ops[..] {
+                        self.cut_off.insert(account);
+                        // Earlier rules forget the lease, and would let the quotes rest that it overtook.
+                        passes &= self.rules.holds_sessions_to_leases()
+                            || !held.contains(&(account, id.key, ended));
+                    }
                     held.extend((!passes).then_some(session));
                     passes
                 } else {
@@ -276,21 +285,39 @@ mod tests {
             other_session(1, 4, disconnect.clone()),
             Request { ops: [disconnect].into(), ..request(1, 5, true) },
         ];
+        assert_eq!(in_and_after_head_start(Rules::NEWEST, &requests), [vec![3, 4], vec![0, 2, 5, 1]]);
+    }
+
+    #[test]
+    fn before_rules_6_a_disconnect_follows_its_sessions_quotes_and_both_go_before_the_takers() {
+        let word = |account, seq| {
+            let mut request = request(account, seq, true);
+            request.ops = [Op::Disconnect { session: request.id.session, seq }].into();
+            request.id.session = SessionId(2);
+            request
+        };
+        let requests = [request(1, 0, false), request(2, 1, false), word(2, 2), word(3, 3)];
+        let logged = |rules| in_and_after_head_start(rules, &requests);
+        assert_eq!(logged(Rules(5)), [vec![3], vec![1, 2, 0]]);
+        assert_eq!(logged(Rules::NEWEST), [vec![2, 3], vec![1, 0]]);
+    }
+
+    fn in_and_after_head_start(rules: Rules, requests: &[Request]) -> [Vec<u64>; 2] {
         let mut admission = Admission::default();
         admission.lead(Some(2));
-        admission.hold(true);
-        for (term, requests) in [(1, &[request(2, 9, false)][..]), (2, &requests)] {
+        admission.hold(true, rules);
+        for (term, requests) in [(1, &[request(2, 9, false)][..]), (2, requests)] {
             let requests = requests.iter().collect();
             admission.push(Forward { term, requests, arrived: Duration::ZERO });
         }
         let logged = [true, false].map(|holds| {
-            admission.hold(holds);
+            admission.hold(holds, rules);
             let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
             let own = forwards.iter().filter(|it| it.term == 2).flat_map(|it| it.requests.iter());
             Vec::from_iter(own.map(|it| it.unwrap().id.seq))
         });
-        assert_eq!(logged, [vec![3, 4], vec![0, 2, 5, 1]]);
         assert_eq!(admission.waiting_bytes, 0);
+        logged
     }
 
     fn offer(admission: &mut Admission, forwards: u64) -> usize {

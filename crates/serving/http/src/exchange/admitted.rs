@@ -79,7 +79,7 @@ impl Admitted {
         let checked = ticket.run(|| Box::pin(Checked::brought_by(api, sender, &signed))).await;
         drop(signed);
         let submit = |mut checked: Checked| {
-            cover.inspect(|it| it.apply(&mut checked));
+            cover.inspect(|it| it.apply(&mut checked, heard));
             (checked.submit(venue), checked)
         };
         let outcome = match turn.take(|| checked.map(submit)).await {

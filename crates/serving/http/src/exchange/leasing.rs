@@ -1,13 +1,17 @@
 //! Ties the actions of a socket to its leases.
 //!
 //! Each of a wallet's actions has a session of its own, so the venue cannot tell under which lease an
-//! order was sent. The order therefore expires no later than that lease is known to run.
+//! order was sent. The order therefore expires no later than that lease is known to run. A far gateway
+//! learns that too late of a short lease, so there the order names its lease, and the venue checks it.
 
 use super::Checked;
 use kestrel_types::*;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// An order that names its lease may run for this long after a renewal that is known to have run.
+const NAMING_LIFE: Millis = Millis(2_000);
 
 /// A session in which a socket has asked for a lease, or for none.
 pub struct Leased {
@@ -18,17 +22,42 @@ pub struct Leased {
     ops: Arc<[Op]>,
     /// The venue's time before which it cannot run out, or zero if it is not known to have been taken.
     until: AtomicU64,
+    last_order: AtomicU64,
 }
 
 impl Leased {
+    /// The highest nonce of an order that its key has sent under it.
+    pub fn last_order(&self) -> u64 {
+        self.last_order.load(Relaxed)
+    }
+
+    fn within(&self) -> Millis {
+        self.lease.as_ref().map_or(Millis::ZERO, |it| it.within)
+    }
+
+    /// Has a key's action with orders run only while this lease does, given the expiry that it returns.
+    fn bind(&self, (key, nonce): (KeyId, u64), ops: &mut Arc<[Op]>, rules: Rules) -> Millis {
+        let last = Millis(self.until.load(Relaxed).saturating_sub(1));
+        if key != self.key.id {
+            return last;
+        }
+        self.last_order.fetch_max(nonce, Relaxed);
+        let slack = Millis(NAMING_LIFE.0.saturating_sub(self.within().0));
+        if slack == Millis::ZERO || ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases() {
+            return last;
+        }
+        let [items @ .., mark @ Op::Cancel(_)] = &**ops else { return last };
+        *ops = items.iter().cloned().chain([Op::under_lease(self.session), mark.clone()]).collect();
+        last + slack
+    }
+
     pub fn until(&self) -> Option<Millis> {
         Some(Millis(self.until.load(Relaxed))).filter(|it| *it > Millis::ZERO)
     }
 
     /// The venue has accepted it at this time, or else too long ago to tell.
     pub fn confirm(&self, at: Option<Millis>) {
-        let within = self.lease.as_ref().map_or(Millis::ZERO, |it| it.within);
-        self.until.fetch_max((at.unwrap_or_default() + within).0, Relaxed);
+        self.until.fetch_max((at.unwrap_or_default() + self.within()).0, Relaxed);
     }
 }
 
@@ -53,7 +82,7 @@ impl Cover {
     }
 
     /// Call it just before an action is sent.
-    pub(super) fn apply(&self, action: &mut Checked) {
+    pub(super) fn apply(&self, action: &mut Checked, rules: Rules) {
         let (Sessions { known, asked }, key) = (&mut *self.0.lock(), action.signer.key);
         let mut own = known.iter().filter(|it| it.key.account == key.account);
         let may_quote = |op: &Op| op.order_ids() > 0 && op.class().purpose == Purpose::AddsRisk;
@@ -63,15 +92,42 @@ impl Cover {
                 (it.key.id, it.session) == (key.id, session)
                     && (it.ops.first(), it.ops.last()) == (Some(first), ops.last())
             });
-            let (lease, until) = (lease.as_deref().cloned(), AtomicU64::new(0));
-            let new = || Arc::new(Leased { key, session, lease, ops, until });
+            let (lease, (until, last_order)) = (lease.as_deref().cloned(), Default::default());
+            let new = || Arc::new(Leased { key, session, lease, ops, until, last_order });
             action.batch.ops = asked.insert(same.cloned().unwrap_or_else(new)).ops.clone();
-        } else if let Some(until) = own.find_map(|it| it.until())
+        } else if let Some(leased) = own.find(|it| it.until().is_some())
             && action.expires != Some(EXPIRES_AT_RULES_4)
             && action.batch.ops.iter().any(may_quote)
         {
-            let last = Millis(until.0 - 1);
+            let last = leased.bind((key.id, action.nonce), &mut action.batch.ops, rules);
             action.expires = Some(action.expires.map_or(last, |own| own.min(last)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_outlives_what_is_known_of_its_lease_only_if_it_names_that() {
+        let bound = |within, key, orders: usize, rules| {
+            let (account, id, session_floor, last_update, until, last_order) = Default::default();
+            let own = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
+            let (session, mark) = (SessionId(7), Op::cancel(ClientOrderId(1)));
+            let lease = Some(Lease { within: Millis(within), markets: Vec::new() });
+            let leased = Leased { key: own, session, lease, ops: [].into(), until, last_order };
+            leased.confirm(Some(Millis(10_000)));
+            let mut ops = Arc::from(vec![mark; orders + 1]);
+            let last = leased.bind((KeyId(key), 9), &mut ops, rules);
+            let id = RequestId { key: KeyId(key), session: SessionId(9), seq: 1 };
+            let sent = Request { account, id, expires: None, ops: ops.iter().cloned().collect() };
+            (last.0, sent.needed_lease())
+        };
+        assert_eq!(bound(500, 0, 998, Rules::NEWEST), (11_999, Some(SessionId(7))));
+        assert_eq!(bound(3_000, 0, 1, Rules::NEWEST), (12_999, None));
+        for (key, orders, rules) in [(0, 1, Rules(5)), (1, 1, Rules(6)), (0, 999, Rules(6))] {
+            assert_eq!(bound(500, key, orders, rules), (10_499, None));
         }
     }
 }

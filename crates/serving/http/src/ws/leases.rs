@@ -8,6 +8,7 @@ use crate::exchange::{Cover, Leased, Line, Turn};
 use kestrel_client::{Ack, ClientError, Doubt, Refusal};
 use kestrel_gateway::Handle;
 use kestrel_types::*;
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -128,12 +129,8 @@ impl Leases {
     /// Has the quotes pulled.
     pub fn disconnect(&mut self, line: &mut Line) {
         self.doubted(line);
-        for session in self.doubted.drain(..) {
-            session.disconnect(line.join(), false);
-        }
-        for (session, _) in self.held.drain(..) {
-            let may_have_quotes_under_way = session.renewed_at.elapsed() < session.within();
-            session.disconnect(line.join(), may_have_quotes_under_way);
+        for session in self.doubted.drain(..).chain(self.held.drain(..).map(|it| it.0)) {
+            session.disconnect(line.join());
         }
     }
 
@@ -145,11 +142,12 @@ impl Leases {
 }
 
 /// The session of one lease.
+#[derive(Clone)]
 struct Session {
     handle: Handle,
     leased: Arc<Leased>,
     lease: Lease,
-    last_seq: u64,
+    last_seq: Arc<Mutex<u64>>,
     renewed_at: Instant,
     revived_at: Option<Instant>,
 }
@@ -157,14 +155,8 @@ struct Session {
 impl Session {
     fn new(handle: &Handle, leased: &Arc<Leased>) -> Option<Self> {
         let (handle, lease, leased) = (handle.clone(), leased.lease.clone()?, leased.clone());
-        Some(Self {
-            handle,
-            leased,
-            lease,
-            last_seq: 1,
-            renewed_at: Instant::now(),
-            revived_at: None,
-        })
+        let last_seq = Arc::new(Mutex::new(1));
+        Some(Self { handle, leased, lease, last_seq, renewed_at: Instant::now(), revived_at: None })
     }
 
     fn within(&self) -> Duration {
@@ -175,43 +167,49 @@ impl Session {
         Op::CancelOnDisconnect(Some(self.lease.clone().into()))
     }
 
-    /// The session's next request, which is sent by each call.
-    fn request(&mut self, ops: Vec<Op>) -> Request {
-        self.last_seq += 1;
-        let (Leased { key, session, .. }, seq) = (&*self.leased, self.last_seq);
-        Request { handle: self.handle.clone(), key: *key, session: *session, seq, ops: ops.into() }
+    /// The session's next request. Make it in its turn, since its number tells the venue of the last order before it.
+    fn request(&self, expires: Option<Millis>, ops: &[Op]) -> Request {
+        let mut last = self.last_seq.lock();
+        *last = self.leased.last_order().max(*last + 1);
+        let Leased { key, session, .. } = *self.leased;
+        Request { handle: self.handle.clone(), key, session, seq: *last, expires, ops: ops.into() }
     }
 
     fn renew(&mut self, turn: Turn, outbox: Outbox) -> impl Future<Output = ()> + use<> {
         self.renewed_at = Instant::now();
-        let (request, leased) = (self.request(vec![self.renewal()]), self.leased.clone());
+        let this = self.clone();
         async move {
-            let submitted = turn.take(|| request.send()).await.await;
+            let submitted = turn.take(|| this.request(None, &[this.renewal()]).send()).await.await;
             if is_over(&submitted) {
                 outbox.push(frames::error(&LOST).into());
                 outbox.close();
             } else if let Ok(ack) = submitted
                 && ack.update.events.first() == Some(&Event::Done)
             {
-                leased.confirm(request.handle.time_of_requests_in(ack.head));
+                this.leased.confirm(this.handle.time_of_requests_in(ack.head));
             }
         }
     }
 
     /// Ends it, and leaves the quotes.
-    fn give_up(mut self, turn: Turn) {
-        self.request(vec![Op::CancelOnDisconnect(None)]).insist(None, turn);
+    fn give_up(self, turn: Turn) {
+        insist(turn, move || (None, self.request(None, &[Op::CancelOnDisconnect(None)])));
     }
 
     /// After an outage, a request that begins with the end passes all orders, the socket's own too.
-    /// So if it may have some, the lease is taken again, and ended once more behind them. Otherwise
-    /// it may have run out long ago, and any quotes there now are a successor's.
-    fn disconnect(mut self, turn: Turn, may_have_quotes_under_way: bool) {
-        let (session, so_far) = (self.leased.session, self.last_seq);
-        let end = |seq| Op::Disconnect { session, seq };
-        let renewal = may_have_quotes_under_way.then(|| self.renewal());
-        let ahead = renewal.clone().map(|renewal| self.request(vec![end(so_far), renewal]));
-        self.request(renewal.into_iter().chain([end(u64::MAX)]).collect()).insist(ahead, turn);
+    /// So the lease is taken again, and ended once more behind them. That first request expires with the
+    /// lease, since any quotes there after it has run out are another's.
+    fn disconnect(self, turn: Turn) {
+        insist(turn, move || {
+            let (session, so_far) = (self.leased.session, *self.last_seq.lock());
+            let end = |seq| Op::Disconnect { session, seq };
+            let Some(until) = self.leased.until() else {
+                return (None, self.request(None, &[end(u64::MAX)]));
+            };
+            let ahead = self.request(Some(Millis(until.0 - 1)), &[end(so_far), self.renewal()]);
+            let nothing = Op::cancel(ClientOrderId::TO_BE_NUMBERED);
+            (Some(ahead), self.request(None, &[nothing, end(u64::MAX)]))
+        });
     }
 }
 
@@ -220,30 +218,36 @@ struct Request {
     key: KeyInfo,
     session: SessionId,
     seq: u64,
+    expires: Option<Millis>,
     ops: Arc<[Op]>,
 }
 
 impl Request {
     fn send(&self) -> impl Future<Output = Submitted> + use<> {
-        self.handle.submit(self.key, self.session, self.seq, None, self.ops.clone())
+        self.handle.submit(self.key, self.session, self.seq, self.expires, self.ops.clone())
     }
+}
 
-    /// Sends it after the socket's actions and the one that goes `ahead`, until it has run.
-    fn insist(self, ahead: Option<Self>, turn: Turn) {
-        tokio::spawn(async move {
-            let send = || {
-                let (ahead, own) = (ahead.as_ref().map(Self::send), self.send());
-                async move {
-                    let submitted = own.await;
-                    drop(ahead);
-                    submitted
-                }
-            };
-            let (start, mut submitted) = (Instant::now(), turn.take(send).await.await);
-            while submitted.is_err() && !is_over(&submitted) && start.elapsed() < RETRY_MAX {
-                sleep(RETRY_GAP).await;
-                submitted = send().await;
-            }
-        });
-    }
+/// Sends a request after the socket's actions and any that goes ahead of it, until it has run.
+fn insist(turn: Turn, make: impl FnOnce() -> (Option<Request>, Request) + Send + 'static) {
+    let send = |(ahead, own): &(Option<Request>, Request)| {
+        let (ahead, own) = (ahead.as_ref().map(Request::send), own.send());
+        async move {
+            let submitted = own.await;
+            drop(ahead);
+            submitted
+        }
+    };
+    tokio::spawn(async move {
+        let first = || {
+            let requests = make();
+            (send(&requests), requests)
+        };
+        let (sent, requests) = turn.take(first).await;
+        let (start, mut submitted) = (Instant::now(), sent.await);
+        while submitted.is_err() && !is_over(&submitted) && start.elapsed() < RETRY_MAX {
+            sleep(RETRY_GAP).await;
+            submitted = send(&requests).await;
+        }
+    });
 }

@@ -204,8 +204,7 @@ impl Exchange {
             markets.iter().try_for_each(|market| self.check_market(*market))?;
             let has_ended = |it: &Leased| matches!(it.ends, None | Some(Millis(0)));
             if self.leases.get(&session).is_some_and(|it| has_ended(it) && id.seq <= it.seq) {
-                self.tell(who, Event::Done);
-                return Ok(());
+                return Err(Reject::Expired);
             }
             if self.leases.get(&session).is_none_or(has_ended) {
                 self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
@@ -242,16 +241,22 @@ impl Exchange {
         self.leases.insert((who, key, session), Leased { markets, ends, seq, is_wallets });
     }
 
-    pub fn disconnect(&mut self, session: (AccountId, KeyId, SessionId), seq: u64) {
-        self.tell(session.0, Event::Done);
-        if self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
+    pub fn disconnect(&mut self, who: AccountId, by: RequestId, named: SessionId, seq: u64) {
+        self.tell(who, Event::Done);
+        let session = (who, by.key, named);
+        if seq > 0 && self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
             self.cut_off(session);
-            self.leases.get_mut(&session).expect("it has one").seq = seq;
+            let overtaken = if named == by.session { seq.min(by.seq.max(1) - 1) } else { seq };
+            self.leases.get_mut(&session).expect("it has one").seq = overtaken;
         }
     }
 
     /// A lease that has run out is due again if its session sends what could become a quote.
     pub fn begin_request(&mut self, request: &Request) -> Result<(), Reject> {
+        if let [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] = request.ops[..] {
+            let needed = self.leases.get(&(request.account, request.id.key, session));
+            need(needed.is_some_and(|it| it.ends > Some(Millis(0))), Reject::Expired)?;
+        }
         let rests = |it: &Order| !it.reduce_only && !orders::is_immediate(it);
         let quotes = |op: &Op| {
             matches!(op, Op::Quote(_)) || matches!(op, Op::Place { order, .. } if rests(order))
@@ -291,10 +296,9 @@ impl Exchange {
         &self,
         session @ (who, key, nonce): (AccountId, KeyId, SessionId),
     ) -> Vec<Vec<MarketId>> {
-        let later = self
-            .leased(who, key)
-            .into_iter()
-            .filter(|it| *it > nonce && self.leases[&session].is_wallets);
+        let own = &self.leases[&session];
+        let is_newer = |it: &SessionId| own.is_wallets && *it > nonce && it.0 > own.seq;
+        let later = self.leased(who, key).into_iter().filter(is_newer);
         later.map(|it| self.leases[&(who, key, it)].markets.clone()).collect()
     }
 

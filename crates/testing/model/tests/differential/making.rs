@@ -39,9 +39,16 @@ impl World {
                 Op::Disconnect { session: SessionId(now - 100 * self.range(0..9)), seq: u64::MAX }
             }
         };
-        let ops = vec![self.ladder(account), op];
+        let mut ops = vec![self.ladder(account), op];
+        if self.chance(20) {
+            let lease = SessionId(now - 100 * self.range(0..9));
+            ops.extend([Op::under_lease(lease), Op::cancel(ClientOrderId::TO_BE_NUMBERED)]);
+        }
         let mut request = self.log.fresh(account, KeyId(2), ops);
         request.id.session = SessionId(now);
+        if self.chance(20) {
+            request.id.seq = now + 100 * self.range(0..9);
+        }
         self.log.log(request);
     }
 
