@@ -11,7 +11,7 @@ Wake-ups also stored four times an account's memory limit.
 
 **Cause.** Each quota was counted by account, from when only the operator could open one. What does not fit a deployer's memory spills into the sender's, and a wake-up's sender is its program, so each copy brought another 8 MiB.
 
-**Fix.** Under rules 6 the queue's bounds and price, memory and upgrades are counted by master, and a wake-up spills into its program's customer. A customer's first four upgrades need no place among the venue's, so no crowd can block them.
+**Fix.** Under rules 6 the queue's bounds and price, memory and upgrades are counted by master, and a wake-up spills into its program's customer. A customer's first four upgrades need no place among the venue's, so no crowd can block them. Replicas count dry runs by customer too, under all rules.
 
 Reservations stay under the accounts that they name, and are summed. Merging them would have let a second reservation overwrite the first. At the activation, what a sub-account had stored within its free share is forgiven. Adding it up would have left working programs over their limit, unable even to free memory.
 

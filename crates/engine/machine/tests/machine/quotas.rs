@@ -206,12 +206,9 @@ fn a_family_changes_only_so_many_settings_but_can_always_take_a_right_away() {
     assert_eq!(venue.refused(ALICE, changes(true), Reject::RateLimit), 1);
 }
 
-/// Replicas share out dry runs by the account that a run names.
 #[test]
-#[should_panic(expected = "a quota of its own")]
-fn known_sub_accounts_multiply_the_places_for_dry_runs() {
-    let run = family().machine.start_dry_run(SUB, deploy(&[])).unwrap();
-    assert_eq!(run.sender(), ALICE, "a sub-account has a quota of its own");
+fn a_sub_accounts_dry_run_counts_for_its_master() {
+    assert_eq!(family().machine.start_dry_run(SUB, deploy(&[])).unwrap().customer(), ALICE);
 }
 
 #[test]

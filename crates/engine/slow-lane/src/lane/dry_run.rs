@@ -13,6 +13,7 @@ use kestrel_vm::gas;
 pub struct DryRun {
     snapshot: Snapshot,
     queued: Queued,
+    customer: AccountId,
     trace: Trace,
     renewals: u32,
     reader: Option<TraceReader>,
@@ -23,9 +24,9 @@ impl DryRun {
     /// passes that gets its revert.
     pub const FINISHING_MAX: Gas = Gas(2 * gas::LATE_MAX.0);
 
-    /// Whose it is.
-    pub fn sender(&self) -> AccountId {
-        self.queued.sender
+    /// Whose quota it uses.
+    pub fn customer(&self) -> AccountId {
+        self.customer
     }
 
     /// The same, for a call that comes with a trader's key.
@@ -65,6 +66,7 @@ impl SlowLane {
         Ok(DryRun {
             snapshot: self.snapshot.clone(),
             queued,
+            customer: exchange.controls().customer_of(sender),
             trace: Trace::default(),
             renewals: 0,
             reader: None,

@@ -63,7 +63,7 @@ impl Queries {
         head: BlockId,
         now: Duration,
     ) {
-        self.dry_runs.computed(run.sender());
+        self.dry_runs.computed(run.customer());
         let question = Question::Computed(run);
         self.queue(Parked { caller, at_least, question, deadline: now + PATIENCE }, head);
     }
@@ -121,7 +121,7 @@ impl Queries {
         job: ComputeDryRun,
         world: &mut dyn World,
     ) -> Result<Option<T>, QueryError> {
-        if !self.dry_runs.begin(job.1.sender(), world.elapsed()) {
+        if !self.dry_runs.begin(job.1.customer(), world.elapsed()) {
             return Err(QueryError::Busy);
         }
         world.send(job);
@@ -129,8 +129,8 @@ impl Queries {
     }
 
     fn finish(&mut self, run: DryRun, machine: &mut Machine, now: Duration) -> QueryResult {
-        let sender = run.sender();
-        if !self.dry_runs.may_finish(sender, now) {
+        let customer = run.customer();
+        if !self.dry_runs.may_finish(customer, now) {
             return Err(QueryError::Busy);
         }
         let result = machine.finish_dry_run(run);
@@ -141,7 +141,7 @@ impl Queries {
             }
             _ => DryRun::FINISHING_MAX,
         };
-        self.dry_runs.charge(sender, gas, now);
+        self.dry_runs.charge(customer, gas, now);
         result
     }
 
