@@ -130,7 +130,10 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         None,
     )
     assert status(maker.cancel("SOL", lasting)) == "success"
-    assert info.query_order_by_oid(user, lasting)["order"]["status"] == "canceled"
+    ended = info.query_order_by_oid(user, lasting)["order"]
+    assert ended["status"] == "canceled"
+    with follow(venue, "orderUpdates", user=user) as socket:
+        assert socket.confirmation["kestrelSince"] > ended["statusTimestamp"]
 
 
 def test_an_old_orders_size_has_its_fills_from_before_a_modify(venue: Venue) -> None:

@@ -5,12 +5,12 @@ mod last_fill;
 mod marks;
 mod orders;
 mod records;
+mod removal;
 
 pub use aged::FirstSizes;
 pub use marks::{Marks, marks_of};
 pub use orders::OrderList;
-
-pub use records::UNKNOWN_SIZE;
+pub use removal::UNKNOWN_SIZE;
 
 use crate::error::{ApiError, Result};
 use crate::shapes::Traded;

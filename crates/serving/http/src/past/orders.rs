@@ -46,13 +46,15 @@ impl OrderList {
         self.stories.retain(|it| endings.get(&it.id).is_none_or(|at| *at <= Some(read_at[&it.id])));
     }
 
-    fn add_ended(&mut self, ended: Vec<OrderStory>) {
+    /// Gives the time from which it has left none of them out, if it has left out any.
+    fn add_ended(&mut self, ended: Vec<OrderStory>) -> Option<Millis> {
         self.drop_ended(&ended);
         self.stories.splice(..0, ended);
         drop_refused_namesakes(&mut self.stories);
         // Clients cannot read a list in which one order has no side or price.
-        self.unlisted =
-            self.stories.extract_if(.., |it| it.terms.is_none()).map(|it| it.id).collect();
+        let unlisted = Vec::from_iter(self.stories.extract_if(.., |it| it.terms.is_none()));
+        self.unlisted = unlisted.iter().map(|it| it.id).collect();
+        unlisted.iter().filter_map(|it| Some(it.changed?.1 + Millis(1))).max()
     }
 }
 
@@ -110,7 +112,7 @@ impl Past<'_> {
     pub async fn all_orders(self) -> Result<Partial<OrderList>> {
         let Partial { value: mut list, since: sizes_since } = self.open_orders().await?;
         let Partial { value: (ended, cut), since } = self.ended_by(list.head).await?;
-        list.add_ended(ended);
+        let since = since.max(list.add_ended(ended));
         // Clients take a short page for the whole past.
         let is_short = list.stories.iter().filter(|it| !it.fate.is_live()).count() < PAGE_ROWS;
         let since = since.max(cut.filter(|_| is_short));
@@ -210,6 +212,12 @@ mod tests {
         ]);
         assert_eq!(Vec::from_iter(list.stories.iter().map(|it| it.id.0)), [3, 4]);
         assert_eq!(list.unlisted, [ClientOrderId(1)]);
+    }
+
+    #[test]
+    fn a_list_is_whole_only_from_after_the_last_ending_that_it_leaves_out() {
+        let ended = [(1, 5), (2, 9)].map(|(id, at)| story(id, OrderFate::Cancelled, Some(at)));
+        assert_eq!(OrderList::default().add_ended(ended.into()), Some(Millis(10)));
     }
 
     #[test]

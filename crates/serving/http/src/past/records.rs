@@ -1,18 +1,13 @@
 //! What has left the archive is read from the permanent records, in the same pages.
 
-use super::{Past, last_fill::FillSearch};
+use super::{Past, last_fill::FillSearch, removal::ended};
 use crate::error::{ApiError, Result};
 use crate::venue::ask;
 use kestrel_types::*;
 use std::ops::RangeInclusive;
 
-/// The records do not index orders, so the removal of one is looked for in only so many pages.
-const REMOVAL_PAGES_MAX: usize = 4;
 /// Rows beyond a page that are asked for with it, since they often share its last time.
 const SPARE_ROWS: u32 = 200;
-
-/// The size of an order that only the records know, unless it filled. They lack its changes.
-pub const UNKNOWN_SIZE: Lots = Lots(u64::MAX);
 
 pub(super) fn happening(Recorded { place, time, event }: Recorded) -> Happening {
     let head = BlockHead { id: place.block, time, count: 0 };
@@ -108,36 +103,12 @@ impl Past<'_> {
         }
         let Some(last) = last else { return Ok(None) };
         match OrderStory::after(None, last.head, &last.event) {
-            Some(story) if story.fate.is_live() => self.ended(story, &last).await.map(Some),
+            Some(story) if story.fate.is_live() => {
+                let read = |query| async move { self.records(&query).await };
+                ended(self.account, story, &last, read).await?.ok_or(ApiError::NotKept(since)).map(Some)
+            }
             filled => Ok(filled),
         }
-    }
-
-    /// How an order ended that its `last` fill left open. If the venue did not remove it, it was cancelled.
-    async fn ended(self, story: OrderStory, last: &Happening) -> Result<OrderStory> {
-        let story = OrderStory { lots: UNKNOWN_SIZE, changed: None, ..story };
-        let removals = RecordKinds::of(&[RecordKind::Removal]);
-        let mut query = RecordsQuery {
-            past: Some(RecordPlace { block: last.head.id, update: last.update, item: 0 }),
-            limit: PAGE_MAX,
-            ..RecordsQuery::new(Subject::Account(self.account), removals)
-        };
-        for _ in 0..REMOVAL_PAGES_MAX {
-            let page = self.records(&query).await?;
-            for Recorded { place, time, event } in page.records {
-                if let Event::FilledSoFar(told) = event
-                    && let (true, Some(reason)) = (told.client_id == story.id, told.removed)
-                {
-                    let changed = Some((place.block, time));
-                    return Ok(OrderStory { fate: OrderFate::Removed(reason), changed, ..story });
-                }
-            }
-            query.past = page.next;
-            if page.next.is_none() {
-                break;
-            }
-        }
-        Ok(OrderStory { fate: OrderFate::Cancelled, ..story })
     }
 
     /// Calls settle in order, so a receipt is found by halving the blocks up to `head`.
