@@ -18,14 +18,20 @@ const PREMIUM_HOURS: u64 = 8;
 /// How long the daily figures are shared, and how long a read of prices waits for newer ones.
 const DAYS_SHARED: Duration = Duration::from_millis(250);
 const DAYS_PATIENCE: Duration = Duration::from_millis(400);
+const DAYS_FRESH: Duration = Duration::from_secs(2);
 /// While no replica can tell them, the last ones stand in for this long.
 const DAYS_KEPT: Duration = Duration::from_secs(60);
 
-/// The last 24 hours of the markets that have ever traded, in order.
+/// The last 24 hours of the markets that have ever traded, in order, and when that was read.
 #[derive(Clone)]
-pub struct Days(Arc<[MarketDay]>);
+pub struct Days(Arc<[MarketDay]>, Instant);
 
 impl Days {
+    /// False if they only stand in for newer ones.
+    pub fn is_fresh(&self) -> bool {
+        self.1.elapsed() < DAYS_FRESH
+    }
+
     pub fn of(&self, market: MarketId) -> Option<Candle> {
         self.0.binary_search_by_key(&market, |it| it.market).ok().map(|at| self.0[at].candle)
     }
@@ -36,13 +42,13 @@ impl Days {
 pub struct RecentDays {
     /// When the last read ended. It is locked while one is under way.
     read_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    last: Arc<parking_lot::Mutex<Option<(Instant, Days)>>>,
+    last: Arc<parking_lot::Mutex<Option<Days>>>,
 }
 
 impl RecentDays {
     /// None if they are unknown.
     pub async fn get(&self, handle: &Handle) -> Option<Days> {
-        let last = || self.last.lock().clone().filter(|(at, _)| at.elapsed() < DAYS_KEPT);
+        let last = || self.last.lock().clone().filter(|it| it.1.elapsed() < DAYS_KEPT);
         let refresh = async {
             let mut read_at = self.read_at.clone().lock_owned().await;
             if read_at.is_some_and(|at| at.elapsed() < DAYS_SHARED) {
@@ -52,7 +58,7 @@ impl RecentDays {
             let read = tokio::spawn(async move {
                 let reply = handle.query(BlockId::default(), Query::Chart(ChartQuery::Days)).await;
                 if let Ok((_, Reply::Days(days))) = reply {
-                    *last.lock() = Some((Instant::now(), Days(days.into())));
+                    *last.lock() = Some(Days(days.into(), Instant::now()));
                 }
                 *read_at = Some(Instant::now());
             });
@@ -61,7 +67,7 @@ impl RecentDays {
         // Some clients cannot parse an answer without them, so the first are worth a longer wait.
         _ = timeout(if last().is_some() { DAYS_PATIENCE } else { 4 * DAYS_PATIENCE }, refresh)
             .await;
-        last().map(|(_, days)| days)
+        last()
     }
 }
 

@@ -4,6 +4,7 @@
 //! posted read is a task too, and all of them write to the socket's [`Outbox`].
 
 mod broadcast;
+mod candles;
 mod feeds;
 mod frames;
 mod lag;

@@ -1,7 +1,7 @@
 //! What each [`Topic`] reads, and when.
 
 use super::broadcast::{Audience, Topic};
-use super::{frames::message, outbox::SMALL_BYTES};
+use super::{candles, frames::message, outbox::SMALL_BYTES};
 use crate::error::{ApiError, Result};
 use crate::json::{Array, object};
 use crate::venue::{BOOK_DEPTH, Venue};
@@ -29,7 +29,7 @@ pub async fn run(api: Arc<Api>, topic: Topic, audience: Arc<Audience>) -> Result
         Topic::Bbo(id) => book(venue, &listing(id).await?, true, audience).await,
         Topic::Trades(id) => trades(venue, &listing(id).await?, audience).await,
         Topic::Candles(id, interval) => {
-            candles(venue, &listing(id).await?, interval, audience).await
+            candles::follow(venue, &listing(id).await?, interval, audience).await
         }
         Topic::GroupedBook(id, grouping) => {
             let market = &listing(id).await?;
@@ -89,41 +89,9 @@ async fn repeat<F: Future<Output = Result<Bytes>>>(
 }
 
 /// All topics keep the same beat, and so share their reads and their writes.
-fn next_beat(venue: &Venue) -> Instant {
+pub fn next_beat(venue: &Venue) -> Instant {
     let beats = venue.started.elapsed().as_millis() / REPEAT.as_millis();
     venue.started + REPEAT * (beats as u32 + 1)
-}
-
-/// Asks again from the last candle that it told, so an outage skips none. The daily figures, which all topics
-/// share, say whether the market has traded.
-async fn candles(
-    venue: &Venue,
-    market: &MarketInfo,
-    interval: Interval,
-    audience: &Arc<Audience>,
-) -> Result<Infallible> {
-    let word = |row: &_| message("candle", &shapes::candle(&market.spec, interval, row));
-    let (mut from, mut told, mut seen) = (venue.head().await?.time, None, None);
-    loop {
-        let round = audience.begin_round();
-        let day = venue.days().await.map(|days| days.of(market.id));
-        let (now, mut news) = (venue.time(), Vec::new());
-        let sign = day.map(|day| (day, now.0 / interval.length().0));
-        if (sign.is_none() || sign != seen)
-            && let Ok(read) =
-                venue.candles(market.id, interval, [from.min(now), Millis(u64::MAX)]).await
-        {
-            news.extend(read.rows.iter().filter(|row| Some(**row) != told).map(word));
-            (told, seen) = (read.rows.last().copied(), sign);
-            from = told.map_or(from, |(start, _)| start);
-        }
-        match told {
-            _ if !news.is_empty() => round.publish(news, true).await,
-            Some(row) => round.publish(vec![word(&row)], false).await,
-            None => {}
-        }
-        _ = timeout_at(next_beat(venue), audience.wait_for_newcomer()).await;
-    }
 }
 
 /// Asks for the best levels whenever a book has changed. A copy kept from deltas would run dry once
