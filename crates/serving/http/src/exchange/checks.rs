@@ -20,6 +20,8 @@ const PASSES_PER_THREAD: usize = 8;
 /// A party that has had an action waiting for longer sends more than its turns take. A limit on their
 /// number would not do: how long those take depends on what else the cores have to do.
 const WAIT_MAX: Duration = Duration::from_millis(250);
+/// But where the cores give nobody a turn in that time, so many of each party's cancels still wait.
+const FEW_CANCELS: usize = 64;
 
 /// Anything but a cancel that has waited for longer is refused in its turn. Its prices are stale.
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -100,6 +102,7 @@ impl Checks {
         let (line, since) = (lane.lines.entry(party).or_default(), Instant::now());
         match line.waiting.front() {
             None => lane.turns.push_back(party),
+            Some(_) if is_cancel && line.waiting.len() < FEW_CANCELS => {}
             Some(first) if since > first.since + WAIT_MAX => return Err(ApiError::Busy),
             Some(_) => {}
         }
@@ -219,14 +222,13 @@ mod tests {
         assert_eq!(served(&[('a', 3, 1), ('B', 12, 1)]), "BBBBBaBBBBBaBBa");
     }
 
-    /// A known issue, where the cores are too few to give every caller a turn in time.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the second cancel was refused")]
-    async fn known_a_starved_gateway_refuses_a_small_makers_cancel() {
+    async fn a_starved_gateway_refuses_no_small_makers_cancel() {
         let (checks, _out) = busy();
         let _first = checks.join(account(1), true, 1).unwrap();
         tokio::time::advance(2 * WAIT_MAX).await;
-        assert!(checks.join(account(1), true, 1).is_ok(), "the second cancel was refused");
+        let later = Vec::from_iter((0..1_000).map_while(|_| checks.join(account(1), true, 1).ok()));
+        assert_eq!(1 + later.len(), FEW_CANCELS);
     }
 
     #[tokio::test]
