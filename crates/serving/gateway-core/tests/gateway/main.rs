@@ -3,6 +3,7 @@
 mod answers;
 mod crowds;
 mod fan_out;
+mod far;
 mod farewells;
 mod half_dead;
 mod lookups;
