@@ -99,6 +99,7 @@ pub(super) struct Connection {
     pub deferred: Vec<NotRun>,
     pub overtaken: Overtaken,
     pub streams: SmallVec<[Stream; 1]>,
+    pub has_subscribed: bool,
     pub questions: usize,
     pub owning: Option<Box<super::owning::Owning>>,
     /// As of the watchdog's last round.
@@ -133,6 +134,7 @@ impl Connection {
             deferred: Vec::new(),
             overtaken: Overtaken::default(),
             streams: SmallVec::new(),
+            has_subscribed: false,
             questions: 0,
             owning: None,
             awaited: Awaited::default(),

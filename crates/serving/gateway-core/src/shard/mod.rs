@@ -185,6 +185,7 @@ impl Shard {
             self.release_replies();
             self.tend_checks();
             self.reads.wake();
+            self.drop_unwanted_reads();
             self.expire_logons();
             self.review_wants();
             self.trim_backlogs();

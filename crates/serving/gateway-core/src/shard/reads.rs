@@ -24,6 +24,8 @@ const SOON_BLOCKS_MAX: u64 = 2;
 const CROWDED: usize = 50_000;
 /// With this many, no more requests are taken.
 const WAITING_MAX: usize = 250_000;
+/// A connection with no more unanswered requests than this may always have their first answers sought.
+const FEW_REQUESTS: usize = 256;
 /// The work on recent blocks in one poll, in items indexed: a millisecond or two.
 const RECALL_BUDGET: usize = 40_000;
 /// A reply with more rows waits its turn, and one poll passes on about this many.
@@ -201,6 +203,23 @@ impl Shard {
         self.reads.waiting.push_back((conn, purpose));
     }
 
+    /// The second half of the queue is shared out equally, so that no client's searches can fill it.
+    pub(super) fn has_room_to_search(&self, conn: ConnId) -> bool {
+        let (half, own) = (WAITING_MAX / 2, self.connections.all[conn].pending.len());
+        self.reads.unsent() < half || own <= FEW_REQUESTS.max(half / self.connections.senders.max(1))
+    }
+
+    /// The reads of connections that have ended would otherwise count until their turn.
+    pub(super) fn drop_unwanted_reads(&mut self) {
+        if self.reads.is_crowded() {
+            let mut reads = std::mem::take(&mut self.reads);
+            for queue in [&mut reads.waiting, &mut reads.lookups.waiting] {
+                queue.retain(|(conn, _)| self.is_live(*conn));
+            }
+            self.reads = reads;
+        }
+    }
+
     fn is_live(&self, conn: ConnId) -> bool {
         self.connections.all.get(conn).is_some_and(|it| !matches!(it.phase, Phase::Closing))
     }
@@ -258,6 +277,9 @@ impl Shard {
             }
             Purpose::Key { account, key, session } => {
                 (open, Query::Logon { account, key: PublicKey::Ed25519(key), session })
+            }
+            Purpose::Start { stream, round } if self.streams.in_round(stream, conn, round).is_none() => {
+                return None;
             }
             Purpose::Start { stream: Stream::Book(market), .. } => {
                 (open, Query::Book { market, depth: PAGE_MAX })

@@ -290,8 +290,10 @@ impl Shard {
         if connection.find(lead.account, lead.id).is_none() {
         } else if is_behind {
             connection.deferred.push(lead);
-        } else {
+        } else if self.has_room_to_search(conn) {
             self.read(conn, Purpose::FirstAnswer { lead, from: lead.first });
+        } else {
+            self.shut(conn, Goodbye::Overloaded);
         }
     }
 

@@ -87,7 +87,7 @@ impl Streams {
         self.channels.get_mut(&stream)?.followers.iter_mut().find(|it| it.conn == conn)
     }
 
-    fn in_round(&mut self, stream: Stream, conn: ConnId, round: u64) -> Option<&mut Follower> {
+    pub fn in_round(&mut self, stream: Stream, conn: ConnId, round: u64) -> Option<&mut Follower> {
         self.follower(stream, conn).filter(|follower| follower.round == round)
     }
 
@@ -170,12 +170,13 @@ impl Shard {
     }
 
     pub(super) fn subscribe(&mut self, conn: ConnId, stream: Stream, after: Option<u64>) {
-        let connection = &self.connections.all[conn];
+        let connection = &mut self.connections.all[conn];
+        let is_first = !std::mem::replace(&mut connection.has_subscribed, true);
         let why = if !connection.may_follow(stream) {
             ReadError::NotPermitted
         } else if connection.streams.len() >= SUBSCRIPTIONS_MAX {
             ReadError::TooManyStreams
-        } else if self.reads.is_crowded() && !connection.streams.is_empty() {
+        } else if self.reads.is_crowded() && !(is_first && connection.streams.is_empty()) {
             // Connections are limited, and one that has only this stream would be lost with it.
             QueryError::Busy.into()
         } else if self

@@ -160,6 +160,14 @@ impl Rig {
         self.users[user].session.submit(&[op], None, ())
     }
 
+    /// Takes a user's connection over, and sends what its session would not. Nobody reads the answers.
+    pub fn send_raw(&mut self, user: usize, messages: impl IntoIterator<Item = ToGateway>) -> ConnId {
+        let (conn, mut bytes) = (self.users[user].conn.take().unwrap(), Vec::new());
+        messages.into_iter().for_each(|it| frame::put(&it, &mut bytes));
+        self.gateway.shard.receive(self.now, conn, &bytes);
+        conn
+    }
+
     pub fn run_ms(&mut self, ms: u64) {
         (0..ms / STEP_MS).for_each(|_| self.step());
     }
