@@ -14,6 +14,8 @@ from urllib.parse import urlparse
 import conftest
 import pytest
 import websocket
+from test_rights import bound, send
+from test_self_service import Customer
 from conftest import Venue, running
 from trading import rest
 
@@ -77,10 +79,8 @@ def test_slow_senders_give_way_to_new_callers_and_sockets_stay(venue: Venue) -> 
         assert json.loads(listener.recv())["channel"] == "pong"
 
 
-@pytest.mark.parametrize("files", ["1024", "$(ulimit -Hn)"], ids=["few_files", "all_files"])
-def test_a_stranger_with_all_its_sockets_keeps_no_other_out(
-    files: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def limit_files(files: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> int:
+    """Limits the venue's open files, and gives how many the test may open."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     (limited := tmp_path / "kestrel").write_text(
@@ -88,6 +88,39 @@ def test_a_stranger_with_all_its_sockets_keeps_no_other_out(
     )
     limited.chmod(0o755)
     monkeypatch.setattr(conftest, "BINARY", str(limited))
+    return most
+
+
+def test_sockets_are_shared_by_customer_and_among_a_proxys_callers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    limit_files("1024", tmp_path, monkeypatch)
+    with running(tmp_path, local_accounts=False) as venue, ExitStack() as stack:
+
+        def opens(base: str, *header: str) -> bool:
+            try:
+                url = base.replace("http", "ws", 1) + "/ws"
+                stack.callback(websocket.create_connection(url, 30, header=header).shutdown)
+            except websocket.WebSocketBadStatusException as refusal:
+                assert refusal.status_code == 429
+                return False
+            return True
+
+        ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
+        sub = ann.sdk.create_sub_account("desk")["response"]["data"]
+        made = send(bare, bound(ann.key, {"type": "kestrelNewToken", "secret": "5a" * 32}, sub))
+        subs = f"{bare}/t/{made.json()['response']['data']['token']}"
+        assert not all(opens(ann.url) for _ in range(1_024))
+        assert not opens(subs)
+        assert not all(opens(bare, "X-Forwarded-For: 192.0.2.1") for _ in range(1_024))
+        assert opens(bare, "X-Forwarded-For: 192.0.2.1, 192.0.2.2")
+
+
+@pytest.mark.parametrize("files", ["1024", "$(ulimit -Hn)"], ids=["few_files", "all_files"])
+def test_a_stranger_with_all_its_sockets_keeps_no_other_out(
+    files: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    most = limit_files(files, tmp_path, monkeypatch)
     with running(tmp_path) as venue, ExitStack() as stack:
         url = urlparse(venue.url)
 

@@ -68,7 +68,18 @@ impl Sender {
     fn new(scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
         let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
             parts.extensions.get().expect("a gateway serves these routes");
-        Self { scope, party: Party::of(scope, connection.peer()), token }
+        let party = Party::of(scope, connection.peer(), forwarded_for(&parts.headers));
+        Self { scope, party, token }
+    }
+
+    /// A sub-account's token draws on its master's share. While nobody can say whose it is, it has its own.
+    async fn of_customer(mut self, api: &Api) -> Self {
+        if let Scope::Account(account) = self.scope
+            && let Ok(Some(master)) = api.venue.master_of(account).await
+        {
+            self.party = Party::Known(Scope::Account(master));
+        }
+        self
     }
 
     /// The kind of its token, if that is a customer's.
@@ -87,6 +98,12 @@ impl Sender {
             live => live.map(|()| false),
         }
     }
+}
+
+/// The last address is the one that the nearest proxy has added.
+fn forwarded_for(headers: &HeaderMap) -> Option<IpAddr> {
+    let list = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
+    list.rsplit(',').next()?.trim().parse().ok()
 }
 
 /// What a caller is until its token has been looked up.
@@ -118,7 +135,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             api: api.clone(),
             sight,
             has_read_as_owner: Arc::default(),
-            sender: Sender::new(scope, token, parts),
+            sender: Sender::new(scope, token, parts).of_customer(api).await,
         })
     }
 }
@@ -147,7 +164,7 @@ impl FromRequestParts<Arc<Api>> for Sender {
             }
             _ => Scope::Named,
         };
-        Ok(Self::new(scope, token, parts))
+        Ok(Self::new(scope, token, parts).of_customer(api).await)
     }
 }
 

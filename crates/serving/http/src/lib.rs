@@ -51,7 +51,7 @@ use venue::Venue;
 /// The largest request: room for a deployment's code in hex.
 const REQUEST_BYTES_MAX: usize = 2 * kestrel_types::REQUEST_BYTES_MAX + (4 << 10);
 /// Reads share the matching thread with native clients, so only so many may wait at once. This and
-/// the other limits on [`Shares`] are one account's.
+/// the other limits on [`Shares`] are one customer's.
 const READS_MAX: usize = 1_024;
 const STRANGERS_MAX: usize = 8_192;
 /// The weight of unanswered actions. Cancels have as much again.

@@ -1,8 +1,9 @@
 //! Room that callers share, so that none can keep the others out.
 //!
-//! An account may take one more place while it holds fewer than are free. So it gets half of them
+//! A customer may take one more place while it holds fewer than are free. So it gets half of them
 //! alone, and however many crowd in, some are left for a newcomer. Callers without a token are told apart by
 //! their networks. Those are cheap, so each also counts what they all hold, and together they get half.
+//! Those for whom a proxy speaks share its part by the same rule, so it gains nothing by making them up.
 
 use crate::error::{ApiError, Result};
 use crate::exchange::Scope;
@@ -16,23 +17,39 @@ use tokio::sync::Notify;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Party {
     Known(Scope),
-    Stranger(IpAddr),
+    /// A network, and any other for which it says that it forwards.
+    Stranger(IpAddr, Option<IpAddr>),
+}
+
+/// One host may have a whole /64.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
 }
 
 impl Party {
-    pub fn of(scope: Scope, peer: IpAddr) -> Self {
-        match (scope, peer.to_canonical()) {
-            // One host may have a whole /64.
-            (Scope::Named, IpAddr::V6(ip)) => {
-                Self::Stranger(Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into())
-            }
-            (Scope::Named, ip) => Self::Stranger(ip),
+    pub fn of(scope: Scope, peer: IpAddr, forwarded: Option<IpAddr>) -> Self {
+        match scope {
+            Scope::Named => Self::Stranger(network_of(peer), forwarded.map(network_of)),
             _ => Self::Known(scope),
         }
     }
 
+    /// The proxy that it comes through, if any.
+    pub fn proxy(self) -> Option<Self> {
+        let Self::Stranger(peer, Some(_)) = self else { return None };
+        Some(Self::Stranger(peer, None))
+    }
+
+    /// Those whose holdings its places count among.
+    fn holders(self) -> impl Iterator<Item = Self> {
+        self.proxy().into_iter().chain([self])
+    }
+
     pub fn is_stranger(self) -> bool {
-        matches!(self, Self::Stranger(_))
+        matches!(self, Self::Stranger(..))
     }
 }
 
@@ -109,14 +126,14 @@ impl Share {
     pub fn grow_to(&mut self, places: usize) -> Result<()> {
         let more @ 1.. = places.saturating_sub(self.places) else { return Ok(()) };
         let (room, party) = (&mut *self.shares.0.lock(), self.party);
-        let own = room.held.get(&party).copied().unwrap_or(0);
+        let own: usize = party.holders().filter_map(|it| room.held.get(&it)).sum();
         let alike = if party.is_stranger() { room.held_by_strangers } else { 0 };
         if own + alike + more > room.free {
             return Err(ApiError::Busy);
         }
         room.free -= more;
         room.held_by_strangers += if party.is_stranger() { more } else { 0 };
-        room.held.insert(party, own + more);
+        party.holders().for_each(|it| *room.held.entry(it).or_default() += more);
         self.places = places;
         Ok(())
     }
@@ -128,8 +145,10 @@ impl Drop for Share {
         let mut room = shares.0.lock();
         room.free += places;
         room.held_by_strangers -= if party.is_stranger() { places } else { 0 };
-        if let Some(own) = room.held.remove(&party).filter(|own| *own > places) {
-            room.held.insert(party, own - places);
+        for holder in party.holders() {
+            if let Some(own) = room.held.remove(&holder).filter(|own| *own > places) {
+                room.held.insert(holder, own - places);
+            }
         }
         let is_awaited = !room.lines.is_empty();
         drop(room);
@@ -186,9 +205,20 @@ mod tests {
     }
 
     #[test]
+    fn callers_behind_a_proxy_leave_each_other_room_within_its_part() {
+        let (shares, host) = (Shares::new(512), |last| IpAddr::from([192, 0, 2, last]));
+        let behind = |last| all_of(&shares, Party::of(Scope::Named, host(1), Some(host(last))));
+        let held = Vec::from_iter((2..200).map(behind));
+        assert_eq!(Vec::from_iter(held[..3].iter().map(Vec::len)), [256, 64, 16]);
+        assert_eq!(held.iter().flatten().count(), 342);
+        drop(held);
+        assert!(shares.0.lock().held.is_empty());
+    }
+
+    #[test]
     fn strangers_leave_room_for_other_networks_and_half_for_accounts() {
         let shares = Shares::new(512);
-        let from = |ip: &str| all_of(&shares, Party::of(Scope::Named, ip.parse().unwrap()));
+        let from = |ip: &str| all_of(&shares, Party::of(Scope::Named, ip.parse().unwrap(), None));
         let peers = ["192.0.2.1", "::ffff:192.0.2.1", "2001:db8::1", "2001:db8::2", "192.0.2.2"];
         let held = peers.map(from);
         assert_eq!(held.each_ref().map(Vec::len), [342, 0, 114, 0, 38]);

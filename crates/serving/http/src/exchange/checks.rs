@@ -98,6 +98,8 @@ impl Checks {
             *passes -= 1;
             return Ok(Ticket::Now(Pass(Some(self.clone()))));
         }
+        // Anybody can name any number of callers that it forwards for.
+        let party = party.proxy().unwrap_or(party);
         let lane = &mut lanes[2 * usize::from(!is_cancel) + usize::from(party.is_stranger())];
         let (line, since) = (lane.lines.entry(party).or_default(), Instant::now());
         match line.waiting.front() {
