@@ -28,6 +28,7 @@ RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
+    "guests_use_up_the_connections",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
 }

@@ -4,8 +4,8 @@
 //! flight are held to what the venue has lately finished in a second, which rides out a stall. If that
 //! is not enough it is overload, and three blocks' worth keeps the venue busy. It then admits as fast as it
 //! answers, so the queue neither drains nor grows, and the excess is refused on arrival. Cancels
-//! count against the window of other operations, but only cancels count against theirs. And a
-//! connection within an equal share of the window is always admitted, so that one client's flood
+//! count against the window of other operations, but only cancels count against theirs. And an
+//! account within an equal share of the window is always admitted, so that one client's flood
 //! gets no quiet client refused.
 //!
 //! Windows have a floor, so that light traffic rides out longer stalls. In a *flood* the floors of all
@@ -46,7 +46,7 @@ pub(super) struct Load {
     pub ops: u64,
     /// Whether it goes first under overload.
     pub is_urgent: bool,
-    /// What would be in flight if every connection that sends had as much as this one asks for.
+    /// What would be in flight if every account that sends had as much as this one asks for.
     pub ops_if_all_alike: u64,
 }
 

@@ -83,16 +83,14 @@ pub(super) struct Connection {
     pub history: HistoryId,
     pub input: PartialFrame,
     pub last_seq: u64,
-    /// Whether it counts among [`Connections::senders`].
-    pub is_sender: bool,
+    /// Set while it counts among the [senders](super::senders).
+    pub usage: Option<super::senders::Usage>,
     /// Whether it is there for [one request](super::singles).
     pub is_single: bool,
     /// Whether its session had a lease at its logon, or it has asked for one since.
     pub has_lease: bool,
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,
-    pub ops_in_flight: u64,
-    pub bytes_in_flight: usize,
     /// Set from its welcome until its first requests are over.
     pub brought: Option<Brought>,
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
@@ -124,12 +122,10 @@ impl Connection {
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
             last_seq: 0,
-            is_sender: false,
+            usage: None,
             is_single: false,
             has_lease: false,
             pending: VecDeque::new(),
-            ops_in_flight: 0,
-            bytes_in_flight: 0,
             brought: None,
             deferred: Vec::new(),
             overtaken: Overtaken::default(),
@@ -213,8 +209,6 @@ impl Connection {
 #[derive(Debug, Default)]
 pub(super) struct Connections {
     pub all: SlotMap<ConnId, Connection>,
-    /// Those that have sent a request under a key that may. Only they share the room for requests.
-    pub senders: usize,
     /// By urgency.
     dirty: [VecDeque<ConnId>; 2],
     /// Those whose refusals wait for other output, and until when.

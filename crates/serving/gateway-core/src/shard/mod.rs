@@ -21,6 +21,7 @@ mod recent;
 mod requests;
 mod rights;
 mod rollback;
+mod senders;
 mod singles;
 mod streams;
 mod sweeps;
@@ -63,6 +64,7 @@ pub struct Shard {
     route: Route,
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
+    senders: senders::Senders,
     parked: parked::Parked,
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
@@ -137,8 +139,7 @@ impl Shard {
     pub fn disconnect(&mut self, conn: ConnId) {
         self.say_farewell(conn);
         self.detach(conn);
-        if let Some(connection) = self.connections.all.remove(conn) {
-            self.connections.senders -= usize::from(connection.is_sender);
+        if self.connections.all.remove(conn).is_some() {
             self.stats.counters.connections_closed += 1;
         }
     }
@@ -265,6 +266,7 @@ impl Shard {
     fn detach(&mut self, conn: ConnId) {
         self.forget_single(conn);
         let Some(connection) = self.connections.all.get_mut(conn) else { return };
+        self.senders.leave(connection);
         connection.phase = Phase::Closing;
         connection.overtaken.clear(&mut self.overtaken_bytes);
         connection

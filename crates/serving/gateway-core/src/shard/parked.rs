@@ -67,13 +67,13 @@ impl Shard {
         *bytes += waiting.bytes();
         self.parked.bytes += waiting.bytes();
         line.push_back(waiting);
-        let own_bytes = *bytes + self.connections.all[conn].bytes_in_flight;
+        let own_bytes = *bytes + self.senders.join(&mut self.connections.all[conn]).bytes;
         if self.lacks_bytes_for(own_bytes) { Err(Goodbye::Overloaded) } else { Ok(()) }
     }
 
     fn has_room_for_resend(&mut self, conn: ConnId, urgent: bool, weight: u32) -> bool {
-        let connection = &self.connections.all[conn];
-        let own_ops = connection.ops_in_flight + u64::from(weight);
+        let connection = &mut self.connections.all[conn];
+        let own_ops = self.senders.join(connection).ops + u64::from(weight);
         connection.caller().is_none_or(|it| it.role == Role::Reader)
             || connection.brought.is_some_and(|it| it.covers(weight, self.now))
             || self.has_room(urgent, own_ops)

@@ -206,7 +206,7 @@ impl Shard {
     /// The second half of the queue is shared out equally, so that no client's searches can fill it.
     pub(super) fn has_room_to_search(&self, conn: ConnId) -> bool {
         let (half, own) = (WAITING_MAX / 2, self.connections.all[conn].pending.len());
-        self.reads.unsent() < half || own <= FEW_REQUESTS.max(half / self.connections.senders.max(1))
+        self.reads.unsent() < half || own <= FEW_REQUESTS.max(half / self.senders.count().max(1))
     }
 
     /// The reads of connections that have ended would otherwise count until their turn.

@@ -45,20 +45,12 @@ impl Shard {
             self.connections.all[conn].has_lease |= asks_for_lease;
             return Ok(());
         }
-        let (others_ops, others_bytes) = self.load_of_sharers(conn);
         let connection = &mut self.connections.all[conn];
         let caller = connection.caller().filter(|caller| caller.role != Role::Reader);
-        if caller.is_some()
-            && !connection.is_single
-            && !std::mem::replace(&mut connection.is_sender, true)
-        {
-            self.connections.senders += 1;
-        }
+        let used = self.senders.join(connection);
         let (urgent, weight) = (request.is_urgent(), request.weight());
         self.admission.offered(weight as usize);
-        let own_ops = connection.ops_in_flight + u64::from(weight);
-        let own_bytes = connection.bytes_in_flight + body.len();
-        let is_full = self.lacks_bytes_for(own_bytes + others_bytes) || self.reads.is_full();
+        let is_full = self.lacks_bytes_for(used.bytes + body.len()) || self.reads.is_full();
         let is_too_new = Rules::needed_for(ops) > self.route.rules;
         let is_farewell = self.stand_ins.contains_key(&conn);
         let admitted = match caller {
@@ -78,7 +70,7 @@ impl Shard {
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
             _ if ops.iter().any(|op| self.route.shortage.refuses(op)) => Err(Refusal::RecordsFull),
-            _ if is_full || !self.has_room(urgent, own_ops + others_ops) => {
+            _ if is_full || !self.has_room(urgent, used.ops + u64::from(weight)) => {
                 Err(Refusal::Overloaded)
             }
             Some(caller) => Ok(caller),
@@ -101,12 +93,14 @@ impl Shard {
         }
         self.stats.counters.ops += ops.len() as u64;
         let (ops, bytes) = (weight, SmallVec::from_slice(&self.scratch));
-        self.connections.all[conn].bytes_in_flight += bytes.len();
+        self.senders.change(&mut self.connections.all[conn], |it| {
+            it.ops += u64::from(ops);
+            it.bytes += self.scratch.len();
+        });
         let (admitted, exposed) = (self.now, resend || is_farewell);
         let flight = Flight { conn, seq, admitted, ops, urgent, exposed, bytes };
         let connection = &mut self.connections.all[conn];
         connection.pending.push_back((seq, self.in_flight.admit(flight)));
-        connection.ops_in_flight = own_ops;
         connection.has_lease |= asks_for_lease;
         self.count_brought(conn, ops);
         self.stats.counters.requests += 1;
@@ -133,13 +127,15 @@ impl Shard {
             (op, rest) = codec::decode_prefix(rest).ok()?;
             Some(op)
         });
-        let connection = &self.connections.all[conn];
-        let is_excess = !resend
-            && connection.is_sender
-            && !self.parked.has(conn)
+        let connection = &mut self.connections.all[conn];
+        if resend || connection.usage.is_none() {
+            return false;
+        }
+        let used = self.senders.join(connection);
+        let is_excess = !self.parked.has(conn)
             && seq > connection.last_seq
             && ops.any(|op| !op.class().purpose.is_urgent())
-            && !self.has_room(false, connection.ops_in_flight + count as u64);
+            && !self.has_room(false, used.ops + count as u64);
         if is_excess {
             self.connections.all[conn].last_seq = seq;
             self.admission.offered(count);
@@ -152,7 +148,7 @@ impl Shard {
     pub(super) fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
         let all = self.in_flight.bytes() + self.parked.bytes;
         let half = self.settings.in_flight_bytes_max / 2;
-        all > 2 * half || all > half && own_bytes > half / self.connections.senders.max(1)
+        all > 2 * half || all > half && own_bytes > half / self.senders.count().max(1)
     }
 
     /// The age of the oldest request in flight, or the leader's lag if that is more.
@@ -167,7 +163,7 @@ impl Shard {
             age: self.age(),
             ops: self.in_flight.ops(urgent),
             is_urgent: urgent,
-            ops_if_all_alike: own_ops * self.connections.senders as u64,
+            ops_if_all_alike: own_ops * self.senders.count() as u64,
         };
         self.admission.admits(&self.settings, self.now, load)
     }
@@ -250,9 +246,10 @@ impl Shard {
 
     fn release(&mut self, ticket: Ticket) -> Option<Flight> {
         let flight = self.in_flight.release(ticket)?;
-        let connection = &mut self.connections.all[flight.conn];
-        connection.ops_in_flight -= u64::from(flight.ops);
-        connection.bytes_in_flight -= flight.bytes.len();
+        self.senders.change(&mut self.connections.all[flight.conn], |it| {
+            it.ops -= u64::from(flight.ops);
+            it.bytes -= flight.bytes.len();
+        });
         Some(flight)
     }
 

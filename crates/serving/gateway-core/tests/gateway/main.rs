@@ -2,6 +2,7 @@
 
 mod answers;
 mod crowds;
+mod extremes;
 mod fan_out;
 mod far;
 mod farewells;

@@ -70,3 +70,16 @@ fn a_leader_that_makes_way_under_overload_does_not_widen_the_window() {
         rig.run_ms(100);
     }
 }
+
+#[test]
+fn an_account_has_one_share_however_many_connections_it_has() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
+    let crowd = Vec::from_iter((0..40).map(|_| rig.add(session(1, 0, Updates::AnswersOnly))));
+    let quiet = rig.log_on(2, 0, Updates::AnswersOnly);
+    rig.capacity = 0;
+    crowd.into_iter().for_each(|it| _ = rig.users[it].session.submit(&vec![order(); 100], None, ()));
+    rig.run_ms(500);
+    rig.users[quiet].session.submit(&vec![order(); 20], None, ());
+    rig.run_ms(500);
+    assert!(rig.users[quiet].fates().is_empty(), "the quiet client was refused");
+}
