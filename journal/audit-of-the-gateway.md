@@ -1,6 +1,6 @@
 # What a client's input can reach in the gateway
 
-A panic ends a gateway, and release builds check for overflow. The liquidation price of one customer's position had already stopped one. So `gateway-core`'s shard, the `gateway` crate's threads and the `http` crate were read for arithmetic, indexing
+A panic ends a gateway, and release builds check for overflow. The liquidation price of one customer's position had [already stopped one](bugs/gateway-had-its-own-margin-formulas.md). So `gateway-core`'s shard, the `gateway` crate's threads and the `http` crate were read for arithmetic, indexing
 and assertions that a client's input reaches. No further panic was found. The same reading found [a queue that one client could fill](bugs/one-client-filled-a-threads-reads.md).
 
 ## Connections by id

@@ -4,7 +4,7 @@ Trigger: the gateway may open 400 files, and gets 400 connections that only wait
 Right: a customer can still connect. With CONTROL=1 there are 40.
 """
 
-import resource
+import shlex
 import socket
 from contextlib import ExitStack
 
@@ -15,9 +15,14 @@ FILES = 400
 
 
 def case(venue: Venue) -> str:
+    limited = venue.dir / "limited"
+    limited.write_text(f'#!/bin/sh\nulimit -n {FILES} && exec {shlex.quote(KESTREL)} "$@"\n')
+    limited.chmod(0o755)
+    venue.kill("gateway-1")
+    venue.binary = str(limited)
+    venue.start_gateway(1)
     address = ("127.0.0.1", venue.base + 11)
     need(until(lambda: venue.cli("venue", "--gateway", 1, must=False), 60), "it does not answer")
-    resource.prlimit(venue.processes["gateway-1"].pid, resource.RLIMIT_NOFILE, (FILES, FILES))
     with ExitStack() as held:
 
         def is_greeted(source: str) -> bool:

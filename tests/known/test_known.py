@@ -23,14 +23,14 @@ SCRIPTS = sorted(
     for path in HERE.glob("*.py")
     if path.stem not in ("test_known", "venue") and not path.stem.endswith("_tools")
 )
-# These show their bug only if they win a race, so a pass proves nothing.
+# These show their bug only if they win a race or find an old build, so a pass proves nothing.
 RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
-    "guests_use_up_the_connections",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
+    "old_gateway_denies_a_resend",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.
