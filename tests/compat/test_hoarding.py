@@ -14,9 +14,9 @@ from urllib.parse import urlparse
 import conftest
 import pytest
 import websocket
+from conftest import Venue, running
 from test_rights import bound, send
 from test_self_service import Customer
-from conftest import Venue, running
 from trading import rest
 
 MIB = 1 << 20
