@@ -243,7 +243,8 @@ impl Machine {
         if let Some(row) = self.leases[session.0.0].rows.get(&session).filter(|row| row.seq <= seq)
         {
             // A session that says so itself is plainly going on.
-            let last = if id == request.id.session { request.id.seq.saturating_sub(1) } else { seq };
+            let last =
+                if id == request.id.session { request.id.seq.saturating_sub(1) } else { seq };
             let ended = LeaseRow { until: None, seq: seq.min(last), markets: row.markets.clone() };
             // The quotes of one that has run out are gone, and any there now are a successor's.
             if row.until.is_some() {

@@ -93,9 +93,7 @@ impl Model {
                 let is_wallets = self.keys.is_address(who, request.id.key);
                 exchange.lease(who, request.id, lease.as_deref(), is_wallets)?;
             }
-            Op::Disconnect { session, seq } => {
-                exchange.disconnect(who, request.id, *session, *seq)
-            }
+            Op::Disconnect { session, seq } => exchange.disconnect(who, request.id, *session, *seq),
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
             Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
                 let action = Op::Admin(exchange.amended(amendment)?.into());

@@ -437,10 +437,13 @@ fn one_deployers_programs_delay_no_other_dead_man_switch() {
 #[test]
 fn a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order() {
     let cases = [(Rules::NEWEST, 21, false), (Rules::NEWEST, 19, true), (Rules(5), 21, true)];
-    for ((rules, last_order, stays), closes) in cases.iter().flat_map(|it| [(*it, false), (*it, true)]) {
+    for ((rules, last_order, stays), closes) in
+        cases.iter().flat_map(|it| [(*it, false), (*it, true)])
+    {
         let mut venue = with_wallets(rules);
         run_in(&mut venue, (1, 20), lease(60_000));
-        let mut renewal = venue.request(ALICE, KeyId(1), [lease(if closes { 60_000 } else { 500 })]);
+        let mut renewal =
+            venue.request(ALICE, KeyId(1), [lease(if closes { 60_000 } else { 500 })]);
         (renewal.id.session, renewal.id.seq) = (SessionId(10), last_order);
         venue.run(&renewal).expect("it runs");
         if closes {

@@ -285,7 +285,10 @@ mod tests {
             other_session(1, 4, disconnect.clone()),
             Request { ops: [disconnect].into(), ..request(1, 5, true) },
         ];
-        assert_eq!(in_and_after_head_start(Rules::NEWEST, &requests), [vec![3, 4], vec![0, 2, 5, 1]]);
+        assert_eq!(
+            in_and_after_head_start(Rules::NEWEST, &requests),
+            [vec![3, 4], vec![0, 2, 5, 1]]
+        );
     }
 
     #[test]

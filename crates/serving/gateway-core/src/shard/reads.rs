@@ -278,7 +278,9 @@ impl Shard {
             Purpose::Key { account, key, session } => {
                 (open, Query::Logon { account, key: PublicKey::Ed25519(key), session })
             }
-            Purpose::Start { stream, round } if self.streams.in_round(stream, conn, round).is_none() => {
+            Purpose::Start { stream, round }
+                if self.streams.in_round(stream, conn, round).is_none() =>
+            {
                 return None;
             }
             Purpose::Start { stream: Stream::Book(market), .. } => {

@@ -69,7 +69,9 @@ impl Round {
     /// Whether a replica that could have answered since then is no longer counted on.
     fn is_late(&self, since: Duration, now: Duration, way: Duration) -> bool {
         now > since
-            + self.first_took.map_or(way + FIRST_ANSWER_PATIENCE, |it| 2 * it + NEXT_ANSWER_PATIENCE)
+            + self
+                .first_took
+                .map_or(way + FIRST_ANSWER_PATIENCE, |it| 2 * it + NEXT_ANSWER_PATIENCE)
     }
 
     /// Stops waiting for a replica, and says since when it was awaited.
@@ -87,7 +89,8 @@ impl Inquiry {
         let number = self.round.number + 1;
         let mut at_least = ahead(heads.fold(newest, BlockId::max), number);
         if let passing @ 1.. = way.as_millis() as u64 / BLOCK_MS {
-            at_least = BlockId { number: BlockNumber(at_least.number.0 + passing + 1), lane: Lane::Fast };
+            at_least =
+                BlockId { number: BlockNumber(at_least.number.0 + passing + 1), lane: Lane::Fast };
         }
         // A dry run gets as long to compute as the slowest took.
         let took = now.saturating_sub(self.round.started + way).as_millis() as u64;
@@ -170,7 +173,8 @@ impl Uplink {
         query: Query,
     ) {
         let round = Round { at_least, ..Round::default() };
-        let (deadline, answers, too_old) = (now + TIMEOUT + WAYS * self.reports.way, Vec::new(), Vec::new());
+        let (deadline, answers, too_old) =
+            (now + TIMEOUT + WAYS * self.reports.way, Vec::new(), Vec::new());
         self.last_ask += 1;
         let is_logon = matches!(query, Query::Logon { .. });
         let query = match query {
@@ -321,7 +325,8 @@ impl Uplink {
                 round.awaited.iter().filter_map(|it| Some((self.links.get(&it.0)?, it.1)));
             let awaited = awaited.filter(|(link, _)| link.serves(now));
             let level = awaited.clone().filter(|(link, _)| link.is_level(newest));
-            let expected = level.clone().filter(|(_, since)| !round.is_late(*since, now, way)).count();
+            let expected =
+                level.clone().filter(|(_, since)| !round.is_late(*since, now, way)).count();
             let none_awaited = awaited.count() == 0;
             // The answers so far may differ because a replica is wrong, so each round asks more.
             let wanted = witnesses + round.number as usize;

@@ -11,7 +11,9 @@ fn message(rng: &mut impl Rng, step: u64) -> ToGateway {
     let (account, market) = (AccountId(number() as u32), MarketId(number() as u16));
     let (id, after, time) = (number(), number(), Millis(number()));
     let at_least = BlockId { number: BlockNumber(number()), lane: Lane::Slow };
-    let stream = *[Stream::Account(account), Stream::Trades(market), Stream::Book(market)].choose(rng).unwrap();
+    let stream = *[Stream::Account(account), Stream::Trades(market), Stream::Book(market)]
+        .choose(rng)
+        .unwrap();
     let ops = [
         order(),
         order(),
@@ -37,7 +39,8 @@ fn no_message_and_no_end_of_a_connection_stops_the_gateway_or_leaves_anything_be
     for seed in 0..60 {
         println!("seed {seed}");
         let recent_bytes_max = [0, 1 << 20][seed as usize % 2];
-        let settings = Settings { history_page: 3, window_ops_min: 4, recent_bytes_max, ..<_>::default() };
+        let settings =
+            Settings { history_page: 3, window_ops_min: 4, recent_bytes_max, ..<_>::default() };
         let (mut rig, mut raw) = (Rig::new(seed, settings), Vec::new());
         rig.activate(Rules::NEWEST);
         rig.venue.owners.insert(AccountId(2), AccountId(1));
@@ -45,7 +48,11 @@ fn no_message_and_no_end_of_a_connection_stops_the_gateway_or_leaves_anything_be
             let account = rig.rng.random_range(0..3);
             if step <= crate::USERS as u64 || rig.rng.random_ratio(1, 8) {
                 let (key, after) = (rig.rng.random_range(0..2), Updates::After(UpdateSeq(0)));
-                rig.add(if step % 5 == 0 { Session::guest() } else { session(account, key, after) });
+                rig.add(if step % 5 == 0 {
+                    Session::guest()
+                } else {
+                    session(account, key, after)
+                });
             } else {
                 crate::disturb(&mut rig);
             }

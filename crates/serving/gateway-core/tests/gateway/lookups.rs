@@ -51,7 +51,8 @@ fn a_guest_that_subscribes_again_and_again_gets_no_request_refused() {
 fn a_client_whose_requests_all_need_a_search_gets_no_others_refused() {
     assert!(serves_a_bystander(|rig| {
         let user = rig.log_on(1, 0, Updates::AnswersOnly);
-        let request = |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
+        let request =
+            |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
         rig.send_raw(user, [request(u64::MAX)]);
         rig.run_ms(300);
         let again = rig.log_on(1, 0, Updates::AnswersOnly);

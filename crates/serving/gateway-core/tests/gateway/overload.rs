@@ -77,7 +77,9 @@ fn an_account_has_one_share_however_many_connections_it_has() {
     let crowd = Vec::from_iter((0..40).map(|_| rig.add(session(1, 0, Updates::AnswersOnly))));
     let quiet = rig.log_on(2, 0, Updates::AnswersOnly);
     rig.capacity = 0;
-    crowd.into_iter().for_each(|it| _ = rig.users[it].session.submit(&vec![order(); 100], None, ()));
+    crowd
+        .into_iter()
+        .for_each(|it| _ = rig.users[it].session.submit(&vec![order(); 100], None, ()));
     rig.run_ms(500);
     rig.users[quiet].session.submit(&vec![order(); 20], None, ());
     rig.run_ms(500);

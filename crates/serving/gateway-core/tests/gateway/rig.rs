@@ -161,7 +161,11 @@ impl Rig {
     }
 
     /// Takes a user's connection over, and sends what its session would not. Nobody reads the answers.
-    pub fn send_raw(&mut self, user: usize, messages: impl IntoIterator<Item = ToGateway>) -> ConnId {
+    pub fn send_raw(
+        &mut self,
+        user: usize,
+        messages: impl IntoIterator<Item = ToGateway>,
+    ) -> ConnId {
         let (conn, mut bytes) = (self.users[user].conn.take().unwrap(), Vec::new());
         messages.into_iter().for_each(|it| frame::put(&it, &mut bytes));
         self.gateway.shard.receive(self.now, conn, &bytes);
@@ -187,8 +191,10 @@ impl Rig {
             user.session.wrote(user.session.output().len());
         }
         for (node, replica) in self.replicas.iter_mut().filter(|(_, replica)| !replica.is_frozen) {
-            self.under_way.extend(replica.outbox.drain(..).map(|it| (self.now + self.way, *node, it)));
-            while let Some((_, from, message)) = self.under_way.pop_front_if(|it| it.0 <= self.now) {
+            self.under_way
+                .extend(replica.outbox.drain(..).map(|it| (self.now + self.way, *node, it)));
+            while let Some((_, from, message)) = self.under_way.pop_front_if(|it| it.0 <= self.now)
+            {
                 self.gateway.uplink.receive(self.now, from, message);
             }
             replica.step(&mut self.venue, self.term, self.leader == Some(*node), &mut self.rng);

@@ -43,7 +43,8 @@ impl Leased {
         }
         self.last_order.fetch_max(nonce, Relaxed);
         let slack = Millis(NAMING_LIFE.0.saturating_sub(self.within().0));
-        if slack == Millis::ZERO || ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases() {
+        if slack == Millis::ZERO || ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases()
+        {
             return last;
         }
         let [items @ .., mark @ Op::Cancel(_)] = &**ops else { return last };

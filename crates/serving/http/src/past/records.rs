@@ -105,7 +105,10 @@ impl Past<'_> {
         match OrderStory::after(None, last.head, &last.event) {
             Some(story) if story.fate.is_live() => {
                 let read = |query| async move { self.records(&query).await };
-                ended(self.account, story, &last, read).await?.ok_or(ApiError::NotKept(since)).map(Some)
+                ended(self.account, story, &last, read)
+                    .await?
+                    .ok_or(ApiError::NotKept(since))
+                    .map(Some)
             }
             filled => Ok(filled),
         }

@@ -55,8 +55,13 @@ mod tests {
         let head = BlockHead { time: Millis(5), ..BlockHead::default() };
         let fill = Happening { head, update: UpdateSeq(1), place: 0, event: Event::Done };
         let fate = |next, whole_since| {
-            let read = |_| async move { Ok(RecordsPage { records: Vec::new(), next, whole_since }) };
-            ended(AccountId(1), story, &fill, read).now_or_never().unwrap().unwrap().map(|it| it.fate)
+            let read =
+                |_| async move { Ok(RecordsPage { records: Vec::new(), next, whole_since }) };
+            ended(AccountId(1), story, &fill, read)
+                .now_or_never()
+                .unwrap()
+                .unwrap()
+                .map(|it| it.fate)
         };
         assert_eq!(fate(None, Some(Millis(5))), Some(OrderFate::Cancelled));
         assert_eq!(fate(None, Some(Millis(6))), None);

@@ -50,7 +50,9 @@ pub async fn follow(
     audience: &Arc<Audience>,
 ) -> Result<Infallible> {
     let message = |word| match word {
-        Word::Candle(row) => frames::message("candle", &shapes::candle(&market.spec, interval, &row)),
+        Word::Candle(row) => {
+            frames::message("candle", &shapes::candle(&market.spec, interval, &row))
+        }
         Word::Unreadable => frames::error(&format!(
             "The candles of {} cannot be read for now. Those that are missed will follow.",
             market.spec.name
