@@ -230,28 +230,28 @@ def test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left(venue: Ve
         assert new.coins() == []
 
 
-def test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up(maker: Maker) -> None:
-    with closing(Maker(maker.venue, gateway=1)) as first:
-        for process in (first, maker):
+def test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up(venue: Venue) -> None:
+    with closing(Maker(venue, 1, wallet=2)) as first, closing(Maker(venue, wallet=2)) as second:
+        for process in (first, second):
             process.do("kestrelCancelOnDisconnect", withinMs=60_000)
         first.bid_in_both()
-    eventually(lambda: maker.coins() == [])
-    maker.do("kestrelCancelOnDisconnect")
+        first.close()
+        eventually(lambda: second.coins() == [])
 
 
 def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
-    maker: Maker, venue: Venue
+    venue: Venue,
 ) -> None:
     def is_out() -> bool:
         return venue.post("/exchange", maker.sign("noop")).status_code == 503
 
     def results_of_the_lease() -> list[Any]:
-        ask = {"type": "kestrelHistory", "stream": {"account": venue.wallets[0]["account"]}}
+        ask = {"type": "kestrelHistory", "stream": {"account": venue.wallets[3]["account"]}}
         page = venue.post("/info", {**ask, "after": 0})
         updates = [it["item"]["update"] for it in page.json()] if page.ok else []
         return [it["events"] for it in updates if str(lease["nonce"]) in str(it["head"]["answer"])]
 
-    with closing(Maker(venue)) as old:
+    with closing(Maker(venue, wallet=3)) as old, closing(Maker(venue, wallet=3)) as maker:
         lease = old.sign("kestrelCancelOnDisconnect", withinMs=1_500)
         maker.bid_in_both()
         old.send(lease)
@@ -267,6 +267,7 @@ def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
     venue.command("cluster", "wait")
     eventually(lambda: any(it[-1] == "done" for it in results_of_the_lease()))
     assert maker.coins() == ["ETH", "SOL"]
+    assert venue.post("/exchange", maker.sign("kestrelCancelAll")).ok
 
 
 def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: Path) -> None:
