@@ -7,8 +7,12 @@ use kestrel_types::{client_wire::*, *};
 
 /// Logs on this many sessions, of a hundred accounts.
 pub fn crowd(rig: &mut Rig, size: u32) -> Vec<usize> {
+    crowd_of(rig, size, 100)
+}
+
+fn crowd_of(rig: &mut Rig, size: u32, accounts: u32) -> Vec<usize> {
     let users = Vec::from_iter((0..size).map(|number| {
-        let account = AccountId(2 + number % 100);
+        let account = AccountId(2 + number % accounts);
         let identity = Identity { account, key: crate::venue::secret(account, KeyId(0)) };
         rig.add(Session::new(identity, SessionId((number + 1).into()), Updates::AnswersOnly))
     }));
@@ -68,7 +72,7 @@ fn clients_may_leave_while_they_wait_for_their_welcome() {
 /// longest queue in each, as milliseconds of work, and the writes to sockets in the last.
 fn stampede() -> ([usize; 3], usize) {
     let mut rig = Rig::new(1, Settings { window_ops_min: 8_000, ..Settings::default() });
-    let crowd = crowd(&mut rig, 1_000);
+    let crowd = crowd_of(&mut rig, 1_000, 1_000);
     let (mut turns, mut longest_ms) = (crowd.iter().cycle().zip(0..), [0; 3]);
     let mut offer = |rig: &mut Rig, count| {
         for (user, turn) in turns.by_ref().take(count) {

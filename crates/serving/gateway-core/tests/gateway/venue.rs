@@ -82,7 +82,7 @@ pub struct Venue {
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
-    kestrel_client::SigningKey::from_bytes(&[account.0 as u8 * 2 + key.0 as u8; 32])
+    kestrel_client::SigningKey::from_bytes(&[(account.0 * 2 + key.0) as u8; 32])
 }
 
 impl Venue {
