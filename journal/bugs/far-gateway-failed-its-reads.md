@@ -1,13 +1,12 @@
-# A far gateway failed its reads
+# A gateway that is a second from the replicas fails its reads
 
 **Found by** an independent test of gateways on slow lines.
 
-**How it showed.** With a round trip of about 1 s to the replicas, most reads got 503, while orders ran.
+**How it showed.** With a round trip of about 1 s, most reads got 503, while orders ran.
 
-**Cause.** A read had 2 s wherever the gateway was. It may wait for the probe under way, then for its own, and then for one or two rounds of answers. A second round also asked for a block that had closed by the time the question arrived.
+**Cause.** A read has 2 s. It may wait for the probe under way, then for its own, and then for one or two rounds of answers.
 
-**Fix.** A read gets four round trips more, and a later round allows for the blocks that close on the way. The round trip is the shortest of late to the middle replica, so neither a queue nor one far replica lengthens it.
+**Tried, and not kept.** Giving a read four round trips more answered all of twenty at 1.1 s, in a test of the gateway's logic. But those failures are how such a gateway's sockets learn that it is unfit, and how its native clients
+come to leave for a better one. With the change, a socket got books that were over a second old, and no `error`. A 503 is a true answer, and `/readyz` fails with it, so the manual now states the limit instead.
 
-**Cost.** A far gateway takes up to 6 s longer to say that a read has failed.
-
-**Test.** `a_gateway_that_is_a_second_from_the_replicas_answers_every_read`.
+**Tests.** `a_gateway_whose_reads_all_time_out_says_so_and_its_clients_move_on` and `a_gateway_whose_reads_are_slow_but_in_time_is_ready`.

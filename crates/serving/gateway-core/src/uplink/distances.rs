@@ -11,8 +11,6 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 const REPORTS_AVERAGED: u64 = 20;
 /// With this much more, requests are still refused within a second of the last leader.
 const EXTRA_HOLD_MAX: Duration = Duration::from_millis(200);
-/// A longer round trip is a queue.
-const WAY_MAX: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug, Default)]
 pub(super) struct Reports {
@@ -20,8 +18,6 @@ pub(super) struct Reports {
     pub forwarded_bytes: u64,
     /// How much longer than [`crate::Settings::hold`] an election may take.
     pub extra_hold: Duration,
-    /// How long a message takes to the middle replica and back, without any queue.
-    pub way: Duration,
     bytes_per_s: u64,
     made_at: Duration,
 }
@@ -43,10 +39,7 @@ impl Uplink {
         let round_trips =
             serving.filter_map(|(node, it)| Some((*node, it.probes.recent.summary()?)));
         let round_trips = Vec::from_iter(round_trips);
-        let mut ways = Vec::from_iter(round_trips.iter().map(|(_, it)| it.least));
-        ways.sort_unstable();
-        reports.way = ways.get(ways.len() / 2).map_or(Duration::ZERO, |it| WAY_MAX.min(*it));
-        let furthest = ways.pop().unwrap_or_default();
+        let furthest = round_trips.iter().map(|(_, it)| it.least).max().unwrap_or_default();
         // A pre-vote and a vote.
         reports.extra_hold = (2 * furthest).min(EXTRA_HOLD_MAX);
 

@@ -13,8 +13,6 @@ use kestrel_types::{node_wire::*, *};
 use std::{cmp::Reverse, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_millis(QUERY_TIMEOUT_MS);
-/// A far gateway adds so many round trips: two for a probe, and two rounds.
-const WAYS: u32 = 4;
 /// For this long after a replica could not answer or was contradicted, queries go to others first.
 const PASS_OVER: Duration = Duration::from_secs(1);
 /// A replica that is more blocks behind than this is not counted on.
@@ -67,11 +65,9 @@ struct Round {
 
 impl Round {
     /// Whether a replica that could have answered since then is no longer counted on.
-    fn is_late(&self, since: Duration, now: Duration, way: Duration) -> bool {
+    fn is_late(&self, since: Duration, now: Duration) -> bool {
         now > since
-            + self
-                .first_took
-                .map_or(way + FIRST_ANSWER_PATIENCE, |it| 2 * it + NEXT_ANSWER_PATIENCE)
+            + self.first_took.map_or(FIRST_ANSWER_PATIENCE, |it| 2 * it + NEXT_ANSWER_PATIENCE)
     }
 
     /// Stops waiting for a replica, and says since when it was awaited.
@@ -82,18 +78,14 @@ impl Round {
 }
 
 impl Inquiry {
-    /// Prepares to ask for a block beyond `newest`, and further beyond each time. Blocks also close on the `way`.
-    fn next_round(&mut self, now: Duration, newest: BlockId, way: Duration) {
+    /// Prepares to ask for a block beyond `newest`, and further beyond each time.
+    fn next_round(&mut self, now: Duration, newest: BlockId) {
         let heads = self.answers.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.0.id));
         let ahead = |block: BlockId, count| (0..count).fold(block, |block, _| block.next());
         let number = self.round.number + 1;
-        let mut at_least = ahead(heads.fold(newest, BlockId::max), number);
-        if let passing @ 1.. = way.as_millis() as u64 / BLOCK_MS {
-            at_least =
-                BlockId { number: BlockNumber(at_least.number.0 + passing + 1), lane: Lane::Fast };
-        }
+        let at_least = ahead(heads.fold(newest, BlockId::max), number);
         // A dry run gets as long to compute as the slowest took.
-        let took = now.saturating_sub(self.round.started + way).as_millis() as u64;
+        let took = now.saturating_sub(self.round.started).as_millis() as u64;
         let finish_at = ahead(at_least, took.div_ceil(BLOCK_MS));
         self.round = Round { number, started: now, at_least, finish_at, ..Round::default() };
         // A late reply could still match an earlier one, but large ones would pile up with the rounds.
@@ -173,8 +165,7 @@ impl Uplink {
         query: Query,
     ) {
         let round = Round { at_least, ..Round::default() };
-        let (deadline, answers, too_old) =
-            (now + TIMEOUT + WAYS * self.reports.way, Vec::new(), Vec::new());
+        let (deadline, answers, too_old) = (now + TIMEOUT, Vec::new(), Vec::new());
         self.last_ask += 1;
         let is_logon = matches!(query, Query::Logon { .. });
         let query = match query {
@@ -317,7 +308,6 @@ impl Uplink {
     /// Sees to it that enough answers can be expected, or says why there will be none.
     fn pursue(&mut self, now: Duration, id: u64, inquiry: &mut Inquiry) -> Result<(), QueryError> {
         let (newest, witnesses) = (self.newest(now), 2 - usize::from(self.sole_voter().is_some()));
-        let way = self.reports.way;
         self.time_answers(now, &mut inquiry.round);
         loop {
             let round = &inquiry.round;
@@ -325,8 +315,7 @@ impl Uplink {
                 round.awaited.iter().filter_map(|it| Some((self.links.get(&it.0)?, it.1)));
             let awaited = awaited.filter(|(link, _)| link.serves(now));
             let level = awaited.clone().filter(|(link, _)| link.is_level(newest));
-            let expected =
-                level.clone().filter(|(_, since)| !round.is_late(*since, now, way)).count();
+            let expected = level.clone().filter(|(_, since)| !round.is_late(*since, now)).count();
             let none_awaited = awaited.count() == 0;
             // The answers so far may differ because a replica is wrong, so each round asks more.
             let wanted = witnesses + round.number as usize;
@@ -339,7 +328,7 @@ impl Uplink {
                 // The feed is about to bring a head for it.
                 return Ok(());
             } else if round.answered >= 2 && expected == 0 {
-                inquiry.next_round(now, newest, way);
+                inquiry.next_round(now, newest);
             } else if round.answered + expected >= wanted && expected > 0 {
                 return Ok(());
             } else if let Some(node) = self.best_unasked(now, inquiry, newest) {
@@ -363,7 +352,7 @@ impl Uplink {
             let due = round.at_least.max(round.finish_at);
             if self.links.get(&node).is_some_and(|link| link.pulse.executed < due) {
                 round.awaited[at].1 = now;
-            } else if round.is_late(since, now, self.reports.way) {
+            } else if round.is_late(since, now) {
                 self.pass_over(now, node);
             }
         }
@@ -425,7 +414,7 @@ mod tests {
         };
         for _ in 0..5 {
             inquiry.answers.extend([1, 20_000, 20_000].map(reply));
-            inquiry.next_round(Duration::ZERO, BlockId::default(), Duration::ZERO);
+            inquiry.next_round(Duration::ZERO, BlockId::default());
         }
         let rows = inquiry.answers.iter().map(|it| it.1.as_ref().unwrap().1.rows());
         assert_eq!(rows.sum::<usize>(), 20_005);

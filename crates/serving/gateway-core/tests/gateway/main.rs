@@ -4,7 +4,6 @@ mod answers;
 mod crowds;
 mod extremes;
 mod fan_out;
-mod far;
 mod farewells;
 mod half_dead;
 mod lookups;

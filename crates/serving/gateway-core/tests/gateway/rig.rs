@@ -6,7 +6,7 @@ use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
 use kestrel_types::{client_wire::*, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -77,9 +77,6 @@ pub struct Rig {
     pub rules: Rules,
     /// How often the gateway has named a connection to write to.
     pub writes: usize,
-    /// How long the replicas' messages take. Those to them take no time, so it is the round trip too.
-    pub way: Duration,
-    under_way: VecDeque<(Duration, NodeId, node_wire::FromReplica)>,
     term: u64,
 }
 
@@ -96,8 +93,6 @@ impl Rig {
             now: Duration::ZERO,
             rules: Rules::FIRST,
             writes: 0,
-            way: Duration::ZERO,
-            under_way: VecDeque::new(),
             term: 1,
         };
         NODES.into_iter().for_each(|node| rig.relink(node));
@@ -191,12 +186,10 @@ impl Rig {
             user.session.wrote(user.session.output().len());
         }
         for (node, replica) in self.replicas.iter_mut().filter(|(_, replica)| !replica.is_frozen) {
-            self.under_way
-                .extend(replica.outbox.drain(..).map(|it| (self.now + self.way, *node, it)));
-            while let Some((_, from, message)) = self.under_way.pop_front_if(|it| it.0 <= self.now)
-            {
-                self.gateway.uplink.receive(self.now, from, message);
-            }
+            replica
+                .outbox
+                .drain(..)
+                .for_each(|it| self.gateway.uplink.receive(self.now, *node, it));
             replica.step(&mut self.venue, self.term, self.leader == Some(*node), &mut self.rng);
         }
         for (node, message) in self.gateway.poll(self.now) {

@@ -40,14 +40,15 @@ impl World {
             }
         };
         let mut ops = vec![self.ladder(account), op];
-        if self.chance(20) {
-            let lease = SessionId(now - 100 * self.range(0..9));
+        let block = now / 100;
+        if block.is_multiple_of(5) {
+            let lease = SessionId(now - 100 * (block % 9));
             ops.extend([Op::under_lease(lease), Op::cancel(ClientOrderId::TO_BE_NUMBERED)]);
         }
         let mut request = self.log.fresh(account, KeyId(2), ops);
         request.id.session = SessionId(now);
-        if self.chance(20) {
-            request.id.seq = now + 100 * self.range(0..9);
+        if block.is_multiple_of(4) {
+            request.id.seq = now + 100 * (block % 7);
         }
         self.log.log(request);
     }
