@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -204,7 +205,8 @@ def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue:
             leader = f"replica-{venue.info(type='kestrelBoundaries')['leader']}"
             with frozen(venue, *[it for it in REPLICAS if it != leader][:3]):
                 maker.send(wider)
-                assert "Post 1" in maker.socket.recv() and "504" in maker.socket.recv()
+                assert re.search(r'Post 1: .* id=1"', maker.socket.recv())
+                assert "504" in maker.socket.recv()
             venue.command("cluster", "wait")
             assert not resends or maker.post(wider)["status"] == "ok"
         eventually(lambda: maker.coins() == [])

@@ -131,6 +131,23 @@ def test_a_cursor_beyond_the_end_is_refused_and_the_socket_lives(venue: Venue) -
         assert say(socket, method="ping")["channel"] == "pong"
 
 
+def test_a_socket_tells_an_orders_fills_before_its_end(venue: Venue) -> None:
+    """NautilusTrader drops a fill of an order that is cancelled."""
+    maker, taker = venue.exchange(0), venue.exchange(1)
+    with connect(venue) as socket:
+        for kind in ("userEvents", "orderUpdates"):
+            subscription = {"type": kind, "user": taker.wallet.address}
+            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+            while json.loads(socket.recv())["channel"] != "subscriptionResponse":
+                pass
+        for _ in range(20):
+            maker.order("SOL", False, 1, 150, {"limit": {"tif": "Gtc"}})
+            answer = taker.order("SOL", True, 3, 150, {"limit": {"tif": "Ioc"}})
+            oid = answer["response"]["data"]["statuses"][0]["filled"]["oid"]
+            about_it = (it for it in iter(socket.recv, "") if f'"oid":{oid}' in it)
+            assert '"fills"' in next(it for it in about_it if '"fills"' in it or "canceled" in it)
+
+
 def test_a_socket_with_prices_outlives_the_loss_of_every_replica(venue: Venue) -> None:
     """The official SDK never reconnects."""
     pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
@@ -165,6 +182,8 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
             asyncio.run(listen())
             assert "gets no blocks" in socket.recv()
             assert say(socket, method="ping")["channel"] == "error", "the next warning, and no pong"
+            with pytest.raises(websocket.WebSocketBadStatusException, match="503"), connect(venue):
+                pass
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)

@@ -169,6 +169,7 @@ async fn post_exchange(
 
 async fn open_socket(caller: Caller, request: Request) -> Result<Response> {
     let is_public = caller.sender.scope == exchange::Scope::Named;
+    ws::check_can_serve(&caller.api.venue)?;
     let permit = caller.api.sockets.take(caller.sender.party)?;
     let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
     ws::open(request, async move |socket| {

@@ -92,6 +92,7 @@ pub struct Subscriber {
     pub subscription: Value,
     pub asked: Asked,
     pub place: Place,
+    pub fills_first: super::FillsFirst,
     pub is_confirmed: bool,
 }
 
@@ -201,6 +202,7 @@ impl Subscriber {
             return invalid(format!("{ALREADY_SUBSCRIBED}: {}", self.subscription));
         }
         let (api, party) = (self.caller.api.clone(), self.caller.sender.party);
+        let fills_first = self.fills_first.clone();
         let (outbox, asked, confirm) = (self.outbox.clone(), self.asked, self.confirmation());
         let confirm = |since| {
             drop(turn);
@@ -208,7 +210,7 @@ impl Subscriber {
         };
         let (past, room) =
             (Past { venue: &api.venue, account, party }, api.followed_orders.nothing(party));
-        UserFeed::new(kind, user, past, &outbox, room).run(asked, confirm).await
+        UserFeed::new(kind, user, past, &outbox, room).run(asked, &fills_first, confirm).await
     }
 
     async fn view(&mut self, user: Hex<20>, view: View) -> Result<Infallible> {

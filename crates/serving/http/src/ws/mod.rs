@@ -6,6 +6,7 @@
 mod broadcast;
 mod candles;
 mod feeds;
+mod fills_first;
 mod frames;
 mod lag;
 mod leases;
@@ -26,6 +27,7 @@ pub use link::open;
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, progress::Progress};
 use feeds::{ALREADY_SUBSCRIBED, Feed, Place, Places, Subscriber};
+use fills_first::FillsFirst;
 use futures_util::{FutureExt, StreamExt, future::Fuse};
 use link::{End, Writer};
 use outbox::Outbox;
@@ -78,6 +80,7 @@ struct Socket {
     /// By name, each with what keeps its [`Place`].
     feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
     places: Arc<parking_lot::Mutex<Places>>,
+    fills_first: FillsFirst,
     posts: Posts,
     watch: Arc<Watch>,
 }
@@ -113,6 +116,14 @@ impl Watch {
     }
 }
 
+/// Fails while no subscription could be confirmed. nktkas gives one up for good after 10 s on an open
+/// socket, but connects again if it is turned away.
+pub fn check_can_serve(venue: &crate::Venue) -> Result<()> {
+    let is_stuck = Duration::from_millis(venue.handle.status().head_age_ms) >= LOOK_EVERY;
+    let away = kestrel_gateway::ClientError::Read(kestrel_types::QueryError::Unavailable.into());
+    if is_stuck { Err(away.into()) } else { Ok(()) }
+}
+
 /// Serves a connection whose messages may have so many bytes.
 pub async fn serve(
     caller: Caller,
@@ -131,6 +142,7 @@ pub async fn serve(
         tasks,
         feeds,
         places,
+        fills_first: FillsFirst::default(),
         posts,
         watch,
     };
@@ -246,8 +258,16 @@ impl Socket {
         }
         let place = Place { all: self.places.clone(), life: Arc::downgrade(&life) };
         let asked = Asked::now(&caller.api.venue);
-        let subscriber =
-            Subscriber { caller, outbox, subscription, asked, place, is_confirmed: false };
+        let fills_first = self.fills_first.clone();
+        let subscriber = Subscriber {
+            caller,
+            outbox,
+            subscription,
+            asked,
+            place,
+            fills_first,
+            is_confirmed: false,
+        };
         self.feeds.insert(name, (self.tasks.spawn(follow(subscriber, feed, lull)), life));
         Ok(())
     }

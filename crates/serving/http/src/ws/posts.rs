@@ -243,5 +243,6 @@ fn refusal(id: u64, error: &ApiError) -> Bytes {
         return refusal;
     }
     // It takes any failed post for a rejection. Only this channel makes it say "outcome unknown".
-    [frames::error(&format!("Post {id}: {error}")), refusal].concat().into()
+    // nktkas keeps the text of an error that ends in an id, but not that of a payload.
+    [frames::error(&format!("Post {id}: {error} id={id}")), refusal].concat().into()
 }

@@ -2,7 +2,7 @@
 //! back from another gateway has missed some of it.
 
 use super::orders::{LiveOrders, removed_unasked, successor_to_repeat};
-use super::{Outbox, frames::message, lag::Lag};
+use super::{FillsFirst, Outbox, frames::message, lag::Lag};
 use crate::error::{ApiError, Result};
 use crate::json::{Json, object, text};
 use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
@@ -110,22 +110,37 @@ impl<'a> UserFeed<'a> {
     pub async fn run(
         mut self,
         asked: Asked,
+        fills_first: &FillsFirst,
         confirm: impl FnOnce(Option<Millis>),
     ) -> Result<Infallible> {
         let (venue, stream) = (self.past.venue, Stream::Account(self.past.account));
-        let (start, cursor) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
+        let (start, end) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
         let Partial { value: news, since } = self.recall(asked, start).await?;
-        let cursor = news.first_removal.map_or(cursor, |update| update.0 - 1);
+        let cursor = news.first_removal.map_or(end, |update| update.0 - 1);
         let rows = news.orders.len() + news.fills.len() + news.transfers.len();
         let turn = if rows > FEW_ROWS { Some(self.outbox.turn().await) } else { None };
         let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
+        let has_fills = matches!(self.kind, Kind::Events | Kind::Fills { .. });
+        let told = has_fills.then(|| fills_first.join(self.past.account));
         confirm(since);
         self.send(news, Some(Snapshot { since }), turn).await?;
-        let (mut next, mut lag) = (None, Lag::default());
+        let (mut next, mut lag) = (None::<(BlockHead, StreamItem)>, Lag::default());
         loop {
+            if let Some(told) = &told {
+                told.send_replace(end.max(items.cursor() - u64::from(next.is_some())));
+            }
+            let first = match &mut next {
+                Some(first) => first,
+                None => next.insert(items.next().await?),
+            };
+            // Before it takes a turn, which a feed of fills may need.
+            let until = match self.kind {
+                Kind::Orders => fills_first.told(self.past.account, first.1.place().1).await,
+                _ => u64::MAX,
+            };
             let needs = |event: &Event| self.orders.is_some() || self.kind.needs(event);
             let (head, events, turn) =
-                next_batch(&mut items, &mut next, needs, self.outbox).await?;
+                next_batch(&mut items, &mut next, until, needs, self.outbox).await?;
             lag.check(head, venue, self.outbox).await;
             if events.is_empty() {
                 continue;
@@ -316,19 +331,19 @@ fn flat_funding(mut transfer: Value) -> Value {
 /// The last block and the events of the next update, and of those that have come with it, as all of
 /// one block do. It leaves out the updates of which the feed `needs` nothing.
 /// If they are many, the rest stay undecoded until it has a turn, which it gives too. After a page
-/// of them it ends with their block, and leaves the following item in `next`.
+/// of them it ends with their block, and leaves the following item in `next`. It takes no update
+/// after the one numbered `until`.
 async fn next_batch(
     items: &mut Subscription,
     next: &mut Option<(BlockHead, StreamItem)>,
+    until: u64,
     needs: impl Fn(&Event) -> bool,
     outbox: &Outbox,
 ) -> Result<(BlockHead, Vec<Happening>, Option<Outbox>)> {
     let (mut last, mut events, mut turn) = (BlockHead::default(), Vec::<Happening>::new(), None);
-    if next.is_none() {
-        *next = Some(items.next().await?);
-    }
-    while let Some(item) = next.take_if(|(head, _)| {
-        events.len() < MESSAGE_ROWS || events.last().is_some_and(|it| it.head.id == head.id)
+    while let Some(item) = next.take_if(|(head, item)| {
+        let is_same_block = events.last().is_some_and(|it| it.head.id == head.id);
+        item.place().1 <= until && (events.len() < MESSAGE_ROWS || is_same_block)
     }) {
         last = item.0;
         if let (head, StreamItem::Update(update)) = item
