@@ -16,7 +16,9 @@ orders = nt.HyperliquidExecClientConfig(
 trader, client = nt.TraderId("TESTER-001"), nt.ClientId("HYPERLIQUID")
 account = nt.HyperliquidExecFactoryConfig(trader, nt.AccountId("HYPERLIQUID-001"), orders)
 # By default it never asks what it has missed, and it follows no feed that repeats fills.
-checks = nt.LiveExecEngineConfig(open_check_interval_secs=5, open_check_open_only=False)
+checks = nt.LiveExecEngineConfig(
+    open_check_interval_secs=5, open_check_open_only=False, position_check_interval_secs=5
+)
 node = (
     nt.LiveNode.builder("TESTER", trader, nt.Environment.LIVE)
     .add_data_client(None, nt.HyperliquidDataClientFactory(), data)
