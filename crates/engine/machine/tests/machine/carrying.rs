@@ -220,31 +220,84 @@ fn a_latecomer_lists_a_transfer_to_a_lost_account_even_after_two_restores() {
 }
 
 #[test]
-#[should_panic(expected = "it is paused")]
-fn known_a_hand_over_that_only_a_latecomer_tells_of_pauses_no_debtors_program() {
-    let (venue, program) = with_probe();
-    let late = findings_since(with_probe().0, |it| {
-        it.accepts(ALICE, Manage::HandOver(Some(BOB)).of(program))
-    });
+fn a_debtors_program_is_paused_once_whoever_tells_of_the_debt_and_of_the_hand_over() {
+    let program = with_probe().1;
+    let hand_over = |it: &mut Venue| it.accepts(ALICE, Manage::HandOver(Some(BOB)).of(program));
+    let amends = findings_since(with_probe().0, hand_over).amends;
     let paid =
         vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount: FUNDS + FUNDS }];
-    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
-    venue.apply(Entry::Addendum(late.amends.into()));
-    venue.accepts(BOB, Op::Call(probe::call(program, &[], Grant::default()).into()));
-    assert!(venue.settle()[0].outcome.is_err(), "it is paused");
+    let gift = Entry::Addendum(amends.clone().into());
+    let debt = Entry::Retake(Retake { paid: paid.clone(), ..Retake::default() }.into());
+    let runs = |venue: &mut Venue| {
+        venue.accepts(BOB, Op::Call(probe::call(program, &[], Grant::default()).into()));
+        venue.settle().pop().unwrap().outcome.is_ok()
+    };
+    for (restore, late) in [
+        (Restore { paid, ..Restore::default() }, vec![&gift]),
+        (Restore { amends, ..Restore::default() }, vec![&debt]),
+        (Restore::default(), vec![&gift, &debt]),
+    ] {
+        let mut venue = restored(with_probe().0, restore);
+        for entry in late {
+            venue.apply(entry.clone());
+            venue = reloaded(venue);
+        }
+        assert!(!runs(&mut venue));
+        venue.accepts(OPERATOR, admin(Admin::PauseProgram { program, paused: false }));
+        venue.apply(debt.clone());
+        assert!(runs(&mut venue));
+    }
 }
 
 #[test]
-#[should_panic(expected = "custody is not told again")]
-fn known_the_feed_shows_a_withdrawal_of_the_backups_last_entries_again() {
+fn the_feed_shows_only_the_deposits_of_the_backups_last_entries_again() {
     let mut venue = Venue::new(1);
     venue.apply(Entry::Branch(crate::restores::HISTORY));
-    venue.send(ALICE, [under("out", Funds::Withdraw(Atoms(9)))]);
-    let paid =
-        vec![PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(9) }];
-    venue.apply(Entry::Restore(Restore { paid, ..Restore::default() }.into()));
-    let pays = |it: &Event| matches!(it, Event::Custody(it) if it.amount < Atoms::ZERO);
-    assert!(!venue.events().any(pays), "custody is not told again");
+    let lines = |venue: &Venue| {
+        venue.events().filter(|it| matches!(it, Event::Custody(_) | Event::CustodyStep(_))).count()
+    };
+    let before = lines(&venue);
+    venue.send(ALICE, [under("out", Funds::Withdraw(Atoms(9))), Op::Withdraw(Atoms(20).into())]);
+    venue.send(OPERATOR, [two_steps(), wire(Atoms(7)), reversal()]);
+    venue.send(ALICE, [request("a", 100), request("b", 1), request("c", 1_000)]);
+    venue.send(OPERATOR, [confirm("1", "a", 100), void("2", "b", 1)]);
+    venue.apply(Entry::Restore(Box::<Restore>::default().into()));
+    assert_eq!((lines(&venue) - before, venue.gain(ALICE)), (1, -1_129));
+    venue.assert_feed_balances();
+    release(&mut venue);
+    venue.accepts(OPERATOR, confirm("3", "c", 1_000));
+    assert_eq!(lines(&venue) - before, 2);
+    venue.assert_feed_balances();
+}
+
+#[test]
+fn a_masters_key_that_a_latecomer_revokes_leaves_its_sub_accounts_too() {
+    let mut venue = Venue::new(1);
+    venue.accepts(ALICE, Op::AddKey(KeyGrant { key: key(7), role: Role::Trader }.into()));
+    let mut venue = restored(venue, Restore::default());
+    venue.accepts(ALICE, Op::OpenSubAccount("desk".into()));
+    venue.close();
+    venue.apply(Entry::Addendum(Amends { barred: [(ALICE, key(7))].into(), ..<_>::default() }.into()));
+    venue.close();
+    assert_eq!(venue.events().filter(|it| matches!(it, Event::KeyRevoked(_))).count(), 2);
+}
+
+#[test]
+fn what_a_restore_carries_over_counts_towards_the_daily_cap() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        let second = Admin::SetOperator { key: key(8), roles: OperatorRole::ALL.into() };
+        let cap = Safeguards { daily_cap: Some(Atoms(1_000)), approval_above: None };
+        venue.send(OPERATOR, [wire(Atoms(900)), admin(second), admin(Admin::SetSafeguards(Some(cap)))]);
+        venue
+    };
+    let mut known = findings_since(backup(), |it| it.accepts(OPERATOR, reversal()));
+    known.note_paid(PaidOut { account: OPERATOR, reference: "fees".parse().unwrap(), amount: Atoms(5) });
+    let mut venue = restored_knowing(backup, &known);
+    let block = venue.machine.head().id.next().number;
+    venue.apply(Entry::Close { block, time: crate::restores::HISTORY.time() });
+    let Reply::Operators(info) = venue.ask(Query::Operators) else { panic!() };
+    assert_eq!(Vec::from_iter(info.keys.iter().map(|it| it.moved_today.0)), [905; 2]);
 }
 
 #[test]

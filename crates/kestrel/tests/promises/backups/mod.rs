@@ -11,6 +11,7 @@ mod numbers;
 mod observers;
 mod operators;
 mod passing;
+mod recent;
 mod records;
 mod replicas;
 mod rights;
