@@ -50,6 +50,11 @@ impl Output {
         self.part.as_deref().unwrap_or(&self.raw().events).len()
     }
 
+    /// Whether any of those is such an event. Only those of orders, and receipts with their refunds, can be encoded already.
+    pub fn has_event(&self, is_such: impl Fn(&Event) -> bool) -> bool {
+        self.part.as_deref().unwrap_or(&self.raw().events).iter().any(|it| is_such(&it.1))
+    }
+
     /// Encodes it, on any thread.
     pub fn encode(self) -> Chunk {
         self.encode_in_parts(usize::MAX, &Workers::INLINE, |_| {

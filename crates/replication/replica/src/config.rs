@@ -65,6 +65,8 @@ pub struct Config {
     pub stopwatch: Option<Stopwatch>,
     /// Whether it keeps market history, which needs the records. Every real replica does.
     pub keeps_candles: bool,
+    /// Whether it keeps [`kestrel_records::Recent`] notes, which need the records. Every real replica does.
+    pub notes_recent: bool,
 }
 
 /// Where a replica's permanent records are, and what they must have.
@@ -109,6 +111,7 @@ impl Config {
             boot: None,
             stopwatch: None,
             keeps_candles: false,
+            notes_recent: false,
         }
     }
 

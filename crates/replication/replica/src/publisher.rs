@@ -8,7 +8,7 @@ mod voucher;
 
 pub(crate) use journey::{Closes, Executed};
 
-use crate::{Config, Result, archivist::ToArchivist, board::*, stage::*, wrong};
+use crate::{Config, Result, archivist::ToArchivist, board::*, recorder::ToNoter, stage::*, wrong};
 use feeds::Feeds;
 use kestrel_machine::{Output, Workers};
 use kestrel_types::{node_wire::FromReplica, *};
@@ -56,6 +56,7 @@ pub(crate) struct Publisher {
     workers: Workers,
     /// Those of the open block that have come to be encoded.
     events: usize,
+    has_noter: bool,
 }
 
 impl Publisher {
@@ -73,6 +74,7 @@ impl Publisher {
             spoils: None,
             workers: config.workers.clone(),
             events: 0,
+            has_noter: config.notes_recent && config.records.is_some(),
         }
     }
 
@@ -130,11 +132,17 @@ impl Logic for Publisher {
         match mail {
             ToPublisher::Output(output) => {
                 let workers = self.workers_for(output.events(), output.is_slow());
-                let last = output.encode_in_parts(Output::PART_BYTES, &workers, |part| {
+                let is_noted =
+                    self.has_noter && output.has_event(kestrel_records::outlasts_a_restore);
+                let mut publish = |part: Chunk| {
+                    if is_noted {
+                        world.send(ToNoter(part.clone()));
+                    }
                     self.publish(part, world)
-                });
+                };
+                let last = output.encode_in_parts(Output::PART_BYTES, &workers, &mut publish);
                 let closed = last.close.map(|head| head.id).filter(|id| id.lane == Lane::Fast);
-                self.publish(last, world);
+                publish(last);
                 if let Some(id) = closed {
                     world.block_published(id.number);
                     self.journeys.finish(id.number, world.elapsed());

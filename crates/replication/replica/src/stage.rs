@@ -202,6 +202,8 @@ stages! {
     Charter(ToCharter),
     /// Stores how far the venue's time is ahead.
     AheadWriter(WriteAhead),
+    /// Notes movements and lost rights in the store of records, ahead of its files.
+    Noter(ToNoter),
 }
 
 /// Names a stage within its replica.

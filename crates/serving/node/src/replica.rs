@@ -127,6 +127,7 @@ impl ReplicaArgs {
             boot: this_boot(),
             stopwatch: Some(elapsed),
             keeps_candles: true,
+            notes_recent: true,
             ..Config::new(consensus)
         }
     }

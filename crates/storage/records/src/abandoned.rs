@@ -62,19 +62,48 @@ impl Abandoned {
         }
     }
 
-    /// Reads every such file of a store and its cheaper one, in sight or put away. It goes on past [damage](Self::damage).
+    /// Reads every such file of a store and its cheaper one, in sight or put away, and then the store's notes of
+    /// blocks that were yet to be recorded. It goes on past [damage](Self::damage).
     pub fn read(&mut self, store: &Store) -> Result<()> {
+        let outcome = self.read_files(store).and_then(|()| self.read_recent(store));
+        let unnamed = self.revoked.iter().filter(|(_, is_named)| !**is_named);
+        self.findings.amends.revoked =
+            unnamed.map(|((_, account, key), _)| (*account, *key)).collect();
+        outcome
+    }
+
+    fn read_files(&mut self, store: &Store) -> Result<()> {
         // A replica may be putting them away meanwhile. One that a pass misses shows in the next.
         let mut fruitless = 0;
         while fruitless < 2 {
             let known = self.read.len();
             let mut stores = [store].into_iter().chain(store.cold.as_ref().map(|it| &it.store));
-            let outcome = stores.try_for_each(|store| self.read_listed(store));
-            let unnamed = self.revoked.iter().filter(|(_, is_named)| !**is_named);
-            self.findings.amends.revoked =
-                unnamed.map(|((_, account, key), _)| (*account, *key)).collect();
-            outcome?;
+            stores.try_for_each(|store| self.read_listed(store))?;
             fruitless = if self.read.len() == known { fruitless + 1 } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// Notes may have gaps, so their blocks do not count as read.
+    fn read_recent(&mut self, store: &Store) -> Result<()> {
+        let own = self.lineage.history();
+        for (at, update) in crate::recent::noted_after(store, (own, self.after))? {
+            let is_read = self.covered.get(&at.0).is_some_and(|it| it.0.contains(&at.1));
+            if is_read || self.before.is_some_and(|it| it <= at.0) {
+                continue;
+            }
+            if at.0 != own {
+                self.findings.note_history(at.0);
+            }
+            self.flows.note_update(at, &update);
+            self.findings.note_account(update.head.account);
+            for event in &update.events {
+                match event {
+                    Event::AccountOpened(account) => self.findings.note_account(*account),
+                    Event::Administered(it) if matches!(**it, Admin::OpenAccount { .. }) => {}
+                    _ => self.note_event(event, update.head.account, at),
+                }
+            }
         }
         Ok(())
     }
@@ -220,13 +249,16 @@ impl Abandoned {
         self.flows.note_row(at.0, cells)?;
         use RecordKind::*;
         if matches!(cells.kind()?, Key | Action | Receipt) {
-            let Recorded { event, .. } = cells.record()?;
-            if !self.is_of_a_placeholder(&event, account, at) {
-                self.findings.note_event((account, at), &event, self.now);
-                self.note_revocation(&event, (at.0, account));
-            }
+            self.note_event(&cells.record()?.event, account, at);
         }
         Ok(())
+    }
+
+    fn note_event(&mut self, event: &Event, account: AccountId, at: Moment) {
+        if !self.is_of_a_placeholder(event, account, at) {
+            self.findings.note_event((account, at), event, self.now);
+            self.note_revocation(event, (at.0, account));
+        }
     }
 
     fn note_revocation(&mut self, event: &Event, (history, account): (HistoryId, AccountId)) {

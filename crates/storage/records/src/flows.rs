@@ -83,13 +83,16 @@ impl Flows {
 
     /// Takes a piece of a block.
     pub fn note_chunk(&mut self, history: HistoryId, chunk: &Chunk) {
-        for update in chunk.updates.iter_whole().flatten() {
-            let UpdateHead { account, seq, answer } = update.head;
-            let kept = update.events.iter().filter(|it| RecordKind::of(it).is_some());
-            for (item, event) in (0..).zip(kept) {
-                let place = RecordPlace { block: chunk.block, update: seq, item };
-                self.note((history, place), (account, answer.map(|it| it.id)), event);
-            }
+        let updates = chunk.updates.iter_whole().flatten();
+        updates.for_each(|it| self.note_update((history, chunk.block), &it));
+    }
+
+    pub(crate) fn note_update(&mut self, (history, block): Moment, update: &Update) {
+        let UpdateHead { account, seq, answer } = update.head;
+        let kept = update.events.iter().filter(|it| RecordKind::of(it).is_some());
+        for (item, event) in (0..).zip(kept) {
+            let place = RecordPlace { block, update: seq, item };
+            self.note((history, place), (account, answer.map(|it| it.id)), event);
         }
     }
 

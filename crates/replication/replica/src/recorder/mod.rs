@@ -8,12 +8,14 @@ mod charter;
 mod copier;
 mod due_file;
 mod meter;
+mod noter;
 mod reader;
 
 pub(crate) use charter::{Charter, ToCharter};
 pub(crate) use copier::{Copier, ToCopier};
 pub use due_file::DUE_FILE;
 pub(crate) use due_file::DueFile;
+pub(crate) use noter::{Noter, ToNoter};
 pub(crate) use reader::{PEERS_READER, READERS, RecordsReader, ToRecordsReader};
 
 use crate::{
@@ -26,7 +28,7 @@ use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::Reply;
 use kestrel_disk::Disk;
-use kestrel_records::{Chart, Holdings, Records, Register, Source, Stock};
+use kestrel_records::{Chart, Holdings, Recent, Records, Register, Source, Stock};
 use kestrel_types::{BlockId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -135,12 +137,14 @@ pub(crate) fn stages(
     });
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
+    let noter = config.notes_recent.then(|| Noter::new(Recent::new(records.clone())).into());
     (0..=PEERS_READER)
         .map(reader)
         .chain([recorder.into(), copier.into()])
         .chain(mover)
         .chain(charter)
         .chain(shipper)
+        .chain(noter)
         .collect()
 }
 
