@@ -4,6 +4,13 @@ use crate::Machine;
 use kestrel_types::{AccountId, Admin, Atoms, Custody, Event, Op, Reference};
 
 impl Machine {
+    /// Whether it is between a branch and the end of its restore, where custody may know of each movement already.
+    pub(crate) fn repeats_last_entries(&self) -> bool {
+        self.rules().tells_custody_once()
+            && self.forks.has_branched()
+            && !self.has_ended_restore(self.history())
+    }
+
     /// Tells of an operation that has just run, and whose result is the event at `result_at`.
     #[cold]
     pub(crate) fn tell_venue(
@@ -29,7 +36,9 @@ impl Machine {
             }
             _ => return,
         };
-        if amount != Atoms::ZERO {
+        if amount < Atoms::ZERO && self.repeats_last_entries() {
+            self.withdrawals.note_taken(-amount);
+        } else if amount != Atoms::ZERO {
             let custody = Custody { account, amount, reference: reference.cloned() };
             self.emit(AccountId::VENUE, Event::Custody(custody.into()));
         }

@@ -31,6 +31,10 @@ pub struct Ending {
     pub cleared: Vec<AccountId>,
     /// The accounts of the restored state.
     pub accounts: AccountIds,
+    /// What the log's last entries, which run again, told the custody feed when they first ran.
+    pub repeated: Vec<Event>,
+    /// Whether they run under rules that tell it all that again.
+    pub repeats_in_feed: bool,
     /// The movements that are run again.
     pub redone: Vec<Redone>,
     /// The withdrawals that the state lacks.

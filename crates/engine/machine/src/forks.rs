@@ -123,6 +123,11 @@ impl Forks {
         self.forks.last_key_value().map_or(HistoryId::ORIGINAL, |(history, _)| *history)
     }
 
+    /// Whether any restore since rules 4 has begun.
+    pub fn has_branched(&self) -> bool {
+        self.cutoff.is_some()
+    }
+
     /// Whether a change of a right in an abandoned block has yet to count.
     pub fn is_news(&self, &(right, at, _): &(Right, Moment, bool)) -> bool {
         let is_fresh = self.generation_after(at.0) > Generation::FIRST;

@@ -139,7 +139,9 @@ impl Machine {
             self.exchange.withdraw(account, amount, reason, &mut self.outbox.open.raw)?;
             self.slow.note_withdrawal(account);
             let step = CustodyStepKind::Requested { destination: destination.clone() };
-            self.tell_custody(name.clone(), amount, step, run);
+            if !self.tell_custody(name.clone(), amount, step, run) {
+                self.change_two_step(|it| it.requested_again += amount);
+            }
         }
         let (block, state) = (self.head.id.next().number, WithdrawalState::Pending);
         self.customers.requests.set(name, RequestRow { amount, destination, block, state });
@@ -213,7 +215,8 @@ impl Machine {
         step: CustodyStepKind,
         run: Run,
     ) -> bool {
-        let tells = run == Run::First || !self.rules().tells_custody_once();
+        let is_new = run == Run::First && !self.repeats_last_entries();
+        let tells = is_new || !self.rules().tells_custody_once();
         if tells {
             let step = CustodyStep { account, reference, amount, step };
             self.emit(AccountId::VENUE, Event::CustodyStep(step.into()));

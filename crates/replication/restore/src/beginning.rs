@@ -13,7 +13,7 @@ use crate::{Begun, Ending, Origin, describe_ending, outline::*};
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
-use kestrel_types::{BlockNumber, Entry, Findings, HistoryId, NodeId, Rules};
+use kestrel_types::{BlockNumber, Entry, Event, Findings, HistoryId, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -63,12 +63,19 @@ pub fn plan(
     history: HistoryId,
     threads: usize,
 ) -> io::Result<Ending> {
-    let stops = [log.commit.max(findings.committed), log.end().index];
-    let replayed = kestrel_replica::replay_to_end(disk, threads, stops);
+    let (last, mut repeated) = (log.end().index, Vec::new());
+    let (branch, kept) = log.fork(log.commit);
+    let stops = [branch.unwrap_or(last), log.commit.max(findings.committed), last];
+    let replayed = kestrel_replica::replay_to_end(disk, threads, stops, &mut |_, chunk| {
+        let updates = chunk.updates.iter().flatten().filter(|_| branch.is_some() && chunk.block > kept);
+        let events = updates.flat_map(|it| it.events);
+        repeated.extend(events.filter(|it| matches!(it, Event::Custody(_) | Event::CustodyStep(_))));
+    });
     let (mut machine, committed) = replayed.map_err(io::Error::other)?;
     let end = log.end().cursor;
     lead_in(end, findings.rules_after(end.rules)).iter().for_each(|it| _ = machine.apply(it));
-    Ok(machine.end_restore(committed.as_ref(), findings, history))
+    let ending = machine.end_restore(committed.as_ref(), findings, history);
+    Ok(Ending { repeated, repeats_in_feed: !end.rules.tells_custody_once(), ..ending })
 }
 
 /// A folder's log, and whose it is.

@@ -15,6 +15,11 @@ fn json(value: &impl serde::Serialize) -> String {
 
 /// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
 pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<String> {
+    let mut deposits = deposits.to_vec();
+    for event in ending.iter().flat_map(|it| &it.repeated) {
+        let is_it = |deposit: &Custody| matches!(event, Event::Custody(it) if **it == *deposit);
+        deposits.iter().position(is_it).map(|at| deposits.remove(at));
+    }
     // What an account's deposits must make up for, since the new history will never collect it.
     let (mut untaken, mut sent) = (BTreeMap::<_, Atoms>::new(), BTreeMap::<_, Atoms>::new());
     deposits.iter().for_each(|it| *sent.entry(it.account).or_default() += it.amount);
@@ -105,6 +110,7 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
             "the orders of account {account} are cancelled, since they hold money that it was paid"
         )
     }));
+    lines.extend(ending.repeated.iter().filter_map(|it| describe_repeated(it, ending)));
     lines.extend(ending.redone.iter().map(|it| describe_redone(it, ending)));
     lines.extend(retaken.iter().map(|it| describe_retaken(it, ending)));
     lines.extend(ending.doubtful.iter().map(|it| {
@@ -239,6 +245,30 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
         },
         _ => return None,
     })
+}
+
+fn describe_repeated(event: &Event, ending: &Ending) -> Option<String> {
+    let what = match event {
+        Event::Custody(it) if it.amount < Atoms::ZERO => {
+            let name = it.reference.as_ref().map_or("no reference".into(), |it| format!("reference {it}"));
+            format!("a withdrawal of {} from account {}, with {name}", money(-it.amount), it.account)
+        }
+        Event::CustodyStep(it) => {
+            let step = match it.step {
+                CustodyStepKind::Requested { .. } => "request",
+                CustodyStepKind::Confirmed { .. } => "the confirmation of request",
+                CustodyStepKind::Voided { .. } => "the void of request",
+                CustodyStepKind::Reversed { .. } => "the reversal of deposit",
+            };
+            format!("{step} {} of account {}, for {}", it.reference, it.account, money(it.amount))
+        }
+        _ => return None,
+    };
+    let feed = match ending.repeats_in_feed {
+        true => "shows it AGAIN under a new cursor; keep custody from acting on it twice",
+        false => "does not show it again; check that custody has acted on it",
+    };
+    Some(format!("{what}, is among the backup's last entries, and stands. The custody feed {feed}"))
 }
 
 fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Ending) -> String {

@@ -28,7 +28,12 @@ pub(super) struct Saved<'a> {
     other_block: Option<BlockId>,
 }
 
-impl Saved<'_> {
+impl<'a> Saved<'a> {
+    /// Nothing to hold the results against.
+    pub fn for_reader(reader: Option<Reader<'a>>) -> Self {
+        Self { reader, ..Self::default() }
+    }
+
     /// Its hashes, unless it was found to be wrong, so that they prove nothing.
     pub fn hashes(disk: &dyn Disk, checkpoint: &Stamp) -> Result<Option<Self>> {
         let runs = stamps_after(disk, checkpoint);

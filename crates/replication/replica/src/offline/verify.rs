@@ -100,22 +100,25 @@ fn examine(
 }
 
 /// The state at `end`, the last entry of a folder's log, and its roster at the entry `stop` if that is earlier.
+/// `reader` gets the output of the entries after `sure`.
 pub fn replay_to_end(
     disk: Arc<dyn Disk>,
     threads: usize,
-    [stop, end]: [u64; 2],
+    [sure, stop, end]: [u64; 3],
+    reader: Reader,
 ) -> Result<(Machine, Option<Roster>)> {
     let snapshot = Snapshot::open(disk.clone())?;
     let (mut at, mut machine) = (position_at(snapshot.stamp())?, load(&snapshot, threads)?);
-    let mut run_to = |machine: &mut Machine, last: u64| {
+    let mut run_to = |machine: &mut Machine, last: u64, reader: Option<Reader>| {
         let mut tail = Tail::after(&at, disk.clone())?;
         tail.end_before(last + 1);
         let start = std::mem::replace(&mut at, tail.end());
-        replay(machine, (start, &tail), threads, Saved::default(), |_, _| {})
+        replay(machine, (start, &tail), threads, Saved::for_reader(reader), |_, _| {})
     };
-    let roster = (stop < end).then(|| run_to(&mut machine, stop).map(|()| machine.roster()));
+    run_to(&mut machine, sure.min(stop), None)?;
+    let roster = (stop < end).then(|| run_to(&mut machine, stop, Some(&mut *reader)).map(|()| machine.roster()));
     let roster = roster.transpose()?;
-    run_to(&mut machine, end)?;
+    run_to(&mut machine, end, Some(reader))?;
     if at.index != end {
         return Err(std::io::Error::other("its log does not join its checkpoint").into());
     }
