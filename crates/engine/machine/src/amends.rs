@@ -155,6 +155,7 @@ impl Machine {
         restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.book_again(&restore.movements, &restore.paid);
+        self.pause_gifts_of_debtors();
         self.withdrawals.hold_after_restore(restore.unknown_after);
         self.outbox.number_all_but(None, &mut self.streams);
     }
@@ -261,6 +262,7 @@ impl Machine {
                 _ => _ = self.run_op(account, &op, None),
             }
         }
+        self.pause_gifts_of_debtors();
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
 
@@ -274,6 +276,7 @@ impl Machine {
 
     /// No status of the owner's stops it. If this history lacks the heir, the operator can give it the account that stands in.
     fn hand_over_again(&mut self, [owner, program]: [AccountId; 2], heir: AccountId) {
+        self.note_gift([owner, program]);
         let heir =
             self.check_customer(heir).map(|()| heir).or_else(|_| self.exchange.open_account());
         let (action, out) = (Manage::HandOver(heir.ok()), &mut self.outbox.open.raw);

@@ -4,6 +4,7 @@ use crate::agents::{KeyNote, KeyNotes};
 use crate::allowance::AllowanceRow;
 use crate::collecting::SuretyRow;
 use crate::debts::DebtRow;
+use crate::gifts::GiverRow;
 use crate::reversals::{RecoveredRow, RestRow};
 use crate::side_table::SideTable;
 use crate::sub_accounts::{Arrival, NameRow};
@@ -13,6 +14,7 @@ use kestrel_types::{record::ChangeSink, table::Edits};
 #[derive(Default)]
 pub(crate) struct Customers {
     pub two_step: SideTable<TwoStepRow>,
+    pub givers: SideTable<GiverRow>,
     pub key_notes: KeyNotes,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
@@ -31,6 +33,7 @@ pub(crate) struct Customers {
 #[derive(Default)]
 pub(crate) struct CustomerEdits(
     Edits<TwoStepRow>,
+    Edits<GiverRow>,
     Edits<KeyNote>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
@@ -52,6 +55,7 @@ impl CustomerEdits {
         self.6.net(sink);
         self.7.net(sink);
         self.8.net(sink);
+        self.9.net(sink);
     }
 }
 
@@ -61,6 +65,7 @@ impl Customers {
         (self.requests.load(key, value))
             .or_else(|| self.key_notes.load(key, value))
             .or_else(|| self.allowances.load(key, value).map(drop))
+            .or_else(|| self.givers.load(key, value).map(drop))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
             .or_else(|| self.sureties.load(key, value).map(drop))
@@ -72,6 +77,7 @@ impl Customers {
     pub fn take_edits(&mut self) -> CustomerEdits {
         CustomerEdits(
             self.two_step.take_edits(),
+            self.givers.take_edits(),
             self.key_notes.rows.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
@@ -87,6 +93,7 @@ impl Customers {
         let Self { two_step, key_notes, names, recovered, requests, .. } = self;
         CustomerEdits(
             two_step.all(),
+            self.givers.all(),
             key_notes.rows.all(),
             names.all(),
             recovered.all(),
@@ -101,6 +108,7 @@ impl Customers {
     pub fn bytes(&self) -> usize {
         let Self { key_notes, names, recovered, requests, .. } = self;
         key_notes.rows.bytes()
+            + self.givers.bytes()
             + names.bytes()
             + recovered.bytes()
             + self.sureties.bytes()

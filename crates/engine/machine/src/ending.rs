@@ -175,8 +175,9 @@ impl Machine {
         };
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
         let stopped = self.given_away_by_debtors(&amended);
-        let pause = |program| Op::Admin(Admin::PauseProgram { program, paused: true }.into());
-        ops.extend(stopped.iter().map(|it| (AccountId::VENUE, pause(it.0))));
+        if !rules.debts_bind_customers() {
+            ops.extend(stopped.iter().map(|it| (AccountId::VENUE, crate::gifts::pause(it.0))));
+        }
         let entries = if rules.holds_withdrawals() {
             let paid = retaken.iter().map(|it| it.paid.clone()).collect();
             let unsure_keys = Vec::from_iter(unsure_keys.iter().copied());

@@ -26,6 +26,7 @@ mod ending;
 mod family_keys;
 mod fingerprint;
 mod forks;
+mod gifts;
 mod held_requests;
 mod keeper;
 mod keys;

@@ -137,6 +137,7 @@ impl Machine {
         for account in self.book_again(movements, paid) {
             _ = self.run_op(account, &Op::CancelAll { market: None }, None);
         }
+        self.pause_gifts_of_debtors();
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
         self.is_past_head = true;
