@@ -2,6 +2,7 @@
 
 use crate::forks::CutoffRow;
 use crate::keys::{KeyRef, KeyRow, Keys};
+use crate::sub_accounts::Arrival;
 use crate::{Amended, Machine};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -253,6 +254,9 @@ impl Machine {
             let row = self.keys.get(key).expect("only live keys are revoked");
             self.keys.put(key, KeyRow { revoked: true, ..row });
             self.tell_revoked(key);
+            if self.rules().checks_keys_of_families() {
+                self.pass_on(key.0, |it| Arrival::Revocation(it, row.grant.key));
+            }
         }
         for (account, op) in ops {
             match op {
