@@ -145,7 +145,13 @@ impl Rules {
         self >= Self::FIRST_WITH_HOLDS
     }
 
-    /// A restore tells custody of no confirmation, void or reversal a second time.
+    /// The operator's movements that a restore carries over count towards keys' daily totals.
+    pub fn counts_what_is_carried_over(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// A restore tells custody of no confirmation, void or reversal a second time, and of nothing but deposits
+    /// from its backup's last entries.
     pub fn tells_custody_once(self) -> bool {
         self >= Self(6)
     }

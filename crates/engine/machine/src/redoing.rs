@@ -81,6 +81,9 @@ impl Machine {
             let is_internal = matches!(sent.funds, Funds::SubAccountTransfer { .. });
             return Some((pair, DebtRow { amount, is_internal }));
         } else {
+            if sender == AccountId::VENUE {
+                self.count_for_every_key(sent);
+            }
             _ = self.run_referenced(sender, sent, Run::Again);
         }
         None

@@ -123,6 +123,7 @@ impl Machine {
         }
         self.note_movement(account, paid.movement(), account);
         if account == AccountId::VENUE {
+            self.count_for_every_key(&paid.movement());
             self.exchange.take_fees_again(amount);
             self.withdrawals.note_taken(amount);
         } else {

@@ -104,6 +104,20 @@ impl Machine {
         Ok(())
     }
 
+    /// Counts an operator's abandoned movement that is about to be made again. Nothing says which key made it, or
+    /// whether alone, so it counts for each key that could have. The venue's time may still be the backup's.
+    pub(crate) fn count_for_every_key(&mut self, movement: &Movement) {
+        if self.operators.safeguards().is_none() || !self.rules().counts_what_is_carried_over() {
+            return;
+        }
+        let (op, now) = (Op::Move(movement.clone().into()), self.head.time.max(self.history().time()));
+        for key in Vec::from_iter(self.operator_keys().map(|it| it.id)) {
+            if let Ok(Gravity::Moves(amount @ Atoms(1..))) = self.check_roles(key, &op) {
+                self.operators.count_moved(key, amount, now);
+            }
+        }
+    }
+
     /// Runs what needs no further approval. Gives false if its rejection has been told.
     fn run_for(&mut self, key: KeyId, op: &Op) -> Result<bool, Reject> {
         let result_at = self.outbox.open.raw.events.len();
