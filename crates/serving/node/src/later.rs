@@ -105,12 +105,13 @@ impl Restored<'_> {
     }
 
     /// Adds what a folder tells, after the records have been read. Gives its end and its voters, if it comes from this one.
-    /// `flows` gets all its money, also that of blocks which this restore does not abandon.
+    /// `flows` gets all its money, also that of blocks which this restore does not abandon, and `rights` the changes
+    /// that its events tell of.
     pub fn read_folder(
         &self,
         path: &Path,
         found: &mut Abandoned,
-        flows: &mut Flows,
+        (flows, rights): (&mut Flows, &mut Amends),
     ) -> Result<Option<(Moment, BTreeSet<NodeId>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
         let (mut told, mut last_read) = (Findings::default(), BlockId::default());
@@ -120,6 +121,7 @@ impl Restored<'_> {
             last_read = chunk.block;
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
+        rights.merge(told.amends.clone());
 
         let is_joined_up = found.told_to() >= later.end.cursor.block;
         let (own, history, findings) =

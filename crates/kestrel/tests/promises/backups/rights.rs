@@ -322,3 +322,25 @@ async fn a_deposed_leaders_folder_undoes_no_halt_that_its_successor_recorded() {
     site.serving(&ALL).await;
     assert_eq!(site.guest().await.markets().await.unwrap()[0].status, MarketStatus::Halted);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_folder_of_a_voter_that_was_promoted_after_the_backup_takes_rights_away_too() {
+    let mut site = Site::with_observers(1).await;
+    site.command("cluster add-observer 6").await.unwrap();
+    site.serving(&[6]).await;
+    site.back_up_and_take_rights_away().await;
+    until("the promotion", async || site.command("cluster promote 6").await.ok()).await;
+    site.next_boundary(6).await;
+    let members = [1, 2, 3, 4, 5, 6];
+    site.shelve(&members, "old");
+    site.lose_records_of(&members);
+    let old = site.path("old-6");
+    let said = site.restore_to(6, &site.data(6), "backup", &["--abandoned", text(&old)]).await;
+    site.shelve(&[6], "unused");
+    site.restore(&ALL, "backup", &[]).await;
+    site.start(&[6]);
+    site.serving(&members).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    site.assert_rights_are_gone().await;
+    assert_says(said.unwrap(), "replica 6 was no voter in this backup");
+}
