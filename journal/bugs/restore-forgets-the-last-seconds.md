@@ -12,11 +12,27 @@ After the restore the key withdrew, the next customer got the account's number, 
 
 **Test.** `no_number_is_given_out_twice_without_a_later_folder` and `withdrawals_that_the_records_know_as_paid_are_taken_again_once`.
 
+## Noting them at once
+
+That left the key free to trade, and the operator to find the payments. Now each replica writes the updates that a restore needs into `_recent-1/` of its store, as soon as it has executed them.
+A stage of its own does that, since the recorder blocks for seconds on a file and takes only blocks that a peer has confirmed. A note goes once its blocks and the next hundred are recorded.
+
+| Option | Why not, or why |
+|---|---|
+| Acknowledge such a change only once it is in a store | It would fail while the store is away, which is worst for the revocation of a leaked key |
+| Hold trading too, until the operator accepts the unknown | Nobody can tell the operator which keys were revoked, so it would only put the harm off, while no trader could close a position |
+| Smaller files of records | They are kept for good, and would still wait for a peer's hash |
+| **Notes beside the records** | The gap shrinks from 15 s to 0.1 s, or 1 s with a bucket, for money too |
+
+Notes may have gaps, so they never spare the operator `--accept-unknown`. Like an old folder, they are one replica's word.
+
+**Cost.** While money moves, each replica writes and later removes up to ten small files a second, or one in a bucket. The publisher looks at each event's kind once more.
+
+**Test.** `a_restore_without_any_folder_knows_of_the_blocks_that_were_yet_to_be_recorded`. The simulator does not run the stage.
+
 ## What is left
 
-The key can still trade, and the body can still run. No restore can know what no surviving file tells. A fix is possible at the other end, and was not built: acknowledge these changes only
-once they are in the records. Each would then wait for seconds, and fail while the store is away, which is worst for the revocation of a leaked key. It would not help
-if the records were lost with the folders. `restore_forgets_the_last_seconds.py` and `restore_reruns_a_fast_clocks_body.py`, in `tests/known`, show both. They pass with `--abandoned`.
+No restore can know what no surviving file tells. `restore_forgets_the_last_seconds.py` and `restore_reruns_a_fast_clocks_body.py`, in `tests/known`, show a change that had yet to reach any store. They pass with `--abandoned`.
 
 ## A folder that comes late
 

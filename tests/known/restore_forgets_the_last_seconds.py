@@ -1,6 +1,6 @@
 """A restore without an abandoned folder lets a key trade whose revocation the records had yet to tell of.
 
-Trigger: back up, and revoke a key. Lose every folder before that block is recorded, and restore.
+Trigger: back up, and revoke a key. Lose every folder before that has reached a store of records, and restore.
 Right: the key stays revoked. With CONTROL=1 restore is given --abandoned.
 """
 

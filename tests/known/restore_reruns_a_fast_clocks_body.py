@@ -1,6 +1,6 @@
 """After a restore without an abandoned folder, a body from a fast clock that the records had yet to tell of runs again.
 
-Trigger: back up, and place an order whose nonce lies an hour ahead. Lose every folder before that block is recorded,
+Trigger: back up, and place an order whose nonce lies an hour ahead. Lose every folder before that has reached a store,
 and restore. Send the body again an hour later.
 Right: it does not run. With CONTROL=1 restore is given --abandoned.
 """

@@ -156,10 +156,10 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
     }));
     lines.extend(ending.unknown_after.map(|block| {
         format!(
-            "nothing here tells of the blocks after {block}. A withdrawal that was paid since is not \
+            "nothing here tells of the blocks after {block} in full. A withdrawal that was paid since is not \
              taken again, a key or right that was revoked since works again, and a request from a fast \
-             clock can run again, unless another replica's restore knows of them. --abandoned names a \
-             data folder that does"
+             clock can run again, unless this or another replica's restore knows of them. --abandoned \
+             names a data folder that does"
         )
     }));
     lines

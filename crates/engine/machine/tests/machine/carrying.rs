@@ -313,3 +313,13 @@ fn known_a_restore_that_keeps_rules_5_shows_a_confirmation_again() {
     let steps = venue.events().filter(|it| matches!(it, Event::CustodyStep(_)));
     assert_eq!(steps.count(), 1, "custody is not told again");
 }
+
+#[test]
+#[should_panic(expected = "custody is not told again")]
+fn known_a_backup_of_rules_5_shows_its_last_withdrawal_again() {
+    let mut venue = Venue::under(Rules(5), 1);
+    venue.apply(Entry::Branch(crate::restores::HISTORY));
+    venue.send(ALICE, [under("out", Funds::Withdraw(Atoms(9)))]);
+    let pays = |it: &Event| matches!(it, Event::Custody(it) if it.amount < Atoms::ZERO);
+    assert!(!venue.events().any(pays), "custody is not told again");
+}

@@ -117,10 +117,14 @@ async fn withdrawals_that_a_folder_knows_as_paid_are_taken_again_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_withdrawal_among_the_backups_last_entries_is_not_taken_twice() {
-    let mut site = Site::open().await;
+    // A checkpoint would vouch for the entries whose commit the folder is to forget.
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    options.replica_args.push("--checkpoint-every=1000".into());
+    let mut site = Site::with(options).await;
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));
     let before = site.next_boundary(follower).await;
     assert!(site.is_let_in(&site.keys[0], Op::Withdraw(PAID.into())).await);
+    site.venue.operator.run(vec![admin(Admin::Deposit { account: AccountId(2), amount: PAID })]).await;
     site.next_boundary(follower).await;
     site.kill(&[follower]);
     site.await_records(5).await;
@@ -128,9 +132,16 @@ async fn a_withdrawal_among_the_backups_last_entries_is_not_taken_twice() {
     let old = site.path(&format!("old-{follower}"));
     numbers::forget_commits((&old, follower), before);
     site.back_up(&old, "backup", &[]).await.unwrap();
-    site.restore(&ALL, "backup", &["--abandoned", text(&site.path("old-5"))]).await;
+    let last = site.path("old-5");
+    let flags = ["--abandoned", text(&last)];
+    let said = site.restore_to(1, &site.data(1), "backup", &flags).await.unwrap();
+    site.start(&[1]);
+    site.restore(&[2, 3, 4, 5], "backup", &flags).await;
     site.serving(&ALL).await;
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
+    let feed = until("the feed", async || site.command("records custody").await.ok()).await;
+    assert!(!feed.contains("by -1000") && !said.contains("is abandoned"), "{feed}{said}");
+    assert_says(said, "1000 from account 1, with no reference, is among the backup's last entries");
 }
 
 /// The first account's withdrawal is among the backup's last entries, so the new history runs it too.
