@@ -110,7 +110,7 @@ impl Model {
         }
     }
 
-    fn pass_on(&mut self, master: AccountId, change: Deferred) {
+    pub(crate) fn pass_on(&mut self, master: AccountId, change: Deferred) {
         let heirs = self.now.exchange.with_sub_accounts(master).into_iter().skip(1);
         self.deferred.extend(heirs.map(|who| (who, change)));
     }

@@ -34,6 +34,8 @@ impl Model {
                 if !again {
                     exchange.withdrawals.check(it.account)?;
                     exchange.check_status(it.account, NoWithdrawals)?;
+                } else if who == VENUE {
+                    self.count_for_custodys_keys(sent);
                 }
                 self.pending(it)?.state = WithdrawalState::Confirmed(under.clone());
                 match again {
@@ -84,6 +86,15 @@ impl Model {
 
     pub(crate) fn tell_custody(&mut self, of: RequestedWithdrawal, step: CustodyStepKind) {
         let RequestedWithdrawal { account, reference, amount } = of;
+        let withdrawals = &mut self.now.exchange.withdrawals;
+        if withdrawals.is_repeating {
+            return match step {
+                CustodyStepKind::Requested { .. } => withdrawals.requested_again += amount.0,
+                CustodyStepKind::Confirmed { .. } => withdrawals.requested_again -= amount.0,
+                CustodyStepKind::Voided { .. } => {}
+                CustodyStepKind::Reversed { .. } => withdrawals.taken_again += amount.0,
+            };
+        }
         self.now.exchange.tell(
             VENUE,
             Event::CustodyStep(CustodyStep { account, reference, amount, step }.into()),
@@ -182,6 +193,9 @@ impl Model {
         if self.now.exchange.check_account(*who).is_ok()
             && self.moved_under(*who, &movement.reference).is_none()
         {
+            if *who == VENUE && matches!(movement.funds, Funds::ReverseDeposit(_)) {
+                self.count_for_custodys_keys(movement);
+            }
             _ = match is_transfer(movement) {
                 true => self.transfer_again(*who, movement),
                 false => self.step(*who, movement, true),

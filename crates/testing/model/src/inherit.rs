@@ -71,6 +71,8 @@ impl Model {
             assert!(key.0.is_empty() && value.0.is_empty(), "{whole_key:02x?} has more to it");
         }
         model.follow_generations(generation);
+        model.now.exchange.withdrawals.is_repeating =
+            model.cutoffs.is_some() && model.restores.values().next_back() == Some(&None);
         model.number_first_updates(records);
         model.now.exchange.activate(rules);
         model.now.pool_memory();

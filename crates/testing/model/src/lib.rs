@@ -149,6 +149,7 @@ impl Model {
         self.run_held();
         self.now.exchange.fork(history);
         self.restores.insert(history, None);
+        self.now.exchange.withdrawals.is_repeating = self.cutoffs.is_some();
         self.slow.last_call = history.floor();
     }
 

@@ -39,7 +39,7 @@ impl Operators {
 
     pub fn step_back(&mut self, by: u64, now: Millis) {
         self.proposals.iter_mut().for_each(|it| it.expires.0 = it.expires.0.saturating_sub(by));
-        self.totals.values_mut().for_each(|it| it.0 = it.0.min(now.0 / DAY_MS));
+        self.totals.values_mut().filter(|_| by > 0).for_each(|it| it.0 = it.0.min(now.0 / DAY_MS));
     }
 
     pub fn forget(&mut self, key: KeyId) {
@@ -123,6 +123,19 @@ impl Model {
     fn moved_today(&self, key: KeyId) -> i128 {
         let today = self.now.exchange.now.0 / DAY_MS;
         self.operators.totals.get(&key).filter(|it| it.0 == today).map_or(0, |it| it.1)
+    }
+
+    /// Adds a movement that is carried over to their totals for the day of the restore, or for any later today.
+    pub(crate) fn count_for_custodys_keys(&mut self, movement: &Movement) {
+        let (amount, exchange) = (self.amount_of(&Op::Move(movement.clone().into())), &self.now.exchange);
+        let day = exchange.now.max(exchange.history.time()).0 / DAY_MS;
+        for (key, _) in self.live_operators() {
+            let counts = self.operators.safeguards.is_some() && amount > 0;
+            if counts && self.roles_of(key).contains(&OperatorRole::Custody) {
+                let total = self.operators.totals.entry(key).or_default();
+                *total = (day, amount + if total.0 == day { total.1 } else { 0 });
+            }
+        }
     }
 
     fn waiting(&self) -> impl Iterator<Item = &Proposal> {

@@ -94,6 +94,7 @@ impl Model {
         entry.ops.iter().for_each(|(who, op)| self.act_for(*who, op));
         self.now.exchange.end_request();
         self.book_again(&entry.movements, &entry.paid);
+        self.pause_what_debtors_gave_away();
         self.now.exchange.withdrawals.hold_for_restore(entry.unknown_after);
         self.publish();
     }
@@ -109,8 +110,18 @@ impl Model {
                 exchange.execute(who, &Op::CancelAll { market: None });
             }
         }
-        exchange.end_request();
+        self.pause_what_debtors_gave_away();
+        self.now.exchange.end_request();
         self.publish();
+    }
+
+    fn pause_what_debtors_gave_away(&mut self) {
+        for (program, giver) in self.now.exchange.withdrawals.givers.clone() {
+            if self.now.exchange.withdrawals.owed_by(giver) > 0 {
+                self.now.exchange.withdrawals.givers.remove(&program);
+                self.act(Admin::PauseProgram { program, paused: true });
+            }
+        }
     }
 
     /// Ends a restore that was prepared under rules 4.
@@ -128,6 +139,7 @@ impl Model {
         self.counted.extend(&amends.rights);
         self.make_amends(amends);
         self.keys.end_native_sessions();
+        self.now.exchange.withdrawals.is_repeating = false;
         self.operators.proposals.clear();
         self.cutoffs = Some([SessionId(time.0), SessionId::at(time, u64::MAX)]);
     }
@@ -249,6 +261,7 @@ impl Model {
         for (who, id) in revoked {
             if self.strike(who, id) {
                 self.now.exchange.tell(venue, self.keys.memo_of_revoking(who, id));
+                self.pass_on(who, crate::accounts::Deferred::Revocation(self.keys.public(who, id)));
             }
         }
         lost.iter().for_each(|right| self.take_away(*right, &lost));
@@ -268,6 +281,7 @@ impl Model {
             self.act(Admin::ListMarket { spec, mark: Ticks(1) });
             self.act(Admin::SettleMarket { market: MarketId(number), price: Ticks(1) });
         }
+        self.pause_what_debtors_gave_away();
         self.now.exchange.end_request();
         amends.sessions.iter().for_each(|session| self.keys.raise_floor(*session));
         self.publish();
@@ -304,6 +318,9 @@ impl Model {
                     Ok(()) => heir,
                     Err(_) => self.now.exchange.open_account(),
                 });
+                if heir.is_some() {
+                    self.now.exchange.withdrawals.givers.entry(id).or_insert(owner);
+                }
                 _ = self.manage(owner, id, &Manage::HandOver(heir));
             }
         }

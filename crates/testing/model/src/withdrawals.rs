@@ -14,6 +14,10 @@ pub struct Withdrawals {
     pub two_step: bool,
     pub requests: BTreeMap<(AccountId, Reference), WithdrawalRequest>,
     pub requested_again: i128,
+    /// Whether a backup's last entries are running again.
+    pub is_repeating: bool,
+    /// Who had each program that was handed over in an abandoned block.
+    pub givers: BTreeMap<AccountId, AccountId>,
 }
 
 impl Withdrawals {
@@ -175,6 +179,8 @@ impl Model {
             exchange.withdrawals.debts.owe_venue(account, amount.0);
             Funds::Withdraw(amount)
         };
-        self.note_movement(account, Movement { reference, funds }, account);
+        let movement = Movement { reference, funds };
+        self.count_for_custodys_keys(&movement);
+        self.note_movement(account, movement, account);
     }
 }

@@ -58,7 +58,9 @@ impl Exchange {
             }
             _ => {}
         }
-        if self.net_deposits != deposits {
+        if self.net_deposits < deposits && self.withdrawals.is_repeating {
+            self.withdrawals.taken_again += deposits - self.net_deposits;
+        } else if self.net_deposits != deposits {
             let (amount, reference) = (Atoms(self.net_deposits - deposits), reference.cloned());
             self.tell(
                 AccountId::VENUE,
