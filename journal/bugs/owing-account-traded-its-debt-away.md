@@ -12,4 +12,4 @@ Taking it all at once lost, as that liquidates a customer whose deposit is about
 
 **Test.** `crates/engine/exchange/tests/rules/owing.rs`, and `an_account_that_owes_closes_near_the_mark_and_not_at_a_friends_price`.
 
-**Cost.** A close can still cost its fee and 0.1%, or no taker could cross a spread. An account that owes all that it has cannot close into a wider book, and its stop is then removed.
+**Cost.** A close can still cost its fee and 0.1%, or no taker could cross a spread. An account that owes all that it has cannot close into a wider book, so [its stop waits](debtor-lost-its-stop.md).

@@ -162,6 +162,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A reduce-only stop waits while what its account owes keeps it from trading. Before, it was removed.
+    pub fn keeps_debtors_stops(self) -> bool {
+        self >= Self(6)
+    }
+
     /// No abandoned change undoes a later decision, revokes the last operator, or leaves a resumed program
     /// paused and without an owner.
     pub fn amends_lock_nobody_out(self) -> bool {

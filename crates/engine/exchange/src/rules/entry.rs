@@ -213,7 +213,8 @@ impl Engine {
         let goes_on = (kept > Lots::ZERO).then_some(RemoveReason::WorkLimit);
         let attempt = |this: &mut Self, out: &mut Output| {
             let id = accept(this, out);
-            this.take(incoming, id, kept, out)
+            let matched = this.take(incoming, id, kept, out);
+            Matched { stop: matched.stop.map(|why| this.spare_debtors_stop(incoming, why)), ..matched }
         };
         if order.tif == TimeInForce::FillOrKill {
             // Only matching knows which makers can afford to trade, so it tries and undoes.
@@ -257,6 +258,16 @@ impl Engine {
             Some(RemoveReason::ReduceOnly | RemoveReason::Bracket) => Reject::WouldIncrease,
             _ => Reject::CannotFill,
         }
+    }
+
+    /// What an account owes keeps it from closing far from the mark. Its stop then waits for a better price.
+    fn spare_debtors_stop(&self, incoming: &Incoming, why: RemoveReason) -> RemoveReason {
+        let waits = why == RemoveReason::MarginShort
+            && incoming.fired.is_some()
+            && incoming.order.reduce_only
+            && self.owes(incoming.account)
+            && self.rules.keeps_debtors_stops();
+        if waits { RemoveReason::StalePrice } else { why }
     }
 
     fn take(&mut self, incoming: &Incoming, id: OrderId, kept: Lots, out: &mut Output) -> Matched {

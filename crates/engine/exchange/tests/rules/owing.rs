@@ -42,6 +42,17 @@ fn a_close_gives_a_friend_only_a_spread_or_what_is_not_owed() {
 }
 
 #[test]
+fn its_stop_waits_for_a_price_near_the_mark() {
+    for tif in ["ioc", "fok", ""] {
+        let mut desk = owing(50_000, &format!("1 sell 40@9600 reduce {tif} stop=10000"));
+        desk.script("2 buy 40@9900\n close\n close");
+        assert_eq!(desk.held(1), 40, "{tif}");
+        desk.script("2 buy 40@9990\n close");
+        assert_eq!(desk.held(1), 0, "{tif}");
+    }
+}
+
+#[test]
 fn a_stale_mark_or_an_isolated_stake_gives_no_more_room() {
     let mut desk = owing(50_000, "");
     desk.close(6_500);

@@ -283,7 +283,10 @@ impl Exchange {
         let waits = self.closes_a_part && !is_immediate(&new.order);
         let stopped = stopped.or(waits.then_some(RemoveReason::WorkLimit));
         let is_cut_short = source != Source::Operation
-            && matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit));
+            && match stopped {
+                Some(RemoveReason::MarginShort) => new.order.reduce_only && self.withdrawals.owed_by(new.owner) > 0,
+                _ => matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit)),
+            };
         if let Some(saved) = saved.filter(|_| !is_filled) {
             *self = Self { steps: self.steps, removals: self.removals, dust: self.dust, ..saved };
             self.count_in_vain(new.owner, met);
