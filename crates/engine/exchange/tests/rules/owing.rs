@@ -47,7 +47,7 @@ fn its_stop_waits_for_a_price_near_the_mark() {
         let mut desk = owing(50_000, &format!("1 sell 40@9600 reduce {tif} stop=10000"));
         desk.script("2 buy 40@9900\n close\n close");
         assert_eq!(desk.held(1), 40, "{tif}");
-        desk.script("2 buy 40@9990\n close");
+        desk.script("2 buy 40@9990 #2\n close");
         assert_eq!(desk.held(1), 0, "{tif}");
     }
 }

@@ -273,7 +273,7 @@ fn the_feed_shows_only_the_deposits_of_the_backups_last_entries_again() {
 #[test]
 fn a_masters_key_that_a_latecomer_revokes_leaves_its_sub_accounts_too() {
     let mut venue = Venue::new(1);
-    venue.accepts(ALICE, Op::AddKey(KeyGrant { key: key(7), role: Role::Trader }.into()));
+    venue.send(ALICE, [Op::AddKey(KeyGrant { key: key(7), role: Role::Trader }.into())]);
     let mut venue = restored(venue, Restore::default());
     venue.accepts(ALICE, Op::OpenSubAccount("desk".into()));
     venue.close();

@@ -119,7 +119,7 @@ async fn withdrawals_that_a_folder_knows_as_paid_are_taken_again_once() {
 async fn a_withdrawal_among_the_backups_last_entries_is_not_taken_twice() {
     // A checkpoint would vouch for the entries whose commit the folder is to forget.
     let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-    options.replica_args.push("--checkpoint-every=1000".into());
+    options.replica_args.push("--checkpoint-every=100".into());
     let mut site = Site::with(options).await;
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));
     let before = site.next_boundary(follower).await;
