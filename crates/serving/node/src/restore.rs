@@ -191,7 +191,8 @@ impl RestoreArgs {
         if ending.rules > own {
             remark!(
                 "the backup is of rules {own}, and the restore activates rules {} to carry everything \
-                 over, so every node must run this build. To go back to an earlier release instead, \
+                 over, unless most voters' old folders show that nothing needs them. So every node must run \
+                 this build. To go back to an earlier release instead, \
                  restore with --keep-rules, which lists what is then lost. Starting a founder with \
                  --rules keeps them too",
                 ending.rules

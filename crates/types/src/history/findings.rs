@@ -99,7 +99,9 @@ impl Findings {
         let restricts = |it: &Admin| {
             matches!(it, Admin::SetSafeguards(Some(_)) | Admin::SetAccountCeilings { .. })
         };
+        let has_lost_nothing = self.committed == u64::MAX;
         let needs_none = self.unknown_after().is_none()
+            && (has_lost_nothing || self.is_end_witnessed())
             && self.paid.is_empty()
             && self.movements.is_empty()
             && self.lost_beyond(restored).is_empty()
@@ -203,5 +205,21 @@ impl Admin {
             Self::HoldTakers { market, .. } => Some((Some(market), 2)),
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_folders_of_most_voters_show_that_earlier_rules_will_do() {
+        let (voters, end) = (BTreeSet::from_iter((1..=5).map(NodeId)), Moment::default());
+        let mut findings = Findings { whole_to: Some(end), ..Findings::default() };
+        let rules = [1, 2, 3].map(|id| {
+            findings.note_folder(NodeId(id), end, voters.clone());
+            findings.rules_after(Rules(4))
+        });
+        assert_eq!(rules, [Rules::NEWEST, Rules::NEWEST, Rules(4)]);
     }
 }
