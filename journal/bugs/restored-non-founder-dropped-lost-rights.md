@@ -1,8 +1,8 @@
 # A restored replica that was no founder dropped its folder's lost rights
 
-**Found by** a review of the restore's code.
+**Found by** a review of the restore's code, and an independent test of restores.
 
-**How it showed.** A voter had been promoted after the backup. `restore --abandoned` on it said that a key stays revoked, and exited 0. The replica could only join empty, and the key worked again.
+**How it showed.** A voter had been promoted after the backup. `restore --abandoned` on it said that a key stays revoked, and exited 0. The replica could only join empty, and the key worked again. A folder of a timeline before the backup's lost its freezes in the same way.
 
 **Cause.** `restore` noted a folder's money in the store of records, but kept its rights only in the restored folder.
 

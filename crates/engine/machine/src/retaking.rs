@@ -16,11 +16,14 @@ pub struct LateMoney {
     pub movements: BTreeSet<PastMovement>,
     /// The deposits, which are only listed.
     pub deposits: BTreeSet<PastDeposit>,
+    /// Whether the replica has a source that the last restore did not read.
+    pub is_latecomers: bool,
 }
 
 impl LateMoney {
     /// Removes what a state can never take. Describes what is left to the operator, unless a restore has listed it.
     pub fn take_out_of_reach(&mut self, machine: &Machine) -> Vec<String> {
+        let may_have_missed = |at| machine.may_have_missed(at, self.is_latecomers);
         let paid = self.paid.extract_if(.., |(at, it)| !machine.can_reach(*at, it.account));
         let paid = paid.map(|(at, it)| (at, it.account, it.movement()));
         let moved =
@@ -29,10 +32,10 @@ impl LateMoney {
         let lacks = |(_, sender, it): (Moment, _, Movement)| {
             format!("{}, since this history lacks that account", it.describe(sender))
         };
-        let mut left = Vec::from_iter(all.filter(|it| machine.may_have_missed(it.0)).map(lacks));
+        let mut left = Vec::from_iter(all.filter(|it| may_have_missed(it.0)).map(lacks));
         for ((at, _), sender, it) in &self.movements {
             if matches!(it.funds, Funds::Transfer { to, .. } if machine.known(to).is_err())
-                && machine.may_have_missed(*at)
+                && may_have_missed(*at)
             {
                 left.push(format!(
                     "{}, which the venue collects for want of that receiver",
@@ -43,7 +46,7 @@ impl LateMoney {
         for (at, account, amount, reference) in std::mem::take(&mut self.deposits) {
             let funds = Funds::Deposit { account, amount };
             let sent = reference.clone().map(|reference| Movement { reference, funds });
-            if machine.may_have_missed(at)
+            if may_have_missed(at)
                 && !sent.is_some_and(|it| Naming::new(machine).has(AccountId::VENUE, &it))
             {
                 let what = Custody { account, amount, reference }.describe_deposit();
@@ -116,8 +119,8 @@ impl Machine {
     }
 
     /// Whether the restore that abandoned a block may not have read it. That has noted only the last which it read.
-    fn may_have_missed(&self, at: Moment) -> bool {
-        let is_unsure = self.withdrawals.unknown_after().is_some();
+    fn may_have_missed(&self, at: Moment, is_latecomers: bool) -> bool {
+        let is_unsure = is_latecomers || self.withdrawals.unknown_after().is_some();
         self.forks
             .restore_after(at.0)
             .is_some_and(|it| it.to < at || (is_unsure && it.to.0 != at.0))

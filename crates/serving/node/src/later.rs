@@ -5,7 +5,7 @@ use crate::{replica::load_threads, wiring::now};
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Flows, Notes, Store, is_live, moved_to};
+use kestrel_records::{Abandoned, Notes, Store, is_live, moved_to};
 use kestrel_replica::Verified;
 use kestrel_restore::Outline;
 use kestrel_types::*;
@@ -64,13 +64,29 @@ fn replay(path: &Path, cluster: &str, mut each: impl FnMut(HistoryId, &Chunk)) -
     Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
 }
 
+/// All that folders tell of money and rights, in any history. Each restore picks what it has abandoned.
+pub(crate) struct Testimony(Abandoned, Findings);
+
+impl Testimony {
+    pub fn new() -> Self {
+        Self(Abandoned::new(Lineage::default(), BlockId::default(), now().wall), <_>::default())
+    }
+
+    fn read(&mut self, history: HistoryId, chunk: &Chunk) {
+        self.0.read_chunk(history, chunk, &mut self.1);
+    }
+
+    pub fn into_notes(self) -> Notes {
+        let Amends { rights, barred, .. } = self.1.amends;
+        Notes { rights, barred, ..self.0.flows.notes() }
+    }
+}
+
 /// Notes an abandoned folder's movements and lost rights in the replica's store, where they outlast the folder.
 pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()> {
-    let mut found = Abandoned::new(Lineage::default(), BlockId::default(), now().wall);
-    let mut told = Findings::default();
-    let read = replay(path, cluster, |history, chunk| found.read_chunk(history, chunk, &mut told));
-    let Amends { rights, barred, .. } = told.amends;
-    (Notes { rights, barred, ..found.flows.notes() }.keep(store).and(read.map(drop)))
+    let mut all = Testimony::new();
+    let read = replay(path, cluster, |history, chunk| all.read(history, chunk));
+    (all.into_notes().keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
 }
 
@@ -105,23 +121,21 @@ impl Restored<'_> {
     }
 
     /// Adds what a folder tells, after the records have been read. Gives its end and its voters, if it comes from this one.
-    /// `flows` gets all its money, also that of blocks which this restore does not abandon, and `rights` the changes
-    /// that its events tell of.
+    /// `all` also gets the blocks which this restore does not abandon.
     pub fn read_folder(
         &self,
         path: &Path,
         found: &mut Abandoned,
-        (flows, rights): (&mut Flows, &mut Amends),
+        all: &mut Testimony,
     ) -> Result<Option<(Moment, BTreeSet<NodeId>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
         let (mut told, mut last_read) = (Findings::default(), BlockId::default());
         let later = replay(path, self.cluster, |history, chunk| {
             found.read_chunk(history, chunk, &mut told);
-            flows.note_chunk(history, chunk);
+            all.read(history, chunk);
             last_read = chunk.block;
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
-        rights.merge(told.amends.clone());
 
         let is_joined_up = found.told_to() >= later.end.cursor.block;
         let (own, history, findings) =

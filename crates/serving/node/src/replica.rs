@@ -260,6 +260,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
     let claim = running.claim_for(None);
     args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
+    let is_latecomer = !running.begun.founders.contains(&args.id) || !args.abandoned.is_empty();
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
     config.backup = backup;
@@ -296,7 +297,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let replica = wiring.clone();
-    history::tell_addenda(records.clone(), cluster.clone(), move |input| replica.post(input))?;
+    history::tell_addenda(records.clone(), (cluster.clone(), is_latecomer), move |input| replica.post(input))?;
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
         let wiring = wiring.clone();

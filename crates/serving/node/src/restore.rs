@@ -11,12 +11,12 @@ use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Flows, Location, Notes, Store};
+use kestrel_records::{Abandoned, Location, Store};
 use kestrel_replica::Verified;
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
-use kestrel_types::{AccountId, Amends, BlockId, Boundary, HistoryId, Millis, NodeId};
+use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId};
 use std::{path::PathBuf, sync::Arc};
 
 /// Fill a replica's empty data folder from a backup, to begin a new history
@@ -278,13 +278,13 @@ impl RestoreArgs {
         let Restored { state, .. } = restored;
         let (recorded_to, mut told_to) =
             (found.findings.end, (state.lineage.history(), state.extent().end));
-        let (mut flows, mut told) = (Flows::default(), Amends::default());
+        let mut all = later::Testimony::new();
         found.expect_no_hole();
         let ends = ends.iter().map(|it| it.folder.path());
         let cut =
             self.boundary.map(|_| &*self.backup).into_iter().chain(ends).map(|it| (it, false));
         for (folder, is_last) in cut.chain(self.abandoned.iter().map(|it| (&**it, true))) {
-            let read = restored.read_folder(folder, found, (&mut flows, &mut told));
+            let read = restored.read_folder(folder, found, &mut all);
             match read.with_context(|| format!("cannot read {}", folder.display())) {
                 // Damage after the boundary may be the reason for it.
                 Err(why) if self.partial || !is_last => remark!("{why:#}"),
@@ -330,7 +330,7 @@ impl RestoreArgs {
              check their viewers"
         );
         // The replica may end up as no founder, and a later restore may lack these sources.
-        let mut notes = Notes { rights: told.rights, barred: told.barred, ..flows.notes() };
+        let mut notes = all.into_notes();
         notes.merge(found.flows.notes());
         let store = Store::new(&self.own_records()?, restored.cluster);
         match store.and_then(|it| notes.keep(&it)) {

@@ -211,12 +211,13 @@ fn a_latecomer_lists_a_transfer_to_a_lost_account_even_after_two_restores() {
         it.accepts(ALICE, under("bill", Funds::Transfer { to: BOB, amount: Atoms(7) }))
     });
     let amends = Amends { known_to: (HistoryId(1 << 36), BlockId::FIRST), ..Amends::default() };
-    let venue = restored(
-        Venue::new(1),
-        Restore { amends, unknown_after: Some(BlockNumber(1)), ..Restore::default() },
-    );
-    let mut late = kestrel_machine::LateMoney { movements: known.movements, ..<_>::default() };
-    assert!(late.take_out_of_reach(&venue.machine)[0].contains("reference bill"));
+    for unknown_after in [Some(BlockNumber(1)), None] {
+        let restore = Restore { amends: amends.clone(), unknown_after, ..Restore::default() };
+        let (movements, is_latecomers) = (known.movements.clone(), unknown_after.is_none());
+        let mut late = kestrel_machine::LateMoney { movements, is_latecomers, ..<_>::default() };
+        let left = late.take_out_of_reach(&restored(Venue::new(1), restore).machine);
+        assert!(left[0].contains("reference bill"));
+    }
 }
 
 #[test]

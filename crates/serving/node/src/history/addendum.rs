@@ -16,15 +16,15 @@ const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// Gives the replica each part as soon as it is known, from a thread that waits for as long as the store is away.
 pub(crate) fn tell_addenda(
     RecordsConfig { store, lineage, .. }: RecordsConfig,
-    file: ClusterConfig,
+    (file, is_latecomer): (ClusterConfig, bool),
     tell: impl Fn(Input) + Send + 'static,
 ) -> std::io::Result<()> {
     tell(Input::evidence(Evidence { is_unread: !lineage.0.is_empty(), ..Evidence::default() }));
     let thread = std::thread::Builder::new().name("addendum".into());
-    thread.spawn(move || read_and_tell(&store, &lineage, &file, tell)).map(drop)
+    thread.spawn(move || read_and_tell(&store, &lineage, (&file, is_latecomer), tell)).map(drop)
 }
 
-fn read_and_tell(store: &Store, lineage: &Lineage, file: &ClusterConfig, tell: impl Fn(Input)) {
+fn read_and_tell(store: &Store, lineage: &Lineage, (file, is_latecomers): (&ClusterConfig, bool), tell: impl Fn(Input)) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
     let mut damage = Vec::new();
     let (mut amends, mut notes) = match Abandoned::summary(store, last.history) {
@@ -35,7 +35,7 @@ fn read_and_tell(store: &Store, lineage: &Lineage, file: &ClusterConfig, tell: i
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
     let offer = |payouts: Payouts, (movements, deposits), doubtful, damage| {
         let paid = payouts.0.into_iter().map(|it| (it.at, it.paid)).collect();
-        let (history, money) = (last.history, LateMoney { paid, movements, deposits });
+        let (history, money) = (last.history, LateMoney { paid, movements, deposits, is_latecomers });
         tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
     let Notes { payouts, movements, deposits, rights, barred } = notes.abandoned_by(lineage);
