@@ -392,3 +392,20 @@ async fn a_restore_passes_on_the_revocation_of_a_key_that_its_backup_never_had()
     }
     assert!(!site.is_let_in(&bot, withdraw()).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_one_restore_suspended_works_after_the_restore_of_a_later_backup() {
+    let (mut site, bot) = (Site::open().await, KeyFile::generate(AccountId(1)));
+    let (_, others) = depose(&mut site, request(1, add(&bot)), None).await;
+    assert!(site.is_let_in(&site.keys[0], add(&bot)).await);
+    site.back_up_running(others[0], "late").await;
+    for backup in ["backup", "late"] {
+        site.shelve(&ALL, &format!("before-{backup}"));
+        site.restore(&ALL, backup, &[]).await;
+        site.serving(&ALL).await;
+        assert_eq!(site.is_let_in(&bot, withdraw()).await, backup == "late");
+        if backup != "late" {
+            site.await_a_restored_historys_records().await;
+        }
+    }
+}
