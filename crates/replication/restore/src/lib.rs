@@ -12,6 +12,7 @@
 //! - `standing` is what a folder stores of all this.
 
 mod beginning;
+mod deposits;
 mod founding;
 mod history;
 mod outline;
@@ -26,6 +27,7 @@ pub use founding::Ticket;
 pub use history::{Begun, Claim, Claims, Origin, Running};
 pub use kestrel_machine::Ending;
 pub use outline::Outline;
-pub use report::{describe_deposits, describe_ending};
+pub use deposits::describe_deposits;
+pub use report::describe_ending;
 pub use standing::Standing;
 pub use startup::{Flags, Folder, Next, Startup};

@@ -3,9 +3,8 @@
 use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
-use std::collections::{BTreeMap, BTreeSet};
 
-fn money(amount: Atoms) -> String {
+pub(crate) fn money(amount: Atoms) -> String {
     Scale::MONEY.format(amount.0)
 }
 
@@ -13,79 +12,8 @@ fn json(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("it has no map").replace('"', "")
 }
 
-/// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
-pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<String> {
-    let mut deposits = deposits.to_vec();
-    for event in ending.iter().flat_map(|it| &it.repeated) {
-        let is_it = |deposit: &Custody| matches!(event, Event::Custody(it) if **it == *deposit);
-        deposits.iter().position(is_it).map(|at| deposits.remove(at));
-    }
-    // What an account's deposits must make up for, since the new history will never collect it.
-    let (mut untaken, mut sent) = (BTreeMap::<_, Atoms>::new(), BTreeMap::<_, Atoms>::new());
-    deposits.iter().for_each(|it| *sent.entry(it.account).or_default() += it.amount);
-    let mut unpaid = Vec::new();
-    if let Some(ending) = ending {
-        let unknown = deposits.iter().map(|it| it.account).filter(|it| !ending.has_account(*it));
-        untaken.extend(unknown.map(|account| (account, Atoms::ZERO)));
-        for it in ending.retaken.iter().filter(|it| is_lost(it, ending)) {
-            *untaken.entry(it.paid.account).or_default() += it.paid.amount - it.taken;
-        }
-        let transfers = ending.redone.iter().filter(|_| ending.rules.holds_withdrawals());
-        for Redone { sender, movement, outcome } in transfers {
-            let Some(((from, to), amount)) = movement.funds.as_transfer(*sender) else { continue };
-            // A master that this history has keeps the money of a sub-account that it lacks.
-            if outcome.is_err() && ending.has_account(*sender) {
-                continue;
-            }
-            // Abandoned trades may have paid for it, and their losers have that money back.
-            let mut covered = amount;
-            if !ending.has_account(from) {
-                let spent = untaken.entry(from).or_default();
-                let left = sent.get(&from).copied().unwrap_or_default() - *spent;
-                covered = left.clamp(Atoms::ZERO, amount);
-                *spent += amount;
-            }
-            if !ending.has_account(to) {
-                untaken.entry(to).or_default();
-                *sent.entry(to).or_default() += covered;
-            } else if !ending.has_account(from) {
-                let (covered, name) = (money(covered), &movement.reference);
-                unpaid.push(format!(
-                    "deposit {covered} to account {to}, which is what account {from} can pay of transfer {name}"
-                ));
-            }
-        }
-        untaken.remove(&AccountId::VENUE);
-    }
-    let redone = ending.iter().flat_map(|it| &it.redone).filter(|it| it.sender == AccountId::VENUE);
-    let used_up = BTreeSet::from_iter(redone.map(|it| &it.movement.reference));
-    let line = |deposit: &Custody| {
-        let advice = if untaken.contains_key(&deposit.account) {
-            "do NOT send it as it was"
-        } else if deposit.reference.as_ref().is_some_and(|it| used_up.contains(it)) {
-            "send it under a new reference, since another has that one"
-        } else {
-            "send it again"
-        };
-        format!("{}, is abandoned; {advice}", deposit.describe_deposit())
-    };
-    let net = |(&account, &untaken): (&AccountId, &Atoms)| {
-        let sent = sent.get(&account).copied().unwrap_or_default();
-        let due = money((sent - untaken).max(Atoms::ZERO));
-        let advice = match ending.is_some_and(|it| it.has_account(account)) {
-            true => format!("send it only {due}"),
-            false => format!("this history has no such number, so open it again with {due}"),
-        };
-        let [sent, untaken] = [sent, untaken].map(money);
-        format!(
-            "account {account} was sent {sent}, and paid {untaken} that is not taken again; {advice}"
-        )
-    };
-    deposits.iter().map(line).chain(untaken.iter().map(net)).chain(unpaid).collect()
-}
-
 /// Whether part of a withdrawal is neither taken nor owed.
-fn is_lost(Retaken { paid, taken }: &Retaken, ending: &Ending) -> bool {
+pub(crate) fn is_lost(Retaken { paid, taken }: &Retaken, ending: &Ending) -> bool {
     *taken < paid.amount && !(ending.rules.holds_withdrawals() && ending.has_account(paid.account))
 }
 
@@ -364,23 +292,5 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
         _ => Default::default(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lost_accounts_receiver_gets_no_more_than_that_account_was_sent() {
-        let (lost, to) = (AccountId(9), AccountId(1));
-        let funds = Funds::Transfer { to, amount: Atoms(19_000_000) };
-        let movement = Movement { reference: "bill".parse().unwrap(), funds };
-        let redone = vec![Redone { sender: lost, movement, outcome: Err(Reject::UnknownAccount) }];
-        let amended = Amended { reserved: 1..2, ..Amended::default() };
-        let ending = Ending { rules: Rules::NEWEST, redone, amended, ..Ending::default() };
-        let deposit = Custody { account: lost, amount: Atoms(10_000_000), reference: None };
-        let lines = describe_deposits(&[deposit], Some(&ending));
-        assert!(lines.iter().any(|it| it.starts_with("deposit 10 to account 1")), "{lines:?}");
     }
 }

@@ -110,8 +110,11 @@ impl Flows {
     /// The deposits that were not reversed, in the order of their blocks, with those that have references first.
     pub fn deposits(&self) -> Vec<Custody> {
         let (mut seen, mut all) = (BTreeSet::new(), self.standing_deposits());
-        all.retain(|(_, account, amount, it)| {
-            it.is_none() || seen.insert((*account, *amount, it.clone()))
+        let mut counts = BTreeMap::<_, u32>::new();
+        all.retain(|&(at, account, amount, ref it)| {
+            // A backup's last entries run in blocks of the same numbers in each history.
+            let count = counts.entry((at, account, amount)).and_modify(|it| *it += 1).or_default();
+            seen.insert((account, amount, it.clone().ok_or((at.1, *count))))
         });
         all.into_iter()
             .map(|(_, account, amount, reference)| Custody { account, amount, reference })
@@ -246,7 +249,7 @@ mod tests {
             Vec::from_iter(findings.paid().map(|it| format!("{} {}", it.reference, it.amount)));
         assert_eq!(paid, ["already-paid:0.1.1 5", "already-paid:0.1.2 7", "earlier 5", "named 5"]);
         let named = Vec::from_iter(flows.deposits().into_iter().map(|it| it.reference.is_some()));
-        assert_eq!(named, [true, false, false]);
+        assert_eq!(named, [true, false]);
     }
 
     #[test]
