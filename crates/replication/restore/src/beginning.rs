@@ -67,9 +67,11 @@ pub fn plan(
     let (branch, kept) = log.fork(log.commit);
     let stops = [branch.unwrap_or(last), log.commit.max(findings.committed), last];
     let replayed = kestrel_replica::replay_to_end(disk, threads, stops, &mut |_, chunk| {
-        let updates = chunk.updates.iter().flatten().filter(|_| branch.is_some() && chunk.block > kept);
+        let updates =
+            chunk.updates.iter().flatten().filter(|_| branch.is_some() && chunk.block > kept);
         let events = updates.flat_map(|it| it.events);
-        repeated.extend(events.filter(|it| matches!(it, Event::Custody(_) | Event::CustodyStep(_))));
+        repeated
+            .extend(events.filter(|it| matches!(it, Event::Custody(_) | Event::CustodyStep(_))));
     });
     let (mut machine, committed) = replayed.map_err(io::Error::other)?;
     let end = log.end().cursor;

@@ -56,7 +56,8 @@ fn settle(
     payments: &mut [Payment],
     ending: &Ending,
 ) -> BTreeMap<AccountId, Unbooked> {
-    let named = payments.iter().flat_map(|it| [it.from, it.to]).chain(deposits.iter().map(|it| it.account));
+    let named =
+        payments.iter().flat_map(|it| [it.from, it.to]).chain(deposits.iter().map(|it| it.account));
     let lost = named.filter(|it| !ending.has_account(*it));
     let mut books = BTreeMap::from_iter(lost.map(|it| (it, Unbooked::default())));
     for it in ending.retaken.iter().filter(|it| is_lost(it, ending)) {
@@ -69,7 +70,8 @@ fn settle(
     for _ in 0..ROUNDS {
         for Payment { from, to, amount, covered, .. } in &mut *payments {
             let rest = *amount - *covered;
-            let more = books.get(from).map_or(rest, |it| it.sent - it.spent).clamp(Atoms::ZERO, rest);
+            let more =
+                books.get(from).map_or(rest, |it| it.sent - it.spent).clamp(Atoms::ZERO, rest);
             *covered += more;
             books.entry(*from).and_modify(|it| it.spent += more);
             books.entry(*to).and_modify(|it| it.sent += more);
@@ -89,7 +91,8 @@ fn made_good(deposit: &Custody) -> Option<AccountId> {
 
 /// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
 pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<String> {
-    let line = |it: &Custody, advice: &str| format!("{}, is abandoned; {advice}", it.describe_deposit());
+    let line =
+        |it: &Custody, advice: &str| format!("{}, is abandoned; {advice}", it.describe_deposit());
     let Some(ending) = ending else {
         let advice = "send it again, unless the custody feed shows it in the new history";
         return deposits.iter().map(|it| line(it, advice)).collect();
@@ -99,8 +102,9 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
         let is_it = |deposit: &&Custody| matches!(event, Event::Custody(it) if **it == **deposit);
         deposits.iter().position(is_it).map(|at| deposits.remove(at));
     }
-    let (needless, deposits): (Vec<_>, Vec<_>) =
-        deposits.into_iter().partition(|it| made_good(it).is_some_and(|it| ending.accounts.has(it)));
+    let (needless, deposits): (Vec<_>, Vec<_>) = deposits
+        .into_iter()
+        .partition(|it| made_good(it).is_some_and(|it| ending.accounts.has(it)));
     let mut payments = payments(ending);
     let books = settle(&deposits, &mut payments, ending);
 
@@ -119,7 +123,8 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
     let is_back = "do NOT send it, since the account that it made good is back";
     lines.extend(needless.iter().map(|it| line(it, is_back)));
 
-    let listed = BTreeSet::from_iter(deposits.iter().flat_map(|it| &it.reference).map(|it| it.as_str()));
+    let listed =
+        BTreeSet::from_iter(deposits.iter().flat_map(|it| &it.reference).map(|it| it.as_str()));
     let mut advise = |what: String, reference: String| {
         if !listed.contains(&*reference) {
             lines.push(format!("{what}, under the reference {reference}"));
@@ -127,7 +132,8 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
     };
     for (account, Unbooked { sent, spent }) in books {
         let [due, sent, spent] = [(sent - spent).max(Atoms::ZERO), sent, spent].map(money);
-        let what = format!("account {account} was sent {sent}, and paid {spent} that is not taken again");
+        let what =
+            format!("account {account} was sent {sent}, and paid {spent} that is not taken again");
         match ending.has_account(account) {
             true => advise(format!("{what}; send it only {due}"), "of its deposit".into()),
             false => advise(
@@ -137,10 +143,15 @@ pub fn describe_deposits(deposits: &[Custody], ending: Option<&Ending>) -> Vec<S
         }
     }
     let mut counts = BTreeMap::<_, u32>::new();
-    for Payment { from, to, name, covered, .. } in payments.iter().filter(|it| ending.has_account(it.to)) {
-        let (count, covered) = (counts.entry(from).and_modify(|it| *it += 1).or_insert(1), money(*covered));
+    for Payment { from, to, name, covered, .. } in
+        payments.iter().filter(|it| ending.has_account(it.to))
+    {
+        let (count, covered) =
+            (counts.entry(from).and_modify(|it| *it += 1).or_insert(1), money(*covered));
         advise(
-            format!("deposit {covered} to account {to}, which is what account {from} can pay of transfer {name}"),
+            format!(
+                "deposit {covered} to account {to}, which is what account {from} can pay of transfer {name}"
+            ),
             format!("{MAKES_GOOD}{from}:{count}"),
         );
     }
@@ -178,7 +189,8 @@ mod tests {
 
     #[test]
     fn a_lost_accounts_receiver_gets_what_that_accounts_own_money_covers() {
-        let fund = |it| (ANN, Funds::SubAccountTransfer { sub_account: LOST, amount: Atoms(it * UNIT) });
+        let fund =
+            |it| (ANN, Funds::SubAccountTransfer { sub_account: LOST, amount: Atoms(it * UNIT) });
         for (moved, withdrawn, received, reopened) in [
             (vec![(LOST, pay(ANN, 19))], 0, 10, 0),
             (vec![(LOST, pay(ANN, 10)), (ANN, pay(LOST, 11))], 10, 10, 1),

@@ -23,11 +23,11 @@ mod tickets;
 mod trust;
 
 pub use beginning::{Sequel, plan};
+pub use deposits::describe_deposits;
 pub use founding::Ticket;
 pub use history::{Begun, Claim, Claims, Origin, Running};
 pub use kestrel_machine::Ending;
 pub use outline::Outline;
-pub use deposits::describe_deposits;
 pub use report::describe_ending;
 pub use standing::Standing;
 pub use startup::{Flags, Folder, Next, Startup};

@@ -178,8 +178,13 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
 fn describe_repeated(event: &Event, ending: &Ending) -> Option<String> {
     let what = match event {
         Event::Custody(it) if it.amount < Atoms::ZERO => {
-            let name = it.reference.as_ref().map_or("no reference".into(), |it| format!("reference {it}"));
-            format!("a withdrawal of {} from account {}, with {name}", money(-it.amount), it.account)
+            let name =
+                it.reference.as_ref().map_or("no reference".into(), |it| format!("reference {it}"));
+            format!(
+                "a withdrawal of {} from account {}, with {name}",
+                money(-it.amount),
+                it.account
+            )
         }
         Event::CustodyStep(it) => {
             let step = match it.step {

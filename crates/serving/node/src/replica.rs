@@ -297,7 +297,9 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let replica = wiring.clone();
-    history::tell_addenda(records.clone(), (cluster.clone(), is_latecomer), move |input| replica.post(input))?;
+    history::tell_addenda(records.clone(), (cluster.clone(), is_latecomer), move |input| {
+        replica.post(input)
+    })?;
 
     for (stage, inputs) in stages.into_iter().zip(receivers) {
         let wiring = wiring.clone();

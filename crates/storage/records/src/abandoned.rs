@@ -101,7 +101,11 @@ impl Abandoned {
                 match event {
                     Event::AccountOpened(account) => self.findings.note_account(*account),
                     Event::Administered(it) if matches!(**it, Admin::OpenAccount { .. }) => {}
-                    _ => self.note_event(event, (update.head.account, update.head.answer.is_some()), at),
+                    _ => self.note_event(
+                        event,
+                        (update.head.account, update.head.answer.is_some()),
+                        at,
+                    ),
                 }
             }
         }
@@ -254,9 +258,16 @@ impl Abandoned {
         Ok(())
     }
 
-    fn note_event(&mut self, event: &Event, (account, is_requested): (AccountId, bool), at: Moment) {
+    fn note_event(
+        &mut self,
+        event: &Event,
+        (account, is_requested): (AccountId, bool),
+        at: Moment,
+    ) {
         // Only a memo shows that an earlier restore did more than suspend a key of its backup's last entries.
-        let needs_memo = matches!(event, Event::KeyRevoked(_)) && !is_requested && at.0 != self.lineage.history();
+        let needs_memo = matches!(event, Event::KeyRevoked(_))
+            && !is_requested
+            && at.0 != self.lineage.history();
         if !needs_memo && !self.is_of_a_placeholder(event, account, at) {
             self.findings.note_event((account, at), event, self.now);
             self.note_revocation(event, (at.0, account));

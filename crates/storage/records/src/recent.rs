@@ -146,8 +146,8 @@ mod tests {
         let store = Store::on_disk(Arc::new(kestrel_disk::SimDisk::new(0)), "records");
         let records = Arc::new(Records::new(store.clone(), Lineage::default()));
         let head = UpdateHead { account: AccountId(1), seq: UpdateSeq(1), answer: None };
-        let updates =
-            [Event::KeyRevoked(KeyId(1)), Event::Done].map(|it| Update { head, events: [it].into() });
+        let updates = [Event::KeyRevoked(KeyId(1)), Event::Done]
+            .map(|it| Update { head, events: [it].into() });
         let mut recent = Recent::new(records.clone());
         let block = BlockId::FIRST;
         recent.add(&Chunk { block, updates: updates.iter().collect(), ..Chunk::default() });

@@ -127,7 +127,8 @@ impl Model {
 
     /// Adds a movement that is carried over to their totals for the day of the restore, or for any later today.
     pub(crate) fn count_for_custodys_keys(&mut self, movement: &Movement) {
-        let (amount, exchange) = (self.amount_of(&Op::Move(movement.clone().into())), &self.now.exchange);
+        let (amount, exchange) =
+            (self.amount_of(&Op::Move(movement.clone().into())), &self.now.exchange);
         let day = exchange.now.max(exchange.history.time()).0 / DAY_MS;
         for (key, _) in self.live_operators() {
             let counts = self.operators.safeguards.is_some() && amount > 0;

@@ -110,7 +110,8 @@ impl Machine {
         if self.operators.safeguards().is_none() || !self.rules().counts_what_is_carried_over() {
             return;
         }
-        let (op, now) = (Op::Move(movement.clone().into()), self.head.time.max(self.history().time()));
+        let (op, now) =
+            (Op::Move(movement.clone().into()), self.head.time.max(self.history().time()));
         for key in Vec::from_iter(self.operator_keys().map(|it| it.id)) {
             if let Ok(Gravity::Moves(amount @ Atoms(1..))) = self.check_roles(key, &op) {
                 self.operators.count_moved(key, amount, now);

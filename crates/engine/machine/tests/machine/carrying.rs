@@ -278,7 +278,9 @@ fn a_masters_key_that_a_latecomer_revokes_leaves_its_sub_accounts_too() {
     let mut venue = restored(venue, Restore::default());
     venue.accepts(ALICE, Op::OpenSubAccount("desk".into()));
     venue.close();
-    venue.apply(Entry::Addendum(Amends { barred: [(ALICE, key(7))].into(), ..<_>::default() }.into()));
+    venue.apply(Entry::Addendum(
+        Amends { barred: [(ALICE, key(7))].into(), ..<_>::default() }.into(),
+    ));
     venue.close();
     assert_eq!(venue.events().filter(|it| matches!(it, Event::KeyRevoked(_))).count(), 2);
 }
@@ -289,11 +291,18 @@ fn what_a_restore_carries_over_counts_towards_the_daily_cap() {
         let mut venue = Venue::new(1);
         let second = Admin::SetOperator { key: key(8), roles: OperatorRole::ALL.into() };
         let cap = Safeguards { daily_cap: Some(Atoms(1_000)), approval_above: None };
-        venue.send(OPERATOR, [wire(Atoms(900)), admin(second), admin(Admin::SetSafeguards(Some(cap)))]);
+        venue.send(
+            OPERATOR,
+            [wire(Atoms(900)), admin(second), admin(Admin::SetSafeguards(Some(cap)))],
+        );
         venue
     };
     let mut known = findings_since(backup(), |it| it.accepts(OPERATOR, reversal()));
-    known.note_paid(PaidOut { account: OPERATOR, reference: "fees".parse().unwrap(), amount: Atoms(5) });
+    known.note_paid(PaidOut {
+        account: OPERATOR,
+        reference: "fees".parse().unwrap(),
+        amount: Atoms(5),
+    });
     let mut venue = restored_knowing(backup, &known);
     let block = venue.machine.head().id.next().number;
     venue.apply(Entry::Close { block, time: crate::restores::HISTORY.time() });

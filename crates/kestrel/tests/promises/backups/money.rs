@@ -124,7 +124,10 @@ async fn a_withdrawal_among_the_backups_last_entries_is_not_taken_twice() {
     let follower = 1 + u64::from(site.venue.cluster.leader().await.unwrap() == NodeId(1));
     let before = site.next_boundary(follower).await;
     assert!(site.is_let_in(&site.keys[0], Op::Withdraw(PAID.into())).await);
-    site.venue.operator.run(vec![admin(Admin::Deposit { account: AccountId(2), amount: PAID })]).await;
+    site.venue
+        .operator
+        .run(vec![admin(Admin::Deposit { account: AccountId(2), amount: PAID })])
+        .await;
     site.next_boundary(follower).await;
     site.kill(&[follower]);
     site.await_records(5).await;

@@ -116,7 +116,8 @@ pub fn replay_to_end(
         replay(machine, (start, &tail), threads, Saved::for_reader(reader), |_, _| {})
     };
     run_to(&mut machine, sure.min(stop), None)?;
-    let roster = (stop < end).then(|| run_to(&mut machine, stop, Some(&mut *reader)).map(|()| machine.roster()));
+    let roster = (stop < end)
+        .then(|| run_to(&mut machine, stop, Some(&mut *reader)).map(|()| machine.roster()));
     let roster = roster.transpose()?;
     run_to(&mut machine, end, Some(reader))?;
     if at.index != end {

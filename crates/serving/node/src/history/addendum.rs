@@ -24,7 +24,12 @@ pub(crate) fn tell_addenda(
     thread.spawn(move || read_and_tell(&store, &lineage, (&file, is_latecomer), tell)).map(drop)
 }
 
-fn read_and_tell(store: &Store, lineage: &Lineage, (file, is_latecomers): (&ClusterConfig, bool), tell: impl Fn(Input)) {
+fn read_and_tell(
+    store: &Store,
+    lineage: &Lineage,
+    (file, is_latecomers): (&ClusterConfig, bool),
+    tell: impl Fn(Input),
+) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
     let mut damage = Vec::new();
     let (mut amends, mut notes) = match Abandoned::summary(store, last.history) {
@@ -35,7 +40,8 @@ fn read_and_tell(store: &Store, lineage: &Lineage, (file, is_latecomers): (&Clus
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
     let offer = |payouts: Payouts, (movements, deposits), doubtful, damage| {
         let paid = payouts.0.into_iter().map(|it| (it.at, it.paid)).collect();
-        let (history, money) = (last.history, LateMoney { paid, movements, deposits, is_latecomers });
+        let (history, money) =
+            (last.history, LateMoney { paid, movements, deposits, is_latecomers });
         tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
     let Notes { payouts, movements, deposits, rights, barred } = notes.abandoned_by(lineage);

@@ -284,7 +284,9 @@ impl Exchange {
         let stopped = stopped.or(waits.then_some(RemoveReason::WorkLimit));
         let is_cut_short = source != Source::Operation
             && match stopped {
-                Some(RemoveReason::MarginShort) => new.order.reduce_only && self.withdrawals.owed_by(new.owner) > 0,
+                Some(RemoveReason::MarginShort) => {
+                    new.order.reduce_only && self.withdrawals.owed_by(new.owner) > 0
+                }
                 _ => matches!(stopped, Some(RemoveReason::StalePrice | RemoveReason::WorkLimit)),
             };
         if let Some(saved) = saved.filter(|_| !is_filled) {
