@@ -223,6 +223,7 @@ impl Machine {
             unset: findings.settings_beyond(rules),
             sub_accounts,
             unknown_after,
+            ..Ending::default()
         }
     }
 

@@ -61,7 +61,7 @@ pub struct Begun {
     pub(crate) origin: Option<Origin>,
     /// The replicas that were restored to begin it.
     #[serde(rename = "joined")]
-    pub(crate) founders: BTreeSet<NodeId>,
+    pub founders: BTreeSet<NodeId>,
 }
 
 impl Begun {

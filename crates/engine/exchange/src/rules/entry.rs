@@ -213,11 +213,9 @@ impl Engine {
         let goes_on = (kept > Lots::ZERO).then_some(RemoveReason::WorkLimit);
         let attempt = |this: &mut Self, out: &mut Output| {
             let id = accept(this, out);
-            let matched = this.take(incoming, id, kept, out);
-            Matched {
-                stop: matched.stop.map(|why| this.spare_debtors_stop(incoming, why)),
-                ..matched
-            }
+            let mut matched = this.take(incoming, id, kept, out);
+            matched.stop = matched.stop.map(|why| this.spare_debtors_stop(incoming, why));
+            matched
         };
         if order.tif == TimeInForce::FillOrKill {
             // Only matching knows which makers can afford to trade, so it tries and undoes.
