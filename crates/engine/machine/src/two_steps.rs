@@ -139,9 +139,7 @@ impl Machine {
             self.exchange.withdraw(account, amount, reason, &mut self.outbox.open.raw)?;
             self.slow.note_withdrawal(account);
             let step = CustodyStepKind::Requested { destination: destination.clone() };
-            if !self.tell_custody(name.clone(), amount, step, run) {
-                self.change_two_step(|it| it.requested_again += amount);
-            }
+            self.tell_custody(name.clone(), amount, step, run);
         }
         let (block, state) = (self.head.id.next().number, WithdrawalState::Pending);
         self.customers.requests.set(name, RequestRow { amount, destination, block, state });

@@ -89,9 +89,8 @@ impl Model {
         let withdrawals = &mut self.now.exchange.withdrawals;
         if withdrawals.is_repeating {
             return match step {
-                CustodyStepKind::Requested { .. } => withdrawals.requested_again += amount.0,
                 CustodyStepKind::Confirmed { .. } => withdrawals.requested_again -= amount.0,
-                CustodyStepKind::Voided { .. } => {}
+                CustodyStepKind::Requested { .. } | CustodyStepKind::Voided { .. } => {}
                 CustodyStepKind::Reversed { .. } => withdrawals.taken_again += amount.0,
             };
         }

@@ -231,6 +231,7 @@ async fn a_body_from_a_fast_clock_does_not_run_again() {
     assert_eq!(site.post(0, "exchange", &body).await.unwrap().1["status"], "ok");
 
     site.shelve(&ALL, "old");
+    site.lose_records();
     site.restore(&ALL, "backup", &[]).await;
     site.serving(&ALL).await;
     site.trade(&[1]).await;
