@@ -9,7 +9,7 @@ mod draws;
 mod findings;
 mod restore;
 
-pub use amends::{Amends, Memo, Moment, Right};
+pub use amends::{Amends, Memo, Moment, Right, is_within};
 pub use findings::{Findings, PastDeposit, PastMovement};
 pub use restore::{PaidOut, Restore, Retake, WithdrawalHold, WithdrawalsInfo};
 

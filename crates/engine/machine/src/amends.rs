@@ -34,7 +34,7 @@ impl Known {
     /// Whether it did not read that far in that history, and both histories have what the right is about.
     /// If it `is_fresh`, in a new generation, then the accounts that it set aside are of both too.
     pub fn has_missed(self, right: Right, at: Moment, is_fresh: bool) -> bool {
-        (at.0 != self.to.0 || at > self.to)
+        !is_within(at, self.to)
             && match right {
                 Right::View { account, viewer } => account.max(viewer).0 < self.accounts,
                 Right::Permitted(account, Permission::TraderCalls(program)) => {

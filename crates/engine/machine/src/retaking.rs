@@ -16,6 +16,8 @@ pub struct LateMoney {
     pub movements: BTreeSet<PastMovement>,
     /// The deposits, which are only listed.
     pub deposits: BTreeSet<PastDeposit>,
+    /// The block, sender and reference of each movement that may not have been committed.
+    pub unsure: BTreeSet<(Moment, AccountId, Reference)>,
     /// Whether the replica has a source that the last restore did not read.
     pub is_latecomers: bool,
 }
@@ -23,6 +25,16 @@ pub struct LateMoney {
 impl LateMoney {
     /// Removes what a state can never take. Describes what is left to the operator, unless a restore has listed it.
     pub fn take_out_of_reach(&mut self, machine: &Machine) -> Vec<String> {
+        let is_settled =
+            |at: Moment| machine.forks.restore_after(at.0).is_some_and(|it| is_within(at, it.to));
+        let settled = BTreeSet::from_iter(self.unsure.extract_if(.., |it| is_settled(it.0)));
+        if !settled.is_empty() {
+            self.paid
+                .retain(|(at, it)| !settled.contains(&(*at, it.account, it.reference.clone())));
+            self.movements.retain(|(at, sender, it)| {
+                !settled.contains(&(at.0, *sender, it.reference.clone()))
+            });
+        }
         let may_have_missed = |at| machine.may_have_missed(at, self.is_latecomers);
         let paid = self.paid.extract_if(.., |(at, it)| !machine.can_reach(*at, it.account));
         let paid = paid.map(|(at, it)| (at, it.account, it.movement()));

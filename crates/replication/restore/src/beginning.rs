@@ -76,7 +76,7 @@ pub fn plan(
     let (mut machine, committed) = replayed.map_err(io::Error::other)?;
     let end = log.end().cursor;
     lead_in(end, findings.rules_after(end.rules)).iter().for_each(|it| _ = machine.apply(it));
-    let ending = machine.end_restore(committed.as_ref(), findings, history);
+    let ending = machine.end_restore(committed.as_ref(), &findings.clone().settled(), history);
     Ok(Ending { repeated, repeats_in_feed: !end.rules.tells_custody_once(), ..ending })
 }
 

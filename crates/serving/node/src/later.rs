@@ -56,11 +56,18 @@ pub(crate) fn operators(cluster: &ClusterConfig) -> BTreeSet<PublicKey> {
     cluster.operators().into_iter().map(|it| PublicKey::Ed25519(it.0)).collect()
 }
 
-/// Replays a folder, and gives `each` all its blocks, as far as they can be read.
-fn replay(path: &Path, cluster: &str, mut each: impl FnMut(HistoryId, &Chunk)) -> Result<Verified> {
+/// Replays a folder, and gives `each` all its blocks, as far as they can be read. With a piece come its history, and
+/// the last block that the folder knows to be committed.
+fn replay(
+    path: &Path,
+    cluster: &str,
+    mut each: impl FnMut((HistoryId, BlockId), &Chunk),
+) -> Result<Verified> {
     ensure!(folder::finished(path)?.0.cluster == cluster, "it is of another cluster");
     let disk = Arc::new(RealDisk::read_only(path));
     kestrel_replica::check_rules_unchanged(disk.clone())?;
+    let sure = Outline::read(disk.clone())?.sure_block();
+    let mut each = |history, chunk: &Chunk| each((history, sure), chunk);
     Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
 }
 
@@ -72,20 +79,21 @@ impl Testimony {
         Self(Abandoned::new(Lineage::default(), BlockId::default(), now().wall), <_>::default())
     }
 
-    fn read(&mut self, history: HistoryId, chunk: &Chunk) {
-        self.0.read_chunk(history, chunk, &mut self.1);
+    fn read(&mut self, source: (HistoryId, BlockId), chunk: &Chunk) {
+        self.0.read_chunk(source, chunk, &mut self.1);
     }
 
-    pub fn into_notes(self) -> Notes {
+    pub fn into_notes(mut self) -> Notes {
+        self.0.read_tails();
         let Amends { rights, barred, .. } = self.1.amends;
-        Notes { rights, barred, ..self.0.flows.notes() }
+        Notes { rights, barred, ..self.0.notes() }
     }
 }
 
 /// Notes an abandoned folder's movements and lost rights in the replica's store, where they outlast the folder.
 pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()> {
     let mut all = Testimony::new();
-    let read = replay(path, cluster, |history, chunk| all.read(history, chunk));
+    let read = replay(path, cluster, |source, chunk| all.read(source, chunk));
     (all.into_notes().keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
 }
@@ -130,10 +138,10 @@ impl Restored<'_> {
     ) -> Result<Option<(Moment, BTreeSet<NodeId>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
         let (mut told, mut last_read) = (Findings::default(), BlockId::default());
-        let later = replay(path, self.cluster, |history, chunk| {
-            found.read_chunk(history, chunk, &mut told);
-            all.read(history, chunk);
-            last_read = chunk.block;
+        let later = replay(path, self.cluster, |source @ (_, sure), chunk| {
+            found.read_chunk(source, chunk, &mut told);
+            all.read(source, chunk);
+            last_read = chunk.block.min(sure);
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
 

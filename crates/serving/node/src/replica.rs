@@ -258,8 +258,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         clock_error_ms: args.clock_error_ms.unwrap_or(0),
     };
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
-    let claim = running.claim_for(None);
-    args.admit_build(&claim, &linker, &runtime).with_context(in_folder)?;
+    args.admit_build(&running.claim_for(None), &linker, &runtime).with_context(in_folder)?;
     let is_latecomer = !running.begun.founders.contains(&args.id) || !args.abandoned.is_empty();
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);

@@ -331,7 +331,10 @@ impl RestoreArgs {
         );
         // The replica may end up as no founder, and a later restore may lack these sources.
         let mut notes = all.into_notes();
-        notes.merge(found.flows.notes());
+        found.read_tails();
+        notes.merge(found.notes());
+        // Replicas would take these for unlisted.
+        notes.deposits.retain(|it| !found.is_unsure(it.0));
         let store = Store::new(&self.own_records()?, restored.cluster);
         match store.and_then(|it| notes.keep(&it)) {
             Err(why) if self.partial => remark!("cannot note the folders' withdrawals: {why:#}"),

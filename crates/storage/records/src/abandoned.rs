@@ -1,5 +1,6 @@
 //! Reads what the files of abandoned blocks tell of numbers, rights and money, for a restore.
 
+use crate::Notes;
 use crate::flows::Flows;
 use crate::part::Part;
 use crate::schema::Cells;
@@ -9,7 +10,7 @@ use crate::table::TableFile;
 use anyhow::{Result, anyhow};
 use kestrel_archive::Blocks;
 use kestrel_types::*;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 const SUMMARY: &str = "_amends";
 
@@ -39,6 +40,10 @@ pub struct Abandoned {
     blocks: Blocks,
     /// The same for each history, and the end of those that should all have been there.
     covered: BTreeMap<HistoryId, (Blocks, BlockId)>,
+    /// What folders have of blocks that they do not know to be committed.
+    tails: Vec<(HistoryId, Chunk)>,
+    /// The blocks that only those tell of.
+    unsure: BTreeSet<Moment>,
 }
 
 impl Abandoned {
@@ -59,6 +64,8 @@ impl Abandoned {
             before,
             blocks,
             covered: BTreeMap::new(),
+            tails: Vec::new(),
+            unsure: BTreeSet::new(),
         }
     }
 
@@ -88,8 +95,7 @@ impl Abandoned {
     fn read_recent(&mut self, store: &Store) -> Result<()> {
         let own = self.lineage.history();
         for (at, update) in crate::recent::noted_after(store, (own, self.after))? {
-            let is_read = self.covered.get(&at.0).is_some_and(|it| it.0.contains(&at.1));
-            if is_read || self.before.is_some_and(|it| it <= at.0) {
+            if self.has_read(at) || self.before.is_some_and(|it| it <= at.0) {
                 continue;
             }
             if at.0 != own {
@@ -113,13 +119,24 @@ impl Abandoned {
     }
 
     /// Takes the money of a piece of a data folder's block, and gives `rights` its changes of rights and settings.
-    pub fn read_chunk(&mut self, history: HistoryId, chunk: &Chunk, rights: &mut Findings) {
+    /// The money of blocks after `sure` waits for [`Self::read_tails`].
+    pub fn read_chunk(
+        &mut self,
+        (history, sure): (HistoryId, BlockId),
+        chunk: &Chunk,
+        rights: &mut Findings,
+    ) {
         let at = (history, chunk.block);
         if at <= (self.lineage.history(), self.after) {
             return;
         }
-        self.flows.note_chunk(history, chunk);
-        self.note_read(history, chunk.block..chunk.block.next());
+        if chunk.block <= sure {
+            self.flows.note_chunk(history, chunk);
+            self.note_read(history, chunk.block..chunk.block.next());
+        } else {
+            self.tails.push((history, chunk.clone()));
+            self.blocks.insert(chunk.block..chunk.block.next());
+        }
         for Update { head, events } in chunk.updates.iter_whole().flatten() {
             for event in events.iter().filter(|_| head.account == AccountId::VENUE) {
                 if !self.is_of_a_placeholder(event, head.account, at) {
@@ -127,6 +144,26 @@ impl Abandoned {
                 }
             }
         }
+    }
+
+    /// Takes the money of folders' last entries, which the venue may have discarded, unless another source has had
+    /// their blocks as they were committed. Call it after the last source.
+    pub fn read_tails(&mut self) {
+        for (history, chunk) in std::mem::take(&mut self.tails) {
+            if !self.has_read((history, chunk.block)) {
+                self.flows.note_chunk(history, &chunk);
+                self.unsure.insert((history, chunk.block));
+            }
+        }
+    }
+
+    /// Whether only such entries tell of a block.
+    pub fn is_unsure(&self, at: Moment) -> bool {
+        self.unsure.contains(&at)
+    }
+
+    fn has_read(&self, (history, block): Moment) -> bool {
+        self.covered.get(&history).is_some_and(|it| it.0.contains(&block))
     }
 
     fn note_read(&mut self, history: HistoryId, blocks: std::ops::Range<BlockId>) {
@@ -141,15 +178,27 @@ impl Abandoned {
         }
     }
 
-    /// Names the first of those blocks that no source has had.
-    pub fn hole(&self) -> Option<String> {
+    fn first_hole(&self) -> Option<(HistoryId, std::ops::Range<BlockId>)> {
         self.covered.iter().find_map(|(history, (read, end))| {
             let is_own = *history == self.lineage.history();
             let first = if is_own { self.after.next() } else { read.iter().next()?.start };
-            let hole = read.gaps(&(first..first.max(*end))).next()?;
-            let (from, to) = (hole.start.number, hole.end.number);
-            Some(format!("the records of {history} lack the blocks from {from} until {to}"))
+            Some((*history, read.gaps(&(first..first.max(*end))).next()?))
         })
+    }
+
+    /// Names the first of those blocks that no source has had.
+    pub fn hole(&self) -> Option<String> {
+        let (history, hole) = self.first_hole()?;
+        let (from, to) = (hole.start.number, hole.end.number);
+        Some(format!("the records of {history} lack the blocks from {from} until {to}"))
+    }
+
+    /// Claims to know no further than that, so that another replica's word on those blocks still counts.
+    pub fn admit_hole(&mut self) {
+        if let Some((history, hole)) = self.first_hole() {
+            let known_to = &mut self.findings.amends.known_to;
+            *known_to = (history, crate::part::before(hole.start)).min(*known_to);
+        }
     }
 
     /// The last block up to which none is missing.
@@ -160,19 +209,34 @@ impl Abandoned {
 
     /// All that has been read.
     pub fn into_findings(mut self) -> Findings {
+        self.admit_hole();
         for it in self.flows.withdrawals().without_parts().0 {
             if it.is_retaken && it.at.0 == self.lineage.history() {
                 self.findings.never_ran.insert(it.paid.clone());
             }
-            self.findings.note_paid(it.paid);
+            match self.unsure.contains(&it.at) {
+                true => _ = self.findings.unsure_paid.insert((it.at, it.paid)),
+                false => self.findings.note_paid(it.paid),
+            }
         }
-        self.findings.movements.extend(self.flows.movements());
-        for (_, master, it) in &self.findings.movements {
+        let mut movements = self.flows.movements();
+        for (_, master, it) in &movements {
             if let Funds::SubAccountTransfer { sub_account, .. } = it.funds {
                 self.findings.masters.insert(sub_account, *master);
             }
         }
+        let unsure = movements.extract_if(.., |it| self.unsure.contains(&it.0.0));
+        self.findings.unsure_movements.extend(unsure);
+        self.findings.movements.extend(movements);
         Findings { told_to: self.told_to(), ..self.findings }
+    }
+
+    /// Its money, for a store to keep.
+    pub fn notes(&self) -> Notes {
+        let (mut notes, is_unsure) = (self.flows.notes(), |at| self.unsure.contains(&at));
+        notes.unsure_payouts = notes.payouts.0.extract_if(.., |it| is_unsure(it.at)).collect();
+        notes.unsure_movements = notes.movements.extract_if(.., |it| is_unsure(it.0.0)).collect();
+        notes
     }
 
     /// Names a file that was damaged or unreadable in every store that has it.

@@ -16,6 +16,8 @@ use std::ops::Range;
 /// With the format's version.
 const PAID_PREFIX: &str = "_paid-1-";
 const MOVED_PREFIX: &str = "_movements-1-";
+const UNSURE_PAID_PREFIX: &str = "_unsure-paid-1-";
+const UNSURE_MOVED_PREFIX: &str = "_unsure-movements-1-";
 const DEPOSITS_PREFIX: &str = "_deposits-1-";
 const RIGHTS_PREFIX: &str = "_rights-1-";
 const KEYS_PREFIX: &str = "_revoked-1-";
@@ -59,6 +61,10 @@ pub struct Notes {
     pub payouts: Payouts,
     /// As in [`Findings`].
     pub movements: BTreeSet<PastMovement>,
+    /// The withdrawals of folders' last entries, which may not have been committed.
+    pub unsure_payouts: BTreeSet<Payout>,
+    /// Their other movements.
+    pub unsure_movements: BTreeSet<PastMovement>,
     /// The deposits that were not reversed.
     pub deposits: BTreeSet<PastDeposit>,
     /// As in [`Amends`].
@@ -105,6 +111,8 @@ impl Notes {
     /// Notes them in a store, for good.
     pub fn keep(&self, store: &Store) -> Result<()> {
         keep_note(store, PAID_PREFIX, &self.payouts.0)?;
+        keep_note(store, UNSURE_PAID_PREFIX, &self.unsure_payouts)?;
+        keep_note(store, UNSURE_MOVED_PREFIX, &self.unsure_movements)?;
         keep_note(store, DEPOSITS_PREFIX, &self.deposits)?;
         keep_note(store, RIGHTS_PREFIX, &self.rights)?;
         keep_note(store, KEYS_PREFIX, &self.barred)?;
@@ -116,6 +124,8 @@ impl Notes {
         let damaged = [
             read_notes(store, PAID_PREFIX, &mut self.payouts.0)?,
             read_notes(store, MOVED_PREFIX, &mut self.movements)?,
+            read_notes(store, UNSURE_PAID_PREFIX, &mut self.unsure_payouts)?,
+            read_notes(store, UNSURE_MOVED_PREFIX, &mut self.unsure_movements)?,
             read_notes(store, DEPOSITS_PREFIX, &mut self.deposits)?,
             read_notes(store, RIGHTS_PREFIX, &mut self.rights)?,
             read_notes(store, KEYS_PREFIX, &mut self.barred)?,
@@ -127,9 +137,25 @@ impl Notes {
     pub fn merge(&mut self, other: Self) {
         self.payouts.0.extend(other.payouts.0);
         self.movements.extend(other.movements);
+        self.unsure_payouts.extend(other.unsure_payouts);
+        self.unsure_movements.extend(other.unsure_movements);
         self.deposits.extend(other.deposits);
         self.rights.extend(other.rights);
         self.barred.extend(other.barred);
+    }
+
+    /// Puts the unsure money with the rest, and names what no sure source has told of.
+    pub fn mix_in_unsure(&mut self) -> BTreeSet<(Moment, AccountId, Reference)> {
+        let mut names = BTreeSet::new();
+        for it in std::mem::take(&mut self.unsure_payouts) {
+            let name = (it.at, it.paid.account, it.paid.reference.clone());
+            names.extend(self.payouts.0.insert(it).then_some(name));
+        }
+        for it in std::mem::take(&mut self.unsure_movements) {
+            let name = (it.0.0, it.1, it.2.reference.clone());
+            names.extend(self.movements.insert(it).then_some(name));
+        }
+        names
     }
 
     /// Those of the blocks that a history has abandoned.

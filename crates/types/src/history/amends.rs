@@ -7,6 +7,11 @@ use std::collections::BTreeSet;
 /// A block of some history.
 pub type Moment = (HistoryId, BlockId);
 
+/// Whether a block is of the same history as the last that is known, and no later.
+pub fn is_within(at: Moment, known_to: Moment) -> bool {
+    at.0 == known_to.0 && at <= known_to
+}
+
 /// Something other than a key that can be taken away. A restore does not give it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

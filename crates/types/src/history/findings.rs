@@ -25,6 +25,10 @@ pub struct Findings {
     pub paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>,
     /// The [movements to run again](Funds::needs_reference).
     pub movements: BTreeSet<PastMovement>,
+    /// Those of folders' last entries, which may not have been committed. See [`Self::settled`].
+    pub unsure_movements: BTreeSet<PastMovement>,
+    /// The withdrawals of such entries.
+    pub unsure_paid: BTreeSet<(Moment, PaidOut)>,
     /// The last known value of each setting, as the action that sets it.
     pub settings: Vec<(Moment, Admin)>,
     /// The last entry of the restored log that anybody knows to be committed.
@@ -54,6 +58,8 @@ impl Findings {
         other.slots.into_iter().for_each(|(generation, slots)| self.note_slots(generation, slots));
         self.histories.extend(other.histories);
         self.movements.extend(other.movements);
+        self.unsure_movements.extend(other.unsure_movements);
+        self.unsure_paid.extend(other.unsure_paid);
         paid_in(other.paid).chain(other.namesakes).for_each(|it| self.note_paid(it));
         self.never_ran.extend(other.never_ran);
         for (sub_account, master) in other.masters {
@@ -66,6 +72,17 @@ impl Findings {
         self.told_to = self.told_to.max(other.told_to);
         self.end = self.end.max(other.end);
         self.whole_to = self.whole_to.max(other.whole_to);
+    }
+
+    /// Takes the unsure money as moved, since it may have been acknowledged. A source that had a block as committed
+    /// has told all of it, so the rest was discarded.
+    pub fn settled(mut self) -> Self {
+        let known_to = self.amends.known_to;
+        let moved = std::mem::take(&mut self.unsure_movements).into_iter();
+        self.movements.extend(moved.filter(|it| !is_within(it.0.0, known_to)));
+        let paid = std::mem::take(&mut self.unsure_paid).into_iter();
+        paid.filter(|it| !is_within(it.0, known_to)).for_each(|it| self.note_paid(it.1));
+        self
     }
 
     /// Notes where a replica's old folder ends, and who the voters were there.
@@ -104,6 +121,7 @@ impl Findings {
             && (has_lost_nothing || self.is_end_witnessed())
             && self.paid.is_empty()
             && self.movements.is_empty()
+            && self.unsure_paid.len() + self.unsure_movements.len() == 0
             && self.lost_beyond(restored).is_empty()
             && !self.settings_beyond(restored).iter().any(restricts);
         if self.keeps_rules || needs_none { restored } else { Rules::NEWEST }

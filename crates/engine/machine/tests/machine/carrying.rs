@@ -262,7 +262,7 @@ fn the_feed_shows_only_the_deposits_of_the_backups_last_entries_again() {
     venue.send(OPERATOR, [two_steps(), wire(Atoms(7)), reversal()]);
     venue.send(ALICE, [request("a", 100), request("b", 1), request("c", 1_000)]);
     venue.send(OPERATOR, [confirm("1", "a", 100), void("2", "b", 1)]);
-    venue.apply(Entry::Restore(Box::<Restore>::default().into()));
+    venue.apply(Entry::Restore(Box::default()));
     assert_eq!((lines(&venue) - before, venue.gain(ALICE)), (1, -1_129));
     venue.assert_feed_balances();
     release(&mut venue);

@@ -118,7 +118,8 @@ async fn a_backup_of_rules_3_ends_under_the_newest() {
 async fn a_restore_refuses_a_hole_in_the_later_records() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
-    for _ in 0..2 {
+    for account in ["1", "2"] {
+        site.admin(&["account", account, "frozen"]).await.unwrap();
         site.await_records(1).await;
     }
     site.shelve(&ALL, "old");
@@ -133,8 +134,20 @@ async fn a_restore_refuses_a_hole_in_the_later_records() {
     std::fs::remove_file(&paths[paths.len() - 2]).unwrap();
     let refusal = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap_err();
     assert_says(refusal, "lack the blocks from");
-    let old = site.path("old-1");
-    site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&old)]).await.unwrap();
+    let (old, store) = (site.path("old-1"), site.venue.cluster.records_dir(NodeId(1)));
+    let copy = site.path("records");
+    crate::disks::copy_folder(&store, &copy);
+    let flags = ["--abandoned", text(&old), "--records", text(&copy)];
+    site.restore_to(1, &site.path("whole"), "backup", &flags).await.unwrap();
+
+    // A latecomer's word on the hole counts.
+    site.store(1).remove_folder("_recent-1").unwrap();
+    site.lose_records_of(&[2, 3, 4, 5]);
+    site.restore_without(&[1, 2, 3, 4], ("backup", &["--partial"]), Some("5")).await;
+    site.start_with(&[5], &["--abandoned", text(&old)]);
+    site.serving(&ALL).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    assert_says(site.admin(&["account", "1"]).await.unwrap(), "frozen");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -409,3 +409,24 @@ async fn a_key_that_one_restore_suspended_works_after_the_restore_of_a_later_bac
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_movement_that_only_a_deposed_leader_logged_is_not_carried_over() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "early").await;
+    let gift = money::movement(Funds::Transfer { to: AccountId(2), amount: Atoms(7) }, "gift");
+    let mut alone = request(1, gift);
+    alone.ops.push(money::movement(Funds::Withdraw(Atoms(90)), "payout"));
+    let (_, others) = depose(&mut site, alone, None).await;
+    for _ in 0..2 {
+        site.next_boundary(others[0]).await;
+    }
+    site.shelve(&ALL, "old");
+    for id in ALL {
+        site.restore(&[id], "early", &["--abandoned", text(&site.path(&format!("old-{id}")))])
+            .await;
+    }
+    site.serving(&ALL).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH);
+}

@@ -5,7 +5,7 @@ use super::*;
 use kestrel_records::{Abandoned, Location, Store};
 
 impl Site {
-    fn store(&self, id: u64) -> Store {
+    pub(super) fn store(&self, id: u64) -> Store {
         let place = Location::Folder(self.venue.cluster.records_dir(NodeId(id)));
         Store::new(&place, &hex::encode(self.venue.cluster.config().id)).unwrap()
     }

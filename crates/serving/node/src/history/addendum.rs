@@ -38,13 +38,16 @@ fn read_and_tell(
     };
     let damaged = patiently("may tell of paid withdrawals", || notes.read(store));
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
+    let unsure = notes.mix_in_unsure();
     let offer = |payouts: Payouts, (movements, deposits), doubtful, damage| {
         let paid = payouts.0.into_iter().map(|it| (it.at, it.paid)).collect();
-        let (history, money) =
-            (last.history, LateMoney { paid, movements, deposits, is_latecomers });
+        let (history, money) = (
+            last.history,
+            LateMoney { paid, movements, deposits, unsure: unsure.clone(), is_latecomers },
+        );
         tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
     };
-    let Notes { payouts, movements, deposits, rights, barred } = notes.abandoned_by(lineage);
+    let Notes { payouts, movements, deposits, rights, barred, .. } = notes.abandoned_by(lineage);
     let noted = Amends { rights, barred, operators: later::operators(file), ..Amends::default() };
     if !noted.is_silent() {
         amends.get_or_insert_default().merge(noted);
@@ -97,6 +100,8 @@ fn abandoned_by(fork: Fork, before: &[Fork], store: &Store, file: &ClusterConfig
         let failure = later::read(&mut found, std::slice::from_ref(store), file).pop();
         failure.map_or(Ok(()), |why| Err(anyhow!(why)))
     });
+    found.expect_no_hole();
+    found.admit_hole();
     found
 }
 

@@ -121,7 +121,8 @@ impl Settler<'_> {
     async fn read_records(&self, place: (Lineage, BlockId)) -> Result<Findings, String> {
         let (store, cluster) = (self.records.clone(), self.linker.credentials().config().clone());
         let read = move || later::from_records(&[store], place, &cluster);
-        let (found, failures) = tokio::task::spawn_blocking(read).await.expect("it does not panic");
+        let (mut found, failures) =
+            tokio::task::spawn_blocking(read).await.expect("it does not panic");
         let damage = found.damage().map(|why| {
             format!(
                 "{why}. Put another replica's copy in its place, or if it is gone for good, move it out of {}",
@@ -132,6 +133,7 @@ impl Settler<'_> {
         describe_deposits(&found.flows.deposits(), None)
             .iter()
             .for_each(|what| tracing::warn!(what, "restoring"));
+        found.expect_no_hole();
         Ok(found.into_findings())
     }
 }
