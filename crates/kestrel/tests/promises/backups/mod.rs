@@ -102,6 +102,13 @@ impl Site {
         User::connect(self.venue.cluster.config(), key, &History::default()).await
     }
 
+    /// One whose queries see all that any client has been told. A new one may be at a gateway that lags.
+    async fn current_client(&self, key: &KeyFile) -> Client {
+        let client = self.user(key).await.client;
+        client.request(vec![Op::cancel(ClientOrderId(u64::MAX))]).await.unwrap();
+        client
+    }
+
     async fn guest(&self) -> Client {
         let options = kestrel_client::Options { timeout: PATIENCE, ..Default::default() };
         Client::connect_with(self.venue.cluster.config(), None, options).await.unwrap()

@@ -22,7 +22,7 @@ impl Site {
     }
 
     pub(super) async fn collateral(&self, key: &KeyFile) -> Atoms {
-        let client = self.user(key).await.client;
+        let client = self.current_client(key).await;
         let reply = until("a reply", async || client.query(Query::Account(key.account)).await.ok());
         let (_, Reply::Account(account)) = reply.await else { panic!() };
         account.collateral

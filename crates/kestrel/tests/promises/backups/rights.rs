@@ -22,7 +22,7 @@ impl Site {
     }
 
     async fn viewers(&self) -> Reply {
-        let owner = self.user(&self.keys[0]).await.client;
+        let owner = self.current_client(&self.keys[0]).await;
         until("a reply", async || owner.query(Query::Viewers(AccountId(1))).await.ok()).await.1
     }
 
@@ -45,6 +45,11 @@ impl Site {
         };
         let folders = || store.read_dir().unwrap().map(|it| it.unwrap().path());
         until("the amends' records", async || folders().any(has_recorded).then_some(())).await;
+    }
+
+    async fn await_a_latecomers_records(&self) {
+        let is_gone = async || (self.viewers().await == Reply::Accounts(Vec::new())).then_some(());
+        until("the latecomer's records to count", is_gone).await;
     }
 
     async fn assert_rights_are_gone(&self) {
@@ -145,8 +150,7 @@ async fn the_records_of_a_replica_that_joins_later_count_too() {
     site.serving(&[1, 2, 3]).await;
     assert_eq!(site.viewers().await, Reply::Accounts(vec![AccountId(2)]));
     site.start(&[5]);
-    let is_gone = async || (site.viewers().await == Reply::Accounts(Vec::new())).then_some(());
-    until("the latecomer's records to count", is_gone).await;
+    site.await_a_latecomers_records().await;
     site.assert_rights_are_gone().await;
 }
 
@@ -169,8 +173,7 @@ async fn a_latecomer_to_two_restores_revokes_a_key(second: &str) {
     site.restore_without(&founders, (second, &[]), Some("4,5")).await;
     site.serving(&founders).await;
     site.start(&[5]);
-    let is_out = async || (!site.is_let_in(&site.keys[1], withdraw()).await).then_some(());
-    until("the latecomer's records to count", is_out).await;
+    site.await_a_latecomers_records().await;
     site.assert_rights_are_gone().await;
 }
 
