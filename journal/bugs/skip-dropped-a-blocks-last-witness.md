@@ -24,5 +24,15 @@ Storing the commit index or the confirmations at once would only narrow the gap.
 
 **Cost.** A skip waits for one fetch. If no peer has the blocks, it waits for 2 s and a load of the checkpoint, and the replica holds two states meanwhile.
 
-**Left.** A replica executes what a majority has stored, even before its own log has it. With its log stalled for the 250 ms before its death, 2 of 24 runs lose a block. That block's input is then on no disk,
-so no second execution is possible. `a_last_copy_that_its_replica_never_logged_is_still_dropped` asserts this. Archiving only what the own log has would make those runs pass, but would save nothing: the copy would never be written.
+## A block that its replica never logged
+
+A replica executes what a majority has stored, even before its own log has it. With its log stalled for the 250 ms before its death, 2 of 24 runs still lost a block. That block's input is then on no disk,
+so no second execution is possible. Archiving only what the own log has would make those runs pass, but would save nothing: the copy would never be written.
+
+**Fix.** Peers remember the digest of each boundary's blocks for 128 s, even if their copies rot. Before it drops a block, the archivist fetches the rest of its boundary and compares the digest.
+None of 300 such runs loses a block. That also covers a confirmation that [a crash kept from the disk](restart-dropped-a-blocks-last-copy.md).
+
+**Tests.** `a_last_copy_that_its_replica_never_logged_is_confirmed_by_a_peers_digest`, `a_last_copy_stays_only_if_a_peers_digest_fits_it`.
+
+**Left.** The block still goes if every peer has restarted or 128 s have passed, or if another block of its boundary is lost everywhere. Nothing can then tell it from a wrong one, and a wrong one would enter the records for good.
+`known_last_copy_that_nothing_can_confirm_is_dropped` shows this.

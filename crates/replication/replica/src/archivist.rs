@@ -3,6 +3,7 @@
 //! A hole holds up nothing that is executed after it, and nothing is ever deleted because of one.
 
 mod confirmations;
+mod digests;
 mod holes;
 mod records;
 mod skipping;
@@ -15,6 +16,7 @@ use crate::{
     Config, Result, board::*, checkpointer::ToCheckpointer, peer::*, room::Room, stage::*,
 };
 use confirmations::Confirmations;
+use digests::Digests;
 use holes::Holes;
 use kestrel_archive::{Archive, Blocks, Slice};
 use kestrel_disk::Disk;
@@ -68,6 +70,7 @@ pub(crate) struct Archivist {
     asker: Asker,
     trust: Trust,
     confirmations: Confirmations,
+    digests: Digests,
     skipping: Skipping,
     records: Option<Recorded>,
     executed: VecDeque<Vec<Chunk>>,
@@ -103,6 +106,7 @@ impl Archivist {
         let trust = Trust::new(checkpoint, &archive.reader().held());
         let mut this = Self {
             trust,
+            digests: Digests::default(),
             skipping: Skipping::new(disk.clone(), log, config.load_threads),
             confirmations: Confirmations::read(disk),
             records: config.records.as_ref().map(Recorded::new),
@@ -192,7 +196,9 @@ impl Archivist {
         self.trust.confirmed_earlier.clone_from(&self.confirmations.blocks);
         let offered =
             self.trust.update(peers, now, &held, (self.executed_before, self.skipped_before));
-        let confirmed_end = self.trust.unconfirmed(&held, end).first().map_or(end, |run| run.start);
+        let unconfirmed = self.trust.unconfirmed(&held, end);
+        self.digests.hear(&notes, now, &unconfirmed);
+        let confirmed_end = unconfirmed.first().map_or(end, |run| run.start);
         let kept = &offered | &self.records.as_ref().map(Recorded::stored).unwrap_or_default();
         // What has aged out at a peer comes as records.
         let first = notes.sound(now).map(|(_, note)| note.archive_start).max().unwrap_or_default();
@@ -245,7 +251,10 @@ impl Archivist {
         let (now, (_, log_start)) = (world.elapsed(), self.board.ordering.get().log_start);
         let stored =
             self.records.as_ref().map_or_else(|| self.trust.doubtful.clone(), Recorded::stored);
-        let useless = self.trust.useless((&self.board.notes.get(), now), log_start, &stored);
+        let mut useless = self.trust.useless((&self.board.notes.get(), now), log_start, &stored);
+        if !useless.is_empty() {
+            self.spare_by_digests(&mut useless, now);
+        }
         if !useless.is_empty() {
             for (first, before) in useless.iter().map(|run| (run.start, run.end)) {
                 tracing::warn!(
@@ -263,6 +272,20 @@ impl Archivist {
             world.send(ToExecutor::StartOver);
         }
         Ok(())
+    }
+
+    /// Takes out the blocks that a peer's digest confirms, or may yet.
+    fn spare_by_digests(&mut self, useless: &mut Blocks, now: Duration) {
+        let (reader, notes) = (self.archive.reader(), self.board.notes.get());
+        let Archiving { offered, start, end, .. } = &*self.board.archiving.get();
+        let on_offer = notes.sound(now).fold(Blocks::new(), |all, (_, it)| &all | &it.archive);
+        let coming = &on_offer & &offered.gaps(&(*start..*end)).collect();
+        let judged = self.digests.judge(useless, &reader, &coming);
+        (&judged.confirmed | &judged.open).into_iter().for_each(|run| useless.remove(run));
+        for run in judged.confirmed {
+            tracing::warn!("no peer has some archived blocks, but one has their digest");
+            self.trust.confirm(run);
+        }
     }
 
     fn prepare_skip(&mut self, now: impl Fn() -> Duration) -> Result<()> {
@@ -597,6 +620,41 @@ mod tests {
             assert_eq!(archivist.archive.reader().has(BlockId::FIRST), !is_replaced);
             assert_eq!(board.archiving.get().offered.contains(&BlockId::FIRST), !is_replaced);
         }
+    }
+
+    /// Whether the last copy of a boundary's blocks stays, which no log can give. The other voter
+    /// remembers the digest of blocks with this count, and theirs is 1.
+    fn stays_unconfirmed(count: Option<u32>) -> bool {
+        let blocks = |count| {
+            let ids = std::iter::successors(Some(BlockId::FIRST), |it| Some(it.next()));
+            ids.take_while(|id| *id <= last_block(Boundary(1))).map(move |id| {
+                let close = Some(BlockHead { id, count, ..BlockHead::default() });
+                [Chunk { block: id, close, ..Chunk::default() }]
+            })
+        };
+        let digests = |count| blocks(count).map(|it| BlockDigest::of(&it).unwrap());
+        let digest = count.map(|it| digests(it).fold(BlockDigest::default(), BlockDigest::then));
+        let outputs = Vec::from_iter(digest.map(|it| (Boundary(1), it)));
+        let (board, note) =
+            (Board::default(), Note { outputs, agreed: Boundary(1), ..Note::default() });
+        board.ordering.take_pen().post(|it| it.membership.voters = [1, 2].map(NodeId).into());
+        board.notes.take_pen().post(|it| it.0.insert(NodeId(2), (Duration::ZERO, note)));
+        let mut archivist = with_one_block(&board);
+        blocks(1).skip(1).for_each(|block| archivist.archive.append(&block).unwrap());
+        archivist.handle(ToArchivist::Skipped(Boundary(1)), &mut Idle).unwrap();
+        (0..2).for_each(|_| _ = archivist.work(&mut Idle).unwrap());
+        board.archiving.get().offered.contains(&BlockId::FIRST)
+    }
+
+    #[test]
+    fn a_last_copy_stays_only_if_a_peers_digest_fits_it() {
+        assert_eq!([1, 2].map(|count| stays_unconfirmed(Some(count))), [true, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the last copy stays")]
+    fn known_last_copy_that_nothing_can_confirm_is_dropped() {
+        assert!(stays_unconfirmed(None), "the last copy stays");
     }
 
     /// Keeps what was sent to a peer.

@@ -180,15 +180,10 @@ fn a_log_that_alone_can_confirm_some_blocks_is_executed_before_it_is_skipped() {
     assert!(run_script(Script::LastWitness, 64, kept) > 0);
 }
 
-/// A known issue. About one seed in twelve shows it.
 #[test]
-fn a_last_copy_that_its_replica_never_logged_is_still_dropped() {
-    let mut found =
-        (0..300).flat_map(|seed| kestrel_sim::run_script(seed, Script::UnloggedWitness).violations);
-    assert!(
-        found.any(|it| it.contains("no voter has them")),
-        "take it out of the README's known issues"
-    );
+fn a_last_copy_that_its_replica_never_logged_is_confirmed_by_a_peers_digest() {
+    let confirmed = "path: no peer has some archived blocks, but one has their digest";
+    assert!(run_script(Script::UnloggedWitness, 100, confirmed) > 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //!
 //! If no peer has a copy, the log is the last witness: a block stands if executing it a second time
 //! gives the same, or if it was confirmed before the restart. Any other that the log cannot give
-//! again goes. No block stands because time has passed.
+//! again goes, unless a peer has its [digest](super::digests). No block stands because time has passed.
 
 use crate::board::{BOUNDARIES_KEPT, Notes, last_block};
 use kestrel_archive::Blocks;
@@ -47,7 +47,11 @@ impl Trust {
 
     /// A peer gave this block, and peers give only confirmed ones.
     pub fn fetched(&mut self, block: BlockId) {
-        self.confirmed.insert(block..block.next());
+        self.confirm(block..block.next());
+    }
+
+    pub fn confirm(&mut self, blocks: std::ops::Range<BlockId>) {
+        self.confirmed.insert(blocks);
     }
 
     pub fn executed(&mut self, block: BlockId, was_archived_alike: bool) {
