@@ -8,7 +8,7 @@
 
 **The first fix** was a file that named the venue of a cheaper store. A second test got past it twice: with the venue's `--records` bucket, and beside a venue of 0.5.0, which writes no such file.
 
-**Fix.** No venue begins to write to a place in which another has a folder of records, though one that already does may go on. That holds for `--records`, `--cold-records`, `--backup-to` and `restore --drill`.
+**Fix.** No venue begins to write to a place in which another has a folder of records, though one that already does may go on. That holds for `--records`, `--cold-records`, `--backup-to` and `restore`.
 
 **Cost.** A new venue needs a place of its own, and keys that can list it.
 

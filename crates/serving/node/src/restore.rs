@@ -97,9 +97,9 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
         let job = Job { from: &args.backup, to: &args.data, owner, until, before, partial, lack };
         job.run(kind, |copied, verified| {
             check_voters_are_listed(&verified.end.membership, &cluster)?;
-            if args.drill {
-                let (place, drill) = (args.own_records()?, &job.owner.cluster);
-                let check = Store::top(&place).and_then(|it| it.check_is_free_for(drill));
+            if args.drill || args.records.is_some() {
+                let (place, venue) = (args.own_records()?, &job.owner.cluster);
+                let check = Store::top(&place).and_then(|it| it.check_is_free_for(venue));
                 check.with_context(|| format!("cannot keep records in {place}"))?;
             }
             if !args.no_records

@@ -16,7 +16,7 @@ const OLD_OWNER: &str = "owner";
 /// Marks a bucket or a cheaper store that replicas use.
 const SHARED: &str = "_shared";
 /// Has the addresses of the replicas whose history a store shows, one a line.
-const HOSTS: &str = "_hosts";
+pub const HOSTS: &str = "_hosts";
 /// Begins a further line there, with the time at which their folder was made.
 const BORN: &str = "born ";
 /// Names the cheaper store that a folder's files have moved to.

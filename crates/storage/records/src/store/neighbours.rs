@@ -4,12 +4,12 @@
 //! Only the folders tell whose a place is, since every release leaves those.
 
 use super::{Home, Store};
-use crate::tidy::MARKER;
+use crate::{recorder::HOSTS, tidy::MARKER};
 use anyhow::{Result, ensure};
 use kestrel_disk::RECORDS_FOLDER;
 
-/// A venue's folder has one of these. The second is of version 3.
-const SIGNS: [&str; 2] = [MARKER, "history-0/lineage.json"];
+/// A venue's folder has one of these. The last is of version 3.
+const SIGNS: [&str; 3] = [MARKER, HOSTS, "history-0/lineage.json"];
 
 impl Store {
     /// The same store of a venue, for [`Self::check_is_alone`].
@@ -52,7 +52,11 @@ impl Store {
     }
 
     fn is_a_venues(&self, folder: &str) -> Result<bool> {
-        let [new, old] = SIGNS.map(|sign| format!("{folder}/{sign}"));
-        Ok(self.has(&new)? || self.has(&old)?)
+        for sign in SIGNS {
+            if self.has(&format!("{folder}/{sign}"))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
