@@ -16,6 +16,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}. If no replica has a newer folder, add --accept-stale")]
+pub(crate) struct MayBeStale(String);
+
 /// Why a folder may lack what its replica has synced or, if that is running, what the venue has
 /// acknowledged by now. It waits this long for a running one.
 pub(crate) fn lack(data: &Path, patience: Duration) -> Result<Option<String>> {
@@ -91,7 +95,7 @@ impl Source<'_> {
                 "its replica stopped at block {end}, and {doubt}{}",
                 asked.unwrap_or_default()
             );
-            ensure!(may_be_stale, "{doubt}. If no replica has a newer folder, add --accept-stale");
+            ensure!(may_be_stale, MayBeStale(doubt));
             remark!("{doubt}");
         }
         Ok(None)

@@ -135,7 +135,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         let mut found = look()?;
         let mut made = back_up(to, found.clone());
         // A follower that has skipped ahead has a gap until it has saved what it took from its peers.
-        while made.as_ref().is_err_and(anyhow::Error::is::<NotWhole>)
+        while made.as_ref().is_err_and(|it| it.is::<NotWhole>() || it.is::<currency::MayBeStale>())
             && start.elapsed() < patience
             && source.runs()
         {
