@@ -119,6 +119,10 @@ def test_a_liquidation_has_its_mark_and_an_order_id(venue: Venue) -> None:
     venue.command("admin", "price", "BTC", "63000")
     assert (fill["px"], fill["liquidation"]["markPx"]) == ("62400.0", "62500.0")
     assert isinstance(fill["oid"], int) and trader.info.user_fills(user)[0] == fill
+    forced, _ = venue.info(type="historicalOrders", user=user)
+    told = forced["status"], forced["order"]["oid"], forced["order"]["origSz"]
+    assert told == ("filled", fill["oid"], fill["sz"])
+    assert venue.info(type="orderStatus", user=user, oid=fill["oid"])["order"] == forced
 
 
 def test_a_takeover_is_told_as_the_backstop_and_as_a_liquidation_event(venue: Venue) -> None:

@@ -51,7 +51,8 @@ pub async fn open_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Answe
 /// The live ones, and then those that have ended. Each newest first.
 pub async fn all_orders(caller: &Caller, user: Hex<20>) -> Result<Partial<Answer>> {
     let Some(past) = past(caller, user).await? else { return Ok(nothing()) };
-    let Partial { value: orders, since } = past.all_orders().await?;
+    let Partial { value: mut orders, since } = past.all_orders().await?;
+    orders.add_forced(past.forced_orders().await?);
     Ok(Partial { value: listed(past, orders, shapes::order_state).await?, since })
 }
 

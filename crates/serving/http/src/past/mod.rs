@@ -1,6 +1,7 @@
 //! An account's orders and history. Each answer is whole, or says from when it is.
 
 mod aged;
+mod forced;
 mod last_fill;
 mod marks;
 mod orders;

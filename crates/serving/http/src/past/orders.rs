@@ -32,6 +32,16 @@ impl OrderList {
         holding(self.turn, self.stories.into_iter().rev())
     }
 
+    /// Adds those of [`Past::forced_orders`] that lie within the time of its ended orders.
+    pub fn add_forced(&mut self, mut forced: Vec<OrderStory>) {
+        let is_within = |(block, time)| block <= self.head.id && Some(time) >= self.cut;
+        forced.retain(|it| it.changed.is_some_and(is_within));
+        let ended = self.stories.len() - self.live();
+        let together = ended + forced.len();
+        self.stories.splice(ended..ended, forced);
+        self.stories[..together].sort_by_key(block_of);
+    }
+
     fn add_page(&mut self, block: BlockId, page: Vec<Option<OrderStory>>) {
         self.read_at.extend(page.iter().flatten().map(|it| (it.id, block)));
         self.stories.extend(page.into_iter().flatten());
@@ -143,6 +153,11 @@ impl Past<'_> {
     /// The last order of that name. With `since`, another may yet have ended before then.
     pub async fn order(self, name: OrderRef) -> Result<Partial<Option<OrderStory>>> {
         let (story, since) = self.named(name.clone()).await?;
+        if let (OrderRef::Id(id), None) = (&name, story)
+            && let Some(forced) = self.forced_orders().await?.into_iter().find(|it| it.id == *id)
+        {
+            return Ok(Some(forced).into());
+        }
         let Some(from) = since.filter(|_| story.is_none_or(|it| it.fate.is_refusal())) else {
             return Ok(Partial { value: story, since });
         };

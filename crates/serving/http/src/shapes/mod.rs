@@ -189,7 +189,7 @@ pub fn trade(spec: &MarketSpec, time: Millis, trade: Trade) -> impl Serialize {
 
 /// Clients drop fills whose id they have seen, so it must differ between markets. Those in
 /// JavaScript keep only 53 bits, and the high numbers after a restore would round the market away.
-fn trade_id(market: MarketId, seq: TradeSeq) -> u64 {
+pub fn trade_id(market: MarketId, seq: TradeSeq) -> u64 {
     (seq.0 << MARKET_BITS | u64::from(market.0)) % (1 << ID_BITS)
 }
 
