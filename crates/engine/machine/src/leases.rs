@@ -111,6 +111,20 @@ impl Leases {
         later.filter(|(_, row)| row.until.is_some()).map(|(_, row)| &row.markets[..])
     }
 
+    /// Whether a lease is running, and the wallet has not moved on from an action's markets since it signed that.
+    fn answers_for(&self, lease: SessionId, action: &Request) -> bool {
+        let (key, nonce) = session_of(action.account, action.id);
+        let markets = action.ops.iter().filter_map(|op| match op {
+            Op::Place { order, .. } => Some(order.market),
+            Op::Modify(it) | Op::Supersede(it) => Some(it.order.market),
+            Op::Quote(ladder) => Some(ladder.market),
+            _ => None,
+        });
+        let covers =
+            |own: &[MarketId]| markets.clone().any(|it| own.is_empty() || own.contains(&it));
+        self.is_in_force((key, lease)) && !self.successors((key, nonce.max(lease))).any(covers)
+    }
+
     /// Has the next close end those of a key.
     pub fn run_out(&mut self, key: KeyRef) {
         let own = self.rows.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
@@ -128,12 +142,12 @@ impl Leases {
 
     /// Has the next close end a lease again, if it has ended and its session is still quoting. False
     /// if the request has expired instead, since word of its connection's end has overtaken it, or the
-    /// lease that it was sent under has ended.
+    /// lease that it was sent under has ended or been succeeded.
     #[inline(always)]
     pub fn note_request(&mut self, request: &Request, rules: Rules) -> bool {
         let session = session_of(request.account, request.id);
         if rules.ties_actions_to_leases()
-            && request.needed_lease().is_some_and(|id| !self.is_in_force((session.0, id)))
+            && request.needed_lease().is_some_and(|id| !self.answers_for(id, request))
         {
             return false;
         }

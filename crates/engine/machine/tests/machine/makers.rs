@@ -470,6 +470,8 @@ fn an_action_that_is_sent_under_a_lease_runs_only_while_that_does() {
     assert_eq!(quote(&mut venue, 14), 0);
     run_in(&mut venue, (1, 10), lease(500));
     assert_eq!(quote(&mut venue, 15), 1);
+    run_in(&mut venue, (1, 20), lease(500));
+    assert_eq!([quote(&mut venue, 19), quote(&mut venue, 21)], [1, 2], "the wallet has moved");
 }
 
 #[test]

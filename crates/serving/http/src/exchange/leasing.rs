@@ -1,8 +1,8 @@
 //! Ties the actions of a socket to its leases.
 //!
-//! Each of a wallet's actions has a session of its own, so the venue cannot tell under which lease an
-//! order was sent. The order therefore expires no later than that lease is known to run. A far gateway
-//! learns that too late of a short lease, so there the order names its lease, and the venue checks it.
+//! Each of a wallet's actions has a session of its own, so an order names the lease that it is sent under,
+//! and the venue checks that. It also expires about when that lease is known to run out, since a renewal that an
+//! outage held up may revive it. One that cannot name its lease expires no later than that.
 
 use super::Checked;
 use kestrel_types::*;
@@ -43,8 +43,7 @@ impl Leased {
         }
         self.last_order.fetch_max(nonce, Relaxed);
         let slack = Millis(NAMING_LIFE.0.saturating_sub(self.within().0));
-        if slack == Millis::ZERO || ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases()
-        {
+        if ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases() {
             return last;
         }
         let [items @ .., mark @ Op::Cancel(_)] = &**ops else { return last };
@@ -126,7 +125,7 @@ mod tests {
             (last.0, sent.needed_lease())
         };
         assert_eq!(bound(500, 0, 998, Rules::NEWEST), (11_999, Some(SessionId(7))));
-        assert_eq!(bound(3_000, 0, 1, Rules::NEWEST), (12_999, None));
+        assert_eq!(bound(3_000, 0, 1, Rules::NEWEST), (12_999, Some(SessionId(7))));
         for (key, orders, rules) in [(0, 1, Rules(5)), (1, 1, Rules(6)), (0, 999, Rules(6))] {
             assert_eq!(bound(500, key, orders, rules), (10_499, None));
         }
