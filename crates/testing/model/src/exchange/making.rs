@@ -256,6 +256,20 @@ impl Exchange {
         if let [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] = request.ops[..] {
             let needed = self.leases.get(&(request.account, request.id.key, session));
             need(needed.is_some_and(|it| it.ends > Some(Millis(0))), Reject::Expired)?;
+            for later in self.leased(request.account, request.id.key) {
+                let covered = &self.leases[&(request.account, request.id.key, later)].markets;
+                for op in
+                    request.ops.iter().filter(|_| later > session && later > request.id.session)
+                {
+                    let market = match op {
+                        Op::Place { order, .. } => order.market,
+                        Op::Modify(it) | Op::Supersede(it) => it.order.market,
+                        Op::Quote(it) => it.market,
+                        _ => continue,
+                    };
+                    need(!covered.is_empty() && !covered.contains(&market), Reject::Expired)?;
+                }
+            }
         }
         let rests = |it: &Order| !it.reduce_only && !orders::is_immediate(it);
         let quotes = |op: &Op| {
