@@ -223,9 +223,9 @@ impl Venue {
         market: MarketId,
         interval: Interval,
         [from, to]: [Millis; 2],
-    ) -> Result<Candles> {
+    ) -> Result<(BlockHead, Candles)> {
         let query = Query::Chart(ChartQuery::Candles { market, interval, from, to });
-        Ok(ask!(self, query, Reply::Candles(it) => it)?.1)
+        ask!(self, query, Reply::Candles(it) => it)
     }
 
     pub async fn contexts(&self) -> Result<Arc<[MarketContext]>> {

@@ -96,7 +96,8 @@ pub struct CandleRequest {
 pub async fn candles(venue: &Venue, request: CandleRequest) -> Result<Partial<Answer>> {
     let CandleRequest { interval, period } = request;
     let market = venue.listing(&period.coin).await?;
-    let Candles { rows, whole_since } = venue.candles(market.id, interval, period.times()).await?;
+    let (_, Candles { rows, whole_since }) =
+        venue.candles(market.id, interval, period.times()).await?;
     let rows = rows.iter().map(|row| shapes::candle(&market.spec, interval, row));
     Ok(Partial { value: Answer::of(Array(rows)), since: whole_since })
 }

@@ -41,6 +41,12 @@ impl Told {
     }
 }
 
+/// A gateway that is behind the reply's `time` has asked for candles before the last one told, which began `from`.
+/// Those are news only after a step back.
+fn not_yet_closed(rows: &[Row], from: Millis, time: Millis) -> &[Row] {
+    &rows[rows.iter().rposition(|(start, _)| *start <= from && from <= time).unwrap_or(0)..]
+}
+
 /// Asks again from the last candle that it told, so an outage skips none. The daily figures, which all topics
 /// share, say whether the market has traded.
 pub async fn follow(
@@ -66,7 +72,8 @@ pub async fn follow(
         let sign = day.map(|day| (day, now.0 / interval.length().0));
         if sign.is_none() || sign != seen {
             let read = venue.candles(market.id, interval, [from.min(now), Millis(u64::MAX)]).await;
-            let rows = read.as_ref().ok().map(|it| &it.rows[..]);
+            let rows =
+                read.as_ref().ok().map(|(head, it)| not_yet_closed(&it.rows, from, head.time));
             (news, seen) = (told.news(rows, Instant::now()), rows.and(sign));
             from = rows.and_then(<[_]>::last).map_or(from, |(start, _)| *start);
         }
@@ -82,6 +89,14 @@ pub async fn follow(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_candle_comes_again_after_the_next_unless_the_time_has_stepped_back() {
+        let rows = [0, 60, 120].map(|start| (Millis(start), Candle::flat(Ticks(1))));
+        assert_eq!(not_yet_closed(&rows, Millis(60), Millis(130)), &rows[1..]);
+        assert_eq!(not_yet_closed(&rows, Millis(70), Millis(130)), &rows[1..]);
+        assert_eq!(not_yet_closed(&rows, Millis(120), Millis(10)), rows);
+    }
 
     #[test]
     fn candles_that_cannot_be_read_are_told_so_once_and_no_old_one_passes_for_the_present() {
