@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from fractions import Fraction
 from typing import Any
 
 import ccxt.pro
@@ -74,10 +75,14 @@ def test_the_largest_size_to_trade_is_what_the_margin_allows(venue: Venue) -> No
     oids = rest(trader, "SOL", True, 100, [140])
     told = venue.info(type="activeAssetData", user=trader.wallet.address, coin="SOL")
     most = float(told["maxTradeSzs"][0])
+    state = venue.info(type="clearinghouseState", user=trader.wallet.address)
+    summary = state["marginSummary"]
+    assert summary["totalNtlPos"] == "0.0"
+    lots = (Fraction(summary["accountValue"]) / Fraction(told["markPx"]) - 100) * 100
     # It leaves room for a taker's fee, which a resting order does not need.
-    more = round((most + 0.02) * 1.0004, 2)
-    assert "margin" in status(trader.order("SOL", True, more, 140, GTC))["error"]
-    cancel(trader, "SOL", oids + rest(trader, "SOL", True, most, [140]))
+    assert most == int(lots / Fraction("1.0004")) / 100
+    assert "margin" in status(trader.order("SOL", True, (int(lots) + 1) / 100, 140, GTC))["error"]
+    cancel(trader, "SOL", oids + rest(trader, "SOL", True, int(lots) / 100, [140]))
 
 
 def test_always_place_moves_a_stop_and_renames_it(venue: Venue) -> None:

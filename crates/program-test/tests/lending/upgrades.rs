@@ -51,7 +51,8 @@ fn new_code_that_answers_nothing_keeps_no_supplier_from_the_cash() {
     assert!(world.venue.finish_upgrade(world.vault).outcome.is_ok());
     assert_eq!(world.abort_message(world.alice, Command::Borrow { amount: 900_000 }), NO_NEW_LOANS);
     let enforce = Command::Enforce { borrower: world.alice.0 };
-    assert!(world.try_run(world.maker, enforce).outcome.is_err());
+    // The pool asks the new code, which aborts.
+    assert_eq!(world.abort_message(world.maker, enforce), "the input is malformed");
     let shares = world.run(world.supplier, Command::Shares).shares;
     assert_about(world.run(world.supplier, Command::Withdraw { shares }).amount, 960_000);
     let repaid = world.run(world.alice, Command::Repay).amount;

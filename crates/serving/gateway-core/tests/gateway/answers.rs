@@ -48,7 +48,13 @@ fn requests_are_held_through_a_short_election_and_keep_their_order() {
 
 #[test]
 fn without_a_majority_new_requests_are_refused_and_forwarded_ones_are_in_doubt() {
+    [Rules::FIRST, Rules::NEWEST].into_iter().for_each(loses_and_regains_its_majority);
+}
+
+/// An order in doubt does not run until there is a leader, and is then answered within 200 ms.
+fn loses_and_regains_its_majority(rules: Rules) {
     let mut rig = Rig::new(1, Settings::default());
+    rig.activate(rules);
     let user = rig.log_on(1, 0, Updates::FromNow);
     rig.capacity = 0;
     let forwarded = rig.submit(user, order());
@@ -64,6 +70,7 @@ fn without_a_majority_new_requests_are_refused_and_forwarded_ones_are_in_doubt()
     let doubt = Notice::InDoubt { seq: forwarded, tag: None, why: Doubt::NoMajority };
     assert!(rig.users[user].notices.contains(&doubt));
 
+    assert!(rig.venue.ran.is_empty());
     rig.capacity = usize::MAX;
     rig.elect(Some(NODES[0]));
     rig.run_ms(200);

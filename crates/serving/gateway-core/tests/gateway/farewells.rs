@@ -78,6 +78,35 @@ fn a_session_that_ends_during_an_outage_is_told_of_within_a_block_of_its_end() {
     }
 }
 
+/// A leader runs no order in its head start. It can put first only what reaches it all the same.
+#[test]
+fn after_an_outage_each_leader_has_every_cancel_and_farewell_within_a_block_although_it_runs_no_order()
+ {
+    for orders in [1, 20_000] {
+        let (mut rig, maker, taker) = maker_and_taker(Settings::default());
+        let (other, cancel) =
+            (rig.log_on(3, 0, Updates::AnswersOnly), |id| Op::cancel(ClientOrderId(id)));
+        rig.elect(None);
+        (0..orders).for_each(|_| _ = rig.submit(taker, order()));
+        [order(), cancel(1)].into_iter().for_each(|op| _ = rig.submit(other, op));
+        rig.run_ms(400);
+        rig.disconnect(maker);
+        rig.run_ms(1_550);
+        rig.capacity = 0;
+        // The next leader has none of what the first was sent.
+        for leader in [NODES[1], NODES[2]] {
+            rig.elect(Some(leader));
+            rig.run_ms(BLOCK_MS);
+            let sent_by = |account| {
+                let own = rig.venue.queue.iter().filter(|it| it.account == AccountId(account));
+                Vec::from_iter(own.map(|it| it.ops[0].clone()))
+            };
+            assert_eq!(sent_by(1), [FAREWELL], "beside {orders} orders");
+            assert_eq!(sent_by(3), [order(), cancel(1)], "beside {orders} orders");
+        }
+    }
+}
+
 #[test]
 fn a_change_of_leader_holds_no_order_back() {
     let (mut rig, _, taker) = maker_and_taker(Settings::default());
