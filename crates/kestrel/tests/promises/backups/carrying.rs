@@ -31,6 +31,20 @@ impl Site {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_release_needs_no_flag_after_a_restore_that_knows_all() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    assert!(site.is_let_in(&site.keys[0], movement(Funds::Withdraw(PAID), "first")).await);
+    site.restore_knowing_all("backup", "old").await;
+    let second = movement(Funds::Withdraw(PAID), "second");
+    let held = Event::Rejected { client_id: None, reason: Reject::WithdrawalsHeld };
+    assert_eq!(site.attempt(&site.keys[0], second.clone()).await, Some(held));
+    site.admin(&["withdrawals", "release"]).await.unwrap();
+    assert_eq!(site.attempt(&site.keys[0], second).await, Some(Event::Done));
+    assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID - PAID);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
