@@ -55,9 +55,10 @@ impl World {
         (0..seconds).map(after_one).collect()
     }
 
-    /// In one step, the slices would come late and together.
-    fn pass_evenly(&mut self, seconds: u64) {
-        (0..seconds).for_each(|_| self.venue.pass_time(Millis(1_000)));
+    /// In one step, the slices come late and together.
+    fn pass(&mut self, seconds: u64, in_one_step: bool) {
+        let (steps, each) = if in_one_step { (1, seconds) } else { (seconds, 1) };
+        (0..steps).for_each(|_| self.venue.pass_time(Millis(each * 1_000)));
     }
 
     fn done_after_a_minute(&mut self) -> i64 {
@@ -96,18 +97,21 @@ fn stopping_returns_the_cost_of_the_slices_to_come_and_nobody_else_can_touch_a_j
 
 #[test]
 fn a_job_costs_little_more_than_its_gas_whether_it_fills_or_not_or_is_stopped() {
-    for (bids, lots, is_stopped) in
-        [(0, 0, false), (1, 500, false), (100, 1, false), (1, 500, true)]
+    let cases = [(0, 0, false), (1, 500, false), (100, 1, false), (1, 500, true)];
+    for ((bids, lots, is_stopped), is_late) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut world = World::selling(10);
         for _ in 0..bids {
             world.venue.place(world.maker, MARKET, Side::Buy, lots, 1_000);
         }
-        world.pass_evenly(119);
+        world.pass(119, is_late);
         if is_stopped {
             output::<Progress>(&world.run(world.alice, Command::Stop));
         }
-        world.pass_evenly(if is_stopped { 10 } else { 440 });
+        world.pass(if is_stopped { 10 } else { 440 }, is_late);
+        // Each slice that came too late is made up for in an interval of its own.
+        world.pass(if is_late && !is_stopped { 440 } else { 0 }, false);
         (0..3).for_each(|_| world.venue.next_boundary());
         let woken = world.venue.woken(world.program);
         assert!(woken.iter().all(|it| it.outcome.is_ok()));

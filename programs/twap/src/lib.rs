@@ -116,7 +116,7 @@ fn stop(context: &Context, job: &Job) -> Progress {
     unsent.for_each(|slice| schedule::cancel(name(context.sender, slice)));
     if refund > 0 {
         refunds::give_back(context, context.sender, refund);
-        refunds::schedule(context.sender, context.time);
+        refunds::hasten(context, context.sender);
     }
     job.progress
 }

@@ -11,6 +11,8 @@ use kestrel_program::{AccountId, Atoms, Context, act, storage::Map};
 /// What each account is owed, and the boundary of its last slice.
 const OWED: Map<AccountId, (Atoms, u64)> = Map::new(b'o');
 const REFUND_GAS: GasLimits = GasLimits { all: 34_000, late: 24_000 };
+/// Enough where the job has been stopped, and so no slice is to be made up for.
+const LAST_GAS: GasLimits = GasLimits { all: 25_000, late: 14_000 };
 const SLICE_FEE: Atoms = 1_200;
 const ORDER_FEE: Atoms = 200;
 const FILL_FEE: Atoms = 100;
@@ -37,6 +39,12 @@ pub fn count_slice(context: &Context, account: AccountId, fills: Option<usize>) 
 /// It runs after every slice that is due by then.
 pub fn schedule(account: AccountId, at: u64) {
     schedule::wake(name(account, u32::MAX), at, &Command::Refund { account }, REFUND_GAS);
+}
+
+/// Brings a stopped job's refund forward. What that needs less of its escrow is owed too.
+pub fn hasten(context: &Context, account: AccountId) {
+    schedule::wake(name(account, u32::MAX), context.time, &Command::Refund { account }, LAST_GAS);
+    credit(account, REFUND_GAS.escrow() - LAST_GAS.escrow());
 }
 
 /// Takes what an account is owed off the books, or puts its refund off until the venue has returned that.
