@@ -5,6 +5,7 @@
 
 mod agreement;
 mod backups;
+mod broken;
 mod calls;
 mod chaos;
 mod clocks;

@@ -13,9 +13,8 @@ const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved-cluster");
 const LENDER: AccountId = AccountId(13);
 const LEVIED: AccountId = AccountId(15);
 
-fn copy(from: &str, to: &Path) {
-    let from = format!("{SAVED}/{from}");
-    assert!(Command::new("cp").args(["-rT", &from]).arg(to).status().unwrap().success());
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
 }
 
 fn saved_hashes(release: u32, id: u64) -> String {
@@ -23,8 +22,8 @@ fn saved_hashes(release: u32, id: u64) -> String {
 }
 
 /// Founds a cluster on free ports with the saved keys, stops it, and gives it the saved data.
-async fn stopped_cluster(release: u32, dir: &Path) -> LocalCluster {
-    copy(&format!("{release}/keys"), &dir.join("keys"));
+pub async fn stopped_cluster(saved: &Path, dir: &Path) -> LocalCluster {
+    copy(&saved.join("keys"), &dir.join("keys"));
     let options = Options { dir: Some(dir.into()), ..Options::new(env!("CARGO_BIN_EXE_kestrel")) };
     let mut cluster = LocalCluster::start(options).unwrap();
     cluster.leader().await.unwrap();
@@ -34,14 +33,15 @@ async fn stopped_cluster(release: u32, dir: &Path) -> LocalCluster {
         Witness::for_folder(&data).unwrap().forget().unwrap();
         let identity = std::fs::read(data.join("identity.json")).unwrap();
         std::fs::remove_dir_all(&data).unwrap();
-        copy(&format!("{release}/replica-{id}"), &data);
+        copy(&saved.join(format!("replica-{id}")), &data);
         std::fs::write(data.join("identity.json"), identity).unwrap();
-        if release >= 3 {
+        let saved_records = saved.join(format!("records-{id}"));
+        if saved_records.exists() {
             let records = cluster.records_dir(id);
             std::fs::remove_dir_all(&records).unwrap();
             std::fs::create_dir(&records).unwrap();
             let venue = format!("{:032x}", u128::from_be_bytes(cluster.config().id));
-            copy(&format!("{release}/records-{id}"), &records.join(venue));
+            copy(&saved_records, &records.join(venue));
         }
     }
     cluster
@@ -81,7 +81,7 @@ async fn a_killed_cluster_of_the_fifth_release_opens_whole_with_a_deficit_open()
 
 async fn opens_whole_and_activates(release: u32) {
     let dir = tempfile::tempdir().unwrap();
-    let mut cluster = stopped_cluster(release, dir.path()).await;
+    let mut cluster = stopped_cluster(format!("{SAVED}/{release}").as_ref(), dir.path()).await;
     for id in 1..=5 {
         let data = cluster.data_dir(NodeId(id));
         assert_eq!(

@@ -1,0 +1,87 @@
+//! Clusters that requests stopped or split under release 0.5.0 must open with every acknowledged order.
+//!
+//! Each archive in `saved-cluster/broken-5` has the five folders as that release left them. Its `orders.json` names a
+//! bystander's account and the bids that were acknowledged to it, before the fault and after. Never change one.
+
+use crate::released::stopped_cluster;
+use crate::traffic::kestrel;
+use crate::user::PATIENCE;
+use kestrel_client::Client;
+use kestrel_log::Witness;
+use kestrel_net::{KeyFile, NodeName};
+use kestrel_types::{node_wire::ReplicaStatus, *};
+use std::process::Command;
+
+async fn opens_with_every_order(name: &str) {
+    let [saved, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let archive =
+        format!("{}/tests/saved-cluster/broken-5/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("tar")
+            .args(["-xf", &archive, "-C"])
+            .arg(saved.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let told = std::fs::read(saved.path().join("orders.json")).unwrap();
+    let (account, told): (AccountId, Vec<u64>) = serde_json::from_slice(&told).unwrap();
+
+    let mut cluster = stopped_cluster(saved.path(), dir.path()).await;
+    let replicas = || (1..=5).map(NodeId);
+    let nodes = replicas().map(NodeName::Replica).chain((1..=2).map(NodeName::Gateway));
+    nodes.for_each(|node| cluster.restart(node).unwrap());
+    let file = cluster.config().path();
+    kestrel(&["cluster", "wait", "--at-most", "300", "--cluster", file.to_str().unwrap()])
+        .await
+        .unwrap();
+
+    let operator = KeyFile::load(&cluster.config().operator_key()).unwrap();
+    let operator = Client::connect(cluster.config(), Some(&operator)).await.unwrap();
+    let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
+    let (block, Reply::Orders(live)) = operator.query(orders).await.unwrap() else { panic!() };
+    assert_eq!(Vec::from_iter(live.iter().map(|it| it.order.client_id.0)), told);
+    operator.run(Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into())).await.unwrap();
+
+    let later =
+        |it: &ReplicaStatus| it.hashes.iter().find(|it| it.0.block() > block.id.number).copied();
+    let hashes = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {
+        statuses.iter().map(later).collect::<Option<Vec<_>>>().filter(|all| all.len() == 5)
+    });
+    let hashes = hashes.await.unwrap();
+    assert_eq!(hashes, [hashes[0]; 5]);
+    for id in replicas() {
+        cluster.kill(NodeName::Replica(id));
+        Witness::for_folder(&cluster.data_dir(id)).unwrap().forget().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_pulled_orders_stopped_opens() {
+    opens_with_every_order("pulled-orders").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_changes_to_brackets_ran_out_of_memory_opens() {
+    opens_with_every_order("brackets-log").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_a_restart_split_over_a_shared_exit_opens() {
+    opens_with_every_order("shared-exit").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_three_such_restarts_split_opens() {
+    opens_with_every_order("three-restarts").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_a_dry_run_split_opens() {
+    opens_with_every_order("dry-run").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_two_cancel_alls_split_opens() {
+    opens_with_every_order("cancel-alls").await;
+}
