@@ -97,13 +97,32 @@ impl ArchiveReader {
         bytes_max: u64,
         block_bytes_max: usize,
     ) -> io::Result<Vec<Vec<Chunk>>> {
+        let (mut blocks, mut bytes) = self.blocks_of_a_segment(from, bytes_max, block_bytes_max)?;
+        while let Some(last) = blocks.last().filter(|_| bytes < bytes_max)
+            && let Ok((more, size)) =
+                self.blocks_of_a_segment(last[0].block.next(), bytes_max - bytes, block_bytes_max)
+            && !more.is_empty()
+        {
+            blocks.extend(more);
+            bytes += size;
+        }
+        Ok(blocks)
+    }
+
+    /// Those of them that are in one segment, and the bytes that they count for.
+    fn blocks_of_a_segment(
+        &self,
+        from: BlockId,
+        bytes_max: u64,
+        block_bytes_max: usize,
+    ) -> io::Result<(Vec<Vec<Chunk>>, u64)> {
         /// They are held and sent decoded, and a program's output can shrink hundreds of times.
         const EXPANSION_MAX: u64 = 8;
         let (mut blocks, mut block, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut block_bytes = 0;
-        let Some(segment) = self.holder(from) else { return Ok(blocks) };
+        let Some(segment) = self.holder(from) else { return Ok((blocks, 0)) };
         let pages = match segment.pages(&*self.disk) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(blocks),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((blocks, 0)),
             other => other?,
         };
         for page in pages.starting_at(from) {
@@ -127,7 +146,7 @@ impl ArchiveReader {
                 }
             }
         }
-        Ok(blocks)
+        Ok((blocks, bytes))
     }
 
     /// Answers [`Query::History`]. `end` is the stream's last number as of an archived block,

@@ -52,6 +52,18 @@ fn what_a_restart_finds_after_a_failed_sync_outlives_a_power_loss() {
     }
 }
 
+/// Or a peer would need a round trip for each segment.
+#[test]
+fn one_read_of_blocks_goes_on_through_segments() {
+    let blocks = blocks(0, 40);
+    let mut archive = filled(&Arc::new(SimDisk::new(0)), u64::MAX, &[]);
+    archive.set_segment_bytes(1);
+    blocks.iter().for_each(|block| archive.append(block).unwrap());
+    let reader = archive.reader();
+    assert!(updates(&reader.blocks(BlockId::FIRST, u64::MAX).unwrap()) == updates(&blocks));
+    assert_eq!(reader.blocks(BlockId::FIRST, 0).unwrap().len(), 1);
+}
+
 #[test]
 fn a_first_answer_is_found_exactly_when_the_request_ran() {
     let blocks = blocks(7, 30);
