@@ -5,6 +5,7 @@
 
 use crate::{
     Trouble,
+    beginning::Beginning,
     budget::each,
     env::{Env, Event, Place, Wire, ms},
     faults::Fault,
@@ -306,7 +307,15 @@ fn is_durable(block: BlockId, hosts: &BTreeMap<NodeId, Host>, env: &Env) -> bool
     let is_restored = env.begun.iter().flat_map(|it| it.ends_in).any(|last| block <= last);
     let will_log = |host: &Host| {
         let fast = BlockId { lane: Lane::Fast, ..block };
-        is_restored && host.awaits_founding() && host.closing(fast).is_some()
+        // An activation first closes up to ten blocks, which hold no further request.
+        let will_pad = |it: &Beginning| {
+            let is_padding =
+                |(at, _): (Boundary, _)| at.block().0 < block.number.0 + BLOCKS_PER_BOUNDARY;
+            it.activates.is_some_and(is_padding) && host.has_logged(&it.tail)
+        };
+        is_restored
+            && host.awaits_founding()
+            && (host.closing(fast).is_some() || env.begun.as_ref().is_some_and(will_pad))
     };
     let closings: BTreeMap<_, _> =
         hosts.iter().filter_map(|(id, host)| Some((*id, host.closing(block)?))).collect();

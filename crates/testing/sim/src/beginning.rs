@@ -1,6 +1,7 @@
 //! What the start of a new history means for clients, and for the record that is judged.
 
 use crate::{host::Host, marks, simulation::Simulation};
+use kestrel_check::Record;
 use kestrel_log::{Body, Log, Recovered};
 use kestrel_restore::Begun;
 use kestrel_types::*;
@@ -12,23 +13,38 @@ pub(crate) struct Beginning {
     pub fork: Fork,
     /// Whether the entries after the fork run again, under new numbers.
     pub branches: bool,
+    /// The rules that it activates, and the boundary after which it does.
+    pub activates: Option<(Boundary, Rules)>,
     /// With the last block that ends before them.
     pub amends: Option<(BlockId, Entry)>,
     /// The last block that ends before the restore does, unless it only forks after that one.
     pub ends_in: Option<BlockId>,
     /// The requests in that founder's log.
     pub logged: BTreeSet<(AccountId, RequestId)>,
+    /// Those of them after the fork.
+    pub tail: BTreeSet<(AccountId, RequestId)>,
 }
 
 impl Host {
+    /// Whether its log has these requests.
+    pub(crate) fn has_logged(&self, requests: &BTreeSet<(AccountId, RequestId)>) -> bool {
+        let own = self.log().entries.into_iter().flat_map(|entry| match entry.body {
+            Body::Venue(Entry::Requests(run)) => Vec::from_iter(run.iter().flatten()),
+            _ => Vec::new(),
+        });
+        requests.is_subset(&own.map(|it| (it.account, it.id)).collect())
+    }
+
     pub(crate) fn beginning(&self, begun: &Begun) -> Beginning {
         let fork = *begun.lineage().0.last().expect("it is no original");
         let mut found = Beginning {
             fork,
             branches: false,
+            activates: None,
             amends: None,
             ends_in: None,
             logged: BTreeSet::new(),
+            tail: BTreeSet::new(),
         };
         let inspect = || Log::inspect(Arc::new(self.disk.clone()));
         let (Recovered { base: mut at, .. }, log) =
@@ -37,7 +53,14 @@ impl Host {
             at.advance(&entry);
             match entry.body {
                 Body::Venue(Entry::Requests(run)) => {
-                    found.logged.extend(run.iter().flatten().map(|it| (it.account, it.id)));
+                    let requests = || run.iter().flatten().map(|it| (it.account, it.id));
+                    found.logged.extend(requests());
+                    found
+                        .tail
+                        .extend(requests().filter(|_| crate::host::last_closed(&at) >= fork.after));
+                }
+                Body::Venue(Entry::Activate(rules)) if found.branches => {
+                    found.activates = at.cursor.block.boundary().map(|since| (since, rules));
                 }
                 Body::Venue(Entry::Branch(_)) => found.branches = true,
                 Body::Venue(last @ (Entry::Amend(_) | Entry::Restore(_))) => {
@@ -80,6 +103,10 @@ impl Simulation {
         // Clients need the rest of the run to find their answers again, and it may be cut short.
         if let Some(request) = self.env.owed.difference(&beginning.logged).next() {
             self.env.violation(format!("a new log lacks {request:?}, which was acknowledged"));
+        }
+        if let Some((since, rules)) = beginning.activates {
+            self.env.count("histories that activate the newest rules");
+            self.env.record(Record::Rules { since, rules });
         }
         self.auditor.take_back(after);
         self.env.begun = Some(beginning);

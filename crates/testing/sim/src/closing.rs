@@ -7,6 +7,7 @@
 use crate::{
     Trouble,
     auditor::Auditor,
+    candles,
     client::Client,
     continuous,
     env::Env,
@@ -114,6 +115,13 @@ impl Closing {
                 }
                 if any_client((clients, env), blocks, first, |seen, end| seen.0 < end.0) {
                     return Err("a client's streams are behind".to_owned());
+                }
+                if let Some(trades) = self.histories.trades(MARKET) {
+                    let mut unread = members.clone();
+                    unread.retain(|id| !candles::check(*id, from, &trades, auditor, env));
+                    if !unread.is_empty() {
+                        return Err(format!("replicas {unread:?} do not give their candles"));
+                    }
                 }
                 continuous::check_at_end(from, auditor, env)?;
                 for id in &members {

@@ -85,17 +85,30 @@ impl Histories {
         *given = number;
     }
 
-    /// Has the checker and the model judge a stream, if some archive gave it whole.
-    pub fn record(&self, stream: Stream, env: &mut Env) {
+    /// A stream's items, if some archive gave it whole.
+    fn whole(&self, stream: Stream) -> Option<impl Iterator<Item = (BlockHead, StreamItem)>> {
         let items = self.items.range((stream, 0)..=(stream, u64::MAX));
         let is_whole = |copy: &(NodeId, Stream)| {
             let mut unmatched = self.unmatched.get(copy).into_iter().flatten();
             !self.aged.contains(copy) && unmatched.all(|it| self.items.contains_key(&(stream, *it)))
         };
-        if !self.given.keys().any(|it| it.1 == stream && is_whole(it)) {
-            return;
-        }
-        for (block, item) in items.map(|(_, item)| item.clone()) {
+        self.given
+            .keys()
+            .any(|it| it.1 == stream && is_whole(it))
+            .then(|| items.map(|it| it.1.clone()))
+    }
+
+    pub fn trades(&self, market: MarketId) -> Option<Vec<(Millis, Trade)>> {
+        let trade = |(block, item): (BlockHead, _)| match item {
+            StreamItem::Trade(it) => Some((block.time, it)),
+            _ => None,
+        };
+        self.whole(Stream::Trades(market))?.map(trade).collect()
+    }
+
+    /// Has the checker and the model judge a stream, if some archive gave it whole.
+    pub fn record(&self, stream: Stream, env: &mut Env) {
+        for (block, item) in self.whole(stream).into_iter().flatten() {
             env.record(match item {
                 StreamItem::Update(update) => Record::Update { block, update },
                 StreamItem::Trade(trade) => Record::Trade { reader: 100, block, trade },

@@ -205,6 +205,7 @@ impl Host {
         let archive_bytes = env.weather.has(Trouble::Ageing).then_some(env.weather.archive_bytes);
         let mut config =
             Config { allow_faults: true, records, archive_bytes, ..Config::new(consensus) };
+        config.keeps_candles = true;
         config.backup = crate::continuous::config(env);
         weather::shrink(&mut config, &env.weather, &mut env.random);
         let options =

@@ -12,6 +12,7 @@ mod auditor;
 mod beginning;
 mod budget;
 mod business;
+mod candles;
 mod client;
 mod clocks;
 mod closing;

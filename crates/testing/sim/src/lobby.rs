@@ -1,7 +1,6 @@
 //! Drives the [`Startup`] of restored, trusted and empty folders, until they have a history.
 
 use crate::{
-    Trouble,
     env::{Env, Event, Place},
     host::Host,
     restores::Restore,
@@ -122,12 +121,13 @@ impl Host {
     }
 
     fn open_folder(&mut self, env: &mut Env) -> io::Result<Startup<SimFolder>> {
+        let restore = env.restore.as_ref().expect("it was restored");
         let flags = Flags {
             id: self.id,
             create: self.founds,
             trust_disk: self.is_trusted(),
-            without: env.restore.as_ref().expect("it was restored").without.clone(),
-            keeps_rules: true,
+            without: restore.without.clone(),
+            keeps_rules: restore.keeps_rules,
             threads: 1,
             seeds: env.random.random(),
         };
@@ -155,7 +155,7 @@ impl Host {
         match startup.hear(claims, &voters, now)? {
             Next::Wait(what) => tracing::debug!(what, "waits for"),
             // The model cannot follow the requests that end a restore under earlier rules.
-            Next::ReadRecords(place) if env.weather.has(Trouble::Upgrade) => {
+            Next::ReadRecords(place) if env.restore.iter().all(|it| it.keeps_rules) => {
                 let mut findings = Findings::default();
                 findings.note_nothing_lost();
                 startup.take_findings(place, findings);

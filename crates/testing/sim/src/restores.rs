@@ -20,7 +20,7 @@ use kestrel_disk::SimDisk;
 use kestrel_log::Options;
 use kestrel_replica::{Copied, Copying, Verified};
 use kestrel_restore::*;
-use kestrel_types::{BlockId, Boundary, NodeId};
+use kestrel_types::{BlockId, Boundary, NodeId, Rules};
 use rand::Rng;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -35,6 +35,8 @@ pub(crate) struct Restore {
     pub without: Vec<NodeId>,
     /// Whether it may lose acknowledged requests.
     pub abandons: bool,
+    /// Whether the operator passes `--keep-rules`. Otherwise every host has the newest build.
+    pub keeps_rules: bool,
     /// Where its archive begins, if it is from a continuous backup that has older blocks only as records.
     pub archive_from: Option<BlockId>,
     /// The founders that have begun the history, and the tickets that they began it with.
@@ -47,7 +49,17 @@ pub(crate) struct Restore {
 impl Restore {
     pub fn new(backup: Option<SimDisk>, voters: Ids, without: Vec<NodeId>, abandons: bool) -> Self {
         let (joined, tickets, drawn) = Default::default();
-        Self { backup, voters, without, abandons, archive_from: None, joined, tickets, drawn }
+        Self {
+            backup,
+            voters,
+            without,
+            abandons,
+            keeps_rules: true,
+            archive_from: None,
+            joined,
+            tickets,
+            drawn,
+        }
     }
 
     pub fn is_trust(&self) -> bool {
@@ -107,8 +119,20 @@ impl Simulation {
         env.restore =
             Some(Restore { archive_from, ..Restore::new(Some(backup), voters, without, abandons) });
         env.after(MEND_EVERY, Place::Fate, Event::Cure(Fault::MendRestore));
+        self.choose_rules();
         self.restore_all();
         self.env.cue("done: restored");
+    }
+
+    /// Half of the operators of earlier rules let their new history activate the newest.
+    pub(crate) fn choose_rules(&mut self) {
+        if self.env.weather.has(Trouble::Upgrade) {
+            if self.env.chance(0.5) {
+                return;
+            }
+            self.hosts.values_mut().for_each(|host| host.install(Rules::NEWEST));
+        }
+        self.env.restore.as_mut().expect("a history is to begin").keeps_rules = false;
     }
 
     fn restore_all(&mut self) {
@@ -133,7 +157,8 @@ impl Simulation {
         host.die(Death { power: false, down_for: env.millis(1..600) }, env);
         let restore = env.restore.as_ref().expect("there is a backup");
         if restore.founders().contains(&id) {
-            let backup = restore.backup.clone().expect("there is a backup");
+            let (backup, keeps_rules) =
+                (restore.backup.clone().expect("there is a backup"), restore.keeps_rules);
             let (folder, _, verified) =
                 copy(&backup, id, None, env).expect("a whole backup restores");
             if host.harm == Harm::None && env.chance(0.7) {
@@ -147,7 +172,7 @@ impl Simulation {
                 ((verified.lineage.clone(), origin.block()), verified.end.cursor.rules);
             let findings = stores::findings(&folder, place, host.wall(env), env);
             // The model cannot follow the requests that end a restore under earlier rules.
-            if rules.holds_withdrawals() {
+            if rules.holds_withdrawals() || !keeps_rules {
                 *sequel.findings = findings;
             } else {
                 sequel.findings.amends.merge(if rules.amends_restores() {

@@ -24,6 +24,8 @@ pub enum Script {
     LongWayBehind,
     /// Both founders are replaced. After a restore they are started empty, as they first were.
     RetiredFounders,
+    /// A venue of earlier rules is restored by the newest build, and one founder dies as it begins.
+    RestoredOldRules,
     /// Right after a restore, a bit flips in the part of a log that begins the new history.
     LostBranch,
     /// All are killed, and a bit flips in every log. Two are then started alone, and stopped again.
@@ -100,6 +102,13 @@ impl Script {
                     (6_500, Fault::Restore),
                     (6_500, Fault::LeaveCreateOn(first)),
                     (6_500, Fault::LeaveCreateOn(second)),
+                ]
+            }
+            Self::RestoredOldRules => {
+                let at = env.draw(3_000..4_000);
+                vec![
+                    (at, Fault::Restore),
+                    (at + env.draw(300..900), Fault::Away(first, down(false, 10))),
                 ]
             }
             Self::LostBranch => vec![

@@ -124,10 +124,13 @@ impl Simulation {
                 let host = self.hosts.get_mut(&id).expect("all machines exist");
                 let was_down = host.process.is_none();
                 host.handle(event, env);
-                host.dropped.extend(marks::take_dropped());
+                let dropped = Vec::from_iter(marks::take_dropped());
+                // What a failing disk reads back may never have been stored.
+                let has_dropped = !dropped.is_empty() && !host.disk_may_fail;
+                host.dropped.extend(dropped);
                 if host.process.is_none() {
                     self.auditor.forget_the_dead(&self.hosts);
-                } else if was_down {
+                } else if was_down || has_dropped {
                     self.check_kept(id);
                 }
                 if let Some(beginning) = self.env.beginning.take() {

@@ -56,6 +56,7 @@ impl Simulation {
         self.auditor.forget_the_dead(&self.hosts);
         self.env.restore =
             Some(Restore::new(None, voters.into_iter().collect(), without, abandons));
+        self.choose_rules();
         self.cut_old_links();
         self.inflict(Fault::MendRestore);
         self.env.cue("done: trusted disks");

@@ -25,7 +25,10 @@ impl Simulation {
         let (id, build, name) = match env.draw(0..10) {
             0..8 if !old.is_empty() => (env.pick(&old), Rules::NEWEST, "fault: upgrade"),
             // Once an activation is logged, the old build must stop by itself.
-            8 if !new.is_empty() && env.chance(0.5) => {
+            8 if !new.is_empty()
+                && env.restore.iter().all(|it| it.keeps_rules)
+                && env.chance(0.5) =>
+            {
                 (env.pick(&new), env.weather.old_rules, "fault: rollback of a build")
             }
             _ if env.counted("done: activated") > 0 => return,

@@ -306,7 +306,13 @@ impl Weather {
         if !matches!(script, Script::Shipped) {
             self.business = 0.0;
         }
-        Self { storm: script.storm(), troubles: 0, founders, voters_min: founders, ..self }
+        // The operator does not get as far as activating.
+        let is_old = matches!(script, Script::RestoredOldRules);
+        let troubles = if is_old { Trouble::Upgrade.bit() } else { 0 };
+        if is_old {
+            self.change_gap = ms(1_000_000);
+        }
+        Self { storm: script.storm(), troubles, founders, voters_min: founders, ..self }
     }
 
     /// Ends the network's troubles and the slowest disks.

@@ -168,6 +168,13 @@ fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
 }
 
 #[test]
+fn a_restore_that_activates_the_newest_rules_loses_nothing() {
+    assert!(
+        run_script(Script::RestoredOldRules, 24, "histories that activate the newest rules") > 0
+    );
+}
+
+#[test]
 fn five_damaged_logs_mend_each_other_or_wait_but_lose_nothing() {
     let mended = "path: mended its damaged log from its peers";
     assert!(run_script(Script::DamagedLogsAndNoCheckpoint, 20, mended) > 0);
