@@ -12,7 +12,10 @@ use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::process::Command;
 
-async fn opens_with_every_order(name: &str) {
+const ALL: [u64; 5] = [1, 2, 3, 4, 5];
+
+/// The `sound` replicas start first, and must all end with one hash.
+async fn opens_with_every_order(name: &str, sound: &[u64]) {
     let [saved, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let archive =
         format!("{}/tests/saved-cluster/broken-5/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -28,13 +31,22 @@ async fn opens_with_every_order(name: &str) {
     let (account, told): (AccountId, Vec<u64>) = serde_json::from_slice(&told).unwrap();
 
     let mut cluster = stopped_cluster(saved.path(), dir.path()).await;
-    let replicas = || (1..=5).map(NodeId);
-    let nodes = replicas().map(NodeName::Replica).chain((1..=2).map(NodeName::Gateway));
-    nodes.for_each(|node| cluster.restart(node).unwrap());
+    sound.iter().for_each(|id| cluster.restart(NodeName::Replica(NodeId(*id))).unwrap());
+    for id in ALL.into_iter().filter(|id| !sound.contains(id)) {
+        let are_loaded = |all: &[ReplicaStatus]| {
+            let has_hashes =
+                |id: &u64| all.iter().any(|it| it.id.0 == *id && !it.hashes.is_empty());
+            sound.iter().all(has_hashes).then_some(())
+        };
+        cluster.wait_for("the sound replicas' hashes", PATIENCE, are_loaded).await.unwrap();
+        cluster.restart(NodeName::Replica(NodeId(id))).unwrap();
+    }
+    (1..=2).for_each(|id| cluster.restart(NodeName::Gateway(id)).unwrap());
     let file = cluster.config().path();
-    kestrel(&["cluster", "wait", "--at-most", "300", "--cluster", file.to_str().unwrap()])
-        .await
-        .unwrap();
+    for node in sound.iter().map(|id| format!("--replica={id}")) {
+        let line = ["cluster", "wait", &node, "--at-most=300", "--cluster", file.to_str().unwrap()];
+        kestrel(&line).await.unwrap();
+    }
 
     let operator = KeyFile::load(&cluster.config().operator_key()).unwrap();
     let operator = Client::connect(cluster.config(), Some(&operator)).await.unwrap();
@@ -45,12 +57,13 @@ async fn opens_with_every_order(name: &str) {
 
     let later =
         |it: &ReplicaStatus| it.hashes.iter().find(|it| it.0.block() > block.id.number).copied();
-    let hashes = cluster.wait_for("five hashes of a later boundary", PATIENCE, |statuses| {
-        statuses.iter().map(later).collect::<Option<Vec<_>>>().filter(|all| all.len() == 5)
+    let hashes = cluster.wait_for("the hashes of a later boundary", PATIENCE, |statuses| {
+        let of = |id: &u64| later(statuses.iter().find(|it| it.id.0 == *id)?);
+        sound.iter().map(of).collect::<Option<Vec<_>>>()
     });
     let hashes = hashes.await.unwrap();
-    assert_eq!(hashes, [hashes[0]; 5]);
-    for id in replicas() {
+    assert_eq!(hashes, vec![hashes[0]; sound.len()]);
+    for id in ALL.map(NodeId) {
         cluster.kill(NodeName::Replica(id));
         Witness::for_folder(&cluster.data_dir(id)).unwrap().forget().unwrap();
     }
@@ -58,30 +71,32 @@ async fn opens_with_every_order(name: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_pulled_orders_stopped_opens() {
-    opens_with_every_order("pulled-orders").await;
+    opens_with_every_order("pulled-orders", &ALL).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_changes_to_brackets_ran_out_of_memory_opens() {
-    opens_with_every_order("brackets-log").await;
+    opens_with_every_order("brackets-log", &ALL).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_a_restart_split_over_a_shared_exit_opens() {
-    opens_with_every_order("shared-exit").await;
+    opens_with_every_order("shared-exit", &ALL).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_three_such_restarts_split_opens() {
-    opens_with_every_order("three-restarts").await;
+    opens_with_every_order("three-restarts", &ALL).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_a_dry_run_split_opens() {
-    opens_with_every_order("dry-run").await;
+    opens_with_every_order("dry-run", &ALL).await;
 }
 
+/// Here the majority had the result that later releases no longer give, and has checkpoints past it. The other two are
+/// outvoted again if they rebuild from the log, which in so young a venue still has that entry.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_two_cancel_alls_split_opens() {
-    opens_with_every_order("cancel-alls").await;
+    opens_with_every_order("cancel-alls", &[3, 4, 5]).await;
 }

@@ -1,6 +1,10 @@
 //! What the start of a new history means for clients, and for the record that is judged.
 
-use crate::{host::Host, marks, simulation::Simulation};
+use crate::{
+    host::{Host, last_closed},
+    marks,
+    simulation::Simulation,
+};
 use kestrel_check::Record;
 use kestrel_log::{Body, Log, Recovered};
 use kestrel_restore::Begun;
@@ -55,21 +59,19 @@ impl Host {
                 Body::Venue(Entry::Requests(run)) => {
                     let requests = || run.iter().flatten().map(|it| (it.account, it.id));
                     found.logged.extend(requests());
-                    found
-                        .tail
-                        .extend(requests().filter(|_| crate::host::last_closed(&at) >= fork.after));
+                    found.tail.extend(requests().filter(|_| last_closed(&at) >= fork.after));
                 }
-                Body::Venue(Entry::Activate(rules)) if found.branches => {
+                Body::Venue(Entry::Activate(rules)) if last_closed(&at) >= fork.after => {
                     found.activates = at.cursor.block.boundary().map(|since| (since, rules));
                 }
                 Body::Venue(Entry::Branch(_)) => found.branches = true,
                 Body::Venue(last @ (Entry::Amend(_) | Entry::Restore(_))) => {
-                    found.amends = Some((crate::host::last_closed(&at), last));
+                    found.amends = Some((last_closed(&at), last));
                 }
                 _ => {}
             }
         }
-        let last = crate::host::last_closed(&at);
+        let last = last_closed(&at);
         found.ends_in = (found.amends.is_some() || last > fork.after).then_some(last);
         found
     }
