@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
 };
 use kestrel_check::Record;
-use kestrel_log::{Body, Log, Recovered};
+use kestrel_log::{Body, Log, LogEntry, Position, Recovered};
 use kestrel_restore::Begun;
 use kestrel_types::*;
 use std::{collections::BTreeSet, sync::Arc};
@@ -30,9 +30,16 @@ pub(crate) struct Beginning {
 }
 
 impl Host {
+    fn whole_log(&self) -> (Position, Vec<LogEntry>) {
+        let inspect = || Log::inspect(Arc::new(self.disk.clone()));
+        let (Recovered { base, .. }, log) = marks::unheard(inspect).expect("reads do not fail");
+        let entries = log.read(base.index + 1, u64::MAX, u64::MAX).expect("it was just read");
+        (base, entries)
+    }
+
     /// Whether its log has these requests.
     pub(crate) fn has_logged(&self, requests: &BTreeSet<(AccountId, RequestId)>) -> bool {
-        let own = self.log().entries.into_iter().flat_map(|entry| match entry.body {
+        let own = self.whole_log().1.into_iter().flat_map(|entry| match entry.body {
             Body::Venue(Entry::Requests(run)) => Vec::from_iter(run.iter().flatten()),
             _ => Vec::new(),
         });
@@ -50,10 +57,8 @@ impl Host {
             logged: BTreeSet::new(),
             tail: BTreeSet::new(),
         };
-        let inspect = || Log::inspect(Arc::new(self.disk.clone()));
-        let (Recovered { base: mut at, .. }, log) =
-            marks::unheard(inspect).expect("reads do not fail");
-        for entry in log.read(at.index + 1, u64::MAX, u64::MAX).expect("it was just written") {
+        let (mut at, entries) = self.whole_log();
+        for entry in entries {
             at.advance(&entry);
             match entry.body {
                 Body::Venue(Entry::Requests(run)) => {

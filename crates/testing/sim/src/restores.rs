@@ -127,7 +127,8 @@ impl Simulation {
     /// Half of the operators of earlier rules let their new history activate the newest.
     pub(crate) fn choose_rules(&mut self) {
         if self.env.weather.has(Trouble::Upgrade) {
-            if self.env.chance(0.5) {
+            // That would end the clients' openings.
+            if self.opened_in().is_none() || self.env.chance(0.5) {
                 return;
             }
             self.hosts.values_mut().for_each(|host| host.install(Rules::NEWEST));

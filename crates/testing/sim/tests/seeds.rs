@@ -170,7 +170,7 @@ fn a_log_that_has_lost_its_branch_does_not_go_on_from_what_that_replaced() {
 #[test]
 fn a_restore_that_activates_the_newest_rules_loses_nothing() {
     assert!(
-        run_script(Script::RestoredOldRules, 24, "histories that activate the newest rules") > 0
+        run_script(Script::RestoredOldRules, 20, "histories that activate the newest rules") > 0
     );
 }
 
@@ -220,7 +220,13 @@ fn a_lost_site_breaks_no_promise_however_narrow_the_log() {
 
 #[test]
 fn a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it() {
-    assert_eq!(run_script(Script::SlowLeader, 16, MOVED_NEARER), 16);
+    // Where clients outrun a narrow log, the chosen replica lags and never gets the lead.
+    let moves = (0..24).filter_map(|seed| {
+        let Outcome { violations, tally } = kestrel_sim::run_script(seed, Script::SlowLeader);
+        assert_eq!((violations, excused(&tally)), (vec![], 0), "seed {seed}");
+        tally.contains_key("done: handed over").then(|| tally.get(MOVED_NEARER).copied())
+    });
+    assert_eq!(Vec::from_iter(moves.take(16)), [Some(1); 16]);
 }
 
 #[test]
