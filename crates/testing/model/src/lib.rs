@@ -6,7 +6,8 @@
 //! exactly these results.
 //!
 //! It has only the newest rules, and takes over from earlier ones at an activation. Left out,
-//! because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸ orders.
+//! because no test can reach them at this speed: the caps of 2²⁴ accounts and 2²⁸ orders, and the
+//! bound of 100,000 triggers that a block passes over.
 
 mod accounts;
 mod allowance;

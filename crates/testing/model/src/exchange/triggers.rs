@@ -152,8 +152,7 @@ impl Exchange {
         markets.iter().map(line).collect()
     }
 
-    /// The next market's first order among the accounts that have had the fewest turns there. No history
-    /// reaches the bound on passing over orders, so that is left out.
+    /// The next market's first order among the accounts that have had the fewest turns there.
     fn next_in_turn(
         &self,
         markets: &mut VecDeque<Line>,
