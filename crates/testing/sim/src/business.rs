@@ -66,7 +66,8 @@ pub(crate) fn request(part: Part, orders: &mut u64, env: &mut Env) -> Vec<Op> {
         6 => movement(Funds::Transfer { to: env.pick(&TRADERS), amount }, env),
         7 => Op::Grant { program: env.probe, grant: env.chance(0.8).then(|| grant(env).into()) },
         8 => schedule(account, orders, env),
-        9 => {
+        // An agent's end would cancel a deployment that was queued under earlier rules.
+        9 if account != OWNER || env.told(OWNER).any(|it| matches!(it, Event::Receipt(_))) => {
             let (key, until) = (PublicKey::Address([env.draw(1..=255); 20]), soon(env));
             Op::ApproveAgent(
                 Agent { name: "bot".into(), key: Some(key), until: Some(until) }.into(),
