@@ -106,6 +106,7 @@ impl Machine {
 
     pub(crate) fn approve_agent(&mut self, account: AccountId, new: &Agent) -> Result<(), Reject> {
         self.exchange.count_op(account)?;
+        self.count_family_check(account);
         check_label(&new.name)?;
         if new.until.is_some_and(|until| until <= self.head.time) {
             return Err(Reject::TimeOutOfRange);

@@ -14,13 +14,6 @@ impl Machine {
         self.keys.find(account, key)?.1.role()
     }
 
-    /// A sub-account keeps room for those of its master's keys that have yet to reach it.
-    fn check_room_in(&self, [master, account]: [AccountId; 2]) -> Result<(), Reject> {
-        let coming =
-            self.keys.live(master).filter(|it| self.keys.find(account, it.1.key).is_none());
-        self.keys.check_room(account, 1 + coming.count() as u32)
-    }
-
     /// Refuses a new key that would not work as it should throughout the account's family.
     pub(crate) fn check_family_takes(
         &self,
@@ -28,19 +21,38 @@ impl Machine {
         new: KeyGrant,
     ) -> Result<(), Reject> {
         if let Some(master) = self.master_to_check(account) {
-            self.role_in(master, new.key).map_or(Ok(()), |_| Err(Reject::AlreadyInUse))?;
-            return self.check_room_in([master, account]);
+            return self.role_in(master, new.key).map_or(Ok(()), |_| Err(Reject::AlreadyInUse));
         } else if !self.rules().checks_keys_of_families() {
             return Ok(());
         }
         for member in self.exchange.controls().sub_accounts(account) {
             match self.keys.find(member, new.key) {
-                None => self.check_room_in([account, member])?,
+                None => {}
                 Some((key, row)) if row.role() == Some(new.role) && !self.is_agent(key) => {}
                 Some(_) => return Err(Reject::AlreadyInUse),
             }
         }
         Ok(())
+    }
+
+    /// Counts that look at each sub-account towards the rate limit.
+    pub(crate) fn count_family_check(&mut self, account: AccountId) {
+        if self.rules().checks_keys_of_families() {
+            let looks = self.exchange.controls().sub_accounts(account).len() as u32;
+            self.exchange.add_ops(account, looks);
+        }
+    }
+
+    /// Gives a sub-account its master's key. The master's own limits bound these, so they need no room.
+    pub(crate) fn copy_key(&mut self, account: AccountId, grant: KeyGrant) {
+        let is_taken = match self.keys.check_new(account, grant, self.rules()) {
+            Err(Reject::TableFull) => self.rules().checks_keys_of_families(),
+            checked => checked.is_ok(),
+        };
+        if is_taken {
+            let id = self.keys.add_unchecked(account, grant);
+            self.emit(account, Event::KeyAdded(id));
+        }
     }
 
     /// A master's owners and tokens have their rights in a sub-account until the master revokes them.

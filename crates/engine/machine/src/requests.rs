@@ -380,6 +380,7 @@ impl Machine {
                 self.slow.grant([account, *program], grant.as_deref(), &self.exchange, out)?
             }
             Op::AddKey(grant) => {
+                self.count_family_check(account);
                 if grant.role == Role::Owner {
                     self.check_no_sub_account(account)?;
                 }

@@ -156,11 +156,7 @@ impl Machine {
     fn deliver(&mut self, arrival: Arrival) {
         match arrival {
             Arrival::Money(account, amount, reason) => self.receive_money(account, amount, reason),
-            Arrival::Key(account, grant) => {
-                if let Ok(id) = self.keys.add(account, grant, self.rules()) {
-                    self.emit(account, Event::KeyAdded(id));
-                }
-            }
+            Arrival::Key(account, grant) => self.copy_key(account, grant),
             Arrival::Revocation(account, public) => {
                 if let Some((key, _)) = self.keys.find(account, public).filter(|it| !it.1.revoked) {
                     self.end_key(key);

@@ -13,6 +13,11 @@ impl Engine {
         self.count_ops(account, 1)
     }
 
+    /// Counts more for an operation that has been counted.
+    pub fn add_ops(&mut self, account: AccountId, count: u32) {
+        self.shard_mut(account).note_ops(account, count);
+    }
+
     /// Counts an operation that may lead to such a look.
     pub fn count_walk(&mut self, account: AccountId) -> Result<(), Reject> {
         self.count_ops(account, 1 + self.ops_to_walk(account))

@@ -166,9 +166,40 @@ fn a_masters_key_is_refused_unless_it_will_work_in_every_sub_account() {
     // All in one block, before the master's key has arrived.
     venue.send(ALICE, [add(8, Role::Owner)]);
     assert_eq!(rejection(&venue.send(SUB, [add(8, Role::Trader)])), Some(Reject::AlreadyInUse));
-    venue.send(SUB, (100..164).map(|it| add(it, Role::Trader)));
-    venue.refuses(ALICE, add(9, Role::Owner), Reject::TableFull);
-    assert_eq!(venue.keys(SUB)[63], key(8));
+}
+
+#[test]
+fn a_master_replaces_its_key_although_a_sub_account_is_full_and_has_had_all_its_keys() {
+    let mut venue = family();
+    for id in 1..4_096 {
+        let revoke = (id >= 64).then_some(Op::RevokeKey(KeyId(id)));
+        venue.send(SUB, [add(100 + id, Role::Trader)].into_iter().chain(revoke));
+        if id == 63 {
+            venue.accepts(SUB, Op::RevokeKey(KeyId(1)));
+        }
+    }
+    venue.refuses(SUB, add(7, Role::Trader), Reject::TableFull);
+    [8, 9].into_iter().for_each(|it| venue.accepts(ALICE, add(it, Role::Owner)));
+    assert_eq!(venue.keys(SUB)[63..], [key(8), key(9)]);
+    venue.accepts(ALICE, Op::RevokeKey(KeyId(0)));
+    assert!(!reloaded(venue).keys(SUB).contains(&key(1)));
+}
+
+#[test]
+fn a_masters_new_key_counts_for_each_sub_account_even_if_it_is_refused() {
+    let mut venue = family();
+    venue.send(ALICE, (1..50).map(|it| Op::OpenSubAccount(it.to_string().into())));
+    venue.accepts(SUB, add(5, Role::Reader));
+    venue.accepts(
+        OPERATOR,
+        admin(Admin::SetLimits(Limits { ops_per_block_max: 510, ..Limits::default() })),
+    );
+    for op in [add(5, Role::Trader), agent(Some(key(5)), None)] {
+        venue.close();
+        let events = venue.send(ALICE, vec![op; 1_000]);
+        let checked = events.chunks(1).filter(|it| rejection(it) == Some(Reject::AlreadyInUse));
+        assert_eq!(checked.count(), 10);
+    }
 }
 
 #[test]
