@@ -115,12 +115,6 @@ impl Model {
         self.deferred.extend(heirs.map(|who| (who, change)));
     }
 
-    fn check_sub_accounts_room(&self, master: AccountId, sub: AccountId) -> Result<(), Reject> {
-        let coming =
-            self.keys.live(master).into_iter().filter(|it| !self.keys.has_had(sub, it.1.key));
-        self.keys.check_room(sub, coming.count())
-    }
-
     /// Whether a key of a sub-account is its master's owner or reader.
     pub(crate) fn is_masters_to_revoke(&self, who: AccountId, key: KeyId) -> bool {
         let masters = self.now.exchange.master(who).map_or(Vec::new(), |it| self.keys.live(it));
@@ -135,15 +129,12 @@ impl Model {
                 self.keys.live(master).iter().all(|it| it.1.key != grant.key),
                 Reject::AlreadyInUse,
             )?;
-            self.check_sub_accounts_room(master, who)?;
         }
         for sub in self.now.exchange.with_sub_accounts(who).into_iter().skip(1) {
             if self.keys.has_had(sub, grant.key) {
                 let is_alike = self.keys.live(sub).iter().any(|it| it.1 == grant);
                 let is_agent = self.agents_of(sub).iter().any(|it| it.1.key == Some(grant.key));
                 need(is_alike && !is_agent, Reject::AlreadyInUse)?;
-            } else {
-                self.check_sub_accounts_room(who, sub)?;
             }
         }
         let id = self.keys.grant(who, grant);
@@ -195,11 +186,9 @@ impl Model {
             let (who, change) = self.deferred.remove(0);
             match change {
                 Deferred::End(key) => self.now.end_with_key(who, key),
+                Deferred::Key(grant) if self.keys.has_had(who, grant.key) => {}
                 Deferred::Key(grant) => {
-                    _ = self
-                        .keys
-                        .add(who, grant)
-                        .map(|id| self.now.exchange.tell(who, Event::KeyAdded(id)))
+                    self.now.exchange.tell(who, Event::KeyAdded(self.keys.grant(who, grant)))
                 }
                 Deferred::Revocation(key) => {
                     let live = self.keys.live(who).into_iter().filter(|it| it.1.key == key);

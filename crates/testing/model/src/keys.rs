@@ -257,13 +257,8 @@ impl Keys {
         let fits = grant.role == Role::Reader || is_venue_role == (who == AccountId::VENUE);
         need(fits, Reject::NotPermitted)?;
         need(!self.has_had(who, grant.key), Reject::AlreadyInUse)?;
-        self.check_room(who, 0)
-    }
-
-    /// Whether there is room for one key besides so many that are `coming`.
-    pub fn check_room(&self, who: AccountId, coming: usize) -> Result<(), Reject> {
-        let has_room = self.live(who).len() + coming < LIVE_KEYS_MAX
-            && self.all.get(&who).map_or(0, BTreeMap::len) + coming < KEYS_MAX;
+        let has_room = self.live(who).len() < LIVE_KEYS_MAX
+            && self.all.get(&who).map_or(0, BTreeMap::len) < KEYS_MAX;
         need(has_room, Reject::TableFull)
     }
 

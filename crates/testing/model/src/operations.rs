@@ -52,7 +52,9 @@ impl Model {
                 | Op::OpenSubAccount(_)
                 | Op::ApproveAgent(_)
         ) {
-            exchange.admit_ops(who, 1)?;
+            let adds_key = matches!(op, Op::AddKey(_) | Op::ApproveAgent(_));
+            let count = if adds_key { exchange.with_sub_accounts(who).len() } else { 1 };
+            exchange.admit_ops(who, count as _)?;
         }
         if matches!(op, Op::Call(_) | Op::ReserveMemory { .. }) {
             let is_announced =
