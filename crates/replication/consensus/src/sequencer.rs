@@ -1,9 +1,10 @@
 //! Decides what a leader logs next: it cuts forwards into blocks and seals boundaries.
 //!
-//! Forwards are logged whole, in their order of arrival, and only ever dropped all together when
+//! Forwards are logged whole and in their order of arrival, but for [prices], and only ever dropped all together when
 //! leadership ends. Blocks close on a fixed grid, and a stuck executor does not stop them.
 
 mod pace;
+mod prices;
 mod stamps;
 
 pub(crate) use pace::Pace;
@@ -15,6 +16,7 @@ use kestrel_types::{
     BLOCK_MS, BlockNumber, Boundary, Entry, Genesis, Millis, Overrun, Request,
     codec::{Packed, Packer},
 };
+use prices::Prices;
 use stamps::Stamps;
 use std::{collections::VecDeque, time::Duration};
 
@@ -32,6 +34,7 @@ pub struct Sequencer {
     cursor: Cursor,
     waiting: VecDeque<Packed<Request>>,
     waiting_bytes: u64,
+    prices: Prices,
     /// The earliest time for another `Requests` or `Settle` that is not full.
     piece_at: Duration,
     close_at: Duration,
@@ -56,6 +59,7 @@ impl Sequencer {
             cursor,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            prices: Prices::default(),
             piece_at: now,
             close_at: now,
             window: Window::new(config.timing.settle_window, config.timing.seal_grace, executed),
@@ -153,12 +157,19 @@ impl Sequencer {
             } else {
                 return None;
             }
+        } else if self.prices.bytes() >= self.limits.piece_bytes {
+            Entry::Requests(self.prices.take())
         } else if takes_requests
             && !is_overdue
             && !self.waiting.is_empty()
             && (due(self.deadline(true)) || self.waiting_bytes >= self.limits.piece_bytes)
         {
-            self.piece(now.elapsed)
+            let Some(piece) = self.piece(now.elapsed) else {
+                return self.next(now, takes_requests);
+            };
+            piece
+        } else if due(self.close_at) && self.prices.bytes() > 0 {
+            Entry::Requests(self.prices.take())
         } else if due(self.close_at) {
             // What has made way for it must not wait, or a slow leader would only ever close.
             self.piece_at =
@@ -171,19 +182,20 @@ impl Sequencer {
         Some(entry)
     }
 
-    fn piece(&mut self, now: Duration) -> Entry {
+    /// None if all that it took up has been set aside.
+    fn piece(&mut self, now: Duration) -> Option<Entry> {
         let mut piece = Packer::default();
-        while (piece.size() as u64) < self.limits.piece_bytes
+        while self.prices.bytes().max(piece.size() as u64) < self.limits.piece_bytes
             && let Some(forward) = self.waiting.pop_front()
         {
-            piece.append(&forward);
+            self.waiting_bytes -= forward.bytes().len() as u64;
+            self.prices.sift(&forward, &mut piece);
         }
-        self.waiting_bytes -= piece.size() as u64;
         // Each piece costs a sync on every replica, but only what is unmatched at the close delays
         // anyone. So pieces start long and get shorter.
         let Timing { piece_min, piece_max, .. } = self.timing;
         self.piece_at = now + (self.close_at.saturating_sub(now) / 3).clamp(piece_min, piece_max);
-        Entry::Requests(piece.take())
+        (piece.size() > 0).then(|| Entry::Requests(piece.take()))
     }
 
     fn close(&mut self, now: Now, least: Millis) -> Entry {
@@ -200,7 +212,7 @@ impl Sequencer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use kestrel_types::{AccountId, KeyId, RequestId, SessionId};
+    use kestrel_types::{AccountId, KeyId, Op, RequestId, SessionId};
 
     fn after_a_block_at(time: Millis) -> Sequencer {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
@@ -218,6 +230,38 @@ mod tests {
             time.0
         });
         assert_eq!(times, [10_401, 10_476, 10_551, 10_626, 10_701]);
+    }
+
+    /// The second request has no price, but is behind one in its session. The last close is overdue.
+    #[test]
+    fn prices_are_the_last_requests_of_their_block() {
+        let at = |ms| Now { elapsed: Duration::from_millis(ms), wall: Millis(10_000 + ms) };
+        let cancel = || Op::CancelAll { market: None };
+        for (close, takes_requests) in [(100, true), (100, false), (900, true)] {
+            let mut sequencer = after_a_block_at(Millis(9_900));
+            assert!(matches!(sequencer.next(at(0), true), Some(Entry::Close { .. })));
+            let sent = [
+                (0, 1, Op::SetPrices(<_>::default())),
+                (0, 1, cancel()),
+                (0, 2, cancel()),
+                (7, 1, cancel()),
+            ];
+            let mut log = Vec::new();
+            for (seq, (account, session, op)) in (1..).zip(sent) {
+                let id = RequestId { key: KeyId(0), session: SessionId(session), seq };
+                let request =
+                    Request { account: AccountId(account), id, expires: None, ops: [op].into() };
+                sequencer.forward([&request].into_iter().collect()).unwrap();
+                log.extend((20 * seq..20 * seq + 20).filter_map(|ms| sequencer.next(at(ms), true)));
+            }
+            log.extend(std::iter::from_fn(|| sequencer.next(at(close), takes_requests)));
+            assert!(matches!(log.pop(), Some(Entry::Close { .. })));
+            let logged = log.iter().flat_map(|entry| {
+                let Entry::Requests(piece) = entry else { panic!("{entry:?}") };
+                piece.iter().map(|it| it.unwrap().id.seq)
+            });
+            assert_eq!(Vec::from_iter(logged), [3, 4, 1, 2]);
+        }
     }
 
     /// However slowly the leader wakes, it also logs the request.

@@ -195,13 +195,3 @@ fn a_takeover_stops_once_the_pool_has_its_backstop_margin() {
     });
     assert_eq!(left, [(vec![], 5_900), (vec![10], 6_400)]);
 }
-
-#[test]
-#[should_panic(expected = "the liquidation beat the cancel")]
-fn known_liquidation_fills_a_quote_that_its_block_cancels() {
-    let mut desk = Desk::new(FREE, &[1_000], &[500, RICH, RICH]);
-    desk.script("2 sell 10@1000\n 1 buy 10@1000\n 3 buy 10@990 post\n close");
-    desk.admin(Admin::HoldTakers { market: MarketId(0), holds: true });
-    desk.script("mark 0 960\n 3 cancel\n close");
-    assert_eq!(desk.held(3), 0, "the liquidation beat the cancel");
-}
