@@ -38,7 +38,7 @@ impl Engine {
                     action.exits += 1;
                     action.exits <= ACTION_EXITS
                 }
-                None => self.block.work.take(Phase::Exits),
+                None => self.block.work.take(Phase::Exits) || self.takes_spare_exit(stake, side),
             };
             if !is_allowed {
                 self.remove_entries(self.key_of(stake), side, out);
@@ -49,8 +49,32 @@ impl Engine {
         }
     }
 
-    /// An exit that was sent behind a held entry, or a bracket's live one, is meant for that entry's position, and stays.
+    /// A doom spares no exit, so others' exits must not force one on a stake that has an entry under way.
+    #[cold]
+    fn takes_spare_exit(&mut self, stake: StakeId, side: Side) -> bool {
+        let key = self.key_of(stake);
+        let customer = self.controls.customer_of(key.0);
+        let takes = self.rules.shares_work_among_customers()
+            && self.block.work.used_by(Phase::SpareExits, customer) < CUSTOMER_WORK
+            && !self.block.work.is_spent(Phase::SpareExits)
+            && {
+                let entry = self.first_held_entry(key, side);
+                self.reducing(stake, side).any(|slot| self.is_spared(&self.books.get(slot), entry))
+            }
+            && self.block.work.take(Phase::SpareExits);
+        if takes {
+            self.block.work.ascribe(Phase::SpareExits, customer, 1);
+        }
+        takes
+    }
+
+    /// An exit that was sent behind a held `entry`, or a bracket's live one, is meant for that entry's position, and stays.
     /// One in the book goes all the same, as it could else be left there with nothing to reduce.
+    fn is_spared(&self, exit: &Resting, entry: Option<OrderId>) -> bool {
+        entry.is_some_and(|entry| exit.id > entry) && (exit.flags.waiting() || exit.flags.is_held())
+            || exit.flags.waiting() && self.entry_of(exit).is_some()
+    }
+
     fn first_ended_exit(&mut self, stake: StakeId, side: Side) -> Option<Slot> {
         let first = self.first_reducing(stake, side)?;
         let order = &self.books.get(first);
@@ -60,11 +84,7 @@ impl Engine {
             return Some(first);
         }
         let entry = self.first_held_entry(self.key_of(stake), side);
-        let is_spared = |it: Resting| {
-            entry.is_some_and(|entry| it.id > entry) && (it.flags.waiting() || it.flags.is_held())
-                || it.flags.waiting() && self.entry_of(&it).is_some()
-        };
-        self.reducing(stake, side).find(|&slot| !is_spared(self.books.get(slot)))
+        self.reducing(stake, side).find(|&slot| !self.is_spared(&self.books.get(slot), entry))
     }
 
     pub(super) fn remove_doomed_exits(&mut self, out: &mut Output) {

@@ -23,6 +23,8 @@ pub enum Phase {
     /// Orders that cancel-alls remove at once, and exits that go with their positions.
     Removals,
     Exits,
+    /// More exits, where others must stay.
+    SpareExits,
     /// The waterfall's steps.
     Bankrupts,
     Deleveraging,
@@ -67,7 +69,7 @@ impl Phase {
             Self::Takers | Self::SpareTakers | Self::Passing | Self::PassingUnfinished => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
             Self::TakersDust | Self::WaterfallDust | Self::CloseDust | Self::Removals => 50_000,
-            Self::Doomed => 50_000,
+            Self::Doomed | Self::SpareExits => 50_000,
             Self::Samples => 50_000,
             Self::Due => 20_000,
             Self::InVain | Self::FundSales => 10_000,

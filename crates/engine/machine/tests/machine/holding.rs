@@ -465,3 +465,35 @@ fn a_crowd_of_takers_gets_nothing_from_a_plain_exit_whose_entry_has_not_filled()
     let takers = vec![immediate(Side::Buy, 1_002, 1); 60];
     assert_eq!(told_bob(&mut venue, &[(CAROL, &takers)]), ["Removed Bracket"]);
 }
+
+#[test]
+fn a_strangers_exits_do_not_take_the_stop_behind_a_held_entry() {
+    let stop = |id: u64| {
+        let Op::Place { order, .. } = order(id, Side::Sell, 700, 5, TimeInForce::ImmediateOrCancel)
+        else {
+            unreachable!()
+        };
+        let extras = OrderExtras { trigger: Some(Trigger::Stop(Ticks(800))), ..<_>::default() };
+        Op::Place { order: Order { reduce_only: true, ..order }, extras: Some(extras.into()) }
+    };
+    let left = [Rules(5), Rules::NEWEST].map(|rules| {
+        let (mut venue, strangers) = (Venue::under(rules, 12), (3..=12).map(AccountId));
+        venue.send(ALICE, [limit(1, Side::Sell, MARK + 1, 100), limit(2, Side::Buy, MARK, 100)]);
+        for (account, stops) in strangers.clone().map(|it| (it, 256)).chain([(BOB, 1)]) {
+            venue.send(
+                account,
+                [immediate(Side::Buy, MARK + 1, 1)].into_iter().chain((0..stops).map(stop)),
+            );
+        }
+        venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+        venue.close();
+        strangers.for_each(|it| _ = log(&mut venue, it, &[immediate(Side::Sell, MARK, 1)]));
+        log(
+            &mut venue,
+            BOB,
+            &[immediate(Side::Sell, MARK, 1), immediate(Side::Buy, MARK + 1, 5), stop(9)],
+        );
+        (venue.position(BOB), venue.account(BOB).open_orders)
+    });
+    assert_eq!(left, [(5, 0), (5, 1)]);
+}
