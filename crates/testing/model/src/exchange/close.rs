@@ -69,7 +69,7 @@ impl Exchange {
         self.fire_triggers();
         self.review_brackets();
         self.make_due(&self.markets_with_triggers());
-        (self.made_due_by, self.met_by, self.spare_steps) = Default::default();
+        (self.made_due_by, self.met_by, self.spared_for, self.spare_steps) = Default::default();
         self.return_what_is_withheld();
         self.tell_the_fund();
         self.end_close_of_marks();

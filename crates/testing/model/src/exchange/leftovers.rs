@@ -33,18 +33,28 @@ impl Exchange {
             || exit.extras.trigger.is_some() && self.has_live_entry(*exit)
     }
 
+    fn may_remove_more(&self, who: AccountId, market: MarketId, side: Side) -> bool {
+        !self.in_action
+            && self.exits_of(who, market, side).iter().any(|it| self.is_spared(it))
+            && !self.is_sated(who, &self.spared_for)
+            && self.spared_for.values().sum::<u64>() < self.budget(50_000)
+    }
+
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
             let exits_max = if self.in_action { ACTION_EXITS_MAX } else { self.budget(EXITS_MAX) };
             while let Some(live) =
                 self.exits_of(who, market, side).into_iter().find(|it| !self.is_spared(it))
             {
-                if self.exits == exits_max {
+                if self.exits < exits_max {
+                    self.exits += 1;
+                } else if self.may_remove_more(who, market, side) {
+                    *self.spared_for.entry(self.whose_work(who)).or_default() += 1;
+                } else {
                     self.remove_entries(who, market, side.opposite());
                     self.exits_of(who, market, side).into_iter().for_each(|it| self.leave_over(it));
                     break;
                 }
-                self.exits += 1;
                 self.remove(live, RemoveReason::ReduceOnly);
             }
             self.vacated.push((who, market));

@@ -105,6 +105,7 @@ pub struct Exchange {
     fired_by: BTreeMap<AccountId, u64>,
     resumed_by: BTreeMap<AccountId, u64>,
     made_due_by: BTreeMap<AccountId, u64>,
+    spared_for: BTreeMap<AccountId, u64>,
     met_by: BTreeMap<AccountId, u64>,
     /// What long orders have met since the block was full.
     spare_steps: u64,
