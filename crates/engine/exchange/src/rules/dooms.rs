@@ -85,11 +85,13 @@ impl Engine {
         }
         // Those of a later position are alive.
         let ended = self.shards[key].exit_dooms.get(&key).map(|it| it[side as usize]);
-        let through = ended.filter(|it| met.id <= *it).unwrap_or(self.venue.last_order);
+        let entry =
+            self.first_held_entry(key, side).filter(|_| self.rules.holds_exits_behind_entries());
+        let through = ended.filter(|it| met.id <= *it).or(entry).unwrap_or(self.venue.last_order);
         let reason = RemoveReason::ReduceOnly;
         let mut doom =
             self.shards[key].dooms.get(&key).copied().unwrap_or(Doom::all(OrderId(0), reason));
-        if doom.reason_for(side, met.flags, met.id).is_none() {
+        if met.id <= through && doom.reason_for(side, met.flags, met.id).is_none() {
             doom.unfit[side as usize][1] = Some((through, reason));
             self.doom(stake, None, doom);
         }

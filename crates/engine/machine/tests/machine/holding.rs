@@ -497,3 +497,27 @@ fn a_strangers_exits_do_not_take_the_stop_behind_a_held_entry() {
     });
     assert_eq!(left, [(5, 0), (5, 1)]);
 }
+
+#[test]
+fn a_taker_that_meets_an_ended_positions_exit_leaves_the_one_behind_a_held_entry() {
+    let exit = |id, price| {
+        let Op::Place { order, .. } = limit(id, Side::Sell, price, 5) else { unreachable!() };
+        Op::place(Order { reduce_only: true, ..order })
+    };
+    let moved = Op::Replace {
+        order: OrderRef::Id(ClientOrderId(2)),
+        price: Ticks(MARK + 1),
+        lots: Lots(5),
+    };
+    for last in [None, Some(moved)] {
+        let mut venue = Venue::new(3);
+        venue.send(ALICE, [limit(1, Side::Sell, MARK + 3, 100)]);
+        venue.send(BOB, [immediate(Side::Buy, MARK + 3, 5), exit(1, MARK + 1), exit(2, MARK + 2)]);
+        venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+        venue.close();
+        log(&mut venue, CAROL, &[immediate(Side::Buy, MARK + 2, 10)]);
+        let next = [immediate(Side::Buy, MARK + 3, 5), exit(3, MARK + 9)];
+        log(&mut venue, BOB, &Vec::from_iter(next.into_iter().chain(last)));
+        assert_eq!((venue.position(BOB), venue.account(BOB).open_orders), (5, 1));
+    }
+}
