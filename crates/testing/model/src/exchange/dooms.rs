@@ -77,7 +77,12 @@ impl Exchange {
         if self.in_action || self.is_on_trial || self.exits_of(who, market, side).is_empty() {
             return;
         }
-        let last = met.doom.left_over.unwrap_or(OrderId(self.last_order));
+        let is_entry = |it: &Live| it.is_held() && !it.order.reduce_only && it.order.side != side;
+        let entry = self.orders_in(who, market).into_iter().filter(is_entry).map(|it| it.id).min();
+        let last = met.doom.left_over.or(entry).unwrap_or(OrderId(self.last_order));
+        if met.id > last {
+            return;
+        }
         let looked_to = self.to_look_at.get(&(who, market)).map_or(last, |it| last.max(*it.end()));
         let kind = |it: &Live| (it.order.side, it.order.reduce_only, it.extras.trigger);
         let is_meant = |it: &Live| kind(it) == kind(&met) && it.id <= last;
