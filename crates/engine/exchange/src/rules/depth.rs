@@ -31,7 +31,7 @@ impl Engine {
         side: Side,
         out: &mut Output,
     ) -> Option<Ticks> {
-        let found = self.find_depth(id, side, out)?;
+        let found = self.summing_families_once(|this| this.find_depth(id, side, out))?;
         Some(self.as_shown(id, side, found))
     }
 
@@ -56,6 +56,11 @@ impl Engine {
         let (mut wanted, mut added) =
             (self.lots_for_depth(id), HashMap::<AccountId, Lots>::default());
         let (mut looks, mut passed) = (0..FUNDING_ORDERS - 1, 0..PASSED_UNAIDED);
+        let mut rooms = HashMap::<AccountId, bool>::default();
+        let mut family_has_room = |account| {
+            let room = rooms.entry(self.controls.head_of(account));
+            *room.or_insert_with(|| self.family_surely_has_room((account, id), Lots::ZERO))
+        };
         for order in
             self.books.orders(id, side).take_while(|it| is_through(side, it.price, market.mark))
         {
@@ -76,6 +81,7 @@ impl Engine {
                 if may_be_exit
                     || self.would_pull_after(&order, before)
                     || !self.is_surely_fit(&order, *all)
+                    || self.controls.has_family(order.account) && !family_has_room(order.account)
                 {
                     return None;
                 }

@@ -5,6 +5,7 @@
 use crate::state::{Deal, Party, StakeId, StakeKey};
 use crate::{Engine, math};
 use kestrel_types::*;
+use std::sync::atomic::Ordering::Relaxed;
 
 impl Engine {
     #[inline(always)]
@@ -13,6 +14,7 @@ impl Engine {
     }
 
     fn stakes_of_family(&self, (account, market): StakeKey) -> impl Iterator<Item = StakeId> {
+        self.sampled.families_summed.fetch_add(1, Relaxed);
         self.controls.family_of(account).filter_map(move |it| self.find_stake(it, market))
     }
 
@@ -28,10 +30,30 @@ impl Engine {
 
     #[cold]
     fn held_by_family_after(&mut self, key: StakeKey, party: &Party, deal: &Deal) -> i64 {
-        Vec::from_iter(self.controls.family_of(key.0)).into_iter().for_each(|it| self.catch_up(it));
-        let bought = |stake| if stake == party.stake { party.bought(deal) } else { 0 };
-        let held = self.stakes_of_family(key).map(|it| self.position(it).lots + bought(it));
-        held.map(|lots| (lots * math::sign(party.side)).max(0)).sum()
+        let (master, sign) = (self.controls.head_of(key.0), math::sign(party.side));
+        let known = self.sampled.families.as_ref().and_then(|it| it.get(&master).copied());
+        let held = known.unwrap_or_else(|| {
+            Vec::from_iter(self.controls.family_of(master))
+                .into_iter()
+                .for_each(|it| self.catch_up(it));
+            self.stakes_of_family(key).map(|it| (self.position(it).lots * sign).max(0)).sum()
+        });
+        self.sampled.families.iter_mut().for_each(|it| _ = it.insert(master, held));
+        let own = self.position(party.stake).lots * sign;
+        held - own.max(0) + (own + deal.lots.0 as i64).max(0)
+    }
+
+    /// Runs a look at one side of a book that trades nothing, and so needs each family's sum only once.
+    pub(super) fn summing_families_once<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> T {
+        self.sampled.families = Some(<_>::default());
+        let found = look(self);
+        self.sampled.families = None;
+        found
+    }
+
+    /// How often a family's stakes have been added up. For tests.
+    pub fn families_summed(&self) -> u64 {
+        self.sampled.families_summed.load(Relaxed)
     }
 
     /// Whether it would if all its orders filled, and so many more lots. Fills that are yet to be booked can

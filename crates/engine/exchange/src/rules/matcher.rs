@@ -257,6 +257,7 @@ impl Engine {
 
     /// Whether the bounds show that a stake could have so many lots of its orders that count filled at this one's
     /// price. It only reads, and every fill must be booked.
+    /// The caller must see to its family's cap.
     pub(super) fn is_surely_fit(&self, resting: &Resting, lots: Lots) -> bool {
         let (shard, market) = (self.shard(resting), self.market_row(resting.market));
         let fee = self.fee_rates(resting.account, resting.market).maker;
@@ -296,15 +297,15 @@ impl Engine {
     fn is_within_caps(&mut self, order: &Resting) -> bool {
         let exposed = self.shard_mut(order).headroom(order.account).exposed_at_most;
         self.allows_exposed(order, exposed)
+            && self.family_surely_has_room((order.account, order.market), Lots::ZERO)
     }
 
-    /// The same, given a bound on the value of all that its account has exposed.
+    /// The same for its account alone, given a bound on the value of all that it has exposed.
     #[inline(always)]
     fn allows_exposed(&self, order: &Resting, exposed: Atoms) -> bool {
         let market = self.market_row(order.market);
-        let is_within = market.allows_value(exposed)
-            || market.allows(self.reach_of(StakeId(order.group)).exposure());
-        is_within && self.family_surely_has_room((order.account, order.market), Lots::ZERO)
+        market.allows_value(exposed)
+            || market.allows(self.reach_of(StakeId(order.group)).exposure())
     }
 
     #[inline(always)]

@@ -349,11 +349,14 @@ impl Engine {
     }
 }
 
-/// What the book remembers having passed for funding samples. It is not replicated.
+/// What funding samples remember, and have the book remember. It is not replicated.
 #[derive(Default)]
 pub struct Sampled {
-    /// When it may forget, by programs' time.
+    /// When the book may forget what it has passed, by programs' time.
     pub remembered_until: Option<Millis>,
     /// The discredited stakes among that, by when their orders count again.
     pub discredits: BTreeSet<(Millis, StakeKey)>,
+    /// While one side is sampled, what each family that it has met holds on that side.
+    pub families: Option<BTreeMap<AccountId, i64>>,
+    pub families_summed: std::sync::atomic::AtomicU64,
 }

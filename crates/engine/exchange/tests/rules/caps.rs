@@ -95,3 +95,25 @@ fn a_sub_account_has_room_for_few_orders_without_margin() {
     });
     assert_eq!(live, [[10_007; 2], [10_007, 10_001]]);
 }
+
+/// Under the lower cap the family's bids together pass it, so that no bound acquits them.
+#[test]
+fn a_funding_sample_adds_a_family_up_once_however_many_orders_it_has() {
+    for (cap, sums) in [(RICH, 1), (600_000, 2)] {
+        let mut desk = Desk::new(FREE, &[1_000], &[RICH]);
+        let sub_account = desk.exchange.open_sub_account(AccountId(1)).unwrap();
+        desk.admin(Admin::Deposit { account: sub_account, amount: Atoms(RICH) });
+        desk.admin(Admin::SetPositionCap { market: MarketId(0), value: Atoms(cap) });
+        desk.admin(Admin::SetGuards(Guards {
+            funding_depth: Atoms(1_000_000),
+            ..Guards::default()
+        }));
+        desk.bulk((0..900).map(|id| (1 + id % 2, format!("buy 1@1001 #{id}"))));
+        let before = desk.exchange.families_summed();
+        desk.close(100);
+        assert_eq!(
+            (desk.exchange.families_summed() - before, desk.account(1).open_orders),
+            (sums, 450)
+        );
+    }
+}
