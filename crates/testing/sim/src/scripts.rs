@@ -134,6 +134,8 @@ impl Script {
             ],
             Self::SlowLeader => vec![
                 (2_000, Fault::HandOver(Some(NodeId(4)))),
+                // The first is refused if that replica has yet to join.
+                (8_000, Fault::HandOver(Some(NodeId(4)))),
                 (12_000, Fault::SlowLinks(NodeId(4), ms(125), ms(30_000))),
             ],
             Self::Shipped => vec![
