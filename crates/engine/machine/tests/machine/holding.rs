@@ -521,3 +521,16 @@ fn a_taker_that_meets_an_ended_positions_exit_leaves_the_one_behind_a_held_entry
         assert_eq!((venue.position(BOB), venue.account(BOB).open_orders), (5, 1));
     }
 }
+
+#[test]
+#[should_panic(expected = "the smaller order lost its turn")]
+fn known_a_held_order_that_is_made_smaller_loses_its_turn() {
+    let mut venue = Venue::new(3);
+    venue.send(ALICE, [limit(1, Side::Sell, MARK, 10)]);
+    venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+    log(&mut venue, BOB, &[limit(1, Side::Buy, MARK, 10)]);
+    log(&mut venue, CAROL, &[limit(1, Side::Buy, MARK, 6)]);
+    let order = OrderRef::Id(ClientOrderId(1));
+    log(&mut venue, BOB, &[Op::Replace { order, price: Ticks(MARK), lots: Lots(8) }]);
+    assert_eq!(venue.position(BOB), 8, "the smaller order lost its turn");
+}
