@@ -133,7 +133,7 @@ impl Source<'_> {
 }
 
 /// Whether a replica has written its log.
-fn has_run(kind: &Option<Kind>) -> bool {
+pub(crate) fn has_run(kind: &Option<Kind>) -> bool {
     !matches!(
         kind,
         Some(

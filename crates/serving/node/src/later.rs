@@ -68,7 +68,11 @@ fn replay(
     kestrel_replica::check_rules_unchanged(disk.clone())?;
     let sure = Outline::read(disk.clone())?.sure_block();
     let mut each = |history, chunk: &Chunk| each((history, sure), chunk);
-    Ok(kestrel_replica::verify_reading(disk, load_threads(), &mut each)?)
+    let read = kestrel_replica::verify_reading(disk, load_threads(), &mut each)?;
+    for lack in &read.lacks {
+        remark!("{} may not tell of all that its replica knew, since {lack}", path.display());
+    }
+    Ok(read)
 }
 
 /// All that folders tell of money and rights, in any history. Each restore picks what it has abandoned.
@@ -128,14 +132,15 @@ impl Restored<'_> {
         }
     }
 
-    /// Adds what a folder tells, after the records have been read. Gives its end and its voters, if it comes from this one.
+    /// Adds what a folder tells, after the records have been read. If it comes from this one, gives its end, and
+    /// its voters if that is where its replica stopped.
     /// `all` also gets the blocks which this restore does not abandon.
     pub fn read_folder(
         &self,
         path: &Path,
         found: &mut Abandoned,
         all: &mut Testimony,
-    ) -> Result<Option<(Moment, BTreeSet<NodeId>)>> {
+    ) -> Result<Option<(Moment, Option<BTreeSet<NodeId>>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
         let (mut told, mut last_read) = (Findings::default(), BlockId::default());
         let later = replay(path, self.cluster, |source @ (_, sure), chunk| {
@@ -176,6 +181,8 @@ impl Restored<'_> {
         let end = (history, later.extent().end);
         let is_whole = is_joined_up && !later.roster.has_unknown_past;
         findings.whole_to = findings.whole_to.max(is_whole.then_some(end));
-        Ok(Some((end, later.end.membership.voters)))
+        let is_witness =
+            later.lacks.is_empty() && crate::currency::has_run(&folder::finished(path)?.1);
+        Ok(Some((end, is_witness.then_some(later.end.membership.voters))))
     }
 }

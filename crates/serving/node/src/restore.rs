@@ -291,7 +291,7 @@ impl RestoreArgs {
                 read => {
                     if let Some((end, voters)) = read? {
                         told_to = end.max(told_to);
-                        if is_last {
+                        if let Some(voters) = voters.filter(|_| is_last) {
                             found.findings.note_folder(
                                 folder::finished(folder)?.0.replica,
                                 end,

@@ -189,3 +189,25 @@ async fn the_folder_of_too_early_a_restore_tells_a_later_one_of_its_restrictions
     site.restore_knowing_all("late", "first").await;
     assert_says(site.admin(&["account", "2"]).await.unwrap(), "frozen");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_backup_nor_a_damaged_folder_shows_how_the_venue_ended() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.back_up_running(4, "later").await;
+    // A start begins a new segment of the log.
+    site.start(&[3]);
+    for id in [3, 3, 1, 2] {
+        site.next_boundary(id).await;
+    }
+    site.shelve(&ALL, "old");
+    site.lose_records();
+    whole::flip(&whole::files(&site.path("old-3/log")).pop().unwrap());
+    let folders = ["old-1", "old-2", "old-3", "later"].map(|it| site.path(it));
+    let flags = Vec::from_iter(folders.iter().flat_map(|it| ["--abandoned", text(it)]));
+    site.restore(&[1], "backup", &flags).await;
+    site.restore(&[2, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    let refusal = site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    assert_says(refusal, "does not know what happened after");
+}

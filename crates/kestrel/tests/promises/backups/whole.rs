@@ -16,7 +16,7 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     paths
 }
 
-fn flip(path: &Path) {
+pub fn flip(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
