@@ -6,6 +6,6 @@
 
 **Cause.** The list passed over a sub-account's transfers in both directions, took withdrawals off first but counted incoming transfers in their order, and could not tell its own sums from new money.
 
-**Fix.** A master's payments in are set off against what it took out. Each transfer is covered from all that its payer got, in any order. Each sum has a reference that names the lost account. An operator who sends it under another is still told of both.
+**Fix.** A master's payments in are set off against what it took out. Each transfer is covered from all that its payer got, in any order. Each sum has a reference that names the lost account. A late replica lists a transfer out of a lost sub-account too. An operator who sends a sum under another reference is still told of both.
 
 **Test.** `a_lost_accounts_receiver_gets_what_that_accounts_own_money_covers` and `a_sum_that_made_good_a_lost_account_is_listed_once_by_a_further_restore`.

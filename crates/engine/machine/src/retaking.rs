@@ -38,8 +38,10 @@ impl LateMoney {
         let may_have_missed = |at| machine.may_have_missed(at, self.is_latecomers);
         let paid = self.paid.extract_if(.., |(at, it)| !machine.can_reach(*at, it.account));
         let paid = paid.map(|(at, it)| (at, it.account, it.movement()));
-        let moved =
-            self.movements.extract_if(.., |(at, sender, _)| !machine.can_reach(at.0, *sender));
+        let moved = self.movements.extract_if(.., |(at, sender, it)| {
+            let payer = it.funds.as_transfer(*sender).map_or(*sender, |((from, _), _)| from);
+            [*sender, payer].iter().any(|it| !machine.can_reach(at.0, *it))
+        });
         let all = paid.chain(moved.map(|((at, _), sender, it)| (at, sender, it)));
         let lacks = |(_, sender, it): (Moment, _, Movement)| {
             format!("{}, since this history lacks that account", it.describe(sender))

@@ -38,6 +38,13 @@ pub(crate) struct Listed {
     pub highest_session: SessionId,
 }
 
+impl Listed {
+    /// Whether it is somebody's key, and revoked.
+    fn is_barred(&self) -> bool {
+        !self.is_live && self.grant.key != UNKNOWN_KEY.key && !self.grant.key.is_nobodys()
+    }
+}
+
 /// What [`Amends`] change in a [`Roster`].
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Amended {
@@ -117,8 +124,7 @@ impl Roster {
             }
             let (account, public) = (key.0, theirs.grant.key);
             let own = by_public.get(&(account, public));
-            let is_real = public != UNKNOWN_KEY.key && !public.is_nobodys();
-            if is_real && !theirs.is_live && own.is_none_or(|it| it.1.is_live) {
+            if theirs.is_barred() && own.is_none_or(|it| it.1.is_live) {
                 amends.barred.insert((account, public));
             }
             if let Some(((_, id), _)) = own {
@@ -127,6 +133,19 @@ impl Roster {
         }
         amends.added.retain(|key| self.accounts.has(key.0));
         findings
+    }
+
+    /// Adds the losses that it shows without an earlier state to compare: revoked keys, and restricted accounts.
+    pub fn note_lost_rights(&self, at: Moment, known: &mut Amends) {
+        let dead = self.keys.iter().filter(|it| it.1.is_barred());
+        known.barred.extend(dead.map(|(key, it)| (key.0, it.grant.key)));
+        for account in self.accounts.iter() {
+            for right in AccountStatus::RESTRICTIONS.map(|it| Right::Unrestricted(account, it)) {
+                if !self.rights.contains(&right) && known.last_of(right).is_none() {
+                    known.note_right(right, at, false);
+                }
+            }
+        }
     }
 
     /// Whether any account has a viewer.

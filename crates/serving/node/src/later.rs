@@ -98,6 +98,11 @@ impl Testimony {
 pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()> {
     let mut all = Testimony::new();
     let read = replay(path, cluster, |source, chunk| all.read(source, chunk));
+    // Its archive may not go back to the backup.
+    if let Ok(state) = &read {
+        let end = BlockId { number: state.committed_block.number, lane: Lane::Fast };
+        state.roster.note_lost_rights((state.lineage.history(), end), &mut all.1.amends);
+    }
     (all.into_notes().keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
 }

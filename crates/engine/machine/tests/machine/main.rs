@@ -13,6 +13,7 @@ mod forks;
 mod grants;
 mod history;
 mod holding;
+mod latecomers;
 mod makers;
 mod memory;
 mod modifies;

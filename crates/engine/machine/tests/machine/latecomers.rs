@@ -1,0 +1,57 @@
+//! What a replica that was no founder carries over, or lists.
+
+use crate::custody::findings_since;
+use crate::operators::under;
+use crate::restores::{OPERATOR, restored};
+use crate::venue::*;
+use kestrel_types::*;
+
+/// What a folder's state alone tells, after these steps.
+fn told_by_state(steps: impl FnOnce(&mut Venue)) -> Amends {
+    let (mut venue, mut told) = (Venue::new(2), Amends::default());
+    steps(&mut venue);
+    venue.machine.roster().note_lost_rights((HistoryId::ORIGINAL, BlockId::FIRST), &mut told);
+    told
+}
+
+#[test]
+fn a_late_folders_state_tells_of_revoked_keys_and_restricted_accounts() {
+    let told = told_by_state(|it| {
+        it.accepts(ALICE, Op::AddKey(KeyGrant { key: key(7), role: Role::Trader }.into()));
+        it.accepts(ALICE, Op::RevokeKey(KeyId(1)));
+        it.accepts(
+            OPERATOR,
+            admin(Admin::SetAccountStatus { account: BOB, status: AccountStatus::Frozen }),
+        );
+    });
+    assert_eq!(told.barred, [(ALICE, key(7))].into());
+    let is_free = |it| told.last_of(Right::Unrestricted(it, AccountStatus::Frozen));
+    assert_eq!([ALICE, BOB].map(is_free), [None, Some(false)]);
+}
+
+#[test]
+#[should_panic(expected = "the viewer stays removed")]
+fn known_a_late_folders_state_tells_of_no_removed_viewer() {
+    let told = told_by_state(|it| {
+        [true, false]
+            .into_iter()
+            .for_each(|sees| it.accepts(ALICE, Op::SetViewer { viewer: BOB, sees }))
+    });
+    let sees = told.last_of(Right::View { account: ALICE, viewer: BOB });
+    assert_eq!(sees, Some(false), "the viewer stays removed");
+}
+
+#[test]
+fn a_latecomer_lists_a_transfer_out_of_a_lost_sub_account() {
+    let known = findings_since(Venue::new(1), |it| {
+        it.accepts(ALICE, Op::OpenSubAccount("desk".into()));
+        it.accepts(OPERATOR, admin(Admin::Deposit { account: BOB, amount: Atoms(7) }));
+        it.accepts(
+            ALICE,
+            under("up", Funds::SubAccountTransfer { sub_account: BOB, amount: Atoms(-7) }),
+        );
+    });
+    let mut late = kestrel_machine::LateMoney { movements: known.movements, ..<_>::default() };
+    let left = late.take_out_of_reach(&restored(Venue::new(1), Restore::default()).machine);
+    assert!(left.concat().contains("reference up"), "{left:?}");
+}
