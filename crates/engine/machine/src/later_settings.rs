@@ -44,6 +44,10 @@ fn stricter(own: &Admin, later: &Admin) -> Admin {
             ceilings.open_orders_max = lower(ceilings.open_orders_max, later.open_orders_max);
             ceilings.ops_per_block_max = lower(ceilings.ops_per_block_max, later.ops_per_block_max);
         }
+        (Admin::SetAccountLimits { limits, .. }, Admin::SetAccountLimits { limits: later, .. }) => {
+            limits.open_orders_max = limits.open_orders_max.min(later.open_orders_max);
+            limits.ops_per_block_max = limits.ops_per_block_max.min(later.ops_per_block_max);
+        }
         (Admin::SetGuards(guards), Admin::SetGuards(later)) => {
             guards.jump = guards.jump.min(later.jump);
             guards.jump_wait = guards.jump_wait.max(later.jump_wait);
@@ -71,6 +75,7 @@ impl Machine {
             capped
                 .map(|(account, it)| Admin::SetAccountCeilings { account, ceilings: it.ceilings }),
         );
+        all.extend(self.exchange.account_ids().iter().filter_map(|it| self.raised_limits(it)));
         let holding =
             self.exchange.maker(AccountId::VENUE).map(|it| it.holding).unwrap_or_default();
         let caps = self.exchange.fund().position_caps;
@@ -86,6 +91,13 @@ impl Machine {
         all
     }
 
+    /// What would set an account's own limits, if it has any.
+    pub(crate) fn raised_limits(&self, account: AccountId) -> Option<Admin> {
+        let own =
+            self.exchange.spell_out(Amendment::AccountLimits { account, limits: <_>::default() });
+        own.ok().filter(|it| *it != Admin::SetAccountLimits { account, limits: <_>::default() })
+    }
+
     pub(crate) fn changed_settings(&self, findings: &Findings) -> Vec<Setting> {
         let own = BTreeMap::from_iter(self.settings().into_iter().map(|it| (it.setting(), it)));
         let compare = |(_, later): &(Moment, Admin)| {
@@ -98,6 +110,8 @@ impl Machine {
                     account,
                     ceilings: self.exchange.controls().own(self.known(account).ok()?).ceilings,
                 },
+                // That is the loss of a right.
+                Admin::SetAccountLimits { limits, .. } if limits == <_>::default() => return None,
                 _ => own.get(&later.setting())?.clone(),
             };
             (own != *later).then(|| Setting {

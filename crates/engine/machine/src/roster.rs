@@ -506,9 +506,7 @@ impl Machine {
     }
 
     fn rights_of(&self, account: AccountId) -> impl Iterator<Item = Right> {
-        let unchanged = Amendment::AccountLimits { account, limits: <_>::default() };
-        let none = Admin::SetAccountLimits { account, limits: AccountLimits::default() };
-        let has_limits = self.exchange.spell_out(unchanged) != Ok(none);
+        let has_limits = self.raised_limits(account).is_some();
         let viewers = self.slow.viewers(account).into_iter();
         let ownership = self.slow.ownership(account).filter(|_| self.rules().has_owners());
         let of_program = ownership.into_iter().flat_map(move |it| {

@@ -170,5 +170,10 @@ fn describe(info: &WithdrawalsInfo) -> String {
             text += &format!(", {} of it to account {receiver}", money(*part));
         }
     }
+    if info.owed.len().max(info.debts.len()) >= PAGE_MAX as usize {
+        text += &format!(
+            "\nthere may be more, since only the first {PAGE_MAX} debtors and debts are listed"
+        );
+    }
     text
 }

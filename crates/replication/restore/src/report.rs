@@ -290,6 +290,9 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetFeeTier { account, tier } => {
             (format!("account {account}"), json!({"fee_tier": tier}))
         }
+        Admin::SetAccountLimits { account, limits } => {
+            (format!("the limits of account {account}"), serde_json::json!(limits))
+        }
         Admin::SetAccountCeilings { account, ceilings } => {
             (format!("the ceilings of account {account}"), json!(ceilings))
         }

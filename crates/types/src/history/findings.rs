@@ -218,6 +218,7 @@ impl Admin {
             Self::SetAccountCeilings { account, .. } => {
                 Some((None, 2 << 32 | u64::from(account.0)))
             }
+            Self::SetAccountLimits { account, .. } => Some((None, 3 << 32 | u64::from(account.0))),
             Self::SetTerms { market, .. } => Some((Some(market), 0)),
             Self::SetPositionCap { market, .. } => Some((Some(market), 1)),
             Self::HoldTakers { market, .. } => Some((Some(market), 2)),

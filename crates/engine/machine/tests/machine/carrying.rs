@@ -333,3 +333,36 @@ fn known_a_backup_of_rules_5_shows_its_last_withdrawal_again() {
     let pays = |it: &Event| matches!(it, Event::Custody(it) if it.amount < Atoms::ZERO);
     assert!(!venue.events().any(pays), "custody is not told again");
 }
+
+#[test]
+fn a_raised_limit_that_was_lowered_stays_so() {
+    let set = |open_orders_max| {
+        let limits = AccountLimits { open_orders_max, ops_per_block_max: 0 };
+        Admin::SetAccountLimits { account: ALICE, limits }
+    };
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.accepts(OPERATOR, admin(set(9_000)));
+        venue
+    };
+    let (mut later, lower) = (backup(), |it: &mut Venue| it.accepts(OPERATOR, admin(set(8_000))));
+    lower(&mut later);
+    for known in [findings_since(backup(), lower), findings_in_folder(&backup(), &later)] {
+        let venue = restored_knowing(backup, &known);
+        assert!(venue.events().any(|it| *it == Event::Administered(set(8_000).into())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "OwesWithdrawal")]
+fn known_an_account_that_owes_cannot_repay_a_loan() {
+    let (venue, program) = with_probe();
+    let paid =
+        vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount: FUNDS + FUNDS }];
+    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
+    let grant = Grant { spend: Atoms(1), ..Grant::default() };
+    venue.accepts(
+        ALICE,
+        Op::Call(probe::call(program, &[probe::take(ALICE, Atoms(1))], grant).into()),
+    );
+}

@@ -55,3 +55,15 @@ fn a_latecomer_lists_a_transfer_out_of_a_lost_sub_account() {
     let left = late.take_out_of_reach(&restored(Venue::new(1), Restore::default()).machine);
     assert!(left.concat().contains("reference up"), "{left:?}");
 }
+
+#[test]
+#[should_panic(expected = "it was discarded")]
+fn known_a_later_timeline_hides_that_a_movement_was_discarded() {
+    let [first, second] = [HistoryId::ORIGINAL, HistoryId(1)].map(|it| (it, BlockId::FIRST));
+    let paid = PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(1) };
+    let mut sum = Findings { unsure_paid: [(first, paid)].into(), ..Findings::default() };
+    for known_to in [first, second] {
+        sum.amends.merge(Amends { known_to, ..Amends::default() });
+    }
+    assert_eq!(sum.settled().paid().count(), 0, "it was discarded");
+}
