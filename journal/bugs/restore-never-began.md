@@ -10,4 +10,6 @@
 
 **Cost.** A peer that freezes just after its handshake holds a founder up for 30 s. A claim must fit one frame of 256 MiB.
 
+**At distance.** A million withdrawals and transfers were carried over with each founder in a network namespace of its own, at an MTU of 1,500 and a round trip of 70 ms. That was a development build, on one busy host of 32 cores. The five restores took 41 s side by side. The venue served 52 s after the replicas started, with the right balances, and `release` passed 10 s later.
+
 **Test.** `founders_begin_although_their_findings_fill_every_buffer_between_them`.

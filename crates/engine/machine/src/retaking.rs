@@ -57,17 +57,27 @@ impl LateMoney {
                 ));
             }
         }
-        for (at, account, amount, reference) in std::mem::take(&mut self.deposits) {
-            let funds = Funds::Deposit { account, amount };
-            let sent = reference.clone().map(|reference| Movement { reference, funds });
-            if may_have_missed(at)
-                && !sent.is_some_and(|it| Naming::new(machine).has(AccountId::VENUE, &it))
-            {
-                let what = Custody { account, amount, reference }.describe_deposit();
-                left.push(format!("{what}, which is abandoned"));
-            }
-        }
         left
+    }
+
+    /// Describes the deposits that the operator may not know of, and forgets those that have been sent again.
+    pub fn unsent_deposits(&mut self, machine: &Machine) -> Vec<String> {
+        self.deposits.retain(|&(at, account, amount, ref reference)| match reference.clone() {
+            None => machine.may_have_missed(at, self.is_latecomers),
+            // The restore that listed it may have been done again since.
+            Some(reference) => {
+                let sent = Movement { reference, funds: Funds::Deposit { account, amount } };
+                machine.may_have_missed(at, true)
+                    && !Naming::new(machine).has(AccountId::VENUE, &sent)
+            }
+        });
+        let describe = |(_, account, amount, reference)| {
+            format!(
+                "{}, which is abandoned",
+                Custody { account, amount, reference }.describe_deposit()
+            )
+        };
+        self.deposits.iter().cloned().map(describe).collect()
     }
 
     /// Forgets the movements that a state has, and gives the others. It looks at no more transfers than fill an

@@ -147,11 +147,11 @@ impl Restored<'_> {
         all: &mut Testimony,
     ) -> Result<Option<(Moment, Option<BTreeSet<NodeId>>)>> {
         let disk = Arc::new(RealDisk::read_only(path));
-        let (mut told, mut last_read) = (Findings::default(), BlockId::default());
-        let later = replay(path, self.cluster, |source @ (_, sure), chunk| {
+        let (mut told, mut last_read) = (Findings::default(), Moment::default());
+        let later = replay(path, self.cluster, |source @ (history, sure), chunk| {
             found.read_chunk(source, chunk, &mut told);
             all.read(source, chunk);
-            last_read = chunk.block.min(sure);
+            last_read = last_read.max((history, chunk.block.min(sure)));
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
 
@@ -169,7 +169,7 @@ impl Restored<'_> {
                 findings.committed.max(self.log.committed_in(&Outline::read(disk)?));
         }
         let read_to =
-            if is_joined_up || self.leads_to(&later) { last_read } else { BlockId::default() };
+            if is_joined_up || self.leads_to(&later) { last_read.1 } else { BlockId::default() };
         findings.amends.known_to = findings.amends.known_to.max((history, read_to));
         if !self.leads_to(&later) {
             // Its state may lack a right that it never had, so only its events count.

@@ -336,20 +336,20 @@ fn known_a_backup_of_rules_5_shows_its_last_withdrawal_again() {
 
 #[test]
 fn a_raised_limit_that_was_lowered_stays_so() {
-    let set = |open_orders_max| {
-        let limits = AccountLimits { open_orders_max, ops_per_block_max: 0 };
+    let set = |ops_per_block_max| {
+        let limits = AccountLimits { open_orders_max: 0, ops_per_block_max };
         Admin::SetAccountLimits { account: ALICE, limits }
     };
     let backup = || {
         let mut venue = Venue::new(1);
-        venue.accepts(OPERATOR, admin(set(9_000)));
+        venue.accepts(OPERATOR, admin(set(900_000)));
         venue
     };
-    let (mut later, lower) = (backup(), |it: &mut Venue| it.accepts(OPERATOR, admin(set(8_000))));
+    let (mut later, lower) = (backup(), |it: &mut Venue| it.accepts(OPERATOR, admin(set(800_000))));
     lower(&mut later);
     for known in [findings_since(backup(), lower), findings_in_folder(&backup(), &later)] {
         let venue = restored_knowing(backup, &known);
-        assert!(venue.events().any(|it| *it == Event::Administered(set(8_000).into())));
+        assert!(venue.events().any(|it| *it == Event::Administered(set(800_000).into())));
     }
 }
 

@@ -67,3 +67,15 @@ fn known_a_later_timeline_hides_that_a_movement_was_discarded() {
     }
     assert_eq!(sum.settled().paid().count(), 0, "it was discarded");
 }
+
+#[test]
+fn a_deposit_from_before_two_restores_is_listed_until_it_is_sent_again() {
+    let (account, amount, first) = (ALICE, Atoms(5), (HistoryId::ORIGINAL, BlockId::FIRST));
+    let amends = Amends { known_to: (HistoryId(1 << 36), BlockId::FIRST), ..Amends::default() };
+    let mut venue = restored(Venue::new(1), Restore { amends, ..Restore::default() });
+    let deposits = [(first, account, amount, "wire".parse().ok())].into();
+    let mut late = kestrel_machine::LateMoney { deposits, ..<_>::default() };
+    assert_eq!(late.unsent_deposits(&venue.machine).len(), 1);
+    venue.accepts(OPERATOR, under("wire", Funds::Deposit { account, amount }));
+    assert_eq!(late.unsent_deposits(&venue.machine).len(), 0);
+}

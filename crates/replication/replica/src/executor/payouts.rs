@@ -32,6 +32,8 @@ pub(super) struct Payouts {
     known: Evidence,
     /// What is left to the operator.
     left: BTreeSet<String>,
+    /// The deposits among that, which go once they are sent again.
+    deposits: BTreeSet<String>,
     /// Whether its state may lack some of the money.
     is_offering: bool,
     due: Duration,
@@ -63,6 +65,13 @@ impl Payouts {
         }
         self.due = world.elapsed() + PAUSE;
         self.known.money.take_out_of_reach(machine).into_iter().for_each(|it| self.leave(it));
+        let deposits = BTreeSet::from_iter(self.known.money.unsent_deposits(machine));
+        self.deposits.difference(&deposits).for_each(|it| _ = self.left.remove(it));
+        (&deposits - &self.deposits).into_iter().for_each(|it| self.leave(it));
+        self.deposits = deposits;
+        if !machine.awaits_release() {
+            self.known.money.deposits.clear();
+        }
         let doubtful = &mut self.known.doubtful;
         while doubtful.pop_if(|it| machine.has_taken(it)).is_some() {}
         let offer = self.known.money.next_entry(machine);
