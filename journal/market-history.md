@@ -66,4 +66,3 @@ The matching thread only hands the query on. Not measured: real blocks at peak, 
 ## What is left
 
 - A rebuild reads every file of the records, on one thread. For an old, busy venue that is far too slow. A replica should copy a peer's tiles, and a restore should keep those that end before its block.
-- The simulator does not run this stage (`Config::keeps_candles`). Its clients and its auditor would first have to ask for candles and check them.

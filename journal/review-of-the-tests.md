@@ -18,6 +18,8 @@ It did not read the reference model, the tests of single rules and programs, or 
 
 ## What stays
 
+A [later review](review-of-the-fixes.md) went through these again.
+
 - A replay lets order ids run ahead of the model's under rules 5, since resends use ids up and no history shows them. The differential tests compare them exactly.
 - The simulated operator mends a founder whose tickets differ from those of the running history (`392a21ab`). That is still a violation unless some founder drew twice, and a second draw is one unless a fault caused it.
 - Tests in which a restore refused a backup's last entries now assert that those entries grant no right. The written rule changed, and they still show that no stranger gets in.

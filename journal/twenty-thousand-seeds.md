@@ -7,7 +7,7 @@ Ten seeds failed, none by losing data or giving a wrong answer.
 |---|---|---|---|
 | `StreamOrder` | 88000028, 88003421, 88006245, 88008048, 88008525, 88009763, 88011310, 88014869 | The simulator | Fixed. All eight pass |
 | The backup is behind | 88002100 | The product | [Fixed later](bugs/damaged-checkpoint-held-the-backup-up.md) |
-| `archive_short` stays | 88003547 | Slow recovery with the simulator's tiny segments | It still fails |
+| `archive_short` stays | 88003547 | Slow recovery with the simulator's tiny segments | [Its cause was fixed later](bugs/fetch-stopped-at-each-segment.md) |
 
 Runs were excused 44 times (0.22%, where 1% is allowed), and so not judged in full.
 
@@ -47,4 +47,4 @@ In seed 88003547, a replica came back after 131 s and caught up with 126 holes i
 The first guess was that each hole costs a round trip. But most took two, because a peer's answer stops at the end of a segment, and the simulator had drawn segments of 2,000 bytes. So about four blocks came in each round trip of 45 ms.
 In trials, the same seed recovered in 9 s with the default segments of 32 MiB, and in 21.5 s with the small ones and no limit. Every check passed in both.
 
-Neither the limit nor the sizes were changed, so this seed still fails.
+Neither the limit nor the sizes were changed. An answer [now goes on through segments](bugs/fetch-stopped-at-each-segment.md), but the seed draws another run by now.
