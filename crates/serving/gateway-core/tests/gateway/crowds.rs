@@ -70,9 +70,9 @@ fn clients_may_leave_while_they_wait_for_their_welcome() {
 
 /// A thousand makers go from half the venue's capacity to three times it, for three seconds. Returns the
 /// longest queue in each, as milliseconds of work, and the writes to sockets in the last.
-fn stampede() -> ([usize; 3], usize) {
+fn stampede(accounts: u32) -> ([usize; 3], usize) {
     let mut rig = Rig::new(1, Settings { window_ops_min: 8_000, ..Settings::default() });
-    let crowd = crowd_of(&mut rig, 1_000, 1_000);
+    let crowd = crowd_of(&mut rig, 1_000, accounts);
     let (mut turns, mut longest_ms) = (crowd.iter().cycle().zip(0..), [0; 3]);
     let mut offer = |rig: &mut Rig, count| {
         for (user, turn) in turns.by_ref().take(count) {
@@ -99,8 +99,11 @@ fn stampede() -> ([usize; 3], usize) {
 
 #[test]
 fn a_stampede_queues_for_what_the_venue_can_do_and_its_refusals_share_writes() {
-    let ([first, _, last], writes) = stampede();
-    assert!(first <= 700 && last <= 350 && writes <= 6_500);
+    // Sessions that share an account share its part of the window, which costs a few more writes.
+    for (accounts, writes_max) in [(1_000, 6_500), (100, 6_800)] {
+        let ([first, _, last], writes) = stampede(accounts);
+        assert!(first <= 700 && last <= 350 && writes <= writes_max);
+    }
 }
 
 #[test]
