@@ -25,6 +25,7 @@
 mod archivist;
 mod backup;
 mod board;
+mod chase;
 mod checkpointer;
 mod clock;
 mod config;

@@ -71,6 +71,7 @@ pub(super) struct Recovering {
     pub setbacks: u32,
     /// Where the archive ends, and since when it has been awaited there.
     pub archive_wait: Option<(BlockId, Duration)>,
+    pub ground: crate::chase::Ground,
 }
 
 /// Builds the machine that a checkpoint holds, and checks its hash.
@@ -204,7 +205,8 @@ impl Checkpointer {
         if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
             state.archive_wait.take_if(|(end, _)| *end != archived_before);
             let (_, since) = *state.archive_wait.get_or_insert((archived_before, now));
-            if let Some(boundary) = runs_to.filter(|_| now < since + ARCHIVE_PATIENCE) {
+            let pays = !state.ground.is_lost(tip, now) && now < since + ARCHIVE_PATIENCE;
+            if let Some(boundary) = runs_to.filter(|_| pays) {
                 return Move::Prefetch(boundary);
             }
         } else if lends && (gave_up || !on_offer) {
@@ -406,6 +408,23 @@ mod tests {
         assert!(matches!(checkpointer.next_move(&mut state, 0, Duration::ZERO), Move::Wait));
         checkpointer.handle(ToCheckpointer::Archived(Boundary(1)), &mut Idle).unwrap();
         assert!(matches!(checkpointer.next_move(&mut state, 0, Duration::ZERO), Move::Install(_)));
+    }
+
+    #[test]
+    fn blocks_that_come_slower_than_they_are_made_are_not_awaited_for_ever() {
+        let board = Board::default();
+        let (mut checkpointer, machine) = (empty(&board), Some(Box::new(Machine::new())));
+        let (notes, archiving) = (board.notes.take_pen(), board.archiving.take_pen());
+        let (archive, saved) = ([after(0)..after(50)].into(), Boundary(50));
+        let note = Note { archive, saved, agreed: saved, ..Note::default() };
+        let mut state = Recovering { machine, ..<_>::default() };
+        let executes_at = (1..10).find(|second| {
+            let (now, number) = (Duration::from_secs(*second), BlockNumber(*second));
+            notes.post(|it| it.0.insert(NodeId(2), (now, note.clone())));
+            archiving.post(|it| it.confirmed_end = BlockId { number, ..BlockId::FIRST });
+            matches!(checkpointer.next_move(&mut state, 0, now), Move::Finish(_))
+        });
+        assert_eq!(executes_at, Some(7));
     }
 
     /// The moves of replica 1 of 5, whose log is whole, when this many peers are 100 boundaries ahead and

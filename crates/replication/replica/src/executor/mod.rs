@@ -101,6 +101,7 @@ pub(crate) struct Executor {
     /// Until its state has that.
     addendum: Option<Box<Amends>>,
     payouts: payouts::Payouts,
+    chase: crate::chase::Chase,
 }
 
 impl Executor {
@@ -121,6 +122,7 @@ impl Executor {
             arrivals,
             addendum: None,
             payouts: <_>::default(),
+            chase: <_>::default(),
         }
     }
 
@@ -293,10 +295,12 @@ impl Executor {
             facts.slow_blocks.push_back(machine.last_slow_block());
         });
         let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
-        let catch_up = self.board.notes.get().sound(now).any(|(_, note)| note.saved >= far_ahead);
+        let peer_is_ahead =
+            self.board.notes.get().sound(now).any(|(_, note)| note.saved >= far_ahead);
         let committed = self.board.ordering.get().committed;
         let closed_at = (committed.0 <= boundary.block().0 + 1).then_some(*closed_at);
-        if catch_up {
+        if self.chase.takes_changes(boundary, [peer_is_ahead, committed >= far_ahead.block()], now)
+        {
             return self.hand_back(world);
         }
         let head_alone = machine.last_slow_block().calls == 0;
