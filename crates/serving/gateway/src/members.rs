@@ -33,7 +33,12 @@ impl Heard {
 impl Reports {
     /// Whether the history that the process serves has removed a replica.
     pub fn is_removed(&self, id: NodeId, linker: &Linker) -> bool {
-        removed(&self.0.lock().reports, &linker.credentials().config().replicas).contains(&id)
+        self.removed(linker).contains(&id)
+    }
+
+    /// All such replicas that the cluster file still lists.
+    pub fn removed(&self, linker: &Linker) -> BTreeSet<NodeId> {
+        removed(&self.0.lock().reports, &linker.credentials().config().replicas)
     }
 
     /// Notes that a link has ended.

@@ -65,7 +65,7 @@ pub(crate) async fn run(
             Some(input) = inbox.recv() => task.take(input),
             _ = ticks.tick() => {
                 let now = task.shared.now();
-                task.uplink.tick(now);
+                task.tick(now);
                 task.uplink.loads = loads.percentages();
                 if let Some(stats) = task.shared.stats.try_lock() {
                     let Counters { connections_opened, connections_closed, .. } = stats.0.counters;
@@ -88,6 +88,11 @@ pub(crate) async fn run(
 }
 
 impl Task {
+    fn tick(&mut self, now: Duration) {
+        self.uplink.removed = self.shared.members.removed(&self.linker).len();
+        self.uplink.tick(now);
+    }
+
     fn take(&mut self, input: UplinkInput) {
         let now = self.shared.now();
         match input {

@@ -77,6 +77,8 @@ pub struct Uplink {
     clock: awake::Awake,
     settings: Settings,
     replicas: Vec<NodeId>,
+    /// How many of those have been removed, so that their archives will never answer.
+    pub removed: usize,
     links: BTreeMap<NodeId, Link>,
     route: Route,
     /// The leader and term of the route's epoch, while that link stays up.
@@ -125,6 +127,7 @@ impl Uplink {
             clock: awake::Awake::new(now),
             settings,
             replicas: replicas.into(),
+            removed: 0,
             links: BTreeMap::new(),
             route: Route::default(),
             target: None,

@@ -308,6 +308,7 @@ impl Uplink {
     /// Sees to it that enough answers can be expected, or says why there will be none.
     fn pursue(&mut self, now: Duration, id: u64, inquiry: &mut Inquiry) -> Result<(), QueryError> {
         let (newest, witnesses) = (self.newest(now), 2 - usize::from(self.sole_voter().is_some()));
+        let members = self.replicas.len().saturating_sub(self.removed);
         self.time_answers(now, &mut inquiry.round);
         loop {
             let round = &inquiry.round;
@@ -321,7 +322,7 @@ impl Uplink {
             let wanted = witnesses + round.number as usize;
             if now >= inquiry.deadline {
                 // One that stays behind, as a removed replica does, counts as absent.
-                let why = inquiry.failure(witnesses, self.replicas.len());
+                let why = inquiry.failure(witnesses, members);
                 let is_final = level.count() == 0 && why == QueryError::TooOld;
                 return Err(if is_final { why } else { QueryError::Unavailable });
             } else if inquiry.agreed_across_blocks().is_some_and(|it| it.0 <= newest.next()) {
@@ -338,7 +339,7 @@ impl Uplink {
                 let (at_least, finish_at, query) = (*at_least, *finish_at, inquiry.query.clone());
                 self.send(node, ToReplica::Query { id, at_least, finish_at, query });
             } else if none_awaited {
-                return Err(inquiry.failure(witnesses, self.replicas.len()));
+                return Err(inquiry.failure(witnesses, members));
             } else {
                 return Ok(());
             }

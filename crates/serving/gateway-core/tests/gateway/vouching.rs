@@ -180,6 +180,19 @@ fn a_level_replica_that_cannot_answer_yet_keeps_a_cursor_from_being_too_old() {
 }
 
 #[test]
+fn a_removed_replica_is_no_archive_that_could_have_a_cursor() {
+    let mut rig = rig_with_history();
+    NODES[1..].iter().for_each(|node| replica(&mut rig, *node).archive_floor = 10);
+    rig.gateway.uplink.set_replicas(&[&NODES[..], &[NodeId(9)]].concat());
+    let user = rig.add(session(1, 0, FROM_START));
+    rig.run_ms(3_000);
+    assert_eq!(rig.users[user].error, None);
+    rig.gateway.uplink.removed = 1;
+    rig.run_ms(3_000);
+    assert_eq!(rig.users[user].error, Some(Goodbye::CannotResume(QueryError::TooOld).into()));
+}
+
+#[test]
 fn a_cursor_is_too_old_only_once_no_second_archive_can_have_it() {
     let mut rig = rig_with_history();
     NODES[1..].iter().for_each(|node| replica(&mut rig, *node).archive_floor = 10);

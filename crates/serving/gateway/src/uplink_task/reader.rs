@@ -31,7 +31,7 @@ pub(super) fn spawn(beside: &Task) -> io::Result<ToTask> {
         loop {
             tokio::select! {
                 Some(input) = inbox.recv() => task.take(input),
-                _ = ticks.tick() => task.uplink.tick(task.shared.now()),
+                _ = ticks.tick() => task.tick(task.shared.now()),
             }
             while let Some(effect) = task.uplink.next_effect() {
                 if !matches!(effect, UplinkEffect::Broadcast(_)) {
