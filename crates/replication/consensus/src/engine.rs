@@ -31,6 +31,7 @@ const CATCH_UP_ROUND_TRIPS: u64 = 32;
 
 pub(crate) struct Engine {
     raft: Raft<Store>,
+    probes: crate::probes::Probes,
     pub outbox: Outbox,
     committed: Position,
     /// The committed and the pending members that the crate was last given.
@@ -86,6 +87,7 @@ impl Engine {
         raft.load_state(&eraftpb::HardState { term, vote, commit, ..Default::default() });
         let mut engine = Self {
             raft,
+            probes: <_>::default(),
             outbox,
             committed,
             enforced: Default::default(),
@@ -346,7 +348,11 @@ impl Engine {
         self.raft.raft_log.applied = self.committed.index;
         self.outbox.set_promise(self.raft.term, self.raft.vote);
         self.outbox.set_commit(self.committed.index);
-        for message in std::mem::take(&mut self.raft.msgs) {
+        for mut message in std::mem::take(&mut self.raft.msgs) {
+            let state = self.raft.prs().get(message.to).map(|progress| progress.state);
+            if state == Some(ProgressState::Probe) && !message.entries.is_empty() {
+                self.probes.thin(&mut message);
+            }
             let says = translate::outward(&message, self);
             self.outbox.send(NodeId(message.to), Message::Raft { term: message.term, says });
             // The crate would now wait for word that a snapshot arrived. Probing finds out.

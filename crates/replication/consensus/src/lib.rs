@@ -21,6 +21,7 @@ mod message;
 mod node;
 mod non_voters;
 mod outbox;
+mod probes;
 mod rejoin;
 mod sequencer;
 mod store;

@@ -84,3 +84,21 @@ fn a_successor_that_trails_is_waited_for_while_blocks_go_on() {
     // The offer, the votes, the first entry and the first close.
     assert!(gap <= 100 + 150 + 3 * 300);
 }
+
+/// The long way stands for the queue of a narrow link.
+#[test]
+fn a_follower_whose_answer_is_slow_to_come_is_not_sent_the_same_entries_over_and_over() {
+    let mut cluster = Cluster::new(0);
+    let [leader, follower, ..] = cluster.roles();
+    cluster.isolate(&[follower]);
+    cluster.forward(leader, &[7; 100_000]);
+    cluster.run(300);
+    cluster.heal();
+    cluster.put_apart(&[leader], &[follower], 1_000);
+    let mut most = 0;
+    for _ in 0..500 {
+        cluster.run(10);
+        most = most.max(cluster.bytes_under_way(follower));
+    }
+    assert!((100_000..500_000).contains(&most), "{most} bytes were under way");
+}

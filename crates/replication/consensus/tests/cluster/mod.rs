@@ -186,6 +186,11 @@ impl Cluster {
         }
     }
 
+    pub fn bytes_under_way(&self, to: u64) -> usize {
+        let messages = self.under_way.values().flatten().filter(|it| it.1 == to);
+        messages.map(|it| kestrel_types::codec::encode(&it.2).len()).sum()
+    }
+
     pub fn heal(&mut self) {
         self.cut.clear();
     }
