@@ -105,7 +105,10 @@ impl Promises {
             };
             let mut cancelled = None;
             for (op, events) in request.ops.iter().zip(update.per_op()) {
-                if let (Op::Bracket(bracket), Event::Done) = (op, &events[0]) {
+                // A wallet's bracket can ask for ids, and then does not say which orders it ties.
+                if let (Op::Bracket(bracket), Event::Done) = (op, &events[0])
+                    && bracket.ids().all(|id| id.0 != u64::MAX)
+                {
                     self.brackets.push((who, **bracket, 0));
                 }
                 let asks_for_id =
@@ -117,6 +120,8 @@ impl Promises {
             }
         }
         let is_kept = self.brackets.iter().all(|it| it.2 >= 0);
+        // A breach under earlier rules is not one of every later block.
+        self.brackets.iter_mut().for_each(|it| it.2 = it.2.max(0));
         self.brackets.retain(|&(account, bracket, _)| {
             let is_live = |id| {
                 let found = machine.query(&Query::Order { account, order: OrderRef::Id(id) });
