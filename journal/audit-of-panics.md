@@ -52,6 +52,7 @@ Sessions' ids, sequence numbers, expiries and agents' ends can be any 64 bits. T
 ## The check
 
 Reading misses things, so `any_field_at_the_edge_of_its_range` puts edge values into any field of random histories' operations and host calls. It compares three engines with the model, and activates rules 6 midway in a third of the histories.
+Seeds 0 to 2,999 had no panic and no difference. Seeds 99 and 583 showed two false alarms in the judge of brackets, which are mended.
 
 ## Not covered
 

@@ -1,6 +1,6 @@
 //! Decides what a leader logs next: it cuts forwards into blocks and seals boundaries.
 //!
-//! Forwards are logged whole and in their order of arrival, but for [prices], and only ever dropped all together when
+//! Forwards are logged whole and in their order of arrival, but for prices, and only ever dropped all together when
 //! leadership ends. Blocks close on a fixed grid, and a stuck executor does not stop them.
 
 mod pace;
