@@ -9,6 +9,9 @@
 **Fix.** A maker that moves signs its new lease after its last order on the old socket, and a second process does not. So under rules 6 a lease takes over only if its nonce is above those orders' too.
 The gateway numbers a lease's renewals from the nonce of its socket's last order, and the lease's row already keeps that number, so no state is new. Nonces are signed, so a gateway that wakes and sends old orders changes nothing.
 
+An independent test of this fix found that each renewal added one to that nonce, so that the old socket pulled the quotes of a maker who had moved within milliseconds. The numbers now leave 2²⁰ renewals of room
+for each nonce, as `test_a_maker_that_moves_with_the_next_nonce_keeps_its_quotes` shows.
+
 Going by renewals that follow the new lease lost. A client's library can go on answering pings on a socket that its bot has left, and the end of that socket would pull the new quotes.
 
 **Still open** for a process whose last order is older than the other's lease. The venue then gets exactly the requests of a maker that has moved and closes its old socket late, so no rule can serve both.

@@ -241,6 +241,19 @@ def test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up(venue: Ven
         eventually(lambda: second.coins() == [])
 
 
+def test_a_maker_that_moves_with_the_next_nonce_keeps_its_quotes(venue: Venue) -> None:
+    with closing(Maker(venue, 1, wallet=4)) as old, closing(Maker(venue, wallet=4)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=12_000)
+        old.bid_in_both()
+        new.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
+        # Its answer renews the old lease.
+        assert old.socket.recv_data(control_frame=True)[0] == websocket.ABNF.OPCODE_PING
+        old.close()
+        eventually(lambda: "SOL" not in new.coins())
+        new.do("noop")
+        assert new.coins() == ["ETH"]
+
+
 def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
     venue: Venue,
 ) -> None:

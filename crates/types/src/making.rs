@@ -55,6 +55,21 @@ pub struct Lease {
     pub markets: Vec<MarketId>,
 }
 
+impl Lease {
+    /// Room for the renewals of 18 hours without an order, at the highest rate.
+    const SEQS_PER_NONCE: u64 = 1 << 20;
+
+    /// The least `seq` of a request in a wallet's lease, once its socket has posted an order with this nonce.
+    pub fn first_seq_after(nonce: u64) -> u64 {
+        nonce.saturating_mul(Self::SEQS_PER_NONCE)
+    }
+
+    /// The nonce that such a number tells of.
+    pub fn last_order_before(seq: u64) -> crate::SessionId {
+        crate::SessionId(seq / Self::SEQS_PER_NONCE)
+    }
+}
+
 /// One account's limits, where they are above the venue's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountLimits {

@@ -287,7 +287,7 @@ impl Machine {
         let hands_over = self.rules().hands_leases_over()
             && self.keys.get(session.0).is_some_and(|key| key.is_address());
         let last_order = self.rules().ties_actions_to_leases().then(|| leases.rows[&session].seq);
-        let after = (session.0, session.1.max(SessionId(last_order.unwrap_or(0))));
+        let after = (session.0, session.1.max(Lease::last_order_before(last_order.unwrap_or(0))));
         let successors = if hands_over { leases.successors(after).collect() } else { Vec::new() };
         let looks = (successors.iter().map(|it| it.len()).sum::<usize>() / MARKETS_PER_UNIT) as u32;
         let own = &leases.rows[&session].markets;

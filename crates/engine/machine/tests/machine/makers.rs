@@ -444,7 +444,8 @@ fn a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order(
         run_in(&mut venue, (1, 20), lease(60_000));
         let mut renewal =
             venue.request(ALICE, KeyId(1), [lease(if closes { 60_000 } else { 500 })]);
-        (renewal.id.session, renewal.id.seq) = (SessionId(10), last_order);
+        (renewal.id.session, renewal.id.seq) =
+            (SessionId(10), Lease::first_seq_after(last_order) + 1_000);
         venue.run(&renewal).expect("it runs");
         if closes {
             run_in(&mut venue, (1, 30), Op::Disconnect { session: SessionId(10), seq: u64::MAX });

@@ -170,7 +170,7 @@ impl Session {
     /// The session's next request. Make it in its turn, since its number tells the venue of the last order before it.
     fn request(&self, expires: Option<Millis>, ops: &[Op]) -> Request {
         let mut last = self.last_seq.lock();
-        *last = self.leased.last_order().max(*last + 1);
+        *last = Lease::first_seq_after(self.leased.last_order()).max(*last + 1);
         let Leased { key, session, .. } = *self.leased;
         Request { handle: self.handle.clone(), key, session, seq: *last, expires, ops: ops.into() }
     }

@@ -311,7 +311,7 @@ impl Exchange {
         session @ (who, key, nonce): (AccountId, KeyId, SessionId),
     ) -> Vec<Vec<MarketId>> {
         let own = &self.leases[&session];
-        let is_newer = |it: &SessionId| own.is_wallets && *it > nonce && it.0 > own.seq;
+        let is_newer = |it: &SessionId| own.is_wallets && *it > nonce && it.0 > own.seq >> 20;
         let later = self.leased(who, key).into_iter().filter(is_newer);
         later.map(|it| self.leases[&(who, key, it)].markets.clone()).collect()
     }

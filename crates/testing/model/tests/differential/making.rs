@@ -48,7 +48,7 @@ impl World {
         let mut request = self.log.fresh(account, KeyId(2), ops);
         request.id.session = SessionId(now);
         if block.is_multiple_of(4) {
-            request.id.seq = now + 100 * (block % 7);
+            request.id.seq = Lease::first_seq_after(now + 100 * (block % 7));
         }
         self.log.log(request);
     }
