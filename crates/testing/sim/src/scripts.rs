@@ -44,6 +44,8 @@ pub enum Script {
     Shipped,
     /// Bits flip in the checkpoint of the replica that is about to ship the backup's first one.
     RottenShipper,
+    /// While the backup's store fails, each of three replicas in turn is rebuilt, without the log that it lacks.
+    LongLostBucket,
     /// One of three replicas dies with its newest blocks unconfirmed. While it is away, the others'
     /// logs are trimmed and their archives rot.
     LastWitness,
@@ -55,7 +57,7 @@ impl Script {
     pub(crate) fn founders(self) -> usize {
         match self {
             Self::LoneState | Self::RetiredFounders => 2,
-            Self::LastWitness | Self::UnloggedWitness => 3,
+            Self::LastWitness | Self::UnloggedWitness | Self::LongLostBucket => 3,
             _ => 5,
         }
     }
@@ -64,6 +66,7 @@ impl Script {
         ms(match self {
             Self::LongWayBehind => 80_000,
             Self::LostSite | Self::LostSiteWithAnyLog | Self::SlowLeader => 35_000,
+            Self::LongLostBucket => 22_000,
             Self::Shipped => 15_000,
             Self::HastyCheckpoint => 9_000,
             _ => 8_000,
@@ -143,6 +146,13 @@ impl Script {
                 (6_000, Fault::FailBucket(None)),
                 (7_000, Fault::Away(second, down(true, 4_000))),
                 (13_000, Fault::Restore),
+            ],
+            Self::LongLostBucket => vec![
+                (3_000, Fault::FailBucket(Some(0))),
+                (9_000, Fault::Harm(first, Loss::Wipe, down(false, 100))),
+                (13_000, Fault::Harm(second, Loss::Wipe, down(false, 100))),
+                (17_000, Fault::Harm(NodeId(3), Loss::Wipe, down(false, 100))),
+                (20_000, Fault::FailBucket(None)),
             ],
             Self::RottenShipper => vec![
                 (1_000, Fault::HandOver(Some(NodeId(5)))),

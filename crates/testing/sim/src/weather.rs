@@ -302,7 +302,8 @@ impl Weather {
             self.drift = self.drift.min(10);
         }
         self.bars_narrow_log = matches!(script, Script::LostSite);
-        self.always_ships = matches!(script, Script::Shipped | Script::RottenShipper);
+        self.always_ships =
+            matches!(script, Script::Shipped | Script::RottenShipper | Script::LongLostBucket);
         if !matches!(script, Script::Shipped) {
             self.business = 0.0;
         }

@@ -194,6 +194,11 @@ fn a_last_copy_that_its_replica_never_logged_is_confirmed_by_a_peers_digest() {
 }
 
 #[test]
+fn a_backup_goes_on_after_a_gap_that_no_log_can_fill() {
+    assert!(run_script(Script::LongLostBucket, 24, "path: the backup's log has a gap") > 0);
+}
+
+#[test]
 fn a_shipper_with_a_damaged_checkpoint_has_another_replica_ship_one() {
     assert!(run_script(Script::RottenShipper, 48, "path: passing the backup's checkpoint on") > 0);
 }
