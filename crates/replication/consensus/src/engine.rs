@@ -306,8 +306,11 @@ impl Engine {
             }
         }
         self.absorb(Bodies::None);
+        // No commit should wait for a leader to read its disk. Its backlog is bounded.
+        let leads = self.raft.state == StateRole::Leader;
         let durable = self.raft.raft_log.persisted;
-        self.raft.mut_store().evict(durable, self.limits.cache_bytes);
+        let spare = if leads { durable.min(self.committed.index) } else { durable };
+        self.raft.mut_store().evict(spare, self.limits.cache_bytes);
     }
 
     /// Drops the log behind this replica's checkpoint, but never past a majority's: a follower
