@@ -41,17 +41,7 @@ impl Model {
         if matches!(op, Op::Withdraw(_)) {
             exchange.check_withdrawing(who, false)?;
         }
-        if matches!(
-            op,
-            Op::AddKey(_)
-                | Op::SetViewer { .. }
-                | Op::Call(_)
-                | Op::ReserveMemory { .. }
-                | Op::Permit { .. }
-                | Op::Grant { grant: Some(_), .. }
-                | Op::OpenSubAccount(_)
-                | Op::ApproveAgent(_)
-        ) {
+        if counts_here(op) {
             let adds_key = matches!(op, Op::AddKey(_) | Op::ApproveAgent(_));
             let count = if adds_key { exchange.with_sub_accounts(who).len() } else { 1 };
             exchange.admit_ops(who, count as _)?;
@@ -180,4 +170,19 @@ impl Model {
         }
         Ok(())
     }
+}
+
+/// Whether it counts towards the rate limit, although the exchange does not run it.
+fn counts_here(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::AddKey(_)
+            | Op::SetViewer { .. }
+            | Op::Call(_)
+            | Op::ReserveMemory { .. }
+            | Op::Permit { .. }
+            | Op::Grant { grant: Some(_), .. }
+            | Op::OpenSubAccount(_)
+            | Op::ApproveAgent(_)
+    )
 }

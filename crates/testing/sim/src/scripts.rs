@@ -73,6 +73,16 @@ impl Script {
         })
     }
 
+    fn plot_of_a_witness(self, env: &mut Env) -> Vec<(u64, Fault)> {
+        let rots = [NodeId(2), NodeId(3)].repeat(env.pick(&[30, 60])).into_iter().map(Fault::Rot);
+        let (dies_at, rots_at) = (env.draw(1_900..2_200), env.pick(&[3_200, 4_500]));
+        let dies_at = env.pick(&[1_950, 2_100, dies_at, dies_at]);
+        let away = (dies_at, Fault::Away(NodeId(1), Death { power: false, down_for: ms(6_000) }));
+        let stall = (dies_at - 250, Fault::Stall(vec![NodeId(1)], Kind::LogWriter, ms(400)));
+        let stall = matches!(self, Self::UnloggedWitness).then_some(stall);
+        rots.map(|fault| (rots_at, fault)).chain([away]).chain(stall).collect()
+    }
+
     pub(crate) fn plot(self, env: &mut Env) -> Plot {
         let (first, second, others) = (NodeId(1), NodeId(2), (2..=5).map(NodeId));
         let down = |power, for_ms| Death { power, down_for: ms(for_ms) };
@@ -159,16 +169,7 @@ impl Script {
                 (2_800, Fault::FlipBit(first, "checkpoint")),
                 (2_800, Fault::FlipBit(first, "checkpoint")),
             ],
-            Self::LastWitness | Self::UnloggedWitness => {
-                let rots =
-                    [second, NodeId(3)].repeat(env.pick(&[30, 60])).into_iter().map(Fault::Rot);
-                let (dies_at, rots_at) = (env.draw(1_900..2_200), env.pick(&[3_200, 4_500]));
-                let dies_at = env.pick(&[1_950, 2_100, dies_at, dies_at]);
-                let away = (dies_at, Fault::Away(first, down(false, 6_000)));
-                let stall = (dies_at - 250, Fault::Stall(vec![first], Kind::LogWriter, ms(400)));
-                let stall = matches!(self, Self::UnloggedWitness).then_some(stall);
-                rots.map(|fault| (rots_at, fault)).chain([away]).chain(stall).collect()
-            }
+            Self::LastWitness | Self::UnloggedWitness => self.plot_of_a_witness(env),
             Self::HastyCheckpoint => {
                 let (one, rest) = (vec![Place::Replica(first)], others.map(Place::Replica));
                 vec![
