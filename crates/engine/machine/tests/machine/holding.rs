@@ -487,7 +487,7 @@ fn a_strangers_exits_do_not_take_the_stop_behind_a_held_entry() {
         }
         venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
         venue.close();
-        strangers.for_each(|it| _ = log(&mut venue, it, &[immediate(Side::Sell, MARK, 1)]));
+        strangers.for_each(|it| log(&mut venue, it, &[immediate(Side::Sell, MARK, 1)]));
         log(
             &mut venue,
             BOB,
