@@ -11,6 +11,7 @@ since a renewal that an outage held up would otherwise revive the lease for the 
 
 Counting on unanswered renewals lost: one can be refused, or find its session forgotten, and the quote would then rest for good. A new operation lost to a `Disconnect` after request 0, which never meant anything and needs no new protocol.
 
-**Cost.** One more operation in each action with orders under a lease. Under rules 5 the orders still expire.
+**Cost.** One more operation in each action with orders under a lease. Under rules 5 the orders still expire. A lease that is shorter than the round trip
+really runs out before its first renewal, so its first order expires too.
 
-**Tests.** `an_action_that_is_sent_under_a_lease_runs_only_while_that_does` and `an_order_outlives_what_is_known_of_its_lease_only_if_it_names_that`.
+**Tests.** `test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_trip`, `an_action_that_is_sent_under_a_lease_runs_only_while_that_does` and `an_order_outlives_what_is_known_of_its_lease_only_if_it_names_that`.

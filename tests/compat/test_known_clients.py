@@ -60,3 +60,13 @@ def test_known_socket_of_an_outages_first_seconds_waits_too_long_for_nktkas(venu
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
+
+
+@known
+def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> None:
+    """Hyperliquid has that status too. Hummingbot's listener raises at it, and sleeps for 5 s."""
+    taker = venue.exchange(2)
+    taker.order("SOL", True, 1, 149, IOC)
+    told = venue.info(type="historicalOrders", user=taker.wallet.address)[0]
+    if told["status"] == "iocCancelRejected":
+        raise BugShows

@@ -9,15 +9,18 @@ import json
 import os
 import random
 import socket
+import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from typing import Any
 
 import pytest
 import websocket
-from conftest import Venue, eventually
+from backup_lag import start_relay
+from conftest import BINARY, Venue, eventually
 from test_makers import ETH, REPLICAS, Maker, frozen
 from test_native import NATIVE
 from trading import IOC, rest, status
@@ -141,3 +144,37 @@ def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None
         rest(live, "ETH", True, 0.01, [PRICE - 1])
         filled = status(taker.order("ETH", False, 5, PRICE - 1, IOC))["filled"]
         assert (filled["totalSz"], float(filled["avgPx"])) == ("0.01", PRICE - 1)
+
+
+def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_trip(
+    venue: Venue,
+) -> None:
+    text = (venue.dir / "cluster.toml").read_text()
+    nodes, file = tomllib.loads(text), venue.dir / "far.toml"
+    for address in (it["address"] for it in nodes["replica"]):
+        text = text.replace(f'"{address}"', f'"127.0.0.1:{start_relay(address, 0.56, 1e9)}"')
+    # It stands in for the second gateway, on the same ports of another address.
+    for own in (nodes["gateway"][1][it] for it in ("address", "http")):
+        text = text.replace(f'"{own}"', f'"{own.replace("127.0.0.1", "127.0.0.2")}"')
+    file.write_text(text)
+    far = replace(venue, urls=[venue.urls[1].replace("127.0.0.1", "127.0.0.2")])
+
+    def has_quoted() -> bool:
+        quotes = [{"asset": ETH, "bids": [["2300", "0.01"]], "asks": []}]
+        with (
+            suppress(ConnectionError, websocket.WebSocketBadStatusException),
+            closing(Maker(far, wallet=LIVE)) as maker,
+        ):
+            lease = maker.sign("kestrelCancelOnDisconnect", withinMs=500)
+            # Renewals begin only with the lease's answer, so it has run out for the first quote.
+            tries = (maker.answer(maker.sign("kestrelQuote", quotes=quotes)) for _ in range(5))
+            is_leased = maker.answer(lease).get("status") == "ok"
+            return is_leased and any(it.get("status") == "ok" for it in tries)
+        return False
+
+    line = [BINARY, "gateway", "--id", "2", "--local-accounts", "--cluster", str(file)]
+    with frozen(venue, "gateway-2"), subprocess.Popen(line) as gateway:
+        try:
+            eventually(has_quoted, 180)
+        finally:
+            gateway.kill()

@@ -48,6 +48,14 @@ class Maker:
         self.send(signed)
         return json.loads(self.socket.recv())["data"]["response"]["payload"]
 
+    def answer(self, signed: Any) -> Any:
+        """The same, where an `error` may come first."""
+        self.send(signed)
+        posts = (
+            it for it in map(json.loads, iter(self.socket.recv, "")) if it["channel"] == "post"
+        )
+        return next((it["data"]["response"]["payload"] for it in posts), {})
+
     def act(self, kind: str, **fields: Any) -> Any:
         return self.post(self.sign(kind, **fields))
 
