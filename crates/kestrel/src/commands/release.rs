@@ -5,11 +5,14 @@ use anyhow::ensure;
 use kestrel_net::remark;
 use kestrel_types::client_wire::ClusterStatus;
 use kestrel_types::node_wire::{CARRYING_OVER, NOT_CARRIED_OVER, ReplicaStatus};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A gateway hears of a replica that runs within this time.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// One that has answered is more likely to be stalled or restarting than gone.
+const STALL_MAX: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct ReleaseArgs {
@@ -29,19 +32,21 @@ impl ReleaseArgs {
     pub async fn check(&self, client: &Client, unknown_after: Option<BlockNumber>) -> Result<()> {
         let head = client.query(Query::Rules).await?.0.id.number;
         let seal = Boundary(head.0 / BLOCKS_PER_BOUNDARY + 1);
-        let (began, mut has_said) = (Instant::now(), false);
+        let (began, mut has_said, mut heard) = (Instant::now(), false, Heard::default());
         loop {
             let (view, waited) = (client.status().await?, began.elapsed());
             let members = self.members(&view);
-            let silent =
-                Vec::from_iter(members.iter().flatten().filter(|it| it.1.is_none()).map(|it| it.0));
+            heard.update(view, seal, waited);
+            let silent = Vec::from_iter(
+                members.iter().flatten().copied().filter(|it| heard.of(*it).is_none()),
+            );
             let work = match &members {
-                Some(all) => all.iter().find_map(|it| work_left(it.1?, seal)),
+                Some(all) => all.iter().find_map(|it| work_left(heard.of(*it)?, seal)),
                 None => Some("there is no leader".into()),
             };
             match work {
                 None if silent.is_empty() || waited >= SILENCE_MAX => {
-                    return self.check_nothing_is_left(&view, &silent, unknown_after);
+                    return self.check_nothing_is_left(&heard, &silent, unknown_after);
                 }
                 None => {}
                 Some(what) => {
@@ -55,20 +60,16 @@ impl ReleaseArgs {
         }
     }
 
-    /// Those that it waits for, each with its status if it answers.
-    fn members<'a>(
-        &self,
-        view: &'a ClusterStatus,
-    ) -> Option<Vec<(NodeId, Option<&'a ReplicaStatus>)>> {
+    /// Those that it waits for.
+    fn members(&self, view: &ClusterStatus) -> Option<Vec<NodeId>> {
         let leader = upgrade::replica(view, view.leader?)?;
-        let ids =
-            leader.voters.iter().chain(&leader.observers).filter(|id| !self.without.contains(id));
-        Some(ids.map(|id| (*id, upgrade::replica(view, *id))).collect())
+        let ids = leader.voters.iter().chain(&leader.observers).copied();
+        Some(ids.filter(|id| !self.without.contains(id)).collect())
     }
 
     fn check_nothing_is_left(
         &self,
-        view: &ClusterStatus,
+        heard: &Heard,
         silent: &[NodeId],
         unknown_after: Option<BlockNumber>,
     ) -> Result<()> {
@@ -81,8 +82,7 @@ impl ReleaseArgs {
         let unheard = silent.iter().map(|id| {
             format!("replica {id} does not answer, and its records may tell of payments that the restore has missed")
         });
-        let statuses = view.replicas.iter().flat_map(|it| &it.1);
-        let left = statuses.filter_map(|it| {
+        let left = heard.0.values().filter_map(|(it, _)| {
             Some(format!("replica {} has {}", it.id, alarm(it, NOT_CARRIED_OVER)?))
         });
         let all = Vec::from_iter(unknown.into_iter().chain(unheard).chain(left));
@@ -93,6 +93,21 @@ impl ReleaseArgs {
         );
         all.iter().for_each(|what| remark!("{what}"));
         Ok(())
+    }
+}
+
+/// Each replica's last status, and when it came. A gateway leaves out one that is silent for only a moment.
+#[derive(Default)]
+struct Heard(BTreeMap<NodeId, (ReplicaStatus, Duration)>);
+
+impl Heard {
+    fn update(&mut self, view: ClusterStatus, seal: Boundary, now: Duration) {
+        self.0.extend(view.replicas.into_iter().filter_map(|(id, it)| Some((id, (it?, now)))));
+        self.0.retain(|_, (status, at)| now < *at + STALL_MAX || work_left(status, seal).is_none());
+    }
+
+    fn of(&self, id: NodeId) -> Option<&ReplicaStatus> {
+        self.0.get(&id).map(|it| &it.0)
     }
 }
 
@@ -112,6 +127,18 @@ fn alarm<'a>(status: &'a ReplicaStatus, name: &str) -> Option<&'a str> {
 mod tests {
     use super::*;
     use kestrel_types::node_wire::SlowBlockCost;
+
+    #[test]
+    fn a_replica_with_work_left_is_waited_for_through_a_stall() {
+        let (mut heard, id) = (Heard::default(), NodeId(5));
+        let is_awaited = [0, 10, 40].map(|seconds| {
+            let replicas = vec![(id, (seconds == 0).then(ReplicaStatus::default))];
+            let view = ClusterStatus { replicas, ..ClusterStatus::default() };
+            heard.update(view, Boundary(1), Duration::from_secs(seconds));
+            heard.of(id).is_some()
+        });
+        assert_eq!(is_awaited, [true, true, false]);
+    }
 
     #[test]
     fn a_new_pulse_does_not_vouch_for_the_alarms_of_an_old_status() {
