@@ -85,6 +85,10 @@ impl Recent {
 
     /// Takes what a restore needs of a piece of a block.
     pub fn add(&mut self, chunk: &Chunk) {
+        // A restored replica first replays its backup, whose blocks are of an earlier history.
+        if self.records.lineage.0.last().is_some_and(|fork| chunk.block <= fork.after) {
+            return;
+        }
         let updates = chunk.updates.iter().flatten();
         let needed = updates.filter(|it| it.events.iter().any(outlasts_a_restore));
         self.waiting.extend(needed.map(|it| (chunk.block, it)));
