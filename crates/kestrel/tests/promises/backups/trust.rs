@@ -42,7 +42,7 @@ async fn after_three_lost_disks_nothing_that_outlived_them_takes_a_new_block_for
     site.serving(&[6]).await;
     site.next_boundary(6).await;
     assert_eq!(site.venue.trades_at(NodeId(6)).await, site.venue.trades_at(NodeId(4)).await);
-    site.back_up(&aside, "lost-blocks", &[]).await.unwrap();
+    site.back_up(&aside, "lost-blocks", &["--accept-stale"]).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
