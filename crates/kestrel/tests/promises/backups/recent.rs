@@ -42,6 +42,8 @@ async fn a_restore_without_any_folder_knows_of_the_blocks_that_were_yet_to_be_re
     site.serving(&ALL).await;
     assert!(!site.is_let_in(&site.keys[0], Op::CancelAll { market: None }).await);
     assert_eq!(site.collateral(&site.keys[1]).await, RICH - Atoms(3 * PAID.0));
+    let answer = async || site.post(0, "exchange", &body).await.filter(|it| it.0 < 500);
+    assert_says(until("an answer", answer).await.1, "Invalid nonce");
     site.kill(&[3]);
     let log = run(&["log", text(&site.data(3))]).await.unwrap();
     assert_says(log, &format!("[2,1,{}]", nonce / 10_000 * 10_000 + 9_999));

@@ -218,7 +218,9 @@ impl Checked {
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
         let needs_old_rules = scope.lacks_name(signed, Rules::NEWEST);
         let expires = expires.or(needs_old_rules.then_some(EXPIRES_AT_RULES_4));
-        let is_early = nonce > now + NONCE_LEAD.0 && venue.rules().await?.spares_the_present();
+        let is_early = bar.is_none()
+            && nonce > now + NONCE_LEAD.0
+            && venue.rules().await?.spares_the_present();
         Ok(Self { signer, nonce, is_early, recalled: None, bar, expires, ids, batch })
     }
 
