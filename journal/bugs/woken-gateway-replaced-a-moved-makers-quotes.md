@@ -9,7 +9,8 @@
 **Fix.** Every order under a lease [names it](far-gateway-expired-leased-orders.md). Under rules 6 it expires if the wallet has a running lease for its market that was signed after both.
 A second process is not shut out, as its later orders have higher nonces.
 
-**Still open** for a batch of 999 orders, which has no room to name its lease, and for orders that another wallet signs than the lease.
+**Still open** for a batch of 999 orders, which has no room to name its lease, and for orders that another wallet signs than the lease. An independent test of this fix showed that an old empty ladder or cancel-all
+still runs, and pulls the new quotes. Having those name the lease was not tried: they would also expire when it has run out, and leave orders in markets that it never covered.
 
 **Cost.** Two look-ups among the account's leases for each such action.
 

@@ -9,6 +9,7 @@ import pytest
 import websocket
 from conftest import Venue, eventually
 from sockets import follow
+from test_makers import ETH, Maker
 from trading import IOC, rest, status
 
 
@@ -65,8 +66,22 @@ def test_known_socket_of_an_outages_first_seconds_waits_too_long_for_nktkas(venu
 @known
 def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> None:
     """Hyperliquid has that status too. Hummingbot's listener raises at it, and sleeps for 5 s."""
+    venue.command("cluster", "wait")
     taker = venue.exchange(2)
     taker.order("SOL", True, 1, 149, IOC)
     told = venue.info(type="historicalOrders", user=taker.wallet.address)[0]
     if told["status"] == "iocCancelRejected":
         raise BugShows
+
+
+@known
+def test_known_woken_gateways_empty_ladder_pulls_new_quotes(venue: Venue) -> None:
+    """The test holds the action back, as a gateway that hangs would."""
+    venue.command("cluster", "wait")
+    with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        late = old.sign("kestrelQuote", quotes=[{"asset": ETH, "bids": [], "asks": []}])
+        new.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        new.bid_in_both()
+        if old.answer(late).get("status") == "ok" and "ETH" not in new.coins():
+            raise BugShows
