@@ -20,6 +20,10 @@ impl FillsFirst {
         sender
     }
 
+    pub fn has_feed_of(&self, account: AccountId) -> bool {
+        self.0.lock().iter().any(|it| it.0 == account)
+    }
+
     /// Waits until an update's fills are told, and gives the last update for which that holds.
     pub async fn told(&self, account: AccountId, update: u64) -> u64 {
         let of_account = |it: &Feed| (it.0 == account).then(|| it.1.clone());

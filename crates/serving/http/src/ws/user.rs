@@ -114,14 +114,19 @@ impl<'a> UserFeed<'a> {
         confirm: impl FnOnce(Option<Millis>),
     ) -> Result<Infallible> {
         let (venue, stream) = (self.past.venue, Stream::Account(self.past.account));
-        let (start, end) = ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it)?;
+        let has_fills = matches!(self.kind, Kind::Events | Kind::Fills { .. });
+        let told = has_fills.then(|| fills_first.join(self.past.account));
+        let stream_end =
+            || async move { ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it) };
+        let (start, end) = stream_end().await?;
         let Partial { value: news, since } = self.recall(asked, start).await?;
+        if self.kind == Kind::Orders && fills_first.has_feed_of(self.past.account) {
+            fills_first.told(self.past.account, stream_end().await?.1).await;
+        }
         let cursor = news.first_removal.map_or(end, |update| update.0 - 1);
         let rows = news.orders.len() + news.fills.len() + news.transfers.len();
         let turn = if rows > FEW_ROWS { Some(self.outbox.turn().await) } else { None };
         let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
-        let has_fills = matches!(self.kind, Kind::Events | Kind::Fills { .. });
-        let told = has_fills.then(|| fills_first.join(self.past.account));
         confirm(since);
         self.send(news, Some(Snapshot { since }), turn).await?;
         let (mut next, mut lag) = (None::<(BlockHead, StreamItem)>, Lag::default());
