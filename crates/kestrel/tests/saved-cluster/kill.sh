@@ -48,7 +48,11 @@ done
 until kestrel venue --json | grep -q '"queued_calls":3'; do sleep 0.02; done
 sleep 0.3
 # The supervisor first, or it may start a node again.
-# shellcheck disable=SC2046
-kill -9 "$venue" $(pgrep -P "$venue")
+mapfile -t nodes < <(pgrep -P "$venue")
+kill -9 "$venue" "${nodes[@]}"
+# A process holds its folder's lock until its last thread has let go of its files.
+for node in "${nodes[@]}"; do
+    while compgen -G "/proc/$node/task/*/fd/*" >/dev/null; do sleep 0.1; done
+done
 sleep 1
 for id in {1..5}; do kestrel verify "kestrel-data/replica-$id" >"hashes-$id.txt"; done
