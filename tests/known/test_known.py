@@ -1,4 +1,4 @@
-"""Each known issue and accepted limit, as a script that is expected to show it.
+"""Each known issue, as a script that is expected to show it.
 
 A script starts its own venue. It exits with 0 if the right result holds, with 1 if the bug shows,
 and with 2 if it could not be tried, which fails the test. When a bug is fixed, give it a test in
