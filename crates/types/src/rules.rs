@@ -649,11 +649,6 @@ impl Rules {
         self >= Self(6)
     }
 
-    /// A restricted account can leave a program whose upgrade is announced. Before, the new code got its money.
-    pub fn lets_the_restricted_flee(self) -> bool {
-        self >= Self(6)
-    }
-
     /// A program that does not check keys passes a trader's call on as a trader's. Before, it counted as an owner.
     pub fn passes_traders_on(self) -> bool {
         self >= Self(6)

@@ -25,15 +25,7 @@ impl Machine {
         {
             return Err(Reject::AccountRestricted);
         }
-        self.check_active(account).or_else(|why| self.may_be_flight(call).then_some(()).ok_or(why))
-    }
-
-    /// Whether a call may be one to leave a program before its code changes. The slow lane reverts any other.
-    fn may_be_flight(&self, call: &Call) -> bool {
-        let upgrade = || self.slow.ownership(call.target.program()?)?.upgrade;
-        self.rules().lets_the_restricted_flee()
-            && call.grant == Grant::default()
-            && upgrade().is_some()
+        self.check_active(account)
     }
 
     pub(crate) fn set_status(

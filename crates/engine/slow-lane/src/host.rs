@@ -41,17 +41,13 @@ impl<'a> Host<'a> {
         self.block.rollback(self.exchange, self.before);
     }
 
-    /// Why a call must revert, if its sender owes or is restricted, and has got no money from it. Such a call could
-    /// give the sender's claims away.
+    /// Whether the call's sender owes, and has got no money from it. Any other call could give its claims away.
     #[inline]
-    pub fn why_barred(&self, sender: AccountId) -> Option<Reject> {
+    pub fn leaves_debtor_unpaid(&self, sender: AccountId) -> bool {
         let pays = |(account, event): &(AccountId, Event)| matches!(event, Event::Transfer { amount, reason: TransferReason::Program(_) } if *account == sender && **amount > Atoms::ZERO);
-        let rules = self.snapshot.rules;
-        let owes = self.exchange.owes(sender) && rules.debts_bind_customers();
-        let status = self.exchange.controls().check_milder(sender, AccountStatus::NoWithdrawals);
-        let restriction = status.err().filter(|_| rules.lets_the_restricted_flee());
-        let why = owes.then_some(Reject::OwesWithdrawal).or(restriction);
-        why.filter(|_| !self.block.output.events_since(self.before.output).iter().any(pays))
+        self.exchange.owes(sender)
+            && self.snapshot.rules.debts_bind_customers()
+            && !self.block.output.events_since(self.before.output).iter().any(pays)
     }
 
     /// Call it before the call's first action.

@@ -85,9 +85,9 @@ impl<'a> Attempt<'a> {
             ended = self.end(Err(Revert::Expired), ended.used);
         } else if ended.committed
             && !self.is_dry_run
-            && let Some(why) = self.host.why_barred(listed.sender)
+            && self.host.leaves_debtor_unpaid(listed.sender)
         {
-            ended = self.end(Err(Revert::Refused(why)), ended.used);
+            ended = self.end(Err(Revert::Refused(Reject::OwesWithdrawal)), ended.used);
         } else if ended.committed
             && self.host.snapshot.rules.counts_memory()
             && !self.host.count_memory(listed.sender, &self.queued.call.target)
