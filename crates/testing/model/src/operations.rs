@@ -47,12 +47,7 @@ impl Model {
             exchange.admit_ops(who, count as _)?;
         }
         if matches!(op, Op::Call(_) | Op::ReserveMemory { .. }) {
-            let is_announced =
-                |id| self.now.programs.get(&id).is_some_and(|it| it.title.upgrade.is_some());
-            let may_leave = matches!(op, Op::Call(call) if call.grant == Grant::default() && call.target.program().is_some_and(is_announced));
-            exchange
-                .check_status(who, AccountStatus::NoWithdrawals)
-                .or_else(|why| need(may_leave, why))?;
+            exchange.check_status(who, AccountStatus::NoWithdrawals)?;
             let trades = matches!(op, Op::Call(call) if call.grant.trade);
             need(
                 !trades || exchange.ceilings(who).ops_per_block_max.is_none(),

@@ -330,9 +330,6 @@ impl SlowLane {
         let outcome = outcome.and_then(|it| {
             need(stands, Reject::OwesWithdrawal).map(|()| it).map_err(Revert::Refused)
         });
-        let status = now.exchange.check_status(queued.sender, AccountStatus::NoWithdrawals);
-        let status = status.or_else(|why| need(is_paid, why)).map_err(Revert::Refused);
-        let outcome = outcome.and_then(|it| status.map(|()| it));
         // An upgrade's code was counted when it was announced.
         let code =
             if queued.call.target.program().is_some() { 0 } else { code_bytes(&queued.call) };
