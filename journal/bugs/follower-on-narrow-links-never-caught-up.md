@@ -13,3 +13,6 @@
 
 **Tests.** `a_replica_catches_up_if_either_way_gains_ground`, `blocks_that_come_slower_than_they_are_made_are_not_awaited_for_ever`,
 `a_follower_whose_answer_is_slow_to_come_is_not_sent_the_same_entries_over_and_over`.
+
+**Still open** where fetching just keeps up: in four of six runs the follower was still 6 to 12 s behind after 40 s (`known_replica_whose_fetching_just_keeps_up_stays_behind`).
+Asking 1.5 times live speed of fetching mended that in a unit test. On an overloaded machine it passed only one real run of four, which shows nothing, so it was not kept.

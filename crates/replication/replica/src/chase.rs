@@ -73,4 +73,9 @@ mod tests {
         assert_eq!(seconds_to_level(200, 900), Some(8));
         assert_eq!(seconds_to_level(2_000, 200), Some(21));
     }
+
+    #[test]
+    fn known_replica_whose_fetching_just_keeps_up_stays_behind() {
+        assert_eq!(seconds_to_level(1_000, 200), None);
+    }
 }
