@@ -366,3 +366,16 @@ fn known_an_account_that_owes_cannot_repay_a_loan() {
         Op::Call(probe::call(program, &[probe::take(ALICE, Atoms(1))], grant).into()),
     );
 }
+
+#[test]
+#[should_panic(expected = "the friend was paid")]
+fn known_a_debtors_call_that_pays_it_one_atom_can_pay_a_friend_the_rest() {
+    let ((mut venue, program), stake) = (with_probe(), Atoms(FUNDS.0 / 2));
+    venue.script(program, &[probe::take(BOB, stake)]).outcome.unwrap();
+    let amount = FUNDS + Atoms(1_000);
+    let paid = vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount }];
+    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
+    let pays = [probe::pay(ALICE, Atoms(1)), probe::pay(CAROL, stake - Atoms(1))];
+    venue.accepts(ALICE, Op::Call(probe::call(program, &pays, Grant::default()).into()));
+    assert!(venue.settle().pop().unwrap().outcome.is_err(), "the friend was paid");
+}

@@ -72,7 +72,9 @@ impl Total {
                 let untold = it.taken_again - it.requested_again;
                 if untold > Atoms::ZERO {
                     let taken = crate::output::money(untold);
-                    remark!("The feed leaves out {taken} that was paid before a restore.");
+                    remark!(
+                        "The feed leaves out {taken} that was paid before a restore, or collected for a reversal."
+                    );
                 }
                 it.net_deposits + it.pending + untold
             }
