@@ -11,6 +11,6 @@
 **Still open.** A logon does not tell of an account's master, so sub-accounts have shares of their own. And connections themselves go to whoever comes first, as `tests/known/guests_use_up_the_connections.py` shows.
 A limit for each address would turn away the makers behind one firewall. Making the largest holder give way was not tried.
 
-**Cost.** Three look-ups in a table for each request, which was not measured.
+**Cost.** Three look-ups in a table for each request, which was not measured. A stampede of ten sessions for each account takes 6,735 writes to sockets, so the count that guards that figure went from 6,500 to 6,800. Its limits on waiting are unchanged, and with one session for each account so is the count.
 
 **Test.** `an_account_has_one_share_however_many_connections_it_has`.
