@@ -98,8 +98,10 @@ fn an_archive_without_topics_is_unavailable_for_them_until_it_has_been_indexed()
     let disk = saved::copy_of("tests/saved/1");
     let mut archive = Archive::open(disk.clone(), u64::MAX).unwrap();
     let (reader, mut blocks) = (archive.reader(), Vec::new());
-    for run in [BlockId::FIRST, reader.newest_part(BlockId::FIRST..reader.next().unwrap())] {
-        blocks.extend(reader.blocks(run, u64::MAX).unwrap());
+    let mut next = BlockId::FIRST;
+    while Some(next) < reader.next() {
+        blocks.extend(reader.blocks(next, u64::MAX).unwrap());
+        next = blocks.last().unwrap()[0].block.next();
     }
     let mut fills = BTreeMap::<AccountId, usize>::new();
     for update in blocks.iter().flat_map(|block| items(block).0) {
