@@ -178,8 +178,10 @@ async fn with_five_different_hashes_nothing_is_served_until_two_agree() {
         venue.status_when(*replica, "an alarm", is_disputed).await;
     }
     let trader = venue.traders[0].clone();
-    until("the gateway to notice", async || {
-        trader.client.status().await.unwrap().leader.is_none().then_some(())
+    until("the gateway to notice", async || match trader.client.status().await {
+        // A client that has lost its connection cannot log on now, and is told why.
+        Err(ClientError::Unreachable(why)) if why.contains("no majority") => Some(()),
+        status => status.unwrap().leader.is_none().then_some(()),
     })
     .await;
     // The client tries again and again.
