@@ -178,12 +178,14 @@ async fn with_five_different_hashes_nothing_is_served_until_two_agree() {
         venue.status_when(*replica, "an alarm", is_disputed).await;
     }
     let trader = venue.traders[0].clone();
-    until("the gateway to notice", async || match trader.client.status().await {
-        // A client that has lost its connection cannot log on now, and is told why.
-        Err(ClientError::Unreachable(why)) if why.contains("no majority") => Some(()),
-        status => status.unwrap().leader.is_none().then_some(()),
-    })
-    .await;
+    // Over HTTP, since a client that has left its gateway by now cannot log on again.
+    for gateway in &venue.cluster.config().gateways {
+        until("the gateway to notice", async || {
+            let metrics = reqwest::get(format!("http://{}/metrics", gateway.http)).await.ok()?;
+            metrics.text().await.ok()?.contains("\nkestrel_has_leader 0").then_some(())
+        })
+        .await;
+    }
     // The client tries again and again.
     let reply = tokio::time::timeout(Duration::from_secs(1), trader.client.query(Query::Venue));
     assert!(!matches!(reply.await, Ok(Ok(_))));
