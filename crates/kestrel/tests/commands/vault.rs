@@ -53,3 +53,17 @@ fn a_vault_of_the_first_release_is_still_deployed_called_and_redeemed() {
            program call 13 --example vault {"redeem":{"shares":5000000000000,"min_amount":0}} => "amount":5000000"#,
     );
 }
+
+#[test]
+fn a_dry_run_reads_what_the_command_before_it_did() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("new.wasm"), kestrel_examples::vault::WASM).unwrap();
+    let dry_run = r#"program dry-run 13 --spend 5 {"deposit":{"amount":5000000,"min_shares":0}}"#;
+    Up::start(dir.path()).play(&format!(
+        r#"program deploy --example vault {{"manager":1,"band_ppm":50000,"anyone_may_trade":false}} => program 13
+           program upgrade 13 --code new.wasm => announced
+           {dry_run} !> an upgrade is under way
+           program upgrade 13 --call-off => called off
+           {dry_run} => would commit"#
+    ));
+}

@@ -223,6 +223,16 @@ async fn reserve(mebibytes: Option<u32>, program: Option<AccountId>, common: &Pl
     sender.again(op, None).await?.report(&Markets(Vec::new()), common.output)
 }
 
+/// A dry run reads the last boundary, but a call that was sent now would read the next.
+async fn await_next_boundary(client: &Client) -> Result<()> {
+    let head = async || anyhow::Ok(client.query(Query::Rules).await?.0.id);
+    let number = BlockNumber(head().await?.number.0.next_multiple_of(BLOCKS_PER_BOUNDARY));
+    while head().await? < (BlockId { number, lane: Lane::Slow }) {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    Ok(())
+}
+
 async fn dry_run(args: &DryRunArgs) -> Result<()> {
     let (call, terms) = (args.call.call().await?, &args.call.terms);
     let client = terms.common.connect.connect().await?;
@@ -231,6 +241,7 @@ async fn dry_run(args: &DryRunArgs) -> Result<()> {
         true => Query::Trace { sender, call: call.into(), reader: TraceReader::Sender },
         false => Query::DryRun { sender, call },
     };
+    await_next_boundary(&client).await?;
     let (receipt, trace) = match client.query(query).await {
         Ok((_, Reply::DryRun(receipt))) => (receipt, None),
         Ok((_, Reply::Trace(trace))) => (trace.with_events_so_far(), Some(trace)),
