@@ -199,7 +199,8 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
         with s3_server(tmp_path, address) as bucket:
             fills, transfers, last = told(venue, range(1, 3))
             eventually(lambda: is_recorded(last), 60)
-            for name in names():
+            # The notes of the last seconds come and go meanwhile, and hold no records.
+            for name in (it for it in names() if "/_recent-1/" not in it):
                 bucket.fget_object("venue", name, str(tmp_path / "copy" / name))
             assert len(fills) == 4
             assert_same(tmp_path / "copy", fills, transfers)
