@@ -9,7 +9,6 @@ import pytest
 import websocket
 from conftest import Venue, eventually
 from sockets import follow
-from test_makers import ETH, Maker
 from trading import IOC, rest, status
 
 
@@ -72,16 +71,3 @@ def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> 
     told = venue.info(type="historicalOrders", user=taker.wallet.address)[0]
     if told["status"] == "iocCancelRejected":
         raise BugShows
-
-
-@known
-def test_known_woken_gateways_empty_ladder_pulls_new_quotes(venue: Venue) -> None:
-    """The test holds the action back, as a gateway that hangs would."""
-    venue.command("cluster", "wait")
-    with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
-        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
-        late = old.sign("kestrelQuote", quotes=[{"asset": ETH, "bids": [], "asks": []}])
-        new.do("kestrelCancelOnDisconnect", withinMs=60_000)
-        new.bid_in_both()
-        if old.answer(late).get("status") == "ok" and "ETH" not in new.coins():
-            raise BugShows

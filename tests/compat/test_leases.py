@@ -178,3 +178,25 @@ def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_
             eventually(has_quoted, 180)
         finally:
             gateway.kill()
+
+
+def test_a_woken_gateway_changes_no_quotes_of_a_maker_that_has_moved(venue: Venue) -> None:
+    """The test holds the actions back, as a gateway that hangs would."""
+    venue.command("cluster", "wait")
+    bid = {"a": ETH, "b": True, "p": "2000", "s": "0.01", "r": False}
+    with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        held = [
+            old.sign("kestrelQuote", quotes=[{"asset": ETH, "bids": [], "asks": []}]),
+            old.sign("kestrelCancelAll"),
+            old.sign("order", orders=[bid | {"t": {"limit": {"tif": "Gtc"}}}] * 999, grouping="na"),
+        ]
+        new.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        new.bid_in_both()
+        quotes = new.orders()
+        for action in held:
+            assert old.answer(action) == {"status": "err", "response": "Action already expired."}
+        new.do("noop")
+        assert new.orders() == quotes
+        new.do("kestrelCancelAll")
+        assert new.orders() == []

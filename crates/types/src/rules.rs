@@ -41,7 +41,9 @@ impl Rules {
     /// The first rules that have all of these operations. Until they are in force, gateways refuse
     /// the request and leaders keep it out of the log, where an older build could not decode it.
     pub fn needed_for(ops: &[Op]) -> Self {
-        ops.iter().map(Self::first_with).max().unwrap_or(Self::FIRST)
+        // Only the name of a lease makes a request longer.
+        let least = if ops.len() > crate::REQUEST_OPS_MAX { Self(6) } else { Self::FIRST };
+        ops.iter().map(Self::first_with).fold(least, Self::max)
     }
 
     /// There is no wildcard, so that a new operation cannot be forgotten. A new variant of a type

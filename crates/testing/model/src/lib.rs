@@ -165,7 +165,9 @@ impl Model {
 
     /// Runs the next request of the open fast block.
     pub fn request(&mut self, request: &Request) {
-        if request.ops.len() > REQUEST_OPS_MAX || request.id.seq == 0 {
+        let names_lease =
+            matches!(request.ops[..], [.., Op::Disconnect { seq: 0, .. }, Op::Cancel(_)]);
+        if request.ops.len() - usize::from(names_lease) > REQUEST_OPS_MAX || request.id.seq == 0 {
             return;
         }
         if self.admit(request) {
