@@ -277,13 +277,15 @@ fn a_restarted_feeder_does_not_confirm_its_own_wild_quote() {
     let (before, time) = (mark(&up), number(&up.json("markets")[0]["mark_time"]));
     let (timed, untimed) = (format!("BTC 130000 {time}\n"), "{\"p\":130000}\n");
     assert!(pipe(&up, "", &timed).0);
-    for (flags, text) in [("", &*timed), ("--fixed-symbol BTC --price @.p", untimed)] {
+    for (flags, text) in
+        [("", &*timed), ("", "BTC 130000\n"), ("--fixed-symbol BTC --price @.p", untimed)]
+    {
         let (succeeded, said) = pipe(&up, flags, text);
         assert!(!succeeded && said.contains("may have sent that wild quote"), "{said}");
     }
     assert_eq!(mark(&up), before);
-    assert!(pipe(&up, "", "BTC 130000\n").0, "a line without a time is the operator's word");
-    until("the jump", || mark(&up) == 130_000);
+    assert!(pipe(&up, "", "BTC 130001\n").0);
+    until("the jump", || mark(&up) == 130_001);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::Due;
 use crate::skip::{Reason, Skip};
-use kestrel_types::{Limits, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
+use kestrel_types::{Limits, MarkInfo, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
 use tokio::time::Instant;
 
 /// A quote that is readable and recent.
@@ -28,6 +28,8 @@ pub(super) struct Feed {
     /// The newest quote so far, and whether it has yet to be sent.
     newest: Option<Offer>,
     is_waiting: bool,
+    /// Whether it is a line without a time that only repeats what has been sent.
+    is_repeat: bool,
     /// Since when its price has been the same.
     still_since: Option<Instant>,
     /// Those of the last offer. After one more, the next quote may be a copy.
@@ -54,8 +56,19 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
-        let earlier = None;
-        Self { info, symbol, newest, is_waiting, still_since, resumptions, earlier, taken, failure }
+        let (earlier, is_repeat) = (None, false);
+        Self {
+            info,
+            symbol,
+            newest,
+            is_waiting,
+            is_repeat,
+            still_since,
+            resumptions,
+            earlier,
+            taken,
+            failure,
+        }
     }
 
     pub fn spec(&self) -> &MarketSpec {
@@ -89,7 +102,7 @@ impl Feed {
             std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
         if let Some((price, latest)) = self.earlier.take()
             && price == offer.price
-            && offer.time.map_or(ages.is_relayed, |time| time <= latest)
+            && offer.time.is_none_or(|time| time <= latest)
         {
             self.newest = Some(offer);
             return Err(Reason::NotNewer.because("this key may have sent that wild quote before"));
@@ -111,9 +124,24 @@ impl Feed {
             let why = format!("it has no time, and has not changed for {still:.0?}");
             return Err(Reason::Unchanged.because(why));
         }
+        let is_sent = self.is_repeat || !self.is_waiting;
+        self.is_repeat = !ages.is_relayed && offer.time.is_none() && same.is_some() && is_sent;
         self.newest = Some(offer);
         let displaced = std::mem::replace(&mut self.is_waiting, true);
         Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+    }
+
+    /// The number and price of a repeat that waits to be sent.
+    pub fn repeat(&self) -> Option<(u64, Ticks)> {
+        self.newest.filter(|_| self.is_waiting && self.is_repeat).map(|it| (it.number, it.price))
+    }
+
+    /// Drops a repeat that would confirm a jump, and gives its number.
+    pub fn drop_confirming_repeat(&mut self, marks: &[MarkInfo]) -> Option<u64> {
+        let (number, Ticks(price)) = self.repeat()?;
+        let own = marks.iter().find(|it| it.market == self.info.id)?;
+        self.is_waiting = price.abs_diff(own.jump?.0) > price.abs_diff(own.mark.0);
+        (!self.is_waiting).then_some(number)
     }
 
     pub fn skipped(&mut self, number: u64, skip: &Skip) {

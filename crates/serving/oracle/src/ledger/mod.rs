@@ -40,7 +40,7 @@ pub(crate) struct Ages {
     /// How long a price without a time may stand still.
     pub quiet_max: Duration,
     /// Whether the quotes are another party's. Lines on standard input are the operator's own word
-    /// that a price holds, so they need no other price to have changed.
+    /// that a price holds, so they need no other price to have changed. But a repeat confirms no jump.
     pub is_relayed: bool,
 }
 
@@ -161,6 +161,23 @@ impl Ledger {
                     feed.note_earlier(mark.market, vote.price, latest);
                 }
             }
+        }
+    }
+
+    /// Whether [`Self::drop_confirming_repeats`] must come before [`Self::take_due`].
+    pub fn has_repeats(&self) -> bool {
+        self.feeds.values().any(|it| it.repeat().is_some())
+    }
+
+    /// A writer that is stuck on a wild price repeats it too. The marks must show all that was sent.
+    pub fn drop_confirming_repeats(&mut self, marks: &[MarkInfo]) {
+        let drop = |(name, feed): (&String, &mut Feed)| {
+            Some((feed.drop_confirming_repeat(marks)?, name.clone()))
+        };
+        for (number, name) in Vec::from_iter(self.feeds.iter_mut().filter_map(drop)) {
+            let skip =
+                Reason::Repeated.because("a jump needs another price, or a line with a time");
+            self.skip(Some((&name, number)), skip);
         }
     }
 

@@ -301,12 +301,20 @@ fn a_line_without_a_time_is_believed_only_as_long_as_a_price_may_stand_still() {
 }
 
 #[test]
-fn known_a_repeated_line_is_sent_again_and_so_confirms_its_own_jump() {
+fn a_repeated_line_holds_a_mark_but_confirms_no_jump() {
     let mut rig = Rig::new("");
-    assert_eq!(
-        ["BTC 5", "BTC 50", "BTC 50"].map(|it| rig.gives(it)),
-        ["BTC=5", "BTC=50", "BTC=50"]
-    );
+    let (market, mark_time, low, high, votes) = Default::default();
+    let (trust, mark, jump) = (kestrel_types::Trust::Jumping, Ticks(5), Some(Ticks(50)));
+    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+    let mut gives = |lines| {
+        rig.hear_with(lines, |_| ());
+        rig.ledger.drop_confirming_repeats(&marks);
+        rig.block()
+    };
+    assert_eq!([gives("BTC 5"), gives("BTC 5")], ["BTC=5"; 2]);
+    assert_eq!(gives("BTC 50\nBTC 50"), "superseded BTC=50");
+    assert_eq!([gives("BTC 50"), gives("BTC 50\nBTC 50")], ["repeated", "superseded repeated"]);
+    assert_eq!([gives("BTC 51"), gives("BTC 51 T+0")], ["BTC=51"; 2]);
 }
 
 #[test]
