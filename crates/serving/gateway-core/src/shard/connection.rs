@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 const OUTPUT_BYTES_KEPT: usize = 512;
 /// A write costs several times what a request does. So only this many refusals get one of their own
 /// between two calls of [`Connections::list_put_off`].
-const PROMPT_REFUSALS_MAX: usize = 64;
+const PROMPT_REFUSALS_MAX: usize = 32;
 /// The others wait this long for a write to share.
 const PUT_OFF: Duration = Duration::from_millis(250);
 /// Thousands of receipts would be written just when a block's orders need the cores. So only this many of
@@ -84,7 +84,7 @@ pub(super) struct Connection {
     pub input: PartialFrame,
     pub last_seq: u64,
     /// Set while it counts among the [senders](super::senders).
-    pub usage: Option<super::senders::Usage>,
+    pub usage: Option<(super::senders::Name, super::senders::Usage)>,
     /// Whether it is there for [one request](super::singles).
     pub is_single: bool,
     /// Whether its session had a lease at its logon, or it has asked for one since.

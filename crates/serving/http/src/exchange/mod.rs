@@ -210,6 +210,10 @@ impl Checked {
         }
         let bar = bar_at(now);
         let signer = Signer::of(venue, (scope, rules), signed).await?;
+        if scope != Scope::Account(signer.key.account) {
+            // So that it draws on its master's share. While nobody can say whose it is, it has its own.
+            _ = venue.master_of(signer.key.account).await;
+        }
         let ids = Ids::of(&signer.hash, signed.vault_address.is_some(), rules);
         let batch = Batch::of(venue, (&signer, nonce), action, ids).await?;
         // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
