@@ -137,7 +137,8 @@ def test_account_data_is_hidden_from_other_sites_and_proxies(venue: Venue) -> No
         {"type": "clearinghouseState", "user": user},
         {"type": "kestrelHistory", "stream": {"account": 1}, "after": 0},
     ]
-    for name in ("Origin", "Host", "X-Forwarded-For", "X-Real-IP"):
+    of_proxies = ["X-Forwarded-For", "X-Real-IP", "X-Forwarded-Host", "CF-Connecting-IP"]
+    for name in ("Origin", "Host", *of_proxies):
         headers = {name: "venue.example"}
         assert [venue.post("/info", it, headers=headers).status_code for it in private] == [403] * 2
         assert venue.post("/info", {"type": "meta"}, headers=headers).ok

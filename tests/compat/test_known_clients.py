@@ -1,12 +1,8 @@
 """What some clients need and do not get. Each test is expected to fail."""
 
 import json
-import os
-import signal
-from contextlib import closing
 
 import pytest
-import websocket
 from conftest import Venue, eventually
 from sockets import follow
 from trading import IOC, rest, status
@@ -42,24 +38,6 @@ def test_known_refused_post_is_no_string(venue: Venue) -> None:
     assert answer["data"]["response"]["type"] == "error"
     if not isinstance(answer["data"]["response"]["payload"], str):
         raise BugShows
-
-
-@known
-def test_known_socket_of_an_outages_first_seconds_waits_too_long_for_nktkas(venue: Venue) -> None:
-    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
-    subscription = {"type": "userFills", "user": venue.exchange(0).wallet.address}
-    url = venue.url.replace("http", "ws") + "/ws"
-    with closing(websocket.create_connection(url, 60)) as socket:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
-            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
-            # That warning takes 10 s, and the socket is still open.
-            if "gets no blocks" in socket.recv():
-                raise BugShows
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
 
 
 @known

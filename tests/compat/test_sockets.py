@@ -17,6 +17,7 @@ import websocket
 from conftest import Venue, eventually
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
+from test_makers import REPLICAS, frozen
 from trading import connect as connect_ccxt
 from trading import now, rest
 
@@ -191,6 +192,22 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
         eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
         eventually(lambda: say(socket, method="ping")["channel"] == "pong")
     eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
+
+
+def test_a_subscription_that_waits_out_an_outage_is_answered_meanwhile(venue: Venue) -> None:
+    """nktkas would give it up after 10 s."""
+    venue.command("cluster", "wait")
+    subscription = {"type": "userFills", "user": venue.exchange(0).wallet.address}
+    echo = {"method": "subscribe", "subscription": subscription}
+    with connect(venue) as socket:
+        with frozen(venue, *REPLICAS):
+            pending = {"channel": "subscriptionResponse", "data": echo | {"kestrelPending": True}}
+            socket.send(json.dumps(echo))
+            told = (it for it in map(json.loads, socket) if it["channel"] != "error")
+            assert pending in (json.loads(socket.recv()) for _ in range(2))
+        assert next(told)["data"] == echo
+        assert next(told)["data"]["isSnapshot"]
+    venue.command("cluster", "wait")
 
 
 def test_reads_do_not_fail_with_the_replica_that_had_them(venue: Venue) -> None:
