@@ -47,6 +47,13 @@ pub(super) struct Caller {
     pub session: SessionId,
 }
 
+impl Caller {
+    /// Whether an account's request is of its session.
+    pub fn sent(self, account: AccountId, id: RequestId) -> bool {
+        (self.account, self.key, self.session) == (account, id.key, id.session)
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Phase {
     /// It has been sent this challenge.
@@ -151,8 +158,7 @@ impl Connection {
 
     /// Whether an account's request is of this connection's session.
     pub fn is_own(&self, account: AccountId, id: RequestId) -> bool {
-        self.caller()
-            .is_some_and(|it| (it.account, it.key, it.session) == (account, id.key, id.session))
+        self.caller().is_some_and(|it| it.sent(account, id))
     }
 
     /// Where an account's request stands among this connection's unanswered ones.
@@ -176,7 +182,8 @@ impl Connection {
         let start = self.output.len();
         write(&mut self.output);
         if self.protocol < CLIENT_PROTOCOL_NEWEST {
-            super::older::rewrite(&mut self.output, start);
+            let caller = self.caller();
+            super::older::rewrite(&mut self.output, start, caller);
         }
     }
 
