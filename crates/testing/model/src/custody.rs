@@ -182,6 +182,7 @@ impl Model {
         let (reversals, others): (Vec<_>, Vec<_>) =
             movements.iter().partition(|it| matches!(it.1.funds, Funds::ReverseDeposit(_)));
         others.into_iter().for_each(|it| self.run_again(it));
+        self.now.exchange.cancel_circles_of_customers();
         paid.iter().for_each(|it| self.take_again(it.clone()));
         self.now.exchange.collect_what_is_owed();
         reversals.into_iter().for_each(|it| self.run_again(it));
