@@ -153,6 +153,7 @@ impl Model {
         let ((account, due), exchange) = (self.unrecovered(deposit)?, &mut self.now.exchange);
         let mut family = exchange.with_sub_accounts(exchange.master(account).unwrap_or(account));
         family.sort_by_key(|it| *it != account);
+        self.operators.reversers.remove(deposit);
         let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
         let collected = due - rest.unwrap_or(due);
         exchange.withdrawals.let_off(account, rest.unwrap_or(0));
