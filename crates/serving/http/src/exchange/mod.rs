@@ -108,6 +108,12 @@ impl Unnamed {
     }
 }
 
+/// Whether a nonce may have been signed before the venue was restored.
+fn may_predate(venue: &Venue, nonce: u64) -> bool {
+    let restored = venue.handle.history();
+    restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS
+}
+
 /// An action that is ready to be sent.
 struct Checked {
     signer: Signer,
@@ -193,8 +199,7 @@ impl Checked {
     ) -> Result<Self> {
         let action = Action::of(signed)?;
         let (mut now, nonce) = (venue.head().await?.time.0, signed.nonce);
-        let restored = venue.handle.history();
-        let may_predate = restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS;
+        let may_predate = may_predate(venue, nonce);
         let bar_at =
             |now: u64| match (now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&nonce) {
                 true => (may_predate && nonce > now + LEAD_AFTER_RESTORE_MS)
@@ -233,6 +238,22 @@ impl Checked {
         venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
     }
 
+    /// After a step back, a wallet's floor can lie in the future. Its new cancels then run under their nonce
+    /// plus a day, which is the same at every gateway, so a resend finds the first answer there.
+    /// Gives the expiry of such a cancel, after which no gateway would pass it on.
+    async fn expiry_below_the_floor(&self, venue: &Venue) -> Result<Option<Millis>> {
+        let (now, nonce) = (venue.head().await?.time.0, self.nonce);
+        let is_cancel =
+            self.batch.kind == "cancel" || matches!(self.batch.ops[0], Op::CancelAll { .. });
+        let is_recent = (nonce.saturating_sub(NONCE_LEAD.0)..nonce + DAY_MS).contains(&now);
+        if !is_cancel || !is_recent || may_predate(venue, nonce) {
+            return Ok(None);
+        }
+        let last = Millis(self.signer.floor(venue).await?.0.min(nonce + NONCE_LEAD.0));
+        let passes = now <= last.0 || self.signer.has_spent(venue, nonce + DAY_MS).await?;
+        Ok(passes.then(|| self.expires.map_or(last, |own| own.min(last))))
+    }
+
     async fn response(mut self, venue: &Venue, mut submitted: Submitted) -> Result<Outcome> {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
@@ -254,6 +275,12 @@ impl Checked {
         }
         if never_ran(&submitted) && !self.ids.is_bound && self.signer.must_bind(venue).await? {
             return invalid(UNBOUND);
+        }
+        if never_ran(&submitted)
+            && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
+        {
+            let (session, ops) = (SessionId(self.nonce + DAY_MS), self.batch.ops.clone());
+            submitted = venue.handle.submit(self.signer.key, session, 1, expires, ops).await;
         }
         let ack = match submitted {
             // It may run if it is sent again, so this is no rejection.
