@@ -34,9 +34,9 @@ pub(super) struct Feed {
     still_since: Option<Instant>,
     /// Those of the last offer. After one more, the next quote may be a copy.
     resumptions: u64,
-    /// Until the first quote: a wild price that this key sent before the feeder started, and the
-    /// latest time that its quote can have had.
-    earlier: Option<(Ticks, Millis)>,
+    /// Until the first quote: the last price that this key sent before the feeder started. If a jump
+    /// waits, also the latest time that its quote can have had.
+    earlier: Option<(Ticks, Option<Millis>)>,
     /// The last price that the venue took, when, and since when it has been the same.
     taken: Option<(Ticks, Instant, Instant)>,
     /// The number of the last quote that did not get there, and why, until a later one has.
@@ -84,7 +84,7 @@ impl Feed {
         (self.newest, self.is_waiting) = (None, false);
     }
 
-    pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Millis) {
+    pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Option<Millis>) {
         if market == self.info.id {
             self.earlier = Some((price, latest));
         }
@@ -102,10 +102,13 @@ impl Feed {
             std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
         if let Some((price, latest)) = self.earlier.take()
             && price == offer.price
-            && offer.time.is_none_or(|time| time <= latest)
+            && offer.time.map_or(ages.is_relayed || latest.is_some(), |time| Some(time) <= latest)
         {
             self.newest = Some(offer);
-            return Err(Reason::NotNewer.because("this key may have sent that wild quote before"));
+            let quote = if latest.is_some() { "wild quote" } else { "quote" };
+            return Err(
+                Reason::NotNewer.because(format!("this key may have sent that {quote} before"))
+            );
         }
         let same = self.newest.filter(|newest| newest.price == offer.price);
         let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {

@@ -152,13 +152,13 @@ impl Ledger {
         }
     }
 
-    /// Takes this key's votes where a jump waits, so that a restart does not confirm it with a copy.
+    /// Takes this key's votes, so that a restart neither confirms a jump nor refreshes a mark with a copy.
     pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
-        for mark in marks.iter().filter(|it| it.jump.is_some()) {
+        for mark in marks {
             for vote in mark.votes.iter().filter(|it| it.key == key) {
                 let latest = vote.time + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
                 for feed in self.feeds.values_mut() {
-                    feed.note_earlier(mark.market, vote.price, latest);
+                    feed.note_earlier(mark.market, vote.price, mark.jump.and(Some(latest)));
                 }
             }
         }

@@ -318,6 +318,29 @@ fn a_repeated_line_holds_a_mark_but_confirms_no_jump() {
 }
 
 #[test]
+fn only_a_price_that_changes_shows_that_a_source_is_alive() {
+    for others in [["req-1", "req-2"], ["5.0", "5.00"], ["5", "n/a"], ["NaN", "NaN"]] {
+        let mut rig = Rig::new("--quotes $.* --symbol key --price @");
+        let said = others.map(|it| rig.gives(&format!(r#"{{"BTC":"5","other":"{it}"}}"#)));
+        assert_eq!(said.map(|it| it.contains("BTC=5")), [true, false], "{others:?}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_send_a_stuck_sources_quote_again() {
+    let (market, mark_time, low, high, jump, key) = Default::default();
+    let (trust, mark) = (kestrel_types::Trust::Stale, Ticks(5));
+    let votes = vec![kestrel_types::Vote { key, price: mark, time: mark_time }];
+    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+    let [mut lines, mut rig] = ["", "--quotes $.* --symbol key --price @"].map(Rig::new);
+    [&mut lines, &mut rig].into_iter().for_each(|it| it.ledger.set_votes(key, &marks));
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "not_newer ETH=2");
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "unchanged unchanged");
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":3}"#), "BTC=5 ETH=3");
+    assert_eq!(lines.gives("BTC 5"), "BTC=5");
+}
+
+#[test]
 fn a_price_that_moves_within_one_tick_is_not_taken_for_stuck() {
     let mut rig = Rig::new("--quotes $.all.* --symbol key --price @");
     for step in 1..9 {
