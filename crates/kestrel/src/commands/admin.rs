@@ -524,9 +524,12 @@ async fn send_price(
     // One that an outage held up would pass for fresh.
     let within = Some(Limits::default().price_age_max);
     // A second sending would confirm a slip of the finger, before its user was told of it.
-    let could_confirm = market.mark != price.1;
-    let answered = sender.again_unless(could_confirm, Op::SetPrices(vec![price]), within);
-    answered.await?.report(markets, output)?;
+    let op = Op::SetPrices(vec![price]);
+    let answered = match marks::is_wild(&sender.client, price).await? {
+        true => sender.once_within(op, within).await?,
+        false => sender.again(op, within).await?,
+    };
+    answered.report(markets, output)?;
     marks::warn_unless_mark(&sender.client, price).await;
     Ok(())
 }

@@ -1,5 +1,5 @@
-//! Deploying once, although the same line may bring other code the second time: a crate is built
-//! again, and each release has its own examples.
+//! Calling and deploying once, although the same line may bring other bytes the second time: a crate is
+//! built again, each release has its own examples, and an upgrade changes a schema.
 
 use super::unsettled::id_of;
 use super::{Answered, Draft, Guard, Note, Sender, Sent};
@@ -8,8 +8,23 @@ use kestrel_types::*;
 
 impl Sender {
     /// Sends a call or a deployment, which must happen once.
-    pub async fn call(&self, call: Call) -> Result<Answered> {
-        let op = Op::Call(call.into());
+    ///
+    /// If making it reads the venue, a retry could make another call, or fail. So give it a `name` that has
+    /// only what its line says. `call` is then awaited only if no earlier run has had the effect.
+    pub async fn call(
+        &self,
+        name: Option<String>,
+        call: impl Future<Output = Result<Call>>,
+    ) -> Result<Answered> {
+        let op = async { anyhow::Ok(Op::Call(call.await?.into())) };
+        let named = name.map(|it| self.unsettled(&it));
+        if let Some(named) = &named
+            && let note @ Some(_) = named.take(|note| self.may_settle(note))?
+        {
+            let draft = async { Ok(Draft::new(op.await?, None)) };
+            return self.once_after(note, named, draft, Guard::Note).await;
+        }
+        let op = op.await?;
         let unsettled = self.unsettled(&op);
         let note = match self.other_deployment(&op)? {
             None => self.left_behind(&unsettled)?,
@@ -25,13 +40,14 @@ impl Sender {
                 own => own,
             },
         };
+        let unsettled = named.unwrap_or(unsettled);
         self.once_after(note, &unsettled, async { Ok(Draft::new(op, None)) }, Guard::Note).await
     }
 
     /// The note of a deployment of other code by this account, which `--settle` names if it is given.
     fn other_deployment(&self, op: &Op) -> Result<Option<Note<Sent>>> {
         let Some(code) = code_of(op) else { return Ok(None) };
-        for path in self.unsettled(op).all_commands() {
+        for path in self.unsettled(op).all_commands()? {
             // Locking another command's note would make its retry take it for one that still runs.
             let is_other = |sent: Sent| {
                 code_of(&sent.op).is_some_and(|it| it != code)
@@ -39,7 +55,7 @@ impl Sender {
             };
             if Note::peek(&path).is_some_and(is_other)
                 && let Some(note) = Note::take(&path)?
-                && self.settles.as_ref().is_none_or(|id| *id == id_of(&note))
+                && self.may_settle(&note)
             {
                 return Ok(Some(note));
             }

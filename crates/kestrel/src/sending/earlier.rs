@@ -17,10 +17,14 @@ pub(super) enum Fate {
 }
 
 impl Sender {
+    /// False if `--settle` names another.
+    pub(super) fn may_settle(&self, note: &Note<Sent>) -> bool {
+        self.settles.as_ref().is_none_or(|id| *id == id_of(note))
+    }
+
     /// The note of an equal command, or the one that `--settle` names.
     pub(super) fn left_behind(&self, unsettled: &Unsettled) -> Result<Option<Note<Sent>>> {
-        let note =
-            unsettled.take(|note| self.settles.as_ref().is_none_or(|id| *id == id_of(note)))?;
+        let note = unsettled.take(|note| self.may_settle(note))?;
         ensure!(
             note.is_some() || self.settles.is_none(),
             "nothing was done: that doubt is settled, or being settled, or its note is elsewhere"

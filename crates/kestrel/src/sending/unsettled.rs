@@ -4,10 +4,11 @@
 //! however it is spelled, and whatever its timeout or gateway.
 
 use super::note::{Note, folder_of};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kestrel_client::wall_clock;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// An equal command this long after a doubt may well be a new one, and not its retry.
@@ -83,15 +84,27 @@ impl Unsettled {
     }
 
     /// The notes that any command keeps in the same folders.
-    pub fn all_commands(&self) -> Vec<PathBuf> {
-        let entries = self.folders.iter().flat_map(|it| it.read_dir()).flatten().flatten();
-        entries.map(|it| it.path()).filter(|it| begins_with(it, STEM)).collect()
+    pub fn all_commands(&self) -> Result<Vec<PathBuf>> {
+        let mut all = Vec::new();
+        for folder in &self.folders {
+            let failed =
+                || format!("cannot look in {} for a doubt of an earlier run", folder.display());
+            let entries = match folder.read_dir() {
+                Err(error) if shows_no_notes(&error, folder) => continue,
+                entries => entries.with_context(failed)?,
+            };
+            for entry in entries {
+                all.extend(
+                    Some(entry.with_context(failed)?.path()).filter(|it| begins_with(it, STEM)),
+                );
+            }
+        }
+        Ok(all)
     }
 
     /// Takes over a wanted note that an earlier run left.
     pub fn take(&self, wanted: impl Fn(&Note<Sent>) -> bool) -> Result<Option<Note<Sent>>> {
-        for entry in self.folders.iter().flat_map(|it| it.read_dir()).flatten() {
-            let path = entry?.path();
+        for path in self.all_commands()? {
             if self.owns(&path)
                 && let Some(note) = Note::take(&path)?
                 && wanted(&note)
@@ -119,6 +132,14 @@ impl Unsettled {
             let path = folder.join(format!("{}{}.json", self.prefix, sent.session));
             Note::write(&path, sent.clone()).ok()
         })
+    }
+}
+
+/// Whether an error in listing a folder means that this user cannot have left a note there.
+fn shows_no_notes(error: &io::Error, folder: &Path) -> bool {
+    match error.kind() {
+        ErrorKind::PermissionDenied => tempfile::tempfile_in(folder).is_err(),
+        kind => matches!(kind, ErrorKind::NotFound | ErrorKind::NotADirectory),
     }
 }
 

@@ -525,9 +525,62 @@ fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
     up.flush();
     assert_eq!(mark(), 650_000, "{text}");
     assert!(text.contains("a repeat") && text.contains("must be sent again"), "{text}");
+    let full_disk = std::fs::File::create("/dev/full").unwrap();
+    let unshown = kestrel(up.dir, "admin price ETH 250").stdout(full_disk).output().unwrap();
+    assert!(!outcome(unshown).0);
+    up.play("admin price ETH 250 => a repeat");
     up.play("admin price BTC 6500 => done \n markets ~> BTC open 6500 -");
 
     // The mark's own price is only made fresh, so it is sent again.
     let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
     assert!(!up.follow_advice(&said).contains("a repeat"));
+}
+
+#[test]
+fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let unlistable = dir.path().join("loop");
+    std::os::unix::fs::symlink(&unlistable, &unlistable).unwrap();
+    let run = kestrel(up.dir, "withdraw 7").env("XDG_STATE_HOME", unlistable).output().unwrap();
+    let (succeeded, text) = outcome(run);
+    assert!(!succeeded && text.contains("cannot look in"), "{text}");
+
+    up.play("vault show 11 ~> manager");
+    let by_schema =
+        r#"program call 11 --spend 1000 {"deposit":{"amount":1000000000,"min_shares":0}}"#;
+    let lines = ["vault deposit 11 1000", by_schema];
+    for line in lines {
+        let full_disk = std::fs::File::create("/dev/full").unwrap();
+        let (_, text) = outcome(kestrel(up.dir, line).stdout(full_disk).output().unwrap());
+        assert!(text.contains("The command has run"), "{text}");
+    }
+    up.play("admin pause-program 11 => done");
+    oracle::until("the pause to show", || !up.run("vault show 11").0);
+    lines.into_iter().for_each(|line| up.play(&format!("{line} => a repeat")));
+}
+
+#[test]
+fn a_call_in_doubt_runs_once_although_an_upgrade_changes_its_schema() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    for kind in ["u32", "u64"] {
+        let schema = format!(r#"{{"version":1,"input":"{kind}"}}"#);
+        let text = format!(
+            r#"(module (memory (export "memory") 1) (func (export "call") (export "migrate"))
+                (@custom "kestrel.schema" {schema:?}))"#
+        );
+        std::fs::write(dir.path().join(kind), wat::parse_str(text).unwrap()).unwrap();
+    }
+    up.play(
+        "admin upgrade-delay 1 => done
+        program deploy --code u32 --upgrade-delay 1 => program 13
+        program schema 13 ~> u32",
+    );
+    up.doubt("program call 13 5", Fault::AnswerLost(Signal::INT));
+    up.play(
+        "program upgrade 13 --code u64 => durable
+        program schema 13 ~> u64
+        program call 13 5 => a repeat",
+    );
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 const CERTIFICATE: &str = "source.pem";
 
 #[track_caller]
-fn until(what: &str, mut is_so: impl FnMut() -> bool) {
+pub fn until(what: &str, mut is_so: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(30);
     while !is_so() {
         assert!(Instant::now() < deadline, "waited in vain for {what}");
