@@ -301,6 +301,7 @@ impl Executor {
         let closed_at = (committed.0 <= boundary.block().0 + 1).then_some(*closed_at);
         if self.chase.takes_changes(boundary, [peer_is_ahead, committed >= far_ahead.block()], now)
         {
+            self.facts.post(|facts| facts.rival = self.chase.rival);
             return self.hand_back(world);
         }
         let head_alone = machine.last_slow_block().calls == 0;
