@@ -204,6 +204,8 @@ stages! {
     AheadWriter(WriteAhead),
     /// Notes movements and lost rights in the store of records, ahead of its files.
     Noter(ToNoter),
+    /// Picks those out of the blocks.
+    Sifter(ToSifter),
 }
 
 /// Names a stage within its replica.

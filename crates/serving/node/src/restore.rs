@@ -6,13 +6,17 @@ use crate::folder::{self, Kind, Owner};
 use crate::later::{self, Restored};
 use crate::offline::{Job, WAIT_MIN, report};
 use crate::saved_records::{Backup, SavedRecords};
-use crate::{currency, records::beside, replica::load_threads};
+use crate::{
+    currency,
+    records::{beside, hosts_of},
+    replica::load_threads,
+};
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Abandoned, Location, Store};
-use kestrel_replica::Verified;
+use kestrel_replica::{BackupPlace, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
@@ -100,7 +104,9 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
             if args.drill || args.records.is_some() {
                 let (place, venue) = (args.own_records()?, &job.owner.cluster);
                 let check = Store::top(&place).and_then(|it| it.check_is_free_for(venue));
-                check.with_context(|| format!("cannot keep records in {place}"))?;
+                check
+                    .and_then(|()| args.check_hosts(&place, &cluster, venue))
+                    .with_context(|| format!("cannot keep records in {place}"))?;
             }
             if !args.no_records
                 && let Some(records) = SavedRecords::of(&args.backup)?
@@ -123,6 +129,14 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
         })
     };
     let made = restore().context(in_backup)?;
+    if let Some(backup) = continuous.filter(|_| !args.drill)
+        && let Err(why) = BackupPlace(backup.place.0.shared_by(args.id.0))
+            .fence(&hosts_of(&ClusterConfig::load(&args.cluster)?))
+    {
+        remark!(
+            "cannot leave word for the old replicas, so see to it that they never run again: {why:#}"
+        );
+    }
     let shown = report("restored", &made);
     let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
     remark!(
@@ -210,6 +224,14 @@ impl RestoreArgs {
             );
         }
         Ok(Standing::Waiting(origin, sequel))
+    }
+
+    /// The restore may be for practice, and the store that of the live venue.
+    fn check_hosts(&self, place: &Location, cluster: &ClusterConfig, venue: &str) -> Result<()> {
+        let place = place.clone().absolute()?;
+        let mut store = Store::new(&place, venue)?;
+        (store.hosts, store.goes_with_data) = (hosts_of(cluster), place == beside(&self.data)?);
+        store.check_is_not_others()
     }
 
     fn own_records(&self) -> Result<Location> {

@@ -27,6 +27,7 @@ mod cold;
 mod columns;
 mod due;
 mod flows;
+mod hosts;
 mod index;
 mod location;
 #[cfg(test)]
@@ -57,7 +58,7 @@ pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};
 pub use peers::Holdings;
-pub use recent::{Recent, outlasts_a_restore};
+pub use recent::{Recent, Sieve, outlasts_a_restore};
 pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};
 pub use register::{REGISTER_FILE, Register};

@@ -123,6 +123,8 @@ impl BaseShipper {
     fn step(&mut self, now: Duration, wall: Millis) -> Result<bool> {
         let head = self.board.shipping.get().head.filter(|_| self.board.serves());
         let Some((shipper, since)) = head else { return Ok(false) };
+        let since =
+            self.board.mending.get().missing.last().map_or(since, |it| since.max(it.end - 1));
         let block = self.board.ordering.get().committed;
         if self.first_blocks.len() < 2 && self.first_blocks.last() < Some(&block) {
             self.first_blocks.push(block);
