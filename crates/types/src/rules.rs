@@ -301,6 +301,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A held order that is only made smaller keeps its turn. Before, it went behind the others, and its own exits.
+    pub fn keeps_turns(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A request's operations use up [order ids](Op::order_ids) whatever their results. Before, only an
     /// accepted order took one, so each id depended on all earlier results.
     pub fn numbers_by_place(self) -> bool {
