@@ -118,6 +118,7 @@ impl Admin {
             | Self::SetAccountCeilings { .. }
             | Self::PauseProgram { .. }
             | Self::SetUpgradeDelay(_)
+            | Self::WaiveExits { .. }
             | Self::HoldWithdrawals { held: false } => (OneOf(&[Risk]), Routine),
             Self::SetStatus { .. } => (OneOf(&[Markets, Risk]), Routine),
             Self::HoldWithdrawals { held: true } => (OneOf(&[Custody, Risk]), Routine),

@@ -288,4 +288,6 @@ pub enum Admin {
     CancelOrders { account: AccountId, market: Option<MarketId> },
     /// Sets the most that their limits can be, whatever the venue's are.
     SetAccountCeilings { account: AccountId, ceilings: crate::SomeAccountLimits },
+    /// Lets the delay of a program's announced upgrade run although some of its users cannot leave.
+    WaiveExits { program: AccountId },
 }

@@ -89,6 +89,7 @@ impl Rules {
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetUpgradeDelay(_) => Self::FIRST_WITH_OWNERS,
+                Admin::WaiveExits { .. } => Self(6),
                 Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
@@ -212,6 +213,11 @@ impl Rules {
     /// A grant or an upgrade ends with the key that gave it, a restricted owner's upgrade waits, and an agent
     /// ends at the close that reaches its time. Before, each was checked only when it was set up, or a close late.
     pub fn ends_lapsed_rights(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// An upgrade's delay stands still for a user who cannot leave. Before, only for what kept all of them in.
+    pub fn waits_for_users(self) -> bool {
         self >= Self(6)
     }
 

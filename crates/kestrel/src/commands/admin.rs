@@ -196,6 +196,13 @@ pub enum AdminCommand {
         #[arg(value_parser = parse_seconds)]
         seconds: Millis,
     },
+    /// Let the delay of a program's announced upgrade run, although some of its users cannot leave
+    ///
+    /// The new code can take what they have in the program.
+    WaiveExits {
+        /// The program's account
+        program: AccountId,
+    },
     /// Have every call to a program revert, from the next boundary on, and cancel its orders
     PauseProgram {
         /// The program's account
@@ -459,6 +466,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
         }
         AdminCommand::UpgradeDelay { seconds } => set(Admin::SetUpgradeDelay(seconds)).await,
+        AdminCommand::WaiveExits { program } => set(Admin::WaiveExits { program }).await,
         AdminCommand::PauseProgram { program, resume } => {
             set(Admin::PauseProgram { program, paused: !resume }).await
         }

@@ -77,6 +77,7 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | SetFeeTier { .. } => &[Markets],
         SetLimits(_)
         | SetUpgradeDelay(_)
+        | WaiveExits { .. }
         | SetAccountLimits { .. }
         | SetGuards(_)
         | Amend(_)

@@ -48,6 +48,7 @@ impl Engine {
             | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
+            | Admin::WaiveExits { .. }
             | Admin::HoldWithdrawals { .. } => {
                 return Err(Reject::NotPermitted);
             }

@@ -57,6 +57,7 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         SetAccountCeilings { account, ceilings: <_>::default() } => [Risk],
         SetPositionCap { market, value: amount } => [Risk],
         SetUpgradeDelay(UPGRADE_DELAY) => [Risk],
+        WaiveExits { program: ALICE } => [Risk],
         PauseProgram { program: account, paused: true } => [Risk],
         Amend(Amendment::Guards(<_>::default())) => [Risk],
         SetOperator { key: key(9), roles: [Risk].into() } => FULL,
