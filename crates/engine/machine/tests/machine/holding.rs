@@ -114,6 +114,30 @@ fn positions_follow_the_order_of_the_updates() {
 }
 
 #[test]
+#[should_panic(expected = "the later trade was told first")]
+fn known_a_held_orders_fill_is_told_before_an_earlier_one_of_its_block() {
+    let mut venue = venue();
+    venue.send(BOB, [limit(1, Side::Buy, 999, 3)]);
+    let [sale, purchase] = [[immediate(Side::Sell, 999, 3)], [immediate(Side::Buy, 1_001, 1)]];
+    let told = told_bob(&mut venue, &[(CAROL, &sale), (BOB, &purchase)]).concat();
+    assert!(
+        told.find("Buy 3").unwrap() < told.find("Buy 1").unwrap(),
+        "the later trade was told first"
+    );
+}
+
+#[test]
+fn known_a_request_behind_a_held_order_runs_before_that_trades() {
+    let mut venue = venue();
+    told_bob(&mut venue, &[(BOB, &[immediate(Side::Buy, 1_001, 10)])]);
+    venue.send(CAROL, [limit(1, Side::Buy, 1_000, 10)]);
+    let freed = [Op::Withdraw((venue.account(BOB).withdrawable + Atoms(10_000)).into())];
+    let told = told_bob(&mut venue, &[(BOB, &[immediate(Side::Sell, 1_000, 10)]), (BOB, &freed)]);
+    assert_eq!(told, ["Placed, Sell 10 to 0", "MarginShort"]);
+    assert_eq!(rejection(&venue.send(BOB, freed)), None);
+}
+
+#[test]
 fn a_later_order_that_a_taker_removes_is_placed_before_it_goes() {
     let (taker, own) = ([immediate(Side::Buy, 1_001, 1)], [limit(7, Side::Sell, 1_000, 1)]);
     let told = told_bob(&mut venue(), &[(BOB, &taker), (BOB, &own)]);
