@@ -2175,7 +2175,10 @@ class History:
             last = self.last_run[n, session]
             is_sure = (
                 last["seq"] <= closed[-1][2]
-                and not last["resends"]
+                and (
+                    not last["resends"]
+                    or last.get("resent", 0) > self.arrivals.get(self.block, 2**63)
+                )
                 and self.block in self.arrivals
                 and all(
                     it[3] < closed[-1][3] - 60

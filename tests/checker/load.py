@@ -780,12 +780,12 @@ class Client:
                 writer and writer.transport.abort()
                 [it.done() or it.set_result(None) for it in self.queries.values()]
                 self.queries = {}
-            await sleep(rng.uniform(0, 0.2))
+            await sleep(rng.uniform(0, 0.5 if self.lease else 0.2))
 
     async def talk(self, reader, writer):
         patience, leave, data, at, head = (
             rng.choice([1, 2, 8]),
-            now() + rng.expovariate(1 / 30),
+            now() + rng.expovariate(1 / (10 if self.lease else 30)),
             b"",
             0,
             None,
@@ -915,6 +915,7 @@ class Client:
                 self.send({"WatchBlocks": True})
                 for seq, (entry, _) in self.pending.items():
                     entry["resends"] += 1
+                    entry.setdefault("resent", now())
                     self.send(
                         {
                             "Request": dict(
