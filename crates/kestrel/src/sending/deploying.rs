@@ -19,7 +19,7 @@ impl Sender {
         let op = async { anyhow::Ok(Op::Call(call.await?.into())) };
         let named = name.map(|it| self.unsettled(&it));
         if let Some(named) = &named
-            && let note @ Some(_) = named.take(|note| self.may_settle(note))?
+            && let note @ Some(_) = named.take(|path, _| self.may_settle(path))?
         {
             let draft = async { Ok(Draft::new(op.await?, None)) };
             return self.once_after(note, named, draft, Guard::Note).await;
@@ -34,7 +34,7 @@ impl Sender {
                     "nothing was sent: a deployment of other code was left in doubt, perhaps by \
                      this same line. With --settle {}, this shows its answer if it has run, and \
                      deploys only if it has not. If it was another program, remove {}",
-                    id_of(&note),
+                    id_of(note.path()),
                     note.path().display()
                 ),
                 own => own,
@@ -54,8 +54,8 @@ impl Sender {
                     && self.unsettled(&sent.op).owns(&path)
             };
             if Note::peek(&path).is_some_and(is_other)
+                && self.may_settle(&path)
                 && let Some(note) = Note::take(&path)?
-                && self.may_settle(&note)
             {
                 return Ok(Some(note));
             }

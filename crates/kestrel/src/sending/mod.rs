@@ -95,7 +95,7 @@ impl Sender {
     /// there now. An earlier run's request is closed first, or it could undo what comes next.
     pub async fn again(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
         let unsettled = self.unsettled(&timeless(&op));
-        let note = unsettled.take(|note| note.content.key == self.key.id).unwrap_or_default();
+        let note = unsettled.take(|_, sent| sent.key == self.key.id).unwrap_or_default();
         let first = match &note {
             Some(note) => match self.close(note, Guard::Needless).await? {
                 Fate::Ran(ack) if !note.content.is_stale() => Some(ack),
@@ -221,7 +221,7 @@ impl Sender {
             _ if guard == Guard::Needless => Harmless,
             (Op::Move(it), _) if guard == Guard::Pending => ReferencedHere(it.reference.clone()),
             (Op::Move(it), _) => Referenced(it.reference.clone()),
-            (_, Some(note)) => Noted(unsettled::id_of(note)),
+            (_, Some(note)) => Noted(unsettled::id_of(note.path())),
             (_, None) => Harmless,
         };
         Advice { way, key_file: Some(self.key_file.clone()) }

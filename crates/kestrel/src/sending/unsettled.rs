@@ -47,8 +47,8 @@ impl Sent {
 }
 
 /// What `--settle` calls a note.
-pub fn id_of(note: &Note<Sent>) -> String {
-    let name = note.path().file_stem().unwrap_or_default().to_string_lossy();
+pub fn id_of(path: &Path) -> String {
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
     name.rsplit('-').next().unwrap_or_default().into()
 }
 
@@ -102,12 +102,14 @@ impl Unsettled {
         Ok(all)
     }
 
-    /// Takes over a wanted note that an earlier run left.
-    pub fn take(&self, wanted: impl Fn(&Note<Sent>) -> bool) -> Result<Option<Note<Sent>>> {
+    /// Takes over a wanted note that an earlier run left. It never locks another, whose own retry would
+    /// then take it for that of a command that still runs.
+    pub fn take(&self, wanted: impl Fn(&Path, &Sent) -> bool) -> Result<Option<Note<Sent>>> {
         for path in self.all_commands()? {
             if self.owns(&path)
+                && Note::peek(&path).is_none_or(|sent| wanted(&path, &sent))
                 && let Some(note) = Note::take(&path)?
-                && wanted(&note)
+                && wanted(&path, &note.content)
             {
                 return Ok(Some(note));
             }
@@ -145,4 +147,23 @@ fn shows_no_notes(error: &io::Error, folder: &Path) -> bool {
 
 fn begins_with(path: &Path, start: &str) -> bool {
     path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_is_free_for_its_retry_while_another_command_looks_at_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let unsettled = Unsettled { folders: vec![dir.path().into()], prefix: STEM.into() };
+        let sent =
+            Sent::new((KeyId(0), PublicKey::Ed25519([1; 32])), Op::RevokeKey(KeyId(1)), None);
+        drop(unsettled.write(&sent, None).unwrap());
+        let retry_meanwhile = |_: &Path, _: &Sent| {
+            assert!(unsettled.take(|_, _| true).unwrap().is_some());
+            false
+        };
+        assert!(unsettled.take(retry_meanwhile).unwrap().is_none());
+    }
 }
