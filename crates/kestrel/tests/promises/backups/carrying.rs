@@ -61,7 +61,10 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
 
     site.start(&[5]);
     site.venue.status_when(NodeId(5), "an answer", |_| true).await;
-    let said = site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    // On a busy host it can be silent for seconds while it starts.
+    let refusal = async || site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    let has_heard = async || Some(refusal().await).filter(|it| !it.contains("does not answer"));
+    let said = until("replica 5 to be heard", has_heard).await;
     assert_says(&said, "to account 3, with no reference, which is abandoned");
     site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
@@ -172,7 +175,7 @@ async fn founders_begin_although_their_findings_fill_every_buffer_between_them()
     for request in 0..160 {
         let name = |it| format!("{request:064}{it:064}");
         let ops = (0..400).map(|it| movement(Funds::Withdraw(amount), &name(it)));
-        owner.request(ops.collect::<Vec<_>>()).await.unwrap();
+        insist(&owner, ops.collect()).await.unwrap();
     }
     drop(owner);
     site.restore_knowing_all("backup", "old").await;
