@@ -14,7 +14,7 @@ import ccxt.pro
 import pytest
 import requests
 import websocket
-from conftest import Venue, eventually
+from conftest import Venue, eventually, freeze
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from test_makers import REPLICAS, frozen
@@ -88,7 +88,7 @@ def test_look_ups_of_signers_wait_their_turn(venue: Venue) -> None:
     pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
     with connect(venue) as socket:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             for number in range(1_000):
                 socket.send(json.dumps({"method": "post", "id": number, "request": request}))
@@ -110,7 +110,7 @@ def test_ccxt_raises_for_a_posted_action_that_is_refused_or_in_doubt(venue: Venu
         async with connect_ccxt(venue, 1, ccxt.pro) as client:
             await client.create_order_ws("SOL/USDC:USDC", "limit", "buy", 1, 138)
             for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             for _ in range(3):
                 with pytest.raises((ccxt.RequestTimeout, ccxt.ExchangeError)) as failure:
                     await client.cancel_order_ws(str(oid), "SOL/USDC:USDC")
@@ -155,7 +155,7 @@ def test_a_socket_with_prices_outlives_the_loss_of_every_replica(venue: Venue) -
     with connect(venue) as socket:
         say(socket, method="subscribe", subscription={"type": "allMids"})
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             eventually(lambda: venue.post("/info", {"type": "meta"}).status_code == 503)
             time.sleep(1)
@@ -173,7 +173,7 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
             trades = asyncio.ensure_future(client.watch_trades("BTC/USDC:USDC"))
             await client.watch_order_book("BTC/USDC:USDC")
             for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             with pytest.raises(ccxt.ExchangeError, match="gets no blocks"):
                 await asyncio.wait_for(trades, 60)
 

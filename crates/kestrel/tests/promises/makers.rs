@@ -74,9 +74,9 @@ async fn a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_
     let price = |mark| vec![Op::SetPrices(vec![(MARKET, Ticks(mark))])];
     for (tries, long) in longs.iter().enumerate() {
         venue.oracle.run(price(MARK)).await;
-        maker.run(vec![place(1, Side::Sell, MARK, 100), place(2, Side::Buy, MARK - 100, 20)]).await;
+        maker.run(vec![place(1, Side::Sell, MARK, 100), place(2, Side::Buy, MARK - 400, 20)]).await;
         long.run(vec![place(1, Side::Buy, MARK, 100)]).await;
-        let fall = tokio::spawn(venue.oracle.send(price(MARK - 450)));
+        let fall = tokio::spawn(venue.oracle.send(price(MARK - 600)));
         tokio::time::sleep(Duration::from_millis(20)).await;
         until("the first price", async || (tries > 0 || fall.is_finished()).then_some(())).await;
         let cancel =
