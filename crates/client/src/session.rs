@@ -286,8 +286,8 @@ impl<T> Session<T> {
         codec::encode_into(&(expires, ops), &mut self.output);
         let body = SmallVec::from_slice(&self.output[at..]);
         self.output.truncate(at);
-        // Each release has raised the protocol and the rules together.
-        let needs = Rules::needed_for(ops).0 as u16;
+        // Up to 5, each release raised the protocol and the rules together.
+        let needs = (Rules::needed_for(ops).0 as u16).min(CLIENT_PROTOCOL_NEWEST);
         let mut request = Unanswered { seq, tag, sent: false, resent: false, needs, body };
         if self.is_ready() && !self.is_retiring {
             request.send(self.protocol, &mut self.output, &mut self.unspoken);

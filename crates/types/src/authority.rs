@@ -111,7 +111,7 @@ impl Admin {
             | Self::SetGuards(_)
             | Self::SetAccountLimits { .. }
             | Self::Amend(Amendment::Limits(_) | Amendment::Guards(_))
-            | Self::Amend(Amendment::AccountLimits { .. })
+            | Self::Amend(Amendment::AccountLimits { .. } | Amendment::Ceilings { .. })
             | Self::SetPositionCap { .. }
             | Self::SetAccountStatus { .. }
             | Self::CancelOrders { .. }

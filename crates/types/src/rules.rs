@@ -90,6 +90,7 @@ impl Rules {
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetUpgradeDelay(_) => Self::FIRST_WITH_OWNERS,
                 Admin::WaiveExits { .. } => Self(6),
+                Admin::Amend(crate::Amendment::Ceilings { .. }) => Self(6),
                 Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,

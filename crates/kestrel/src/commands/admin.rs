@@ -345,7 +345,8 @@ async fn account_limits(
 ) -> Result<Vec<Admin>> {
     let venue = ask!(client, Query::Venue, Reply::Venue(it) => it.limits);
     let (mut raised, mut old) = (limits.unwrap_or_default(), SomeAccountLimits::default());
-    if client.rules().await?.has_sub_accounts() {
+    let rules = client.rules().await?;
+    if rules.has_sub_accounts() {
         old = client.profile(account).await?.ceilings;
     } else if raised.is_any_below(&venue) {
         anyhow::bail!(
@@ -354,22 +355,18 @@ async fn account_limits(
             venue.ops_per_block_max
         );
     }
-    let mut ceilings = limits.map(|_| old).unwrap_or_default();
-    for (raised, ceiling, venues) in [
-        (&mut raised.open_orders_max, &mut ceilings.open_orders_max, venue.open_orders_max),
-        (&mut raised.ops_per_block_max, &mut ceilings.ops_per_block_max, venue.ops_per_block_max),
-    ] {
-        if raised.is_some() {
-            *ceiling = raised.take_if(|it| *it < venues);
-        }
-    }
+    let ceilings = limits.map(|it| it.as_ceilings(old, &venue)).unwrap_or_default();
+    raised.open_orders_max.take_if(|it| *it < venue.open_orders_max);
+    raised.ops_per_block_max.take_if(|it| *it < venue.ops_per_block_max);
     let raising = match limits {
         None => Some(Admin::SetAccountLimits { account, limits: AccountLimits::default() }),
         Some(given) if raised == SomeAccountLimits::default() && given != raised => None,
         Some(_) => Some(Admin::Amend(Amendment::AccountLimits { account, limits: raised })),
     };
-    let lowering = (ceilings != old || raising.is_none())
-        .then_some(Admin::SetAccountCeilings { account, ceilings });
+    let lowering = (limits.map(|limits| Admin::Amend(Amendment::Ceilings { account, limits })))
+        .filter(|it| Rules::needed_for(&[Op::Admin(it.clone().into())]) <= rules)
+        .unwrap_or(Admin::SetAccountCeilings { account, ceilings });
+    let lowering = (ceilings != old || raising.is_none()).then_some(lowering);
     Ok(lowering.into_iter().chain(raising).collect())
 }
 

@@ -446,6 +446,22 @@ fn a_change_of_settings_that_is_held_up_undoes_no_other() {
 }
 
 #[test]
+fn a_ceiling_that_is_held_up_undoes_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let (mut command, request) = up.catch("admin limits --account 1 --open-orders 5 --timeout 60");
+    up.play("admin limits --account 1 --ops-per-block 7 => done");
+    up.mend_link();
+    drop(request);
+    assert!(command.wait().unwrap().success());
+    up.play(
+        r#"admin account 1 --json => "ceilings":{"open_orders_max":5,"ops_per_block_max":7}
+           admin limits --account 1 --ops-per-block 30000 => done
+           admin account 1 --json => "ceilings":{"open_orders_max":5,"ops_per_block_max":null}"#,
+    );
+}
+
+#[test]
 fn under_rules_3_a_change_of_settings_asks_for_an_activation() {
     let dir = tempfile::tempdir().unwrap();
     let _founded = crate::found_under(dir.path(), 3);

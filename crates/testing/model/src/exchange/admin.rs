@@ -157,6 +157,11 @@ impl Exchange {
             }
             Amendment::Limits(limits) => Admin::SetLimits(limits.over(self.limits)),
             Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
+            Amendment::Ceilings { account, limits } => {
+                self.check_account(account)?;
+                let ceilings = limits.as_ceilings(self.account(account).ceilings, &self.limits);
+                Admin::SetAccountCeilings { account, ceilings }
+            }
             Amendment::AccountLimits { account, limits } => {
                 self.check_account(account)?;
                 let valid =
