@@ -65,6 +65,6 @@ Another model that wrote none of them read the simulator's changes from `943f646
 | The test of five hashes | As strict, but it could hang on an order in doubt | [Mended](bugs/tests-assumed-a-quiet-host.md) |
 | The far gateway's lease | Looser. One quote of five had to run, where the script needed all twenty | Twenty must be kept. None may expire between two that the lease kept, unless an answer took over 0.9 s |
 | A cancel beats a liquidation | Looser. Only the log's order was tested | `a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_off` runs on processes, and fails on 0.5.0 |
-| The reference model | No change contradicts the manual. One cannot be derived from it: which dead exits a taker dooms beside a held entry | Unchanged |
+| The reference model | No change contradicts the manual. One could not be derived from it: which dead exits a taker dooms beside a held entry | The manual has it |
 
 Nobody else has read the changes in the last column.

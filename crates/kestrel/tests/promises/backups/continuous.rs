@@ -151,7 +151,8 @@ async fn a_store_that_cannot_delete_gets_checkpoints_and_a_slow_one_does_not_pas
         let present = std::fs::read(history.join("head")).unwrap();
         for head in heads.iter().filter(|it| **it != present).cycle() {
             tokio::time::sleep(Duration::from_secs(3)).await;
-            std::fs::write(history.join("head"), head).unwrap();
+            std::fs::write(site.path("head"), head).unwrap();
+            std::fs::rename(site.path("head"), history.join("head")).unwrap();
         }
     };
     let data = site.data(1);
