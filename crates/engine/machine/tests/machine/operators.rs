@@ -70,6 +70,7 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         Limits(<_>::default()) => [Risk],
         Guards(<_>::default()) => [Risk],
         AccountLimits { account, limits: <_>::default() } => [Risk],
+        Ceilings { account, limits: <_>::default() } => [Risk],
     };
     let request = RequestedWithdrawal { account, reference: "rent".parse().unwrap(), amount };
     let movements = table! { |it| under("wire", it),
