@@ -3,7 +3,11 @@
 use super::Due;
 use crate::skip::{Reason, Skip};
 use kestrel_types::{Limits, MarkInfo, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
+use std::collections::VecDeque;
 use tokio::time::Instant;
+
+/// More than a source sends to a new connection.
+const PRICES_KEPT: usize = 1_024;
 
 /// A quote that is readable and recent.
 #[derive(Clone, Copy)]
@@ -34,6 +38,10 @@ pub(super) struct Feed {
     still_since: Option<Instant>,
     /// Those of the last offer. After one more, the next quote may be a copy.
     resumptions: u64,
+    /// Until then, the source may be replaying its past to a new connection.
+    replays_until: Option<Instant>,
+    /// The last prices that were kept for sending.
+    past: VecDeque<Ticks>,
     /// Until the first quote: the last price that this key sent before the feeder started. If a jump
     /// waits, also the latest time that its quote can have had.
     earlier: Option<(Ticks, Option<Millis>)>,
@@ -56,7 +64,7 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
-        let (earlier, is_repeat) = (None, false);
+        let (earlier, is_repeat, replays_until, past) = Default::default();
         Self {
             info,
             symbol,
@@ -65,6 +73,8 @@ impl Feed {
             is_repeat,
             still_since,
             resumptions,
+            replays_until,
+            past,
             earlier,
             taken,
             failure,
@@ -104,16 +114,21 @@ impl Feed {
             && price == offer.price
             && offer.time.map_or(ages.is_relayed || latest.is_some(), |time| Some(time) <= latest)
         {
-            self.newest = Some(offer);
+            self.keep(offer);
             let quote = if latest.is_some() { "wild quote" } else { "quote" };
             return Err(
                 Reason::NotNewer.because(format!("this key may have sent that {quote} before"))
             );
         }
+        if may_repeat && self.newest.is_some() {
+            self.replays_until = Some(now + ages.max);
+        }
+        let may_replay = ages.is_stream && self.replays_until >= Some(now);
         let same = self.newest.filter(|newest| newest.price == offer.price);
         let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {
             // A time may be as coarse as a second, and then the order of arrival decides.
             Some((last, time)) => time > last || (time == last && same.is_none() && !may_repeat),
+            None if may_replay => !self.past.contains(&offer.price),
             None => same.is_none() || !may_repeat,
         };
         if !is_new {
@@ -129,9 +144,15 @@ impl Feed {
         }
         let is_sent = self.is_repeat || !self.is_waiting;
         self.is_repeat = !ages.is_relayed && offer.time.is_none() && same.is_some() && is_sent;
-        self.newest = Some(offer);
+        self.keep(offer);
         let displaced = std::mem::replace(&mut self.is_waiting, true);
         Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+    }
+
+    fn keep(&mut self, offer: Offer) {
+        self.newest = Some(offer);
+        self.past.truncate(PRICES_KEPT - 1);
+        self.past.push_front(offer.price);
     }
 
     /// The number and price of a repeat that waits to be sent.

@@ -42,6 +42,8 @@ pub(crate) struct Ages {
     /// Whether the quotes are another party's. Lines on standard input are the operator's own word
     /// that a price holds, so they need no other price to have changed. But a repeat confirms no jump.
     pub is_relayed: bool,
+    /// Whether the source may replay its past to each new connection.
+    pub is_stream: bool,
 }
 
 /// How things stood when a message came. Its quotes are judged by that, however late.

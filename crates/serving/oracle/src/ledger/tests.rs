@@ -203,6 +203,22 @@ fn without_a_time_a_snapshot_or_a_cached_answer_is_new_only_if_it_differs() {
 }
 
 #[test]
+fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
+    let mut rig = Rig::new("--fixed-symbol BTC --price @");
+    rig.ledger.ages.is_stream = true;
+    let mut connects = |prices: [&str; 3]| {
+        rig.now += Duration::from_secs(7);
+        rig.hear_with(prices[0], |message| message.may_repeat = true);
+        [rig.block(), rig.gives(prices[1]), rig.gives(prices[2])].join(" ")
+    };
+    assert_eq!(connects(["5", "6", "7"]), "BTC=5 BTC=6 BTC=7");
+    assert_eq!(connects(["5", "6", "7"]), "not_newer not_newer not_newer");
+    assert_eq!(connects(["6", "7", "8"]), "not_newer not_newer BTC=8");
+    rig.now += Duration::from_secs(3);
+    assert_eq!(rig.gives("5"), "BTC=5");
+}
+
+#[test]
 fn a_quote_ages_while_it_waits_to_be_read_or_sent() {
     let mut rig = Rig::new("");
     let start = rig.now;
