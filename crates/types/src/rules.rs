@@ -41,8 +41,9 @@ impl Rules {
     /// The first rules that have all of these operations. Until they are in force, gateways refuse
     /// the request and leaders keep it out of the log, where an older build could not decode it.
     pub fn needed_for(ops: &[Op]) -> Self {
-        // Only the name of a lease makes a request longer.
-        let least = if ops.len() > crate::REQUEST_OPS_MAX { Self(6) } else { Self::FIRST };
+        let is_longer_by_its_lease =
+            ops.len() > crate::REQUEST_OPS_MAX && !crate::Request::is_too_long(ops);
+        let least = if is_longer_by_its_lease { Self(6) } else { Self::FIRST };
         ops.iter().map(Self::first_with).fold(least, Self::max)
     }
 
