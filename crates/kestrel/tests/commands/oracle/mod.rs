@@ -146,9 +146,10 @@ fn a_polled_source_sets_marks_only_while_it_answers_with_new_and_whole_quotes() 
 fn a_source_that_asks_for_fewer_requests_gets_them() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
-    for (scheme, head, pauses) in [
-        ("http", "429 Too Many Requests", &[1, 2][..]),
-        ("ws", "429 Too Many Requests\r\nretry-after: 2", &[2]),
+    // A second feeder would take the first one's price for a stuck source's.
+    for (scheme, head, pauses, price) in [
+        ("http", "429 Too Many Requests", &[1, 2][..], "65100"),
+        ("ws", "429 Too Many Requests\r\nretry-after: 2", &[2], "65101"),
     ] {
         let mock = Mock::start(None);
         mock.script().head = Some(head);
@@ -156,9 +157,9 @@ fn a_source_that_asks_for_fewer_requests_gets_them() {
         for (visits, pause) in mock.next_visits(pauses.len() + 1).windows(2).zip(pauses) {
             assert!(visits[1] - visits[0] >= Duration::from_secs(*pause), "{scheme}");
         }
-        mock.say(&["BTC 65100\n"]);
+        mock.say(&[&format!("BTC {price}\n")]);
         mock.script().head = None;
-        assert_eq!(feeder.first_price(), "65100");
+        assert_eq!(feeder.first_price(), price);
     }
 }
 
