@@ -395,6 +395,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         |funds, it: ReferenceArg| sender.move_money(funds, Naming::Given(it.reference), None);
     let once = |action: Admin| sender.once(Op::Admin(action.into()));
     let set = |action: Admin| sender.again(Op::Admin(action.into()), None);
+    let pause = |program, paused| set(Admin::PauseProgram { program, paused });
     let set_status = async |it: OneMarket, status| {
         set(Admin::SetStatus { market: markets.find(&it.market)?.id, status }).await
     };
@@ -463,10 +464,8 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
         }
         AdminCommand::UpgradeDelay { seconds } => set(Admin::SetUpgradeDelay(seconds)).await,
-        AdminCommand::WaiveExits { program } => set(Admin::WaiveExits { program }).await,
-        AdminCommand::PauseProgram { program, resume } => {
-            set(Admin::PauseProgram { program, paused: !resume }).await
-        }
+        AdminCommand::WaiveExits { program } => once(waiver(&sender.client, program).await?).await,
+        AdminCommand::PauseProgram { program, resume } => pause(program, !resume).await,
         AdminCommand::Guards(guards) => set(Admin::Amend(Amendment::Guards(guards.given()))).await,
         AdminCommand::GrantOwner { account, owner: key } => {
             once(Admin::GrantOwner { account, key }).await
@@ -480,6 +479,13 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
     };
     answered?.report(&markets, output)
+}
+
+/// A gateway of an earlier release could not even decode it.
+async fn waiver(client: &Client, program: AccountId) -> Result<Admin> {
+    let rules = client.rules().await?;
+    anyhow::ensure!(rules.waits_for_users(), "under rules {rules}, no upgrade waits for a user");
+    Ok(Admin::WaiveExits { program })
 }
 
 fn refuse_the_venue(command: &AdminCommand) -> Result<()> {
