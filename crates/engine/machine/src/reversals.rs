@@ -128,19 +128,20 @@ impl Machine {
         let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
         let left = wanted - self.exchange.take_back(&family, wanted, reason, out);
         family.into_iter().for_each(|it| self.slow.note_withdrawal(it));
-        self.add_recovered(deposit, due - left);
-        if run == Run::Again {
-            // What it recovered the first time may have come from a deposit that is yet to be sent again.
+        // A restore counts all as reported, since it cannot tell how much of that the feed has shown.
+        let told = (due - left).max(Atoms::ZERO);
+        self.add_recovered(deposit, if run == Run::Again { due } else { told });
+        self.withdrawals.note_taken(due - left - told);
+        if run == Run::Again || self.rules().pursues_reversals() {
             self.exchange.add_owed(account, left);
-            self.add_recovered(deposit, left);
-        } else if left > Atoms::ZERO && self.rules().pursues_reversals() {
-            self.exchange.add_owed(account, left);
+        }
+        if left > Atoms::ZERO && self.rules().pursues_reversals() {
             self.customers.rests.set(key, Some(RestRow { owed: left, by: None }));
         }
         self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
         let step = CustodyStepKind::Reversed { under };
-        if !self.tell_custody((account, deposit.clone()), due - left, step, run) {
-            self.withdrawals.note_taken(due - left);
+        if !self.tell_custody((account, deposit.clone()), told, step, run) {
+            self.withdrawals.note_taken(told);
         }
         Ok(account)
     }

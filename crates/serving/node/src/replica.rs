@@ -264,7 +264,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     };
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
     args.admit_build(&running.claim_for(None), &linker, &runtime).with_context(in_folder)?;
-    let is_latecomer = !running.begun.founders.contains(&args.id) || !args.abandoned.is_empty();
+    let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
     let (history, place) = (running.begun.id, backup.as_ref().map(|it| it.place.clone()));
@@ -305,7 +305,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let replica = wiring.clone();
-    history::tell_addenda(records.clone(), (cluster.clone(), is_latecomer), move |input| {
+    history::tell_addenda(records.clone(), (cluster.clone(), sources), move |input| {
         replica.post(input)
     })?;
 

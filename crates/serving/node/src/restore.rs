@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Location, Store};
+use kestrel_records::{Abandoned, Location, Notes, Store};
 use kestrel_replica::{BackupPlace, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
@@ -185,9 +185,20 @@ impl RestoreArgs {
         let restored = Restored { state, log: &log, after: origin.block(), cluster: &venue };
 
         let mut found = self.read_records(&restored, cluster)?;
+        let earlier = self.read_notes(&venue)?;
+        found.findings.read = earlier.read;
         let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
         self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
-        let deposits = found.flows.deposits();
+        let (deposits, mut kept) = (found.flows.deposits(), earlier.deposits);
+        let branch = (state.lineage.history(), restored.after);
+        // A history from an earlier backup may have had them again.
+        if deposits.iter().any(|it| it.0.0 != branch.0) {
+            kept.extend(later::deposits_in(&self.backup, &venue).unwrap_or_else(|why| {
+                remark!("cannot tell which of the deposits below the backup has: {why:#}");
+                <_>::default()
+            }));
+        }
+        kept.retain(|&(at, ..)| at <= branch && state.lineage.keeps(at.0, at.1));
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
         sequel.findings.keeps_rules = self.keep_rules;
@@ -197,7 +208,7 @@ impl RestoreArgs {
             "every operator's key that it has was revoked later, and the cluster file names no new one. \
              Put the public half of today's key into the file's `operators`"
         );
-        describe_deposits(&deposits, Some(&ending))
+        describe_deposits(&deposits, &Vec::from_iter(kept), Some(&ending))
             .into_iter()
             .chain(describe_ending(&ending))
             .for_each(|line| remark!("{line}"));
@@ -236,6 +247,16 @@ impl RestoreArgs {
 
     fn own_records(&self) -> Result<Location> {
         self.records.clone().map_or_else(|| beside(&self.data), Ok)
+    }
+
+    /// What earlier restores have noted in the replica's store. The replica itself reports damaged notes.
+    fn read_notes(&self, venue: &str) -> Result<Notes> {
+        let mut notes = Notes::default();
+        match Store::new(&self.own_records()?, venue).and_then(|it| notes.read(&it)) {
+            Err(why) if self.partial => remark!("cannot read earlier restores' notes: {why:#}"),
+            read => _ = read.context("cannot read earlier restores' notes")?,
+        }
+        Ok(notes)
     }
 
     fn read_records(&self, restored: &Restored, cluster: &ClusterConfig) -> Result<Abandoned> {

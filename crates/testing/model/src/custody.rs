@@ -163,12 +163,14 @@ impl Model {
                 exchange.take_out(who, amount, TransferReason::DepositReversed)
             });
         exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
-        let owed = if again { due - taken } else { 0 };
         exchange.withdrawals.debts.owe_venue(account, due - taken);
-        if !again && taken < due {
+        if taken < due {
             exchange.withdrawals.rests.insert((account, deposit.clone()), due - taken);
         }
-        *self.recovered.entry(deposit.clone()).or_default() += taken + owed;
+        // After a restore nothing is left to report, although something may be owed.
+        exchange.withdrawals.taken_again += taken.min(0);
+        let taken = taken.max(0);
+        *self.recovered.entry(deposit.clone()).or_default() += if again { due } else { taken };
         let recovered =
             RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };
         match again {

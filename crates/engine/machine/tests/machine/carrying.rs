@@ -33,6 +33,29 @@ fn a_restore_tells_custody_of_no_step_again() {
 }
 
 #[test]
+fn a_short_reversal_is_still_called_short_after_a_restore() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps(), wire(Atoms(1_000))]);
+        venue.send(ALICE, [request("a", FUNDS.0 + 200), request("b", 100)]);
+        venue
+    };
+    let mut venue = restored_after(backup, |it| it.accepts(OPERATOR, reversal()));
+    let again = |name| under(name, Funds::ReverseDeposit("wire".parse().unwrap()));
+    for (ops, left) in [
+        (vec![reversal()], 300),
+        (vec![again("2")], 300),
+        (vec![void("v", "b", 100), again("3")], 200),
+        (vec![void("w", "a", FUNDS.0 + 200), again("4")], 0),
+    ] {
+        ops.into_iter().for_each(|op| venue.accepts(OPERATOR, op));
+        assert_eq!(venue.unrecovered(), Some(left));
+        venue.assert_feed_balances();
+    }
+    assert_eq!(venue.gain(ALICE), 0);
+}
+
+#[test]
 fn a_masters_debt_binds_its_sub_account_which_pays_it() {
     let desk = AccountId(3);
     let backup = || {

@@ -72,6 +72,25 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_turns_up_after_the_release_raises_an_alarm_for_what_is_left() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.admin(&["deposit", "1", "500", "--reference", "wire"]).await.unwrap();
+    site.next_boundary(5).await;
+    site.shelve(&ALL, "old");
+    site.lose_records();
+    site.restore_without(&[1, 2, 3, 4], ("backup", &[]), Some("5")).await;
+    site.serving(&[1, 2, 3, 4]).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown", "--without=5"]).await.unwrap();
+
+    let old = site.path("old-5");
+    site.start_with(&[5], &["--abandoned", text(&old)]);
+    let names_it =
+        |it: &node_wire::ReplicaStatus| format!("{:?}", it.alarms).contains("reference wire");
+    site.venue.status_when(NodeId(5), "an alarm", names_it).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_sum_that_reopens_a_lost_account_allows_for_all_that_it_has_moved() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;

@@ -7,7 +7,7 @@ pub(crate) mod observer;
 mod settle;
 mod stores;
 
-pub(crate) use addendum::tell_addenda;
+pub(crate) use addendum::{Sources, tell_addenda};
 pub(crate) use appeal::appeal;
 pub(crate) use settle::Settler;
 pub(crate) use stores::Stores;
