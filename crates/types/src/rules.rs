@@ -155,6 +155,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// The insurance fund pays for withdrawn fees that a restored venue lacks. Before, the fees went negative.
+    pub fn insures_lacking_fees(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A restore tells custody of no confirmation, void or reversal a second time, and of nothing but deposits
     /// from its backup's last entries.
     pub fn tells_custody_once(self) -> bool {

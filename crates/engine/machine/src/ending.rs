@@ -295,6 +295,8 @@ impl Machine {
     /// Books the money that this state lacks, to see what becomes of it and whose orders are in its way.
     fn try_booking(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
         let Retake { movements, paid } = self.lacking(findings);
+        let fees = paid.iter().filter(|it| it.account == AccountId::VENUE).map(|it| it.amount);
+        let fees_lacking = self.exchange.fees_lacking(fees.sum(), self.slow.fees());
         let short = self.book_again(&movements, &paid);
         let cleared = self.free_what_orders_hold(short);
         self.collect_owed();
@@ -305,7 +307,8 @@ impl Machine {
             }
             _ => None,
         });
-        let (confirmed, mut owed) = (BTreeSet::from_iter(confirmed), BTreeMap::new());
+        let confirmed = BTreeSet::from_iter(confirmed);
+        let mut owed = BTreeMap::from([(AccountId::VENUE, fees_lacking)]);
         // What an account still owes is put down to its last withdrawals.
         let take = |paid: PaidOut| {
             if self.known(paid.account).is_err() {

@@ -56,7 +56,29 @@ impl LateMoney {
                 ));
             }
         }
+        left.extend(self.unsure_to_book(machine));
         left
+    }
+
+    /// Describes the movements that a state has yet to book, and that no custody feed may ever have shown.
+    fn unsure_to_book(&self, machine: &Machine) -> Vec<String> {
+        if self.unsure.is_empty() {
+            return Vec::new();
+        }
+        let naming = Naming::new(machine, &self.movements);
+        let paid = self.paid.iter().map(|(at, it)| (*at, it.account, it.movement()));
+        let moved = self.movements.iter().map(|(at, sender, it)| (at.0, *sender, it.clone()));
+        let is_to_book = |(at, sender, it): &(Moment, _, Movement)| {
+            self.unsure.contains(&(*at, *sender, it.reference.clone()))
+                && naming.name_of(at.0, *sender, it).is_none()
+        };
+        let describe = |(_, sender, it): (_, _, Movement)| {
+            format!(
+                "{}, which is booked although custody may never have been told",
+                it.describe(sender)
+            )
+        };
+        paid.chain(moved).filter(is_to_book).map(describe).collect()
     }
 
     /// Describes the deposits that the operator may not know of, and forgets those that have been sent again.

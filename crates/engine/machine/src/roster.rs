@@ -318,10 +318,10 @@ impl Roster {
     pub fn learn_rights_from(&self, (later, at): (&Self, Moment), known: &Amends) -> Findings {
         let mut amends = Amends { known_to: at, ..Amends::default() };
         let told = known.rights.iter().filter(|it| later.rights.contains(&it.0) || it.2);
-        let changed = told.map(|it| it.0).chain(&self.rights ^ &later.rights);
-        // The events of an account that this state lacks may have told of a loss that has ended.
-        let changed = changed.filter(|it| self.holds(*it).or(known.last_of(*it)).is_some());
-        amends.rights.extend(changed.filter_map(|it| Some((it, at, later.holds(it)?))));
+        let gained = later.rights.iter().filter(|it| self.holds(**it) == Some(false));
+        let changed =
+            told.map(|it| &it.0).chain(self.rights.difference(&later.rights)).chain(gained);
+        amends.rights.extend(changed.filter_map(|&it| Some((it, at, later.holds(it)?))));
         for (&program, &delay) in
             later.delays.iter().filter(|it| self.upgrades_sooner(*it.0, *it.1))
         {

@@ -9,7 +9,7 @@
 //! Earlier rules end so only if they are [kept](Findings::rules_after). Otherwise empty blocks lead to the next
 //! boundary, where the newest rules are activated, and `Restore` follows.
 
-use crate::{Begun, Ending, Origin, describe_ending, outline::*};
+use crate::{Begun, Ending, Origin, describe_deposits, describe_ending, outline::*};
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
@@ -141,7 +141,8 @@ fn ending(
         }
         planned => planned?,
     };
-    describe_ending(&ending).iter().for_each(|what| tracing::warn!(what, "restoring"));
+    let lines = [describe_deposits(findings, &ending), describe_ending(&ending)];
+    lines.concat().iter().for_each(|what| tracing::warn!(what, "restoring"));
     Ok(ending)
 }
 

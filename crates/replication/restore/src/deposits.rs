@@ -89,30 +89,30 @@ fn made_good(deposit: &Custody) -> Option<AccountId> {
     rest.split(':').next()?.parse().ok().map(AccountId)
 }
 
-/// Leaves out the deposits that the new history has: those that are `kept`, and those of the backup's last entries.
-/// With each of the others comes whether it may be another history's, sent again.
-fn abandoned(
-    deposits: &[PastDeposit],
-    kept: &[PastDeposit],
-    repeated: &[Event],
-) -> Vec<(HistoryId, Custody, bool)> {
+/// Each deposit once, but for those that the backup has, even in its last entries. With each comes whether it may be
+/// another history's, sent again.
+fn abandoned(findings: &Findings, repeated: &[Event]) -> Vec<(HistoryId, Custody, bool)> {
+    let Findings { deposits, kept_deposits: kept, .. } = findings;
     let mut repeated = Vec::from_iter(repeated);
     let (mut alike, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (at, account, amount, reference) in kept.iter().chain(deposits) {
         alike.entry((account, amount, reference.is_some())).or_default().push(at.0);
     }
     alike.values_mut().for_each(|it| it.sort());
-    let names = |&(at, account, amount, ref reference): &PastDeposit| {
+    let name = |(count, &(at, account, amount, ref reference)): (usize, &PastDeposit)| {
         // A backup's last entries run in blocks of the same numbers in each history.
-        (account, amount, reference.clone().ok_or(at.1))
+        (account, amount, reference.clone().ok_or((at.1, count)))
     };
-    let kept = BTreeSet::from_iter(kept.iter().map(names));
-    for past @ ((history, _), account, amount, reference) in deposits {
+    let mut seen = BTreeSet::from_iter(kept.iter().map(|it| name((0, it))));
+    let counted = deposits.chunk_by(|a, b| a == b).flat_map(|it| it.iter().enumerate());
+    for (_, ((history, _), account, amount, reference)) in
+        counted.filter(|it| seen.insert(name(*it)))
+    {
         let deposit = Custody { account: *account, amount: *amount, reference: reference.clone() };
         let is_it = |it: &&Event| matches!(it, Event::Custody(it) if **it == deposit);
         if let Some(at) = repeated.iter().position(is_it) {
             repeated.remove(at);
-        } else if !kept.contains(&names(past)) {
+        } else {
             // Two references tell two deposits apart.
             let rivals = [false, reference.is_none()].map(|it| alike.get(&(account, amount, it)));
             all.push((*history, deposit, rivals.into_iter().flatten().any(|it| it[0] < *history)));
@@ -131,22 +131,18 @@ fn later_than(account: AccountId, all: &[(HistoryId, Custody, bool)]) -> Vec<&Cu
 }
 
 /// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
-/// The backup has those that are `kept`.
-pub fn describe_deposits(
-    deposits: &[PastDeposit],
-    kept: &[PastDeposit],
-    ending: Option<&Ending>,
-) -> Vec<String> {
+pub fn describe_deposits(findings: &Findings, ending: &Ending) -> Vec<String> {
     let line =
         |it: &Custody, advice: &str| format!("{}, is abandoned; {advice}", it.describe_deposit());
-    let all = abandoned(deposits, kept, ending.map_or(&[], |it| &it.repeated));
-    let Some(ending) = ending else {
+    let all = abandoned(findings, &ending.repeated);
+    // It was worked out without a state.
+    if ending.accounts.count() == 0 {
         let advice = "send it again, unless the custody feed shows it in the new history";
         return all.iter().map(|it| line(&it.1, advice)).collect();
-    };
+    }
     let deposits = all.iter().filter(|it| !it.2).map(|it| &it.1);
     let (needless, deposits): (Vec<_>, Vec<_>) =
-        deposits.partition(|it| made_good(it).is_some_and(|it| ending.accounts.has(it)));
+        deposits.partition(|it| made_good(it).is_some_and(|it| ending.has_account(it)));
     let mut payments = payments(ending);
     let books = settle(&deposits, &mut payments, ending);
 
@@ -168,6 +164,15 @@ pub fn describe_deposits(
     let mut lines = Vec::from_iter(deposits.iter().map(|it| line(it, &advice(it))));
     let is_back = "do NOT send it, since the account that it made good is back";
     lines.extend(needless.iter().map(|it| line(it, is_back)));
+    for (stand_in, back) in needless.iter().filter_map(|it| Some((it.account, made_good(it)?))) {
+        let spent = books.get(&stand_in).map_or(Atoms::ZERO, |it| it.spent - it.sent);
+        lines.extend((spent > Atoms::ZERO).then(|| {
+            format!(
+                "recover {} from account {back}, which spent that as account {stand_in}",
+                money(spent)
+            )
+        }));
+    }
     let is_alike = "do NOT send it unless custody's books have it twice, since an earlier history has its like, \
                     and no two references tell them apart";
     lines.extend(all.iter().filter(|it| it.2).map(|it| line(&it.1, is_alike)));
@@ -250,7 +255,20 @@ mod tests {
         let mut ending = Ending { rules: Rules::NEWEST, redone, retaken, ..Ending::default() };
         ending.amended.reserved = 1..2;
         let wire = past(0, 1, (LOST, 10), None);
-        describe_deposits(&[&[wire], more].concat(), &[], Some(&ending)).join("\n")
+        describe([&[wire], more].concat(), vec![], ending).join("\n")
+    }
+
+    fn describe(
+        deposits: Vec<PastDeposit>,
+        kept: Vec<PastDeposit>,
+        mut ending: Ending,
+    ) -> Vec<String> {
+        let mut findings = Findings { kept_deposits: kept.into_iter().collect(), ..<_>::default() };
+        findings.note_deposits(deposits);
+        // Another founder knows the same.
+        findings.merge(findings.clone());
+        ending.accounts = AccountIds::venue_alone();
+        describe_deposits(&findings, &ending)
     }
 
     fn past(
@@ -297,26 +315,44 @@ mod tests {
     }
 
     #[test]
+    fn a_reopened_accounts_money_counts_once_if_its_old_number_is_set_aside() {
+        let paid =
+            PaidOut { account: LOST, reference: "out".parse().unwrap(), amount: Atoms(UNIT) };
+        let retaken = vec![kestrel_machine::Retaken { paid, taken: Atoms::ZERO }];
+        let mut ending = Ending { rules: Rules::NEWEST, retaken, ..Ending::default() };
+        ending.amended.reserved = 1..2;
+        let deposits =
+            vec![past(1, 1, (ANN, 3), None), past(2, 1, (LOST, 3), Some("lost-account:1"))];
+        let said = describe(deposits, vec![], ending).join("\n");
+        assert!(
+            said.contains("again with 0,") && said.contains("recover 1 from account 1"),
+            "{said}"
+        );
+    }
+
+    #[test]
     fn a_former_sub_accounts_deposit_is_to_go_to_its_master() {
         let mut ending = Ending { masters: [(LOST, ANN)].into(), ..Ending::default() };
         ending.amended.reserved = 1..10;
-        let said = describe_deposits(&[past(0, 1, (LOST, 3), None)], &[], Some(&ending));
+        let said = describe(vec![past(0, 1, (LOST, 3), None)], vec![], ending);
         assert!(said[0].contains("but to account 1,"), "{said:?}");
     }
 
     #[test]
     fn a_plain_deposit_is_to_be_sent_again_only_if_no_earlier_history_has_its_like() {
-        let mut ending = Ending::default();
-        ending.amended.reserved = 1..2;
         let [first, second, rerun, resent] =
             [(0, 5), (0, 6), (1, 5), (1, 9)].map(|it| past(it.0, it.1, (ANN, 3), None));
         for (deposits, kept, lines, to_send) in [
             (vec![first.clone(), second], vec![], 2, 2),
             (vec![first.clone(), resent.clone()], vec![], 2, 1),
+            (vec![first.clone(), first.clone(), rerun.clone()], vec![], 2, 2),
+            ([0, 1].map(|it| past(it, it + 1, (ANN, 3), Some("wire"))).into(), vec![], 1, 1),
             (vec![rerun], vec![first.clone()], 0, 0),
             (vec![resent], vec![first], 1, 0),
         ] {
-            let said = describe_deposits(&deposits, &kept, Some(&ending));
+            let mut ending = Ending::default();
+            ending.amended.reserved = 1..2;
+            let said = describe(deposits, kept, ending);
             let again = said.iter().filter(|it| it.ends_with("send it again")).count();
             assert_eq!((said.len(), again), (lines, to_send), "{said:?}");
         }

@@ -236,6 +236,13 @@ fn describe_retaken(retaken @ Retaken { paid, taken }: &Retaken, ending: &Ending
     let rest = money(paid.amount - *taken);
     let fate = match (*taken == paid.amount, !is_lost(retaken, ending)) {
         (true, _) => "is taken again".into(),
+        (false, true) if paid.account == AccountId::VENUE => format!(
+            "is taken again, but the fees LACK {rest} of it, which traders have back. Return that to custody{}",
+            match ending.rules.insures_lacking_fees() {
+                true => ", and then to the insurance fund, which has paid it",
+                false => "",
+            }
+        ),
         (false, true) => {
             format!("is taken again, but {rest} of it is owed until that much is free")
         }

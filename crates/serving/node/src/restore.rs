@@ -20,8 +20,8 @@ use kestrel_replica::{BackupPlace, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
-use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId};
-use std::{path::PathBuf, sync::Arc};
+use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId, PastDeposit};
+use std::{collections::BTreeSet, io::Write, path::PathBuf, sync::Arc};
 
 /// Fill a replica's empty data folder from a backup, to begin a new history
 #[derive(Debug, clap::Args)]
@@ -189,16 +189,7 @@ impl RestoreArgs {
         found.findings.read = earlier.read;
         let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
         self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
-        let (deposits, mut kept) = (found.flows.deposits(), earlier.deposits);
-        let branch = (state.lineage.history(), restored.after);
-        // A history from an earlier backup may have had them again.
-        if deposits.iter().any(|it| it.0.0 != branch.0) {
-            kept.extend(later::deposits_in(&self.backup, &venue).unwrap_or_else(|why| {
-                remark!("cannot tell which of the deposits below the backup has: {why:#}");
-                <_>::default()
-            }));
-        }
-        kept.retain(|&(at, ..)| at <= branch && state.lineage.keeps(at.0, at.1));
+        found.findings.kept_deposits = self.kept_deposits(&restored, &found, earlier.deposits);
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
         sequel.findings.keeps_rules = self.keep_rules;
@@ -208,10 +199,11 @@ impl RestoreArgs {
             "every operator's key that it has was revoked later, and the cluster file names no new one. \
              Put the public half of today's key into the file's `operators`"
         );
-        describe_deposits(&deposits, &Vec::from_iter(kept), Some(&ending))
-            .into_iter()
-            .chain(describe_ending(&ending))
-            .for_each(|line| remark!("{line}"));
+        for line in
+            [describe_deposits(&sequel.findings, &ending), describe_ending(&ending)].concat()
+        {
+            writeln!(std::io::stderr(), "{line}").context("cannot print what it leaves to you")?;
+        }
         let own = state.end.cursor.rules;
         if ending.rules > own {
             remark!(
@@ -247,6 +239,32 @@ impl RestoreArgs {
 
     fn own_records(&self) -> Result<Location> {
         self.records.clone().map_or_else(|| beside(&self.data), Ok)
+    }
+
+    /// The backup's deposits that a history from an earlier backup may have had again. Some are among those `noted`.
+    fn kept_deposits(
+        &self,
+        Restored { state, after, cluster, .. }: &Restored,
+        found: &Abandoned,
+        mut noted: BTreeSet<PastDeposit>,
+    ) -> BTreeSet<PastDeposit> {
+        let own = state.lineage.history();
+        let others = found.flows.deposits().into_iter().filter(|it| it.0.0 != own);
+        let others = BTreeSet::from_iter(others.map(|it| (it.1, it.2)));
+        if !others.is_empty() {
+            match later::deposits_in(&self.backup, cluster) {
+                Ok(more) => noted.extend(more),
+                Err(why) => {
+                    remark!("cannot tell which of the deposits below the backup has: {why:#}")
+                }
+            }
+        }
+        noted.retain(|&(at, account, amount, _)| {
+            at <= (own, *after)
+                && state.lineage.keeps(at.0, at.1)
+                && others.contains(&(account, amount))
+        });
+        noted
     }
 
     /// What earlier restores have noted in the replica's store. The replica itself reports damaged notes.

@@ -226,6 +226,7 @@ impl Abandoned {
         self.admit_hole();
         let read = self.blocks_read();
         self.findings.read.extend(read);
+        self.findings.note_deposits(self.flows.deposits());
         for it in self.flows.withdrawals().without_parts().0 {
             if it.is_retaken && it.at.0 == self.lineage.history() {
                 self.findings.never_ran.insert(it.paid.clone());
@@ -271,7 +272,7 @@ impl Abandoned {
     /// Spares a replica's later starts the reading, unless they may be able to read more.
     pub fn keep_summary(&self, store: &Store, history: HistoryId) -> Result<()> {
         self.damage().map_or(Ok(()), |why| Err(anyhow!(why)))?;
-        store.check_is_alone()?;
+        store.check_takes_notes()?;
         store.replace(SUMMARY, codec::encode(&(history, &self.findings.amends)).into())
     }
 

@@ -71,6 +71,12 @@ impl Store {
         Ok(())
     }
 
+    /// A replica notes what it knows before its recorder has claimed the store.
+    pub(crate) fn check_takes_notes(&self) -> Result<()> {
+        self.check_is_alone()?;
+        if self.hosts.is_empty() { Ok(()) } else { self.check_is_not_others() }
+    }
+
     /// A history that was restored from this one without the replica at an address, and that has taken
     /// over the store or its cheaper one.
     pub fn successor_of(&self, own: HistoryId, address: &str) -> Result<Option<HistoryId>> {

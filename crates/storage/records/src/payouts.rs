@@ -99,7 +99,7 @@ fn keep_note<T: Serialize>(
     if all.is_empty() {
         return Ok(());
     }
-    store.check_is_alone()?;
+    store.check_takes_notes()?;
     store.upload(&note_name(prefix, &bytes), bytes.into())
 }
 
@@ -258,5 +258,24 @@ impl Payouts {
         }
         let run = BTreeSet::from_iter(flows.withdrawals().0.iter().map(Payout::name));
         Ok(Self(self.0.iter().filter(|it| !run.contains(&it.name())).cloned().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_takes_no_note_from_replicas_at_other_addresses() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store =
+            Store::new(&folder.path().to_str().unwrap().parse().unwrap(), "venue").unwrap();
+        store.replace(crate::hosts::HOSTS, "east".into()).unwrap();
+        let deposits = [(Moment::default(), AccountId(1), Atoms(1), None)].into();
+        let notes = Notes { deposits, ..Notes::default() };
+        for (host, is_kept) in [("west", false), ("east", true)] {
+            store.hosts = vec![host.into()];
+            assert_eq!(notes.keep(&store).is_ok(), is_kept);
+        }
     }
 }

@@ -79,6 +79,10 @@ pub struct Findings {
     pub gains: BTreeSet<(Moment, Gain)>,
     /// The blocks that some source has had as they were committed, and has told all of.
     pub read: BTreeSet<PastBlocks>,
+    /// The deposits, which are only listed, in order. A block can have several that are alike.
+    pub deposits: Vec<PastDeposit>,
+    /// Those of the restored state that have the account and the amount of any of them.
+    pub kept_deposits: BTreeSet<PastDeposit>,
 }
 
 impl Findings {
@@ -98,6 +102,8 @@ impl Findings {
         self.folders.extend(other.folders);
         self.gains.extend(other.gains);
         self.read.extend(other.read);
+        self.note_deposits(other.deposits);
+        self.kept_deposits.extend(other.kept_deposits);
         self.keeps_rules |= other.keeps_rules;
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
@@ -228,6 +234,14 @@ impl Findings {
             self.namesakes.insert(PaidOut { account, reference, amount: amount.min(*known) });
         }
         *known = amount.max(*known);
+    }
+
+    /// Notes the deposits that one source tells of. Each then counts as often as any source has it.
+    pub fn note_deposits(&mut self, mut told: Vec<PastDeposit>) {
+        told.sort();
+        let runs = [&self.deposits, &told].into_iter().flat_map(|it| it.chunk_by(|a, b| a == b));
+        let all = BTreeSet::from_iter(runs.flat_map(|alike| alike.iter().cloned().zip(0..)));
+        self.deposits = all.into_iter().map(|it| it.0).collect();
     }
 
     /// The withdrawals.

@@ -68,3 +68,28 @@ fn a_restore_lists_a_last_withdrawal_whose_answer_waits_behind_a_held_order() {
     let ending = venue.machine.end_restore(None, &Findings::default(), HISTORY);
     assert!(ending.repeated.iter().any(pays));
 }
+
+#[test]
+fn withdrawn_fees_that_the_backup_lacks_are_listed_and_fall_on_the_insurance_fund() {
+    let (mut known, amount) = (Findings::default(), Atoms(200));
+    known.note_paid(PaidOut { account: OPERATOR, reference: "fees".parse().unwrap(), amount });
+    let ending = Venue::new(1).machine.end_restore(None, &known, HISTORY);
+    assert_eq!(ending.retaken[0].taken, Atoms::ZERO);
+
+    let mut venue = restored_knowing(|| Venue::new(1), &known);
+    crate::restores::release(&mut venue);
+    venue.accepts(ALICE, Op::Withdraw(FUNDS.into()));
+    assert_eq!(crate::restores::withdrawals(&mut venue).net_deposits, Atoms::ZERO);
+    venue.machine.check_conservation().unwrap();
+}
+
+#[test]
+fn a_latecomer_lists_a_withdrawal_that_may_never_have_been_committed() {
+    let at = (HistoryId::ORIGINAL, BlockId::FIRST);
+    let paid = PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(1) };
+    let unsure = [(at, ALICE, paid.reference.clone())].into();
+    let mut late = kestrel_machine::LateMoney { paid: vec![(at, paid)], unsure, ..<_>::default() };
+    let venue = crate::restores::restored(Venue::new(1), Restore::default());
+    assert!(late.take_out_of_reach(&venue.machine).concat().contains("reference out"));
+    assert!(late.next_entry(&venue.machine).is_some());
+}

@@ -45,6 +45,17 @@ async fn a_release_needs_no_flag_after_a_restore_that_knows_all() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn founders_log_the_abandoned_deposits() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.admin(&["deposit", "1", "500", "--reference", "wire"]).await.unwrap();
+    site.restore_knowing_all("backup", "old").await;
+    let is_logged =
+        async || site.venue.log_of(NodeId(1)).contains("wire, is abandoned").then_some(());
+    until("the deposit to be logged", is_logged).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;

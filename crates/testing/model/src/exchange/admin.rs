@@ -176,6 +176,15 @@ impl Exchange {
         })
     }
 
+    /// The insurance fund pays what the fees lack.
+    pub fn take_fees_again(&mut self, amount: i128, gas_fees: i128) {
+        let held = self.account(AccountId::VENUE).wallet.collateral + self.fees + gas_fees;
+        let from_fees = amount.min(held.max(0));
+        self.fees -= from_fees;
+        self.fund.untold -= amount - from_fees;
+        self.net_deposits -= amount;
+    }
+
     pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {
         self.withdrawals.check(AccountId::VENUE)?;
         check_amount(amount)?;
