@@ -64,7 +64,14 @@ fn settle(
         books.entry(it.paid.account).or_default().spent += it.paid.amount - it.taken;
     }
     books.remove(&AccountId::VENUE);
-    for deposit in deposits {
+    // The transfer itself counts, and not the deposit that made it good.
+    let pairs = BTreeSet::from_iter(payments.iter().map(|it| (it.from, it.to)));
+    let repeats_payment = |deposit: &Custody| {
+        let is_numbered = |it: &Reference| it.as_str().matches(':').count() == 2;
+        deposit.reference.as_ref().is_some_and(is_numbered)
+            && made_good(deposit).is_some_and(|from| pairs.contains(&(from, deposit.account)))
+    };
+    for deposit in deposits.iter().filter(|it| !repeats_payment(it)) {
         books.entry(deposit.account).and_modify(|it| it.sent += deposit.amount);
     }
     for _ in 0..ROUNDS {
@@ -328,6 +335,13 @@ mod tests {
             said.contains("again with 0,") && said.contains("recover 1 from account 1"),
             "{said}"
         );
+    }
+
+    #[test]
+    fn a_transfer_that_was_made_good_counts_once_if_its_receiver_is_lost_too() {
+        let sent = past(1, 5, (AccountId(8), 3), Some("lost-account:9:1"));
+        let said = advice(vec![(LOST, pay(AccountId(8), 3))], 0, &[sent]);
+        assert!(said.contains("account 8 was sent 3,"), "{said}");
     }
 
     #[test]
