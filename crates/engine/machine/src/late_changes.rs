@@ -35,7 +35,8 @@ impl LateChanges {
             shown.amends.known_to = Moment::default();
             // Nothing notes that an agent has got a later end.
             let may_be_given_since = |it: &(Right, _, _)| {
-                matches!(it.0, Right::Outlast { .. }) || !forks.has_decisions_after(at.0)
+                let acts = !it.2 || matches!(it.0, Right::Own { .. });
+                matches!(it.0, Right::Outlast { .. }) || (acts && !forks.has_decisions_after(at.0))
             };
             for it @ (right, _, holds) in shown.amends.rights.extract_if(.., may_be_given_since) {
                 let is_kept =

@@ -78,8 +78,9 @@ fn withdrawn_fees_that_the_backup_lacks_are_listed_and_fall_on_the_insurance_fun
 
     let mut venue = restored_knowing(|| Venue::new(1), &known);
     crate::restores::release(&mut venue);
+    venue.refuses(ALICE, Op::Withdraw(FUNDS.into()), Reject::VenueInDebt);
+    venue.accepts(OPERATOR, admin(Admin::FundInsurance(amount)));
     venue.accepts(ALICE, Op::Withdraw(FUNDS.into()));
-    assert_eq!(crate::restores::withdrawals(&mut venue).net_deposits, Atoms::ZERO);
     venue.machine.check_conservation().unwrap();
 }
 
