@@ -34,7 +34,7 @@ impl LateChanges {
             // A state tells of no block's money.
             shown.amends.known_to = Moment::default();
             // Nothing notes that an agent has got a later end.
-            let may_be_given_since = |it: &(Right, _, _)| {
+            let may_be_given_since = |it: &(Right, _, bool)| {
                 let acts = !it.2 || matches!(it.0, Right::Own { .. });
                 matches!(it.0, Right::Outlast { .. }) || (acts && !forks.has_decisions_after(at.0))
             };
