@@ -48,7 +48,7 @@ The simulator still has no leases, no second restore and no latecomer's amends.
 ## Clusters that 0.5.0 broke
 
 Six are in `crates/kestrel/tests/saved-cluster/broken-5`, and each opens with every acknowledged order.
-A seventh did not. Cancel-alls had split its replicas, the majority had the staged result, and it was upgraded before any checkpoint had passed that block. Its replicas stop rather than rewrite history.
+A seventh did not. Cancel-alls had split its replicas, the majority had the staged result, and it was upgraded before any checkpoint had passed that block. Its replicas stopped rather than rewrite history. It [opens now](bugs/split-cluster-refused-its-upgrade.md).
 
 ## A second reading
 

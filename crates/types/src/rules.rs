@@ -464,6 +464,12 @@ impl Rules {
         self >= Self(4)
     }
 
+    /// An entry with both a customer's and a program's cancel-all has one result. Before, it may have been executed
+    /// by release 0.5.0, whose result depended on a replica's threads.
+    pub fn sweeps_in_log_order(self) -> bool {
+        self >= Self(6)
+    }
+
     /// The state knows when each order id was given out.
     pub fn dates_orders(self) -> bool {
         self >= Self(4)

@@ -104,3 +104,8 @@ async fn a_venue_that_a_dry_run_split_opens() {
 async fn a_venue_that_two_cancel_alls_split_opens() {
     opens_with_every_order("cancel-alls", &[3, 4, 5]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn such_a_venue_opens_although_no_checkpoint_has_passed_the_cancel_alls() {
+    opens_with_every_order("recent-cancel-alls", &[3, 4, 5]).await;
+}
