@@ -12,4 +12,4 @@ Making the staged result the only one would have refused the majorities that had
 
 **Left.** A replica that stopped before that boundary's seal has saved no such state, and must first run on the old build again. One that executes the entry anew, as a rebuild from a young venue's log does, is outvoted. Neither was attempted.
 
-**Test.** `such_a_venue_opens_although_no_checkpoint_has_passed_the_cancel_alls`.
+**Test.** `such_a_venue_opens_although_no_checkpoint_has_passed_the_cancel_alls`. `tests/known/cancel_alls_differ_when_executed_anew.py` shows what is left.
