@@ -11,4 +11,4 @@ Showing the rest in the feed was weighed and dropped: the entry does not say how
 
 **Cost.** Custody books that rest from the list, and not from the feed.
 
-**Test.** `a_short_reversal_is_still_called_short_after_a_restore`.
+**Test.** `a_short_reversal_is_still_called_short_after_a_restore`, and `known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over` for what is open.

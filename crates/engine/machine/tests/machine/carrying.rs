@@ -32,15 +32,30 @@ fn a_restore_tells_custody_of_no_step_again() {
     venue.assert_feed_balances();
 }
 
-#[test]
-fn a_short_reversal_is_still_called_short_after_a_restore() {
+/// It recovered 700 of 1,000.
+fn restored_after_a_short_reversal() -> Venue {
     let backup = || {
         let mut venue = Venue::new(1);
         venue.send(OPERATOR, [two_steps(), wire(Atoms(1_000))]);
         venue.send(ALICE, [request("a", FUNDS.0 + 200), request("b", 100)]);
         venue
     };
-    let mut venue = restored_after(backup, |it| it.accepts(OPERATOR, reversal()));
+    restored_after(backup, |it| it.accepts(OPERATOR, reversal()))
+}
+
+#[test]
+#[should_panic(expected = "the feed has the rest")]
+fn known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over() {
+    let mut venue = restored_after_a_short_reversal();
+    venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 200));
+    venue.accepts(OPERATOR, under("2", Funds::ReverseDeposit("wire".parse().unwrap())));
+    let is_rest = |it: &Event| matches!(it, Event::CustodyStep(it) if it.amount == Atoms(300));
+    assert!(venue.events().any(is_rest), "the feed has the rest");
+}
+
+#[test]
+fn a_short_reversal_is_still_called_short_after_a_restore() {
+    let mut venue = restored_after_a_short_reversal();
     let again = |name| under(name, Funds::ReverseDeposit("wire".parse().unwrap()));
     for (ops, left) in [
         (vec![reversal()], 300),
