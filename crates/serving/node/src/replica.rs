@@ -309,7 +309,26 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         replica.post(input)
     })?;
 
-    for (stage, inputs) in stages.into_iter().zip(receivers) {
+    start_stages(stages.into_iter().zip(receivers), &wiring, [&workers, &hashers])?;
+    tracing::info!(id = %args.id, %address, build = build_name(), "started");
+    let result = end.recv()?.context("the replica has stopped");
+    if result.is_err() {
+        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
+        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+        history::observer::restart_if_abandoned(&args.data, &owner);
+        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
+    } else {
+        runtime.shutdown_background();
+    }
+    result
+}
+
+fn start_stages(
+    stages: impl Iterator<Item = (Stage, threads::Inbox)>,
+    wiring: &Arc<Wiring>,
+    [workers, hashers]: [&Workers; 2],
+) -> std::io::Result<()> {
+    for (stage, inputs) in stages {
         let wiring = wiring.clone();
         let kind = stage.id().kind;
         // A stage with a pool moves to its first thread, and this one only waits for it to end.
@@ -329,17 +348,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
             });
         })?;
     }
-    tracing::info!(id = %args.id, %address, build = build_name(), "started");
-    let result = end.recv()?.context("the replica has stopped");
-    if result.is_err() {
-        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
-        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
-        history::observer::restart_if_abandoned(&args.data, &owner);
-        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
-    } else {
-        runtime.shutdown_background();
-    }
-    result
+    Ok(())
 }
 
 /// Only Linux tells of it.
