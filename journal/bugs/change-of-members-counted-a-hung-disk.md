@@ -2,7 +2,7 @@
 
 **Found by** reading, during an independent test of members.
 
-**How it showed.** With one of three voters' disks hung, the leader logged the removal of the sound follower. Nothing could commit after that.
+**How it would show.** With one of three voters' disks hung, the leader would log the removal of the sound follower, and nothing could commit after that. This was not run without the fix.
 
 **Cause.** A follower whose disk hangs still answers, and in a quiet venue it lacks only a few bytes of the log.
 
