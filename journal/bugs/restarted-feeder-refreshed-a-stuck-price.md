@@ -8,6 +8,9 @@
 
 **Fix.** It reads them all. A first quote without a time that equals the vote counts as sent, so it passes only once another price changes. Lines on standard input stay the operator's word, unless a jump waits.
 
+**Still open,** as an independent test of the fix found, if the key has sent another price meanwhile, or only one symbol is stuck. A new feeder does not know how long a price has stood. No fix was tried.
+The third message of the test below shows the second case.
+
 **Cost.** After a restart, a quiet market's first price can come one message later.
 
 **Test.** `a_restart_does_not_send_a_stuck_sources_quote_again`.

@@ -6,6 +6,6 @@
 
 **Cause.** A note was named by the encoded call, which can be made only after reading the schema or asking the vault.
 
-**Fix.** Such a note is named by what the line says, and is looked for first. A note under the encoded call, as 0.5.0 leaves it, is still found.
+**Fix.** Such a note also holds a name made of what the line says, which is looked for first. At first that replaced the file's name. An independent test showed that a retry then paid twice if it was spelled otherwise, or run by 0.5.0.
 
 **Tests.** `a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read` and `a_call_in_doubt_runs_once_although_an_upgrade_changes_its_schema`.

@@ -11,7 +11,8 @@ venue's time. Lowering the floor lost: the forgotten actions could run again. So
 
 That did not help where the wallet had used the time to which the venue steps back, as when the clocks were wrong for longer than they were off. Only a list of every nonce could tell a new one from a replay there.
 The archive is such a list, and a gateway learns from it that a nonce never ran. It now sends such a cancel again under the nonce plus a day, which the wallet could have signed itself. Every gateway
-derives the same number, so the cancel runs once, and a resend finds its answer.
+derives the same number, so the cancel runs once, and a resend finds its answer. An independent test of this found that a revoked wallet's resend did not, and that a woken gateway's old cancel-all
+passed its maker's new lease under the higher number. So the answer is now sought first, and an action that names a lease does not go this way.
 
 **Still open** for other actions, for steps of over a day, and once the archive has dropped the time in question. Passing orders in the same way lost: a nonce from the future is never forgotten until its time comes, so a maker would use up
 its room for those within seconds, and could not cancel either. Keeping more nonces only moves the edge. The wallet waits out the step, or its owner adds another. `tests/known/long_fast_clocks_shut_a_wallet_out.py` shows it.

@@ -536,7 +536,7 @@ async fn send_price(
     let within = Some(Limits::default().price_age_max);
     // A second sending would confirm a slip of the finger, before its user was told of it.
     let op = Op::SetPrices(vec![price]);
-    let answered = match marks::is_wild(&sender.client, price).await? {
+    let answered = match sender.is_settling() || marks::is_wild(&sender.client, price).await? {
         true => sender.once_within(op, within).await?,
         false => sender.again(op, within).await?,
     };

@@ -18,11 +18,12 @@ impl Sender {
     ) -> Result<Answered> {
         let op = async { anyhow::Ok(Op::Call(call.await?.into())) };
         let named = name.map(|it| self.unsettled(&it));
-        if let Some(named) = &named
-            && let note @ Some(_) = named.take(|path, _| self.may_settle(path))?
+        if let Some(by_name) = &named
+            && let Some(note) = by_name.take_by_alias(|path| self.may_settle(path))?
         {
+            let unsettled = self.unsettled(&note.content.op).with_alias(named);
             let draft = async { Ok(Draft::new(op.await?, None)) };
-            return self.once_after(note, named, draft, Guard::Note).await;
+            return self.once_after(Some(note), &unsettled, draft, Guard::Note).await;
         }
         let op = op.await?;
         let unsettled = self.unsettled(&op);
@@ -40,7 +41,7 @@ impl Sender {
                 own => own,
             },
         };
-        let unsettled = named.unwrap_or(unsettled);
+        let unsettled = unsettled.with_alias(named);
         self.once_after(note, &unsettled, async { Ok(Draft::new(op, None)) }, Guard::Note).await
     }
 

@@ -125,7 +125,26 @@ impl Sender {
 
     /// The same, for a request that may expire.
     pub async fn once_within(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
-        self.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
+        let draft = async { Ok(Draft::new(op.clone(), within)) };
+        match op {
+            Op::RevokeKey(id) => self.revoke(id, draft).await,
+            _ => self.once_as(&op, draft).await,
+        }
+    }
+
+    /// Sends a revocation, which no trouble with a folder may hold up.
+    pub async fn revoke(
+        &self,
+        id: KeyId,
+        draft: impl Future<Output = Result<Draft>>,
+    ) -> Result<Answered> {
+        let unsettled = self.unsettled(&Op::RevokeKey(id)).where_listable();
+        self.once_after(self.left_behind(&unsettled)?, &unsettled, draft, Guard::Note).await
+    }
+
+    /// Whether its line has `--settle`.
+    pub fn is_settling(&self) -> bool {
+        self.settles.is_some()
     }
 
     /// Sends what must happen once. `meaning` leaves out the parts that differ from run to run,

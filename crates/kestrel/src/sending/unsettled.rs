@@ -30,6 +30,8 @@ pub struct Sent {
     /// Set for a movement that has had another try, which may have run or may yet.
     #[serde(default)]
     pub may_be_under_way: bool,
+    /// A second name, by which a run finds it before that run has made its request.
+    pub alias: Option<String>,
 }
 
 impl Sent {
@@ -37,7 +39,17 @@ impl Sent {
     pub(super) fn new((key, public): (KeyId, PublicKey), op: Op, secret: Option<String>) -> Self {
         let (public, made) = (Some(public), Some(wall_clock()));
         let (session, expires) = (SessionId(0), None);
-        Self { key, session, op, expires, public, made, secret, may_be_under_way: false }
+        Self {
+            key,
+            session,
+            op,
+            expires,
+            public,
+            made,
+            secret,
+            may_be_under_way: false,
+            alias: None,
+        }
     }
 
     pub(super) fn is_stale(&self) -> bool {
@@ -57,6 +69,7 @@ pub struct Unsettled {
     /// The key's folder, and the user's own for when that is read-only.
     folders: Vec<PathBuf>,
     prefix: String,
+    alias: Option<String>,
 }
 
 impl Unsettled {
@@ -75,7 +88,28 @@ impl Unsettled {
         Self {
             folders: folders.into_iter().flatten().collect(),
             prefix: format!("{STEM}{hash:032x}-"),
+            alias: None,
         }
+    }
+
+    /// Has its notes also be found by [`Self::take_by_alias`] of another meaning.
+    pub fn with_alias(self, other: Option<Self>) -> Self {
+        Self { alias: other.map(|it| it.prefix), ..self }
+    }
+
+    /// Leaves out the folders that cannot be listed, for what is safe without a note.
+    pub fn where_listable(mut self) -> Self {
+        self.folders
+            .retain(|it| it.read_dir().err().is_none_or(|error| shows_no_notes(&error, it)));
+        self
+    }
+
+    /// Takes over a wanted note that has this meaning as its alias.
+    pub fn take_by_alias(&self, wanted: impl Fn(&Path) -> bool) -> Result<Option<Note<Sent>>> {
+        let is_aliased = |sent: Sent| sent.alias.as_ref() == Some(&self.prefix);
+        let all = self.all_commands()?;
+        let own = all.iter().filter(|it| wanted(it) && Note::peek(it).is_some_and(is_aliased));
+        own.map(|path| Note::take(path)).find_map(Result::transpose).transpose()
     }
 
     /// Whether this is the name of one of them.
@@ -120,6 +154,7 @@ impl Unsettled {
     /// Notes a request that is about to be sent, in place of an earlier try if there is one. None if no
     /// folder can be written.
     pub fn write(&self, sent: &Sent, earlier: Option<Note<Sent>>) -> Option<Note<Sent>> {
+        let sent = Sent { alias: self.alias.clone(), ..sent.clone() };
         if let Some(mut note) = earlier {
             // Even as it is, a movement's note keeps a later run to the same reference.
             let has_reference = matches!(note.content.op, Op::Move(_));
@@ -156,7 +191,8 @@ mod tests {
     #[test]
     fn a_note_is_free_for_its_retry_while_another_command_looks_at_it() {
         let dir = tempfile::tempdir().unwrap();
-        let unsettled = Unsettled { folders: vec![dir.path().into()], prefix: STEM.into() };
+        let unsettled =
+            Unsettled { folders: vec![dir.path().into()], prefix: STEM.into(), alias: None };
         let sent =
             Sent::new((KeyId(0), PublicKey::Ed25519([1; 32])), Op::RevokeKey(KeyId(1)), None);
         drop(unsettled.write(&sent, None).unwrap());

@@ -547,6 +547,8 @@ fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
     up.play("admin price ETH 250 => a repeat");
     up.play("admin price BTC 6500 => done \n markets ~> BTC open 6500 -");
 
+    assert!(up.run(&advised(&said)).1.contains("that doubt is settled"));
+
     // The mark's own price is only made fresh, so it is sent again.
     let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
     assert!(!up.follow_advice(&said).contains("a repeat"));
@@ -558,22 +560,28 @@ fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
     let up = Up::start(dir.path());
     let unlistable = dir.path().join("loop");
     std::os::unix::fs::symlink(&unlistable, &unlistable).unwrap();
-    let run = kestrel(up.dir, "withdraw 7").env("XDG_STATE_HOME", unlistable).output().unwrap();
-    let (succeeded, text) = outcome(run);
+    let run =
+        |line| outcome(kestrel(up.dir, line).env("XDG_STATE_HOME", &unlistable).output().unwrap());
+    let (succeeded, text) = run("withdraw 7");
     assert!(!succeeded && text.contains("cannot look in"), "{text}");
+    assert!(run("withdraw 7 --reference a").0 && run("key revoke 1").0);
 
     up.play("vault show 11 ~> manager");
     let by_schema =
         r#"program call 11 --spend 1000 {"deposit":{"amount":1000000000,"min_shares":0}}"#;
     let lines = ["vault deposit 11 1000", by_schema];
-    for line in lines {
+    let by_example = format!("{} --example vault", by_schema.replace("1000", "2000"));
+    for line in [lines[0], lines[1], &by_schema.replace("1000", "2000")] {
         let full_disk = std::fs::File::create("/dev/full").unwrap();
         let (_, text) = outcome(kestrel(up.dir, line).stdout(full_disk).output().unwrap());
         assert!(text.contains("The command has run"), "{text}");
     }
     up.play("admin pause-program 11 => done");
     oracle::until("the pause to show", || !up.run("vault show 11").0);
-    lines.into_iter().for_each(|line| up.play(&format!("{line} => a repeat")));
+    lines
+        .into_iter()
+        .chain([&*by_example])
+        .for_each(|line| up.play(&format!("{line} => a repeat")));
 }
 
 #[test]

@@ -229,6 +229,7 @@ async fn a_wallet_can_cancel_after_a_step_back_into_times_that_it_has_used() {
     assert!(!runs("kestrelCancelAll", now().0 - 60_000).await);
     let nonce = now().0 + 5_000;
     assert!(runs("kestrelCancelAll", nonce).await);
+    venue.traders[0].run(vec![Op::RevokeKey(KeyId(1))]).await;
     assert!(runs("kestrelCancelAll", nonce).await, "a resend gets the first answer");
 }
 

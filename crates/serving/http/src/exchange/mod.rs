@@ -249,7 +249,12 @@ impl Checked {
         if !is_cancel || !is_recent || may_predate(venue, nonce) {
             return Ok(None);
         }
-        let last = Millis(self.signer.floor(venue).await?.0.min(nonce + NONCE_LEAD.0));
+        let last = match self.signer.floor(venue).await {
+            Err(error) if error.rejection() == Some(Reject::UnknownKey) => Millis::ZERO,
+            // Only its own nonce shows whether its maker has moved on.
+            _ if Request::lease_named_by(&self.batch.ops).is_some() => Millis::ZERO,
+            floor => Millis(floor?.0.min(nonce + NONCE_LEAD.0)),
+        };
         let passes = now <= last.0 || self.signer.has_spent(venue, nonce + DAY_MS).await?;
         Ok(passes.then(|| self.expires.map_or(last, |own| own.min(last))))
     }
@@ -267,6 +272,12 @@ impl Checked {
         {
             return unnamed.refuse();
         }
+        if never_ran(&submitted)
+            && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
+        {
+            let (session, ops) = (SessionId(self.nonce + DAY_MS), self.batch.ops.clone());
+            submitted = venue.handle.submit(self.signer.key, session, 1, expires, ops).await;
+        }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {
             if !self.signer.find_new_home(venue, self.nonce).await? {
                 return invalid(statuses::rejection(Reject::NotPermitted));
@@ -275,12 +286,6 @@ impl Checked {
         }
         if never_ran(&submitted) && !self.ids.is_bound && self.signer.must_bind(venue).await? {
             return invalid(UNBOUND);
-        }
-        if never_ran(&submitted)
-            && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
-        {
-            let (session, ops) = (SessionId(self.nonce + DAY_MS), self.batch.ops.clone());
-            submitted = venue.handle.submit(self.signer.key, session, 1, expires, ops).await;
         }
         let ack = match submitted {
             // It may run if it is sent again, so this is no rejection.
