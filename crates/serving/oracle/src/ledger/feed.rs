@@ -3,11 +3,13 @@
 use super::Due;
 use crate::skip::{Reason, Skip};
 use kestrel_types::{Limits, MarkInfo, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
 
 /// More than a source sends to a new connection.
 const PRICES_KEPT: usize = 1_024;
+/// Those come in a burst. A live source's next quote must pass before the feeder gives up on its connection.
+const REPLAY: Duration = Duration::from_millis(300);
 
 /// A quote that is readable and recent.
 #[derive(Clone, Copy)]
@@ -121,7 +123,7 @@ impl Feed {
             );
         }
         if may_repeat && self.newest.is_some() {
-            self.replays_until = Some(now + ages.max);
+            self.replays_until = Some(now + REPLAY);
         }
         let may_replay = ages.is_stream && self.replays_until >= Some(now);
         let same = self.newest.filter(|newest| newest.price == offer.price);

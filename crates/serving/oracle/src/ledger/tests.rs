@@ -214,8 +214,8 @@ fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
     assert_eq!(connects(["5", "6", "7"]), "BTC=5 BTC=6 BTC=7");
     assert_eq!(connects(["5", "6", "7"]), "not_newer not_newer not_newer");
     assert_eq!(connects(["6", "7", "8"]), "not_newer not_newer BTC=8");
-    rig.now += Duration::from_secs(3);
-    assert_eq!(rig.gives("5"), "BTC=5");
+    rig.now += Duration::from_millis(500);
+    assert_eq!(rig.gives("5"), "BTC=5", "a live source's next quote passes");
 }
 
 #[test]
