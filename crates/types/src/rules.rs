@@ -353,6 +353,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// No vote's expiry confirms a jump. Before, the last key to have sent a wrong price became a majority of one.
+    pub fn counts_expiring_votes(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A withdrawal leaves its share of any debt behind, and a pool that doubt may have bankrupted gives
     /// next to nothing away. Before, the last to withdraw bore both.
     pub fn shares_debt(self) -> bool {

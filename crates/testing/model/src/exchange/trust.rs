@@ -138,8 +138,10 @@ impl Exchange {
             oracle.jumps.iter_mut().for_each(|jump| jump.stood += passed.0.min(1_000));
             let has_stood = |jump: &Jump| {
                 let ages = oracle.votes.values().map(|(price, time)| (price, self.now - *time));
+                let age_max = self.limits.price_age_max;
+                let newest = ages.clone().map(|it| it.1).min().filter(|it| *it <= age_max);
                 let (agreeing, others): (Vec<_>, Vec<_>) = ages
-                    .filter(|it| it.1 <= self.limits.price_age_max)
+                    .filter(|it| newest.is_some_and(|newest| it.1 - newest <= age_max))
                     .partition(|(price, age)| {
                         let from = |it: Ticks| it.0.abs_diff(price.0);
                         age.0 < jump.stood && from(jump.nearest) <= from(*mark)
