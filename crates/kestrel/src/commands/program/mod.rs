@@ -185,6 +185,10 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             submit(args.name(), async { Ok(call) }, receipt::Of::Deployment, &args.terms).await
         }
         ProgramCommand::Call(args) => {
+            // Such an input's mistakes need no venue.
+            if !args.terms.input.needs_schema() {
+                args.call().await?;
+            }
             submit(args.name(), args.call(), receipt::Of::Call, &args.terms).await
         }
         ProgramCommand::DryRun(args) => dry_run(&args).await,
