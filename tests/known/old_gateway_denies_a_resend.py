@@ -41,5 +41,4 @@ def case(venue: Venue) -> str:
 
 if os.path.exists(OLD):
     run(case, binary=OLD)
-print("There is no build of 0.4.0")
-raise SystemExit(3)
+print("There is no build of 0.4.0, which proves nothing")

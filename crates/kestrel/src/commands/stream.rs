@@ -103,8 +103,7 @@ async fn print(
     }
     let mut subscription = client.subscribe(stream, Some(after)).await?;
     while range.follow || subscription.cursor() < end {
-        let warn = || kestrel_net::remark!("This stream is still catching up with the venue.");
-        let (block, mut item) = subscription.next_or_warn(warn).await?;
+        let (block, mut item) = subscription.next().await?;
         if let StreamItem::Update(update) = &mut item {
             update.events.retain(|event| wanted(event));
             if update.events.is_empty() {

@@ -58,11 +58,10 @@ impl Sender {
             // This may be the line that an earlier run advised, and then settles that run's note.
             Some(reference) => {
                 let op = under(reference);
-                unsettled = unsettled.where_listable();
-                let mut note = unsettled.take(|_, sent| sent.op == op)?;
+                let mut note = unsettled.take(|note| note.content.op == op)?;
                 if note.is_none() {
-                    unsettled = self.unsettled(&op).where_listable();
-                    note = unsettled.take(|_, _| true)?;
+                    unsettled = self.unsettled(&op);
+                    note = unsettled.take(|_| true)?;
                 }
                 (op, note)
             }

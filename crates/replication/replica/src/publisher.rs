@@ -8,9 +8,7 @@ mod voucher;
 
 pub(crate) use journey::{Closes, Executed};
 
-use crate::{
-    Config, Result, archivist::ToArchivist, board::*, recorder::ToSifter, stage::*, wrong,
-};
+use crate::{Config, Result, archivist::ToArchivist, board::*, recorder::ToNoter, stage::*, wrong};
 use feeds::Feeds;
 use kestrel_machine::{Output, Workers};
 use kestrel_types::{node_wire::FromReplica, *};
@@ -138,7 +136,7 @@ impl Logic for Publisher {
                     self.has_noter && output.has_event(kestrel_records::outlasts_a_restore);
                 let mut publish = |part: Chunk| {
                     if is_noted {
-                        world.send(ToSifter(part.clone()));
+                        world.send(ToNoter(part.clone()));
                     }
                     self.publish(part, world)
                 };

@@ -19,7 +19,6 @@ pub(crate) enum Reason {
     TooOld,
     NotNewer,
     Unchanged,
-    Repeated,
     Ambiguous,
     Superseded,
 }

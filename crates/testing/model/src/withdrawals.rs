@@ -171,7 +171,8 @@ impl Model {
             return;
         }
         let funds = if account == AccountId::VENUE {
-            exchange.take_fees_again(amount.0, self.slow.gas_fees);
+            exchange.fees -= amount.0;
+            exchange.net_deposits -= amount.0;
             exchange.withdrawals.taken_again += amount.0;
             Funds::WithdrawFees(amount)
         } else {

@@ -41,9 +41,7 @@ impl Engine {
     ) -> Result<(), Reject> {
         match op {
             Op::Place { order, extras } => self.place(account, order, extras, out),
-            Op::Replace { order, price, lots } => {
-                self.replace(account, order, (*price, *lots), false, out)
-            }
+            Op::Replace { order, price, lots } => self.replace(account, order, *price, *lots, out),
             Op::Cancel(order) => {
                 self.cancel(account, order, out);
                 Ok(())

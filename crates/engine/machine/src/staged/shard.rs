@@ -1,7 +1,6 @@
 //! One shard's part of the stages: admitting and accepting its requests, and encoding their answers.
 
 use super::{Ordinals, accepted, after};
-use crate::allowance::Allowances;
 use crate::decoding::{ShardList, Start};
 use crate::queue::{Part, UpdateQueue};
 use crate::requests::{Admitted, echo_if_rejected, is_live, prefetch_boxes, prefetch_ops};
@@ -56,7 +55,6 @@ pub(super) struct Answers {
 pub(super) struct Shared<'a> {
     pub requests: &'a [Request],
     pub admitting: Admitting<'a>,
-    pub allowances: Allowances<'a>,
     pub markets: usize,
     /// The last order id before the section.
     pub last_id: OrderId,
@@ -139,12 +137,10 @@ impl ShardRun<'_> {
 
     #[inline(always)]
     fn run_request(&mut self, account: AccountId, start: Start, ahead: &mut LookAhead) -> Outcome {
-        let Shared { requests, admitting, allowances, last_id, .. } = self.shared;
+        let Shared { requests, admitting, last_id, .. } = self.shared;
         let request = &requests[start.requests as usize];
         let due = self.streams.next(account);
-        let has_memo_left = || allowances.has_memo_left(self.exchange.head_of(account));
-        let admission = self.sessions.admit(request, due, self.leases, admitting, has_memo_left);
-        let mut admitted = match admission {
+        let mut admitted = match self.sessions.admit(request, due, self.leases, admitting) {
             Admission::Run(slot, ahead_until) => Admitted { slot, ahead_until, due, ops_done: 0 },
             refusal => {
                 ahead.skip(request.ops.len());

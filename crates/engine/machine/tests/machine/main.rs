@@ -14,7 +14,6 @@ mod grants;
 mod history;
 mod holding;
 mod latecomers;
-mod listing;
 mod makers;
 mod memory;
 mod modifies;

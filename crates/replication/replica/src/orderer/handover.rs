@@ -56,3 +56,80 @@ impl Handover {
         (waited > CONTROL_PATIENCE).then(|| Err(CONTROL_PENDING.into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_consensus::{Config, Effect, Start};
+    use kestrel_disk::SimDisk;
+    use kestrel_log::{Log, Options, Position, Witness};
+    use kestrel_types::{Genesis, Millis};
+    use std::{ops::Range, sync::Arc};
+
+    /// Two voters. The follower's disk stores nothing during the first range, and it is not fit to lead
+    /// during the second. The command comes at 2,000 ms.
+    fn answer(hangs: Range<u64>, is_unfit: Range<u64>) -> Result<(), String> {
+        answer_among([1, 2], hangs, is_unfit)
+    }
+
+    /// With more voters, that follower is the one after the leader, and the command names it.
+    fn answer_among<const N: usize>(
+        ids: [u64; N],
+        hangs: Range<u64>,
+        is_unfit: Range<u64>,
+    ) -> Result<(), String> {
+        let (ids, disk) = (ids.map(NodeId), || Arc::new(SimDisk::new(0)));
+        let mut nodes = ids.map(|id| {
+            let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
+            let config =
+                Config { start: Start::Create, ..Config::new(id, id.0, ids.into(), genesis) };
+            let (_, log) = Log::open(disk(), Witness::on(disk()), Options::new(id, 0)).unwrap();
+            (Consensus::new(config, log, &Position::default(), Now::default()), None)
+        });
+        let mut command = None;
+        let step = |ms| {
+            let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
+            for at in 0..N {
+                let follows = nodes[at].0.status(now).leader == Some(ids[(at + N - 1) % N]);
+                let (node, unsynced) = &mut nodes[at];
+                node.set_lag((!(follows && is_unfit.contains(&ms))).then_some(Duration::ZERO));
+                if let Some(number) = unsynced.take_if(|_| !(follows && hangs.contains(&ms))) {
+                    node.written(now, number);
+                }
+                node.tick(now);
+                while let Some(effect) = nodes[at].0.poll() {
+                    match effect {
+                        Effect::Write(write) => nodes[at].1 = Some(write.number),
+                        Effect::Send { to, message } => {
+                            nodes[to.0 as usize - 1].0.receive(now, ids[at], message)
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            if ms == 2_000 {
+                let leader = nodes[0].0.status(now).leader.unwrap();
+                let named = (N > 2).then_some(ids[leader.0 as usize % N]);
+                command = Some((leader, Handover::new(named, now)));
+            }
+            let (leader, handover) = command.as_mut()?;
+            handover.pursue(*leader, &mut nodes[leader.0 as usize - 1].0, now)
+        };
+        (0..10_000).find_map(step).unwrap()
+    }
+
+    #[test]
+    fn a_named_successor_that_trails_has_the_commands_whole_time_to_catch_up() {
+        assert_eq!(answer_among([1, 2, 3], 1_500..5_000, 0..0), Ok(()));
+        let refusal = answer_among([1, 2, 3], 1_500..10_000, 0..0).unwrap_err();
+        assert!(refusal.contains("does not keep up"), "{refusal}");
+    }
+
+    #[test]
+    fn a_successor_that_misses_its_moment_gets_another() {
+        assert_eq!(answer(1_800..2_400, 0..0), Ok(()));
+        assert_eq!(answer(0..0, 1_800..2_400), Ok(()));
+        assert_eq!(answer(1_800..10_000, 0..0), Err(CONTROL_PENDING.into()));
+        assert_eq!(answer(0..0, 1_800..10_000), Err(ChangeError::NoSuccessor.to_string()));
+    }
+}
