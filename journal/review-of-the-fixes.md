@@ -33,7 +33,7 @@ The simulator now judges a drop of blocks at once, where it used to wait for the
 |---|---|
 | A checkpoint does not wait for the archive | `HastyCheckpoint` caught it, but only in its 23rd seed |
 | A drop ignores peers' digests, or takes every doubtful block | `UnloggedWitness` caught each in its sixth seed |
-| A real drop also takes all earlier blocks | **Unseen** in the 164 seeds of the two witness scripts |
+| A real drop also takes all earlier blocks | Unseen in the 164 seeds of the two witness scripts. `a_drop_takes_no_confirmed_block_before_or_after_it` catches it |
 
 ## Seeds
 
@@ -43,9 +43,28 @@ The simulator now judges a drop of blocks at once, where it used to wait for the
 | 62000000..62001500 | None |
 | The default ones, on several commits | Two faults of the simulated clients, and [a leader with a tiny cache](bugs/leader-read-its-backlog-from-disk.md) |
 
-Nobody else has read the corrections of those checks and clients. The simulator still has no leases, no second restore and no latecomer's amends.
+The simulator still has no leases, no second restore and no latecomer's amends.
 
 ## Clusters that 0.5.0 broke
 
 Six are in `crates/kestrel/tests/saved-cluster/broken-5`, and each opens with every acknowledged order.
-A seventh did not. Cancel-alls had split its replicas, the majority had the staged result, and it was upgraded before any checkpoint had passed that block. Its replicas stop rather than rewrite history.
+A seventh did not. Cancel-alls had split its replicas, the majority had the staged result, and it was upgraded before any checkpoint had passed that block. Its replicas stopped rather than rewrite history. It [opens now](bugs/split-cluster-refused-its-upgrade.md).
+
+## A second reading
+
+Another model that wrote none of them read the simulator's changes from `943f646c` to `9ed03bb1`, the model's from `982133c4`, and the tests below.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The slow leader's test takes the first 16 of 24 seeds in which its hand-over worked | Stricter in that each run must move exactly once, and none may be excused. Looser in that a hand-over could fail for any reason | A seed may be left out only if a replica drew the narrowest log |
+| A restore's padding blocks count as durable | Sound. It needs the founder's log to have every request of the tail, and covers ten blocks | Unchanged |
+| The deployer approves no agent before its receipt | Sound. The manual says that an earlier call ends with any key | Unchanged |
+| A gap in the backup left `expected.txt` | As strict, since a script must reach it | Unchanged |
+| Candles, judging a drop at once, and restores that activate | New checks. Candles are compared only in sum, and no build is rolled back after such a restore | Unchanged |
+| A leader keeps its uncommitted entries in memory | Sound, since it logs no request beyond its bound on them. Only a seed tested it | `no_commit_waits_for_a_leader_to_read_a_backlog_that_is_larger_than_its_cache` fails without it |
+| The test of five hashes | As strict, but it could hang on an order in doubt | [Mended](bugs/tests-assumed-a-quiet-host.md) |
+| The far gateway's lease | Looser. One quote of five had to run, where the script needed all twenty | Twenty must be kept. None may expire between two that the lease kept, unless an answer took over 0.9 s |
+| A cancel beats a liquidation | Looser. Only the log's order was tested | `a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_off` runs on processes, and fails on 0.5.0 |
+| The reference model | No change contradicts the manual. One could not be derived from it: which dead exits a taker dooms beside a held entry | The manual has it |
+
+Nobody else has read the changes in the last column.

@@ -8,9 +8,9 @@
 
 **Fix.** An account has one share, which replaces that special case. Each of the venue's own keys still has one, so that an operator's work gets no price refused.
 
-**Still open.** A logon does not tell of an account's master, so sub-accounts have shares of their own. And connections themselves go to whoever comes first, as `tests/known/guests_use_up_the_connections.py` shows.
-A limit for each address would turn away the makers behind one firewall. Making the largest holder give way was not tried.
+Sub-accounts then still had shares of their own, as a logon did not tell of a master. Under rules 6 it does, and the HTTP side passes on what it looks up.
 
-**Cost.** Three look-ups in a table for each request, which was not measured. A stampede of ten sessions for each account takes 6,735 writes to sockets, so the count that guards that figure went from 6,500 to 6,800. Its limits on waiting are unchanged, and with one session for each account so is the count.
+**Cost.** Three look-ups in a table for each request, which was not measured. A stampede of ten sessions for each account took 6,735 writes to sockets, above the 6,500 that its test allows.
+So 32 refusals in 50 ms now get a write of their own on each thread, where it was 64. The others wait up to 250 ms for one to share.
 
-**Test.** `an_account_has_one_share_however_many_connections_it_has`.
+**Tests.** `an_account_has_one_share_however_many_connections_it_has` and `a_customer_has_one_share_however_many_sub_accounts_it_has`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes the highest load of all gateways, and counts the whole silence. A search waits for its turn and for its call. The page says when its token is refused, and a link that is followed takes the token along.
 
-**Test.** In `browser.test.js`: the searches, the tokens and the outage. The other gateways' loads have no test.
+**Test.** In `browser.test.js`: the searches, the tokens, the outage and the other gateway's load.

@@ -23,7 +23,14 @@ that time, so a copy gives itself away on any host and after any reboot. A copy 
 The file is only ever evidence against a folder. Where it is missing or damaged, or the file system keeps no such time, nothing changes.
 
 - An inode's number is given out again, and is not stable on every file system. A file's time of change also moves with `chown`, which some hosts run at each mount.
-- Records of later blocks lag by 15 s, and are mostly copied along with the data. Where they are not, `records_foreign` is raised anyway.
+
+## Images beside a store that went on
+
+A bucket or a continuous backup is not rolled back with the hosts. So a replica that starts in doubt asks them for a block after its log's last. If there is one, it stands for no election until it has heard a leader.
+A rightful leader has every committed block, so this never delays a sound cluster. Counting the disk as lost would: two voters that were merely behind and one empty disk would then need an operator.
+
+A store that is away for 5 s says nothing. If only some replicas' stores went on, the others can still elect one of themselves.
+The tests are `images_whose_records_show_later_blocks_go_on_only_in_a_new_history` and `images_whose_backup_shows_later_blocks_elect_nobody`.
 
 ## Images, and a second founding
 

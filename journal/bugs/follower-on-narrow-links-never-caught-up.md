@@ -14,5 +14,9 @@
 **Tests.** `a_replica_catches_up_if_either_way_gains_ground`, `blocks_that_come_slower_than_they_are_made_are_not_awaited_for_ever`,
 `a_follower_whose_answer_is_slow_to_come_is_not_sent_the_same_entries_over_and_over`.
 
-**Still open** where fetching just keeps up: in four of six runs the follower was still 6 to 12 s behind after 40 s (`known_replica_whose_fetching_just_keeps_up_stays_behind`).
-Asking 1.5 times live speed of fetching mended that in a unit test. On an overloaded machine it passed only one real run of four, which shows nothing, so it was not kept.
+## Fetching that just keeps up
+
+After that fix, the follower was still 6 to 12 s behind after 40 s in four of six runs, because a way that loses no ground was never left.
+Asking 1.5 times live speed of both ways would alternate for ever between one that gains slowly and one that loses. So an untried way counts as that fast, and a tried one by the pace that it had.
+
+`a_replica_does_not_stay_with_a_way_that_only_just_keeps_up` shows it. This has not been repeated on narrow links.

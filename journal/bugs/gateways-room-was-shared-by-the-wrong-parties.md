@@ -8,6 +8,7 @@ Reads, actions and subscriptions have the same rule.
 **Cause.** A share belonged to a token's account, or to a connection's address.
 
 **Fix.** A sub-account's token draws on its master's share. The last address of `X-Forwarded-For` divides its peer's share, so making addresses up gains nothing, and no list of trusted proxies is needed.
+An address with a port, as some proxies write it, was ignored at first, and now counts too.
 
 **Still open.** A proxy's callers without a token take their turns at signature checks as one, since made-up addresses would each get a turn. A dozen addresses can still fill the half that strangers have. A token avoids both.
 

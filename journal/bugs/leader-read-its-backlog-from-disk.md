@@ -11,4 +11,4 @@ A real replica's cache is twice its largest backlog, so no venue was affected. T
 
 **Cost.** A leader may hold up to 32 MiB more.
 
-**Test.** `a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it`, which failed without the fix. Other changes make its seeds draw other runs, so it may not catch this again.
+**Test.** `no_commit_waits_for_a_leader_to_read_a_backlog_that_is_larger_than_its_cache`.

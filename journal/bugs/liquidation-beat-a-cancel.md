@@ -12,4 +12,4 @@ Putting only the waterfall off to the close lost. Two steps in one block would t
 
 **Cost.** A block's orders and withdrawals are checked on arrival at the marks of the last close. The work on a price now lies between the block's end and its answers, and the leader reads each request's account. Neither was measured.
 
-**Test.** `prices_are_the_last_requests_of_their_block`.
+**Test.** `prices_are_the_last_requests_of_their_block`, and on processes `a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_off`.

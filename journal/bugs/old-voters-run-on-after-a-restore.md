@@ -6,8 +6,13 @@
 
 **Cause.** A replica hears that its history was given up only from a peer. The old voters are a majority, and reach no restored one.
 
-**Why it is open.** To them it looks just like two voters being down, which they must ride out, or like a [drill](restore-drill-stops-live-voters.md), which must not
+**Fix, where they share a store.** A restore from a continuous backup leaves the new addresses there, and a store of records shows the history that has taken it over. Each replica reads both as it starts and once a second, and stops if it was left out.
+So a region that comes back after a failover does not trade. It marks nothing in its folder, so that a restore can still be given up.
+
+**What is left.** To old voters that reach no such store, it looks just like two voters being down, which they must ride out, or like a [drill](restore-drill-stops-live-voters.md), which must not
 stop them. No rule among the replicas can tell these apart. A lease from a service outside the venue could, and was not built: all trading would then depend on that
 service. So the runbook's first step is to stop every replica.
 
-**Test.** `tests/known/old_voters_run_on_after_a_restore.py`. It passes if two restored voters keep their addresses.
+**Tests.** `old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup` and `a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word`. `tests/known/old_voters_run_on_after_a_restore.py` shows what is left.
+
+**Cost.** One read of each store a second, and a start that is 1 s slower while a store hangs.

@@ -7,7 +7,7 @@
 **Cause.** A second price confirms a jump, and only the feeder's memory told a copy from a new quote.
 
 **Fix.** At its start a feeder reads its key's votes. Where a jump waits, a first quote with the vote's price counts as sent, unless its time shows
-it to be new. Lines without a time on standard input are still the operator's word. Dropping every first quote lost: a source that stands still, or a
+it to be new. Dropping every first quote lost: a source that stands still, or a
 single line, would never be sent.
 
 **Test.** `a_restarted_feeder_does_not_confirm_its_own_wild_quote`.

@@ -8,4 +8,12 @@ Open. `known_an_account_that_owes_cannot_repay_a_loan` shows it.
 
 **Cause.** The restore collects the borrowed cash, and an account that owes may make no call that spends. The lender frees no pledge before repayment.
 
-**Why it is open.** The venue cannot tell a repayment from a gift to a friend's program, and the cash is gone by then anyway. A lender that repays out of the pledge would mend it. That was not tried.
+**Why it is open.** No rule of the venue can mend it. These were weighed by argument, and none was built:
+
+| Option | Why not |
+|---|---|
+| Let a debtor's call spend | It has nothing to spend, since each close collects all that is free |
+| Leave it the cash for a repayment | A repayment moves money to a program and changes that one's storage. So does a gift to a friend's program, and the venue sees no more of either |
+| Let a lender repay out of the pledge, in the debtor's call | The pool would gain by that call, which is [how a debtor paid a friend](debtors-call-pays-a-friend.md) |
+
+So the debt and the loan must be paid with outside money, or another account must enforce the loan. The pledge is not lost meanwhile.

@@ -1,7 +1,5 @@
 # A restricted user could not leave before an upgrade
 
-Open.
-
 **Found by** reading the limits of the promise on upgrades, and then a test.
 
 **How it showed.** The operator restricted a vault's holder, and the vault's owner announced new code. The holder's calls got `AccountRestricted` throughout the delay, and the new code then had its money.
@@ -12,8 +10,15 @@ Open.
 
 One part stays. A debtor's dry run no longer reverts, so it can read its shares.
 
-Stopping the delay lost: the venue does not know who holds what in a program, and one frozen holder of dust would block every upgrade.
+A holder whose shares were pledged to a paused lender could not leave either.
 
-**A pledge.** A holder whose shares are pledged to a paused lender cannot leave either. The pledge is an entry in the vault's storage, which the venue cannot read. It could stop the delay while any program that has called the vault is paused, but anybody's program can call every vault and then get itself paused for good. The vault cannot free the pledge, which would leave the loan without collateral. Neither was built. `known_an_upgrades_delay_runs_on_while_the_lender_of_a_pledge_is_paused` shows it.
+**Fix.** Under rules 6 the delay stands still for both. That had first been rejected, since the venue does not know who holds what in a program, and one frozen holder of dust would block every upgrade.
+But it does know which programs each account has called, and it already reads a `Fund`'s rows of shares. A pledge is taken to be any shares that are set aside by a caller of a paused program.
+Reading the vault's own rows would be more exact, but anybody can pledge dust to a program that is paused for good. So the operator, who caused the wait, can end it with `waive-exits`.
 
-**Test.** `known_an_upgrades_delay_runs_on_for_a_restricted_user`.
+**Tests.** `an_upgrades_delay_stands_still_for_a_restricted_user_but_for_no_stranger`, `an_upgrade_waits_for_a_restricted_holder_but_not_for_one_who_has_left`,
+`an_upgrades_delay_stands_still_while_the_lender_of_a_pledge_is_paused`, `the_operator_can_waive_that_wait_for_one_announcement`.
+
+**Cost.** An upgrade may need the operator. While any is announced, each seal goes through the accounts that have called a program. A delay that stands still shows that some user may be restricted, though not which.
+
+**Limit.** The venue does not see a holder that never called the program, such as one that bought a pledge.

@@ -7,7 +7,8 @@ Without the doubt the command says that the price waits, and it never counts.
 
 **Cause.** A price was classed with the commands that only set something. But a second sending is what confirms a jump.
 
-**Fix.** If the first run has had its effect, and the mark is not that price, the retry shows the first answer and the warning. A price that is the mark is sent again, to keep it fresh.
+**Fix.** At first the retry showed the first answer, if it found one. An independent test then confirmed a slip in three other ways: with no folder for the note, with the output on a full disk, and after ten minutes.
+So that special case is gone. A price that could start or confirm a jump is sent as anything that must happen once, and any other is simply sent again, unless its line has `--settle`.
 
 Treating every price as what must happen once lost: a script that repeats one price would fail for good, beside a note that is over ten minutes old.
 

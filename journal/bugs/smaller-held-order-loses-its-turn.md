@@ -1,16 +1,16 @@
-# A held order that is made smaller loses its turn
-
-Open.
+# A held order that was made smaller lost its turn
 
 **Found by** an independent test of the core, on processes.
 
-**How it shows.** 10 are offered. In one block a trader bids for 10 with an exit behind it, another bids for 6, and the first cuts her bid to 8. She gets 4, and her exit is rejected with `WouldIncrease`.
+**How it showed.** 10 were offered. In one block a trader bid for 10 with an exit behind it, another bid for 6, and the first cut her bid to 8. She got 4, and her exit was rejected with `WouldIncrease`.
 
-**Cause.** A replace of a held order is held anew, so that its fills come in the replace's answer.
+**Cause.** A replace of a held order was held anew, so that its fills come in the replace's answer.
 
-| Way | Why not |
-|---|---|
-| Shrink the order where it is | The first answer would have the fills, and the order's end. The replace's answer would then tell of 8 open lots that are gone |
-| Give the new order the old one's turn | Turns are joined to their answers in order, while later ones are still matched. This needs turns that wait for a later answer, and was not tried |
+**Fix.** Under rules 6 the smaller order matches in its original's turn. What that turn has to tell waits for the replace's answer, and its fills are booked as any that are told late. The replace no longer checks the position, so an exit can shrink with its entry.
 
-**Test.** `known_a_held_order_that_is_made_smaller_loses_its_turn`.
+Shrinking the order where it is lost. The first answer would have the fills and the order's end, and the replace's answer would then tell of 8 open lots that are gone.
+
+**Test.** `a_held_order_that_is_made_smaller_keeps_its_turn`. The reference model's histories now shrink held orders too.
+
+**Cost.** Such a replace parks its account. The fill of an exit that was sent between the two can be told before its entry's.
+The simulator showed that this happens within one answer too, where the checker had required trades to rise. It now lets them begin anew at a replace.

@@ -8,6 +8,6 @@
 
 **Fix.** Sureties pay once in each block.
 
-**Cost.** Such debts shrink only by the cash that goes round in each block. They do not cancel out.
+**Cost.** Such debts shrank only by the cash that went round in each block, until they were [made to cancel out](debts-circled-through-a-sub-account.md).
 
 **Test.** `one_atom_does_not_circle_without_end_between_customers_who_owe_each_other`.

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,12 +24,24 @@ BINARY = os.environ.get("KESTREL_BINARY", str(ROOT / "target/release/kestrel"))
 T = TypeVar("T")
 
 
-def eventually(look: Callable[[], T | None], seconds: float = 30) -> T:
+def eventually(look: Callable[[], T | None], seconds: float = 30, gap: float = 0.05) -> T:
     deadline = time.monotonic() + seconds
     while not (found := look()):
         assert time.monotonic() < deadline, "it did not happen in time"
-        time.sleep(0.05)
+        time.sleep(gap)
     return found
+
+
+def freeze(pid: int) -> None:
+    """Stops a process, and waits for that. On a busy machine its threads outrun the signal."""
+
+    def runs(thread: Path) -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            return (thread / "stat").read_text().rpartition(") ")[2][0] not in "TZX"
+        return False
+
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: not any(map(runs, Path(f"/proc/{pid}/task").iterdir())), gap=0.001)
 
 
 def hold_ports(file: Path, stack: ExitStack) -> None:

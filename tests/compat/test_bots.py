@@ -14,7 +14,7 @@ from typing import Any
 
 import requests
 from bot_processes import Books, Bot, started
-from conftest import Venue, eventually, running
+from conftest import Venue, eventually, freeze, running
 from trading import IOC, rest, status
 
 NAMES = os.environ.get("KESTREL_BOTS", "sdk ccxt").split()
@@ -96,7 +96,7 @@ def test_bots_end_with_the_venues_orders_fills_and_position(tmp_path: Path) -> N
 
         # Two of each one's orders fill unheard, and it sends a third into the void.
         gateway = theirs.pid("gateway-1")
-        os.kill(gateway, signal.SIGSTOP)
+        freeze(gateway)
         try:
             send(quoting, "buy 0.2 2460")
             sell_down_to(house, 2490)

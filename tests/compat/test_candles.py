@@ -13,7 +13,7 @@ from typing import Any
 import ccxt.pro
 import pytest
 import requests
-from conftest import Venue, eventually, running
+from conftest import Venue, eventually, freeze, running
 from hyperliquid.info import Info
 from test_aged import age_out
 from trading import IOC, connect, now, rest, status
@@ -83,7 +83,7 @@ def test_candles_and_daily_figures_outlive_the_archive_and_every_process(venue: 
     replicas = [it.name for it in venue.dir.glob("replica-?")]
     pids = [venue.pid(it) for it in [*replicas, "gateway-1", "gateway-2"]]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
     for name in replicas:
         shutil.rmtree(venue.dir / name / "candles", ignore_errors=True)
     for pid in pids:

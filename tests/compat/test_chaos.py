@@ -25,7 +25,7 @@ import chaos_rules as rules
 import pytest
 from chaos_record import Action, Attempt, Record, Setting, of_kind
 from chaos_run import read_the_end, recording
-from conftest import BINARY, Venue, eventually, running
+from conftest import BINARY, Venue, eventually, freeze, running
 
 SECONDS = float(os.environ.get("KESTREL_CHAOS_SECONDS", 15))
 SEED = int(os.environ.get("KESTREL_CHAOS_SEED", 1))
@@ -96,7 +96,7 @@ class Faults:
         nodes = self.random.sample(REPLICAS, self.random.randint(3, 5))
         pids = [self.venue.pid(it) for it in nodes[:3]]
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             eventually(lambda: all(map(has_halted, pids)))
             start = time.time()

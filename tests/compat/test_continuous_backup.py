@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Venue, eventually, hold_ports, running
+from conftest import BINARY, Venue, eventually, freeze, hold_ports, running
 from test_records import run, s3_server, trade, use_s3
 from test_rights import bound, command, send
 from test_self_service import Customer
@@ -54,7 +54,7 @@ def shipped_moment(venue: Venue) -> str:
 
 @contextmanager
 def frozen(pid: int) -> Iterator[None]:
-    os.kill(pid, signal.SIGSTOP)
+    freeze(pid)
     try:
         yield
     finally:

@@ -14,7 +14,7 @@ from typing import Any
 
 import requests
 import websocket
-from conftest import BINARY, ROOT, Venue, eventually
+from conftest import BINARY, ROOT, Venue, eventually, freeze
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import now
@@ -74,7 +74,7 @@ def test_forged_stale_and_unsupported_actions_do_nothing(venue: Venue) -> None:
 def test_a_gateway_that_is_behind_does_not_deny_an_action_that_ran(venue: Venue) -> None:
     key, gateway = venue.wallets[4]["private_key"], venue.pid("gateway-1")
     with ThreadPoolExecutor(8) as pool:
-        os.kill(gateway, signal.SIGSTOP)
+        freeze(gateway)
         try:
             time.sleep(3)
             present = requests.post(
@@ -137,7 +137,8 @@ def test_account_data_is_hidden_from_other_sites_and_proxies(venue: Venue) -> No
         {"type": "clearinghouseState", "user": user},
         {"type": "kestrelHistory", "stream": {"account": 1}, "after": 0},
     ]
-    for name in ("Origin", "Host", "X-Forwarded-For", "X-Real-IP"):
+    of_proxies = ["X-Forwarded-For", "X-Real-IP", "X-Forwarded-Host", "CF-Connecting-IP"]
+    for name in ("Origin", "Host", *of_proxies):
         headers = {name: "venue.example"}
         assert [venue.post("/info", it, headers=headers).status_code for it in private] == [403] * 2
         assert venue.post("/info", {"type": "meta"}, headers=headers).ok

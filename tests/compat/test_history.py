@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 import ccxt.pro
-from conftest import Venue, eventually
+from conftest import Venue, eventually, freeze
 from hyperliquid.utils.types import Cloid
 from trading import ALO, GTC, IOC, cancel, connect, now, paged, rest, status
 
@@ -103,7 +103,7 @@ def test_ccxt_learns_what_happened_while_its_gateway_was_dead(venue: Venue) -> N
             order = await maker.create_order(sol, "limit", "buy", 1, 149)
             await opened
             gateway = venue.pid("gateway-1")
-            os.kill(gateway, signal.SIGSTOP)
+            freeze(gateway)
             try:
                 assert "filled" in status(taker.order("SOL", False, 1, 149, IOC))
             finally:

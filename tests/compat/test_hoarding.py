@@ -6,6 +6,7 @@ import resource
 import shlex
 import socket
 import struct
+import tomllib
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from time import sleep
@@ -14,7 +15,8 @@ from urllib.parse import urlparse
 import conftest
 import pytest
 import websocket
-from conftest import Venue, running
+from conftest import Venue, eventually, running
+from test_native import NATIVE
 from test_rights import bound, send
 from test_self_service import Customer
 from trading import rest
@@ -114,6 +116,30 @@ def test_sockets_are_shared_by_customer_and_among_a_proxys_callers(
         assert not opens(subs)
         assert not all(opens(bare, "X-Forwarded-For: 192.0.2.1") for _ in range(1_024))
         assert opens(bare, "X-Forwarded-For: 192.0.2.1, 192.0.2.2")
+        assert not opens(bare, "X-Forwarded-For: 192.0.2.1:4711")
+        assert not opens(bare, "X-Forwarded-For: [::ffff:192.0.2.1]:4711")
+
+
+def test_native_connections_without_a_key_keep_nobody_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    limit_files("1024", tmp_path, monkeypatch)
+    with running(tmp_path) as venue, ExitStack() as stack:
+        gateway = tomllib.loads((venue.dir / "cluster.toml").read_text())["gateway"][0]
+        host, port = gateway["address"].split(":")
+        logon = NATIVE["varints"](NATIVE["LOGON"], NATIVE["VERSION"], 0, 0, 0)
+
+        def is_greeted(source: str) -> bool:
+            link = stack.enter_context(socket.create_connection((host, port), 30, (source, 0)))
+            with suppress(ConnectionError):
+                link.sendall(len(logon).to_bytes(4, "little") + logon)
+                return bool(link.recv(1))
+            return False
+
+        for _ in range(1_024):
+            is_greeted("127.0.0.2")
+        eventually(lambda: all(is_greeted("127.0.0.1") for _ in range(100)))
+        assert venue.post("/info", {"type": "meta"}).ok
 
 
 @pytest.mark.parametrize("files", ["1024", "$(ulimit -Hn)"], ids=["few_files", "all_files"])

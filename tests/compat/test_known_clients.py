@@ -1,15 +1,10 @@
 """What some clients need and do not get. Each test is expected to fail."""
 
 import json
-import os
-import signal
-from contextlib import closing
 
 import pytest
-import websocket
 from conftest import Venue, eventually
 from sockets import follow
-from test_makers import ETH, Maker
 from trading import IOC, rest, status
 
 
@@ -46,24 +41,6 @@ def test_known_refused_post_is_no_string(venue: Venue) -> None:
 
 
 @known
-def test_known_socket_of_an_outages_first_seconds_waits_too_long_for_nktkas(venue: Venue) -> None:
-    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
-    subscription = {"type": "userFills", "user": venue.exchange(0).wallet.address}
-    url = venue.url.replace("http", "ws") + "/ws"
-    with closing(websocket.create_connection(url, 60)) as socket:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
-            socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
-            # That warning takes 10 s, and the socket is still open.
-            if "gets no blocks" in socket.recv():
-                raise BugShows
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
-
-
-@known
 def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> None:
     """Hyperliquid has that status too. Hummingbot's listener raises at it, and sleeps for 5 s."""
     venue.command("cluster", "wait")
@@ -72,16 +49,3 @@ def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> 
     told = venue.info(type="historicalOrders", user=taker.wallet.address)[0]
     if told["status"] == "iocCancelRejected":
         raise BugShows
-
-
-@known
-def test_known_woken_gateways_empty_ladder_pulls_new_quotes(venue: Venue) -> None:
-    """The test holds the action back, as a gateway that hangs would."""
-    venue.command("cluster", "wait")
-    with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
-        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
-        late = old.sign("kestrelQuote", quotes=[{"asset": ETH, "bids": [], "asks": []}])
-        new.do("kestrelCancelOnDisconnect", withinMs=60_000)
-        new.bid_in_both()
-        if old.answer(late).get("status") == "ok" and "ETH" not in new.coins():
-            raise BugShows

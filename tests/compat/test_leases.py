@@ -5,9 +5,10 @@ It judges as a client would: once a maker is gone and its time has passed, no ta
 """
 
 import itertools
-import json
+import math
 import os
 import random
+import re
 import socket
 import subprocess
 import time
@@ -29,6 +30,7 @@ MAKERS, LIVE, TAKER = range(6), 6, 7
 SHORT_MS, LONG_MS = 1_000, 60_000
 PRICE, TICKS = 2_400, 240_000
 FAULTS = [REPLICAS, ["gateway-1"], REPLICAS[:3], [*REPLICAS[2:], "gateway-2"], []]
+CLOSED = OSError, websocket.WebSocketConnectionClosedException
 IDS = itertools.count(1)
 varints = NATIVE["varints"]
 
@@ -55,13 +57,18 @@ class Native:
 
         self.client: Any = eventually(log_on)
         for seq, op in list(self.unanswered.items())[-3:]:
-            self.client.send(varints(1, seq, True, 0, 1) + op)
+            self.write(varints(1, seq, True, 0, 1) + op)
         self.renew() if renews else self.quote()
 
     def send(self, op: bytes) -> None:
         self.seq += 1
         self.unanswered[self.seq] = op
-        self.client.send(varints(1, self.seq, False, 0, 1) + op)
+        self.write(varints(1, self.seq, False, 0, 1) + op)
+
+    def write(self, message: bytes) -> None:
+        # A gateway that has fallen behind sends its clients away.
+        with suppress(ConnectionError):
+            self.client.send(message)
 
     def renew(self) -> None:
         self.send(self.lease)
@@ -70,28 +77,37 @@ class Native:
         self.send(varints(0, next(IDS), ETH, 0, TICKS, 100, 0, 0, 0))
 
     def close(self) -> None:
-        self.client.link.shutdown(socket.SHUT_WR)
+        with suppress(OSError):
+            self.client.link.shutdown(socket.SHUT_WR)
 
 
 class Wallet:
     """It signs a lease for each socket, and quotes only once that is accepted."""
+
+    maker: Maker
 
     def __init__(self, venue: Venue, number: int, within: int, links: ExitStack) -> None:
         self.venue, self.number, self.within, self.links = venue, number, within, links
         self.connect(number % 2, renews=True)
 
     def connect(self, gateway: int, renews: bool) -> None:
-        def is_accepted() -> bool:
-            self.renew()
-            posts = (json.loads(it) for it in iter(self.maker.socket.recv, ""))
-            return "ok" in str(next(it for it in posts if it["channel"] == "post")["data"])
+        def open_socket() -> Maker:
+            return self.links.enter_context(closing(Maker(self.venue, gateway, self.number)))
 
-        self.maker = self.links.enter_context(closing(Maker(self.venue, gateway, self.number)))
+        def is_accepted() -> bool:
+            lease = self.maker.sign("kestrelCancelOnDisconnect", withinMs=self.within)
+            with suppress(*CLOSED):
+                if answer := self.maker.answer(lease):
+                    return bool(answer.get("status") == "ok")
+            self.maker = open_socket()
+            return False
+
+        self.maker = open_socket()
         eventually(is_accepted)
 
     def send(self, kind: str, **fields: Any) -> None:
         # The gateway closes a socket whose lease it cannot renew.
-        with suppress(OSError, websocket.WebSocketConnectionClosedException):
+        with suppress(*CLOSED):
             self.maker.send(self.maker.sign(kind, **fields))
 
     def renew(self) -> None:
@@ -139,11 +155,40 @@ def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None
             with frozen(venue, *FAULTS[seed % len(FAULTS)]):
                 time.sleep(rng.uniform(0.5, 2))
             list(lives)
-        venue.command("cluster", "wait")
         time.sleep(2 * SHORT_MS / 1_000)
         rest(live, "ETH", True, 0.01, [PRICE - 1])
         filled = status(taker.order("ETH", False, 5, PRICE - 1, IOC))["filled"]
         assert (filled["totalSz"], float(filled["avgPx"])) == ("0.01", PRICE - 1)
+
+
+def repeat_a_ladder(maker: Maker) -> tuple[str, float]:
+    """A letter for each answer (placed, kept, expired or other), and the longest wait for one."""
+
+    def letter(answer: Any) -> str:
+        marks = {"placed": "p", "'kept': 1": "k", "expired": "e"}
+        return next((it for word, it in marks.items() if word in str(answer)), "o")
+
+    def listen() -> list[tuple[str, float]]:
+        return [(letter(it), time.monotonic()) for it in itertools.islice(maker.answers(), 80)]
+
+    ladder = {"asset": ETH, "bids": [["2300", "0.01"]], "asks": []}
+    lease = maker.sign("kestrelCancelOnDisconnect", withinMs=500)
+    quotes, sent = [maker.sign("kestrelQuote", quotes=[ladder]) for _ in range(80)], []
+    if maker.answer(lease).get("status") != "ok":
+        return "", 0
+    with ThreadPoolExecutor(1) as pool:
+        listening = pool.submit(listen)
+        for quote in quotes:
+            sent.append(time.monotonic())
+            maker.send(quote)
+            time.sleep(0.05)
+    heard = listening.result()
+    # Renewals begin only with the lease's answer, so it has run out for the first quotes.
+    began = min((at for it, at in heard if it in "pk"), default=math.inf)
+    later = [
+        (it, at - since) for (it, at), since in zip(heard, sent, strict=False) if since > began
+    ]
+    return "".join(it for it, _ in later), max((wait for _, wait in later), default=0)
 
 
 def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_trip(
@@ -159,22 +204,45 @@ def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_
     file.write_text(text)
     far = replace(venue, urls=[venue.urls[1].replace("127.0.0.1", "127.0.0.2")])
 
-    def has_quoted() -> bool:
-        quotes = [{"asset": ETH, "bids": [["2300", "0.01"]], "asks": []}]
+    kept = 0
+
+    def has_quoted_enough() -> bool:
+        nonlocal kept
         with (
-            suppress(ConnectionError, websocket.WebSocketBadStatusException),
+            suppress(*CLOSED, websocket.WebSocketBadStatusException),
             closing(Maker(far, wallet=LIVE)) as maker,
         ):
-            lease = maker.sign("kestrelCancelOnDisconnect", withinMs=500)
-            # Renewals begin only with the lease's answer, so it has run out for the first quote.
-            tries = (maker.answer(maker.sign("kestrelQuote", quotes=quotes)) for _ in range(5))
-            is_leased = maker.answer(lease).get("status") == "ok"
-            return is_leased and any(it.get("status") == "ok" for it in tries)
-        return False
+            told, slowest = repeat_a_ladder(maker)
+            # A stall may really end the lease, or leave its gateway without word of it for 2 s.
+            assert slowest > 0.9 or not re.search("[pk]e+k", told), told
+            kept += len(re.findall("k(?=k)", told))
+        return kept >= 20
 
     line = [BINARY, "gateway", "--id", "2", "--local-accounts", "--cluster", str(file)]
     with frozen(venue, "gateway-2"), subprocess.Popen(line) as gateway:
         try:
-            eventually(has_quoted, 180)
+            eventually(has_quoted_enough, 180)
         finally:
             gateway.kill()
+
+
+def test_a_woken_gateway_changes_no_quotes_of_a_maker_that_has_moved(venue: Venue) -> None:
+    """The test holds the actions back, as a gateway that hangs would."""
+    venue.command("cluster", "wait")
+    bid = {"a": ETH, "b": True, "p": "2000", "s": "0.01", "r": False}
+    with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
+        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        held = [
+            old.sign("kestrelQuote", quotes=[{"asset": ETH, "bids": [], "asks": []}]),
+            old.sign("kestrelCancelAll"),
+            old.sign("order", orders=[bid | {"t": {"limit": {"tif": "Gtc"}}}] * 999, grouping="na"),
+        ]
+        new.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        new.bid_in_both()
+        quotes = new.orders()
+        for action in held:
+            assert old.answer(action) == {"status": "err", "response": "Action already expired."}
+        new.do("noop")
+        assert new.orders() == quotes
+        new.do("kestrelCancelAll")
+        assert new.orders() == []

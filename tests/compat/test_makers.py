@@ -16,7 +16,7 @@ from typing import Any
 
 import pytest
 import websocket
-from conftest import ROOT, Venue, eventually, running
+from conftest import ROOT, Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import IOC, now, status, statuses
@@ -51,10 +51,11 @@ class Maker:
     def answer(self, signed: Any) -> Any:
         """The same, where an `error` may come first."""
         self.send(signed)
-        posts = (
-            it for it in map(json.loads, iter(self.socket.recv, "")) if it["channel"] == "post"
-        )
-        return next((it["data"]["response"]["payload"] for it in posts), {})
+        return next(self.answers(), {})
+
+    def answers(self) -> Iterator[Any]:
+        heard = map(json.loads, iter(self.socket.recv, ""))
+        return (it["data"]["response"]["payload"] for it in heard if it["channel"] == "post")
 
     def act(self, kind: str, **fields: Any) -> Any:
         return self.post(self.sign(kind, **fields))
@@ -80,14 +81,22 @@ class Maker:
 
 @contextmanager
 def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
+    """It ends once the venue takes orders again at every gateway."""
+
+    def has_fresh_marks() -> bool:
+        marks = venue.post("/info", {"type": "kestrelMarks"})
+        return marks.ok and all(it["trust"] == "fresh" for it in marks.json()["markets"])
+
     pids = [venue.pid(it) for it in nodes]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
     try:
         yield
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+        venue.command("cluster", "wait")
+        eventually(has_fresh_marks)
 
 
 @pytest.fixture
@@ -199,7 +208,6 @@ def test_a_socket_that_closes_in_an_outage_has_its_quotes_pulled_after_it(
         eventually(lambda: venue.post("/info", {"type": "meta"}).status_code == 503)
         maker.close()
         eventually(lambda: venue.post("/exchange", maker.sign("noop")).status_code == 503)
-    venue.command("cluster", "wait")
     orders = {"type": "openOrders", "user": maker.wallet.address}
     eventually(lambda: venue.post("/info", orders).json() == [])
 
@@ -215,8 +223,7 @@ def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue:
                 maker.send(wider)
                 assert re.search(r'Post 1: .* id=1"', maker.socket.recv())
                 assert "504" in maker.socket.recv()
-            venue.command("cluster", "wait")
-            assert not resends or maker.post(wider)["status"] == "ok"
+            assert not resends or maker.answer(wider)["status"] == "ok"
         eventually(lambda: maker.coins() == [])
 
 
@@ -287,7 +294,6 @@ def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
             while old.socket.sock.recv(4_096):
                 pass
             eventually(is_out)
-    venue.command("cluster", "wait")
     eventually(lambda: any(it[-1] == "done" for it in results_of_the_lease()))
     assert maker.coins() == ["ETH", "SOL"]
     assert venue.post("/exchange", maker.sign("kestrelCancelAll")).ok

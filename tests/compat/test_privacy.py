@@ -18,7 +18,7 @@ import pytest
 import requests
 import websocket
 from chaos_clients import over_http
-from conftest import BINARY, Venue, eventually, running
+from conftest import BINARY, Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from test_guards import buy, signed
@@ -172,7 +172,7 @@ def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Ve
 
         assert all(ask(it).ok for it in sessions)
         with ThreadPoolExecutor(len(sessions)) as pool:
-            os.kill(gateway, signal.SIGSTOP)
+            freeze(gateway)
             try:
                 run(venue, 6, "token", "revoke", str(token["id"]), "--gateway", "1")
                 rest(maker, "SOL", False, 1, [150])
@@ -193,7 +193,7 @@ def test_a_token_outlives_its_gateways_feed(tmp_path: Path) -> None:
             return requests.post(url, json=asked, timeout=120).status_code
 
         eventually(lambda: read() == 200)
-        os.kill(gateway, signal.SIGSTOP)
+        freeze(gateway)
         try:
             # Replicas that restart from a later checkpoint do not have its place in the feed.
             sleep(22)

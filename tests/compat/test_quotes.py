@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from conftest import BINARY, Venue, eventually
+from conftest import BINARY, Venue, eventually, freeze
 from test_guards import signed
 from test_tokens import sockets_of
 from trading import now
@@ -60,7 +60,7 @@ def test_a_gateway_that_stalls_pulls_no_quotes_before_their_lease_ends(venue: Ve
             assert guard.stdout and b"armed" in guard.stdout.readline()
             venue.command("quote", "BTC", "--bid", "0.1@60000", "--key", venue.key(7))
             before = sockets_of(guard.pid)
-            os.kill(venue.pid("gateway-2"), signal.SIGSTOP)
+            freeze(venue.pid("gateway-2"))
             eventually(lambda: sockets_of(guard.pid) - before)
             os.kill(venue.pid("gateway-2"), signal.SIGCONT)
             eventually(lambda: not before & sockets_of(guard.pid))

@@ -16,7 +16,7 @@ from typing import Any
 import ccxt
 import pytest
 import requests
-from conftest import BINARY, ROOT, Venue, eventually, running
+from conftest import BINARY, ROOT, Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.error import ServerError
@@ -95,7 +95,7 @@ def test_a_gateway_that_was_frozen_takes_no_order_with_a_token_revoked_meanwhile
 
         assert {post(at, buy("0")) for at in range(8)} == {200}
         with ThreadPoolExecutor(8) as pool:
-            os.kill(gateway, signal.SIGSTOP)
+            freeze(gateway)
             try:
                 time.sleep(1.5)
                 run(venue, 1, "token", "revoke", str(token["id"]), "--gateway", "1")
@@ -230,7 +230,7 @@ def test_no_taker_hits_a_maker_that_died_during_an_outage(venue: Venue, tmp_path
         eventually(lambda: "armed" in log.read_text())
         rest(venue.exchange(6), "SOL", False, 1, [150])
         for pid in (venue.pid(f"replica-{number}") for number in (1, 2, 3)):
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
             stack.callback(os.kill, pid, signal.SIGCONT)
         time.sleep(3)
         guard.kill()

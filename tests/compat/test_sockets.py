@@ -14,9 +14,10 @@ import ccxt.pro
 import pytest
 import requests
 import websocket
-from conftest import Venue, eventually
+from conftest import Venue, eventually, freeze
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
+from test_makers import REPLICAS, frozen
 from trading import connect as connect_ccxt
 from trading import now, rest
 
@@ -87,7 +88,7 @@ def test_look_ups_of_signers_wait_their_turn(venue: Venue) -> None:
     pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
     with connect(venue) as socket:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             for number in range(1_000):
                 socket.send(json.dumps({"method": "post", "id": number, "request": request}))
@@ -109,7 +110,7 @@ def test_ccxt_raises_for_a_posted_action_that_is_refused_or_in_doubt(venue: Venu
         async with connect_ccxt(venue, 1, ccxt.pro) as client:
             await client.create_order_ws("SOL/USDC:USDC", "limit", "buy", 1, 138)
             for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             for _ in range(3):
                 with pytest.raises((ccxt.RequestTimeout, ccxt.ExchangeError)) as failure:
                     await client.cancel_order_ws(str(oid), "SOL/USDC:USDC")
@@ -154,7 +155,7 @@ def test_a_socket_with_prices_outlives_the_loss_of_every_replica(venue: Venue) -
     with connect(venue) as socket:
         say(socket, method="subscribe", subscription={"type": "allMids"})
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             eventually(lambda: venue.post("/info", {"type": "meta"}).status_code == 503)
             time.sleep(1)
@@ -172,7 +173,7 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
             trades = asyncio.ensure_future(client.watch_trades("BTC/USDC:USDC"))
             await client.watch_order_book("BTC/USDC:USDC")
             for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             with pytest.raises(ccxt.ExchangeError, match="gets no blocks"):
                 await asyncio.wait_for(trades, 60)
 
@@ -191,6 +192,22 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
         eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
         eventually(lambda: say(socket, method="ping")["channel"] == "pong")
     eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
+
+
+def test_a_subscription_that_waits_out_an_outage_is_answered_meanwhile(venue: Venue) -> None:
+    """nktkas would give it up after 10 s."""
+    venue.command("cluster", "wait")
+    subscription = {"type": "userFills", "user": venue.exchange(0).wallet.address}
+    echo = {"method": "subscribe", "subscription": subscription}
+    with connect(venue) as socket:
+        with frozen(venue, *REPLICAS):
+            pending = {"channel": "subscriptionResponse", "data": echo | {"kestrelPending": True}}
+            socket.send(json.dumps(echo))
+            told = (it for it in map(json.loads, socket) if it["channel"] != "error")
+            assert pending in (json.loads(socket.recv()) for _ in range(2))
+        assert next(told)["data"] == echo
+        assert next(told)["data"]["isSnapshot"]
+    venue.command("cluster", "wait")
 
 
 def test_reads_do_not_fail_with_the_replica_that_had_them(venue: Venue) -> None:

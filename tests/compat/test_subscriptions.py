@@ -15,7 +15,7 @@ from typing import Any
 import pytest
 import websocket
 from chaos_clients import over_http
-from conftest import Venue, eventually, running
+from conftest import Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from sockets import follow, until
@@ -102,7 +102,7 @@ def test_a_gateway_that_is_behind_gives_no_old_fill_as_news(venue: Venue) -> Non
     rest(venue.exchange(0), "SOL", False, 2, [151])
     subscription = {"type": "userEvents", "user": taker.wallet.address}
     with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)) as ws:
-        os.kill(venue.pid("gateway-1"), signal.SIGSTOP)
+        freeze(venue.pid("gateway-1"))
         try:
             taker.order("SOL", True, 1, 151, IOC)
             time.sleep(3)
@@ -134,7 +134,7 @@ def test_a_crowd_that_subscribes_at_once_is_served(tmp_path: Path) -> None:
             stack.enter_context(closing(websocket.create_connection(url, 120))) for _ in range(500)
         ]
         gateway = venue.pid("gateway-1")
-        os.kill(gateway, signal.SIGSTOP)
+        freeze(gateway)
         for socket, kind in product(crowd, kinds):
             subscription = {"type": kind, "user": user}
             socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
@@ -151,7 +151,7 @@ def test_a_subscription_waits_for_an_outage_and_ends_no_other(tmp_path: Path) ->
         replicas = [venue.pid(f"replica-{it}") for it in (1, 2, 3)]
         with follow(venue, "userFills", user=user) as socket:
             for pid in replicas:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             subscription = {"type": "orderUpdates", "user": user}
             socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
             time.sleep(5)
@@ -168,12 +168,12 @@ def test_user_events_that_wait_tell_what_was_removed_meanwhile(tmp_path: Path) -
         replicas = [venue.pid(f"replica-{it}") for it in (1, 2, 3)]
         with follow(venue, "allMids") as socket:
             for pid in replicas:
-                os.kill(pid, signal.SIGSTOP)
+                freeze(pid)
             time.sleep(2)
             subscription = {"type": "userEvents", "user": user}
             socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
             time.sleep(8)
-            os.kill(venue.pid("gateway-1"), signal.SIGSTOP)
+            freeze(venue.pid("gateway-1"))
             for pid in replicas:
                 os.kill(pid, signal.SIGCONT)
             read = {"type": "openOrders", "user": user}

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import requests
-from conftest import BINARY, eventually, hold_ports, running
+from conftest import BINARY, eventually, freeze, hold_ports, running
 
 
 def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> None:
@@ -33,7 +33,7 @@ def test_abort_messages_are_hidden_from_a_proxy_and_accounts_by_default(tmp_path
 
         # A gateway without flags takes the place of the first, while `up` cannot restart it.
         files = ["--cluster", str(venue.dir / "cluster.toml")]
-        os.kill(venue.up, signal.SIGSTOP)
+        freeze(venue.up)
         os.kill(venue.pid("gateway-1"), signal.SIGKILL)
         eventually(lambda: not is_ready(venue.url))
         with subprocess.Popen([BINARY, "gateway", "--id", "1", *files]) as other:

@@ -29,6 +29,7 @@ def case(venue: Venue) -> str:
     venue.kill(*names(ALL))
     for n in ALL:
         shutil.copytree(venue.data(n), venue.dir / f"copy-{n}")
+        shutil.copytree(f"{venue.data(n)}.records", venue.dir / f"records-{n}")
         (venue.dir / f"copy-{n}/birth").unlink()
         (venue.dir / f"copy-{n}/birth").hardlink_to(venue.data(n) / "birth")
     start()
@@ -37,8 +38,12 @@ def case(venue: Venue) -> str:
     venue.kill(*list(venue.processes))
     for n in ALL:
         reboot(venue, n)
-        shutil.rmtree(venue.data(n))
-        (venue.dir / f"copy-{n}").rename(venue.data(n))
+        for image, folder in (
+            ("copy", f"{venue.data(n)}"),
+            ("records", f"{venue.data(n)}.records"),
+        ):
+            shutil.rmtree(folder)
+            (venue.dir / f"{image}-{n}").rename(folder)
     for n in (1, 2):
         venue.start_gateway(n)
     start(*["--trust-disk"] * CONTROL)

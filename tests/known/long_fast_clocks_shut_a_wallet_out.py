@@ -2,7 +2,7 @@
 
 Trigger: the replicas and a bot are 20 s fast for 25 s, in which the bot sends an action every 100 ms or so, and then 130 at once.
 The clocks are set, and the operator steps the venue back.
-Right: the bot can cancel at once. With CONTROL=1 all clocks stay right.
+Right: the bot can cancel and order at once. With CONTROL=1 all clocks stay right.
 """
 
 import time
@@ -31,9 +31,11 @@ def case(venue: Venue) -> str:
     set_clocks(venue, 0)
     need(until(lambda: ahead() < 1_000, 30), "the time does not step back")
     answer = bot.act({"type": "cancel", "cancels": [{"a": market, "o": oid}]})
-    if bot.info("openOrders"):
-        raise Wrong(f"with every clock right, the cancel got {answer}")
-    return "the bot could cancel"
+    need(not bot.info("openOrders"), f"the cancel got {answer}")
+    answer = bot.act({"type": "order", "orders": [wire(market, True, 1, 90)], "grouping": "na"})
+    if not bot.info("openOrders"):
+        raise Wrong(f"with every clock right, the order got {answer}")
+    return "the bot could cancel and order"
 
 
 run(case, replica_flags=("--allow-faults",))

@@ -41,4 +41,5 @@ def case(venue: Venue) -> str:
 
 if os.path.exists(OLD):
     run(case, binary=OLD)
-print("There is no build of 0.4.0, which proves nothing")
+print("There is no build of 0.4.0")
+raise SystemExit(3)

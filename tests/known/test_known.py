@@ -1,8 +1,8 @@
 """Each known issue, as a script that is expected to show it.
 
 A script starts its own venue. It exits with 0 if the right result holds, with 1 if the bug shows,
-and with 2 if it could not be tried, which fails the test. When a bug is fixed, give it a test in
-the other suites and remove its script.
+and with 2 if it could not be tried, which fails the test. With 3 it lacks an old build, and is
+skipped. When a bug is fixed, give it a test in the other suites and remove its script.
 """
 
 import os
@@ -23,14 +23,13 @@ SCRIPTS = sorted(
     for path in HERE.glob("*.py")
     if path.stem not in ("test_known", "venue") and not path.stem.endswith("_tools")
 )
-# These show their bug only if they win a race or find an old build, so a pass proves nothing.
+# These show their bug only if they win a race or the host is slow, so a pass proves nothing.
 RACES = {
     "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
     "long_call_holds_up_matching",
     "killed_after_its_answer",
-    "old_gateway_denies_a_resend",
 }
 AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
 # Above the ports of local clusters, and below those of outgoing connections.
@@ -86,4 +85,6 @@ def test_known_bug(name: str, runs: Runs) -> None:
     code, said = runs[name].result()
     if code == 1 and f"FAIL {name}:" in said:
         raise BugShows(said)
+    if code == 3:
+        pytest.skip(said)
     assert code == 0, said

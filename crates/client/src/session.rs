@@ -7,7 +7,7 @@
 use ed25519_dalek::{Signer, SigningKey};
 use kestrel_types::{client_wire::*, codec, node_wire::ControlReply, *};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The position of [`ToGateway::Request`] in its enum.
 const REQUEST_TAG: u8 = 1;
@@ -40,6 +40,8 @@ pub enum Notice<T> {
     InDoubt { seq: u64, tag: Option<T>, why: Doubt },
     /// A stream is followed from `after`. Repeated after each logon.
     Subscribed { stream: Stream, after: u64 },
+    /// A stream is still catching up, so its silence is no quiet market. Repeated about every 10 s.
+    Behind(Stream),
     /// A book's levels, from which its deltas go on.
     Snapshot { head: BlockHead, book: BookLevels },
     /// A stream is no longer followed.
@@ -113,6 +115,8 @@ pub struct Session<T = ()> {
     unanswered: BTreeMap<u64, Unanswered<T>>,
     updates: Updates,
     cursors: BTreeMap<Stream, Option<u64>>,
+    /// Those of them that this connection's gateway has confirmed.
+    confirmed: BTreeSet<Stream>,
     /// The pings of this connection that have no answer yet, and the stream that each one ends.
     /// Until then, what comes of that stream is of a subscription that was given up.
     pings: VecDeque<Option<Stream>>,
@@ -151,6 +155,7 @@ impl<T> Session<T> {
             unanswered: BTreeMap::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
+            confirmed: BTreeSet::new(),
             pings: VecDeque::new(),
             watches_blocks: false,
             marker: BlockHead::default(),
@@ -211,6 +216,7 @@ impl<T> Session<T> {
         self.output.clear();
         self.unspoken.clear();
         self.pings.clear();
+        self.confirmed.clear();
     }
 
     /// Asks for an older version of the protocol, on the next connection only. False if it cannot.
@@ -280,8 +286,8 @@ impl<T> Session<T> {
         codec::encode_into(&(expires, ops), &mut self.output);
         let body = SmallVec::from_slice(&self.output[at..]);
         self.output.truncate(at);
-        // Each release has raised the protocol and the rules together.
-        let needs = Rules::needed_for(ops).0 as u16;
+        // Up to 5, each release raised the protocol and the rules together.
+        let needs = (Rules::needed_for(ops).0 as u16).min(CLIENT_PROTOCOL_NEWEST);
         let mut request = Unanswered { seq, tag, sent: false, resent: false, needs, body };
         if self.is_ready() && !self.is_retiring {
             request.send(self.protocol, &mut self.output, &mut self.unspoken);
@@ -315,6 +321,7 @@ impl<T> Session<T> {
     /// Follows a stream from a cursor, or from now on, across connections.
     pub fn subscribe(&mut self, stream: Stream, after: Option<u64>) {
         self.cursors.insert(stream, after);
+        self.confirmed.remove(&stream);
         self.send(&ToGateway::Subscribe { stream, after });
     }
 
@@ -485,7 +492,11 @@ impl<T> Session<T> {
                 None
             }
             FromGateway::Snapshot(book) if self.is_leaving(Stream::Book(book.market)) => None,
+            FromGateway::Subscribed { stream, after } if self.stands_at(stream, after) => {
+                Some(Notice::Behind(stream))
+            }
             FromGateway::Subscribed { stream, after } => self.cursors.get_mut(&stream).map(|at| {
+                self.confirmed.insert(stream);
                 at.get_or_insert(after);
                 Notice::Subscribed { stream, after }
             }),
@@ -551,6 +562,13 @@ impl<T> Session<T> {
         if self.watches_blocks {
             self.send(&ToGateway::WatchBlocks(true));
         }
+    }
+
+    /// Whether this connection already follows a stream, and has come to this cursor.
+    fn stands_at(&self, stream: Stream, cursor: u64) -> bool {
+        let is_own = self.identity.as_ref().is_some_and(|it| stream == Stream::Account(it.account));
+        is_own && self.updates == Updates::After(UpdateSeq(cursor))
+            || self.confirmed.contains(&stream) && self.cursors.get(&stream) == Some(&Some(cursor))
     }
 
     fn is_leaving(&self, stream: Stream) -> bool {

@@ -38,6 +38,14 @@ impl Subscription {
     ///
     /// It waits through outages, and may be cancelled. An error is final.
     pub async fn next(&mut self) -> Result<(BlockHead, StreamItem), ClientError> {
+        self.next_or_warn(|| ()).await
+    }
+
+    /// The same. Meanwhile it calls `behind` whenever the gateway says that the stream is still catching up.
+    pub async fn next_or_warn(
+        &mut self,
+        mut behind: impl FnMut(),
+    ) -> Result<(BlockHead, StreamItem), ClientError> {
         if let Some(snapshot) = self.snapshot.take() {
             return Ok(snapshot);
         }
@@ -47,6 +55,7 @@ impl Subscription {
                     self.after = item.place().1;
                     return Ok((head, item));
                 }
+                Ok(Notice::Behind(_)) => behind(),
                 // The caller has had only items, and the cursor tells whether a restore kept those.
                 Err(ClientError::Ended(SessionError::Bye(Goodbye::Abandoned(history))))
                     if self.link.session.forget_blocks(history) =>

@@ -84,6 +84,9 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
         Admin::PauseProgram { program, paused } => {
             format!("{} program {program}", if paused { "paused" } else { "resumed" })
         }
+        Admin::WaiveExits { program } => {
+            format!("let the upgrade of program {program} go on although some users cannot leave")
+        }
         Admin::SetUpgradeDelay(delay) => format!("set the least delay of upgrades to {delay} ms"),
         Admin::GrantOwner { account, key } => {
             format!("gave account {account} the owner {}", public_text(key))

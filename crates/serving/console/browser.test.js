@@ -6,10 +6,12 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { pipeline } from "node:stream";
 import { after, before, test } from "node:test";
 import { launch } from "./launch.js";
 
@@ -211,7 +213,7 @@ test("a receipt is found by its number, and only the operator and its sender are
   assert.match(await search(page, "1"), /committed/);
   assert.match(await search(page, "99,999,999"), /is not among/);
   const pageOf = (...flags) =>
-    `${base}/t/${JSON.parse(kestrel("token", "new", "--json", ...flags).stdout).token}/`;
+    `${base}/t/${JSON.parse(kestrel("token", "new", "--json", "--gateway", "1", ...flags).stdout).token}/`;
   const sendersPage = await newPage(t, pageOf());
   await eventually(async () => assert.match(await search(sendersPage, call), /aborted/), 30);
   const tradersPage = pageOf("--key", join(dir, "keys/account-2.key"));
@@ -374,6 +376,38 @@ test("it is not green while a gateway or a voter is frozen", async () => {
     }
     await shows("#health.good", "Taking orders · 5 of 5");
   }
+});
+
+test("its capacity counts the other gateway's load", async (t) => {
+  const text = readFileSync(join(dir, "cluster.toml"), "utf8");
+  const [rest, first, second] = text.split("[[gateway]]");
+  const port = /address = "127.0.0.1:(\d+)"/.exec(first)[1];
+  // It gives the first gateway a load that no real one has, in as many bytes.
+  const relay = createServer((client) => {
+    const gateway = connect(Number(port), "127.0.0.1").setEncoding("latin1");
+    const busy = (_, load) => `["${"busy".padEnd(4 + load.length)}",250]`;
+    const answers = gateway.map((bytes) => bytes.replace(/\["clients",(\d+)]/, busy));
+    pipeline(client, gateway, () => {});
+    pipeline(answers, client.setDefaultEncoding("latin1"), () => {});
+  });
+  await once(relay.listen(0, "127.0.0.1"), "listening");
+  // Another process stands in for the second gateway, and reaches the first through that relay.
+  const relayed = first.replace(`:${port}"`, `:${relay.address().port}"`);
+  const moved = (it) => it.replaceAll("127.0.0.1", "127.0.0.2");
+  const file = join(dir, "relayed.toml");
+  writeFileSync(file, [rest, relayed, moved(second)].join("[[gateway]]"));
+  process.kill(pids.get("gateway-2"), "SIGSTOP");
+  const standIn = spawn(binary, ["gateway", "--id", "2", "--cluster", file], { stdio: "ignore" });
+  try {
+    await eventually(() => fetch(`${moved(otherGateway)}/healthz`));
+    const other = await newPage(t, moved(otherGateway));
+    await other.locator("#venue", { hasText: "250%, by busy" }).waitFor();
+  } finally {
+    standIn.kill("SIGKILL");
+    relay.close();
+    process.kill(pids.get("gateway-2"), "SIGCONT");
+  }
+  await shows("#health.good", "Taking orders · 5 of 5");
 });
 
 test("it carries on through the leader's death", async () => {

@@ -16,6 +16,8 @@ pub enum Amendment {
     Guards(SomeGuards),
     /// Runs as [`crate::Admin::SetAccountLimits`].
     AccountLimits { account: AccountId, limits: SomeAccountLimits },
+    /// Runs as [`crate::Admin::SetAccountCeilings`]. A limit that is not below the venue's ends its ceiling.
+    Ceilings { account: AccountId, limits: SomeAccountLimits },
 }
 
 macro_rules! some_of {
@@ -51,6 +53,24 @@ some_of! {
 }
 
 impl SomeAccountLimits {
+    /// An account's ceilings once it has been given these limits.
+    pub fn as_ceilings(self, old: Self, venue: &Limits) -> Self {
+        let ceiling =
+            |given: Option<u32>, old, venues| given.map_or(old, |it| (it < venues).then_some(it));
+        Self {
+            open_orders_max: ceiling(
+                self.open_orders_max,
+                old.open_orders_max,
+                venue.open_orders_max,
+            ),
+            ops_per_block_max: ceiling(
+                self.ops_per_block_max,
+                old.ops_per_block_max,
+                venue.ops_per_block_max,
+            ),
+        }
+    }
+
     /// Whether one of these would have no effect, as an account has at least the venue's limits.
     pub fn is_any_below(&self, venue: &Limits) -> bool {
         self.open_orders_max.is_some_and(|it| it < venue.open_orders_max)

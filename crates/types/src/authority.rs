@@ -111,13 +111,14 @@ impl Admin {
             | Self::SetGuards(_)
             | Self::SetAccountLimits { .. }
             | Self::Amend(Amendment::Limits(_) | Amendment::Guards(_))
-            | Self::Amend(Amendment::AccountLimits { .. })
+            | Self::Amend(Amendment::AccountLimits { .. } | Amendment::Ceilings { .. })
             | Self::SetPositionCap { .. }
             | Self::SetAccountStatus { .. }
             | Self::CancelOrders { .. }
             | Self::SetAccountCeilings { .. }
             | Self::PauseProgram { .. }
             | Self::SetUpgradeDelay(_)
+            | Self::WaiveExits { .. }
             | Self::HoldWithdrawals { held: false } => (OneOf(&[Risk]), Routine),
             Self::SetStatus { .. } => (OneOf(&[Markets, Risk]), Routine),
             Self::HoldWithdrawals { held: true } => (OneOf(&[Custody, Risk]), Routine),

@@ -122,7 +122,8 @@ pub enum FromGateway {
     Refused { seq: u64, why: Refusal },
     /// The request is *in doubt*: it may have run, or may yet.
     InDoubt { seq: u64, why: Doubt },
-    /// The stream's items will follow, numbered above `after`.
+    /// The stream's items will follow, numbered above `after`. It is repeated with the client's own
+    /// cursor every 100 blocks for as long as the stream is catching up.
     Subscribed { stream: Stream, after: u64 },
     /// A book's levels. Its deltas will follow.
     Snapshot(BookLevels),

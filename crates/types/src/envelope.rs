@@ -107,6 +107,12 @@ mod tests {
     }
 
     #[test]
+    fn an_operators_action_of_rules_6_is_told_in_an_envelope() {
+        let event = Event::Administered(Admin::WaiveExits { program: AccountId(7) }.into());
+        assert_eq!(codec::encode(&event)[0], ENVELOPE_TAG);
+    }
+
+    #[test]
     fn a_client_of_version_4_gets_no_envelope_and_no_empty_update() {
         let told = |events: &[Event]| FromGateway::Answered(update(events.to_vec()));
         let known = Event::KeyAdded(KeyId(3));

@@ -61,7 +61,7 @@ impl KeyId {
 }
 
 /// The accounts that exist.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct AccountIds {
     count: u32,
     /// How many are of the first generation.

@@ -208,9 +208,15 @@ impl Op {
     }
 
     /// Ends nothing, as requests are numbered from 1. Just before the cancel that ends a wallet's action, it
-    /// makes the action expire unless this session's lease is running.
+    /// makes the action expire if its wallet has moved on from this session's lease, or if it
+    /// [needs](Self::needs_running_lease) that lease and it has ended.
     pub fn under_lease(session: SessionId) -> Self {
         Self::Disconnect { session, seq: 0 }
+    }
+
+    /// Whether, if it is sent under a lease, it runs only while that does.
+    pub fn needs_running_lease(&self) -> bool {
+        self.order_ids() > 0 && self.class().purpose == crate::Purpose::AddsRisk
     }
 
     /// The live order that it acts on, if it names one.
@@ -282,4 +288,6 @@ pub enum Admin {
     CancelOrders { account: AccountId, market: Option<MarketId> },
     /// Sets the most that their limits can be, whatever the venue's are.
     SetAccountCeilings { account: AccountId, ceilings: crate::SomeAccountLimits },
+    /// Lets the delay of a program's announced upgrade run although some of its users cannot leave.
+    WaiveExits { program: AccountId },
 }

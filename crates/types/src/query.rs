@@ -310,6 +310,8 @@ pub enum Reply {
     Logon {
         key: KeyInfo,
         has_lease: bool,
+        /// The account's master, or else itself.
+        customer: AccountId,
     },
     /// The purchase and the sale, each with its initial margin.
     LargestTrades([(Lots, Atoms); 2]),

@@ -77,10 +77,16 @@ impl Request {
         matches!(self.ops.last(), Some(Op::Cancel(OrderRef::Id(id))) if id.0 % 1_024 == BOUND_MARK)
     }
 
-    /// The session whose lease must be running for it to run. See [`Op::under_lease`].
+    /// Whether a request with these operations has too many. One that names a lease does not count.
     #[inline]
-    pub fn needed_lease(&self) -> Option<SessionId> {
-        match self.ops[..] {
+    pub fn is_too_long(ops: &[Op]) -> bool {
+        ops.len() > REQUEST_OPS_MAX + usize::from(Self::lease_named_by(ops).is_some())
+    }
+
+    /// The session under whose lease they are sent. See [`Op::under_lease`].
+    #[inline]
+    pub fn lease_named_by(ops: &[Op]) -> Option<SessionId> {
+        match *ops {
             [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] => Some(session),
             _ => None,
         }

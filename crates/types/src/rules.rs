@@ -41,7 +41,10 @@ impl Rules {
     /// The first rules that have all of these operations. Until they are in force, gateways refuse
     /// the request and leaders keep it out of the log, where an older build could not decode it.
     pub fn needed_for(ops: &[Op]) -> Self {
-        ops.iter().map(Self::first_with).max().unwrap_or(Self::FIRST)
+        let is_longer_by_its_lease =
+            ops.len() > crate::REQUEST_OPS_MAX && !crate::Request::is_too_long(ops);
+        let least = if is_longer_by_its_lease { Self(6) } else { Self::FIRST };
+        ops.iter().map(Self::first_with).fold(least, Self::max)
     }
 
     /// There is no wildcard, so that a new operation cannot be forgotten. A new variant of a type
@@ -87,6 +90,8 @@ impl Rules {
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetUpgradeDelay(_) => Self::FIRST_WITH_OWNERS,
+                Admin::WaiveExits { .. } => Self(6),
+                Admin::Amend(crate::Amendment::Ceilings { .. }) => Self(6),
                 Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
                 Admin::SetPositionCap { .. } => Self::FIRST_WITH_CAPS,
@@ -150,6 +155,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// The insurance fund pays for withdrawn fees that a restored venue lacks. Before, the fees went negative.
+    pub fn insures_lacking_fees(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A restore tells custody of no confirmation, void or reversal a second time, and of nothing but deposits
     /// from its backup's last entries.
     pub fn tells_custody_once(self) -> bool {
@@ -210,6 +220,11 @@ impl Rules {
     /// A grant or an upgrade ends with the key that gave it, a restricted owner's upgrade waits, and an agent
     /// ends at the close that reaches its time. Before, each was checked only when it was set up, or a close late.
     pub fn ends_lapsed_rights(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// An upgrade's delay stands still for a user who cannot leave. Before, only for what kept all of them in.
+    pub fn waits_for_users(self) -> bool {
         self >= Self(6)
     }
 
@@ -299,6 +314,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A held order that is only made smaller keeps its turn. Before, it went behind the others, and its own exits.
+    pub fn keeps_turns(self) -> bool {
+        self >= Self(6)
+    }
+
     /// A request's operations use up [order ids](Op::order_ids) whatever their results. Before, only an
     /// accepted order took one, so each id depended on all earlier results.
     pub fn numbers_by_place(self) -> bool {
@@ -330,6 +350,11 @@ impl Rules {
 
     /// A funding sample is taken unless the orders that wait for a jump would change it. Before, any one stopped it.
     pub fn samples_past_waiting_orders(self) -> bool {
+        self >= Self(6)
+    }
+
+    /// No vote's expiry confirms a jump. Before, the last key to have sent a wrong price became a majority of one.
+    pub fn counts_expiring_votes(self) -> bool {
         self >= Self(6)
     }
 
@@ -442,6 +467,12 @@ impl Rules {
     /// followed the mark.
     pub fn doubts_margins(self) -> bool {
         self >= Self(4)
+    }
+
+    /// An entry with both a customer's and a program's cancel-all has one result. Before, it may have been executed
+    /// by release 0.5.0, whose result depended on a replica's threads.
+    pub fn sweeps_in_log_order(self) -> bool {
+        self >= Self(6)
     }
 
     /// The state knows when each order id was given out.

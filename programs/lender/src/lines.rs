@@ -36,10 +36,10 @@ impl Lender<'_> {
             return Line::Standing { uncovered: (debt.owed - backing.unwrap_or(0)).max(0) };
         }
         let (overdue, watches) = (self.context.time > debt.loan.due, self.watches_lines());
-        let is_rich = || !watches || act::try_require_margin(debt.account, debt.owed).is_ok();
-        if debt.owed == 0 || self.credit(debt) == 0 || (!overdue && is_rich()) {
+        if debt.owed == 0 || self.credit(debt) == 0 || (!overdue && !watches) {
             return Line::Standing { uncovered: 0 };
         }
+        // A check of margin would be cheaper, but anybody's gas would then tell whether it had passed.
         // One that hides from the pool has nothing, or its choice would keep the pool from being priced.
         let means = watches.then(|| act::appraise(debt.account).unwrap_or_default());
         let lacks = |debt: Atoms| means.map_or(0, |it| (debt - it.worst.max(0)).max(0));

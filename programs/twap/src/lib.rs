@@ -17,8 +17,14 @@ use kestrel_program::{
 
 const JOBS: Map<AccountId, Job> = Map::new(b'j');
 const GAS: GasLimits = GasLimits { all: SLICE_GAS[0], late: SLICE_GAS[1] };
-/// It must differ from those of the account's live orders.
-const CLIENT_ID: u64 = u64::MAX - 7;
+
+/// It is the order's `oid`, so each slice needs its own, which JavaScript reads exactly. These lie just below those
+/// that the venue gives to wallets' orders. An account has at most one slice in each second.
+fn client_id(context: &Context) -> u64 {
+    3 << 50
+        | u64::from((context.time / 1_000) as u32) << 18
+        | u64::from(context.program % (1 << 18))
+}
 
 fn name(account: AccountId, slice: u32) -> u64 {
     u64::from(account) << 32 | u64::from(slice)
@@ -127,8 +133,13 @@ fn slice(context: &Context, account: AccountId, mut job: Job, number: u32) -> Op
     let mut fills = None;
     if size > 0 {
         let (side, any_price) = if lots > 0 { (Side::Buy, Ticks::MAX) } else { (Side::Sell, 1) };
-        let order =
-            order::immediate(CLIENT_ID, job.market, side, size, job.limit.unwrap_or(any_price));
+        let order = order::immediate(
+            client_id(context),
+            job.market,
+            side,
+            size,
+            job.limit.unwrap_or(any_price),
+        );
         let traded = act::try_orders_granted(account, &[order]).unwrap_or_default();
         job.note_fills(traded.fills.len() as u64, traded.fills.iter().map(|fill| fill.lots).sum());
         fills = Some(traded.fills.len());

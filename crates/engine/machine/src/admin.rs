@@ -19,6 +19,10 @@ impl Machine {
                 self.slow.set_upgrade_delay(delay)?;
                 self.emit(account, Event::Done);
             }
+            Admin::WaiveExits { program } => {
+                self.slow.waive_exits(program)?;
+                self.emit(account, Event::Done);
+            }
             Admin::SetAccountStatus { account, status } => self.set_status(account, status)?,
             Admin::CancelOrders { account, market } => self.cancel_orders(account, market)?,
             Admin::SetAccountCeilings { account, ceilings } => {

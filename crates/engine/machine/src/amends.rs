@@ -186,6 +186,9 @@ impl Machine {
             let time = history.time();
             self.forks.rights.note_restore(history, known);
             self.forks.rights.note_changes(amends);
+            if self.rules().amends_lock_nobody_out() {
+                self.forks.rights.begin_decisions(history);
+            }
             self.cut_off(CutoffRow {
                 address: SessionId(time.0),
                 native: SessionId::at(time, u64::MAX),
@@ -195,8 +198,11 @@ impl Machine {
     }
 
     /// Takes what has come to light since. Blocks below its mark may not all have been read, so what
-    /// lasts counts even from those.
+    /// lasts counts even from those. With nothing but a mark, it says how far a restore has read a history.
     pub(crate) fn amend_late(&mut self, amends: &Amends) {
+        if self.rules().amends_lock_nobody_out() && *amends == Amends::mark(amends.known_to) {
+            self.forks.rights.note_read_to(amends.known_to);
+        }
         let (cutoff, spared) = (self.keys.cutoff, self.sparing_last_operator(amends));
         let amends = spared.as_ref().unwrap_or(amends);
         if let Some(known) = cutoff.known {

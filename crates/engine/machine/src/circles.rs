@@ -6,6 +6,7 @@
 use crate::debts::{DebtRow, Pair};
 use itertools::Itertools;
 use kestrel_types::*;
+use std::collections::BTreeMap;
 
 /// Debts that form no circle. An account goes by its index in `accounts`.
 pub(crate) struct Netting {
@@ -132,11 +133,40 @@ impl Netting {
     }
 }
 
+/// Cancels the circles that debts form if each customer's accounts count as one. What is cancelled is owed
+/// through the masters instead, so that no account gains or loses by it.
+pub(crate) fn net_among_customers(
+    mut debts: Vec<(Pair, DebtRow)>,
+    master_of: impl Fn(AccountId) -> AccountId,
+) -> Vec<(Pair, DebtRow)> {
+    let customers = |(payer, receiver)| (master_of(payer), master_of(receiver));
+    if debts.iter().all(|it| customers(it.0) == it.0) {
+        return debts;
+    }
+    let outward = debts.iter().map(|it| (customers(it.0), it.1)).filter(|it| it.0.0 != it.0.1);
+    let mut left = BTreeMap::from_iter(Netting::of(&[], &outward.collect_vec()).left());
+    let mut within = Vec::new();
+    for ((payer, receiver), row) in &mut debts {
+        let (from, to) = customers((*payer, *receiver));
+        if from == to {
+            continue;
+        }
+        let stays = left.get(&(from, to)).map_or(Atoms::ZERO, |it| it.amount.min(row.amount));
+        left.entry((from, to)).and_modify(|it| it.amount -= stays);
+        let cancelled = DebtRow { amount: row.amount - stays, is_internal: true };
+        within.extend([((*payer, from), cancelled), ((to, *receiver), cancelled)]);
+        row.amount = stays;
+    }
+    let is_debt = |it: &(Pair, DebtRow)| it.0.0 != it.0.1 && it.1.amount > Atoms::ZERO;
+    debts.retain(is_debt);
+    within.retain(is_debt);
+    Netting::of(&debts, &within).left().collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use rand::{Rng, SeedableRng};
-    use std::collections::BTreeMap;
 
     fn transfers(seed: u64, accounts: u32, count: usize) -> Vec<(Pair, DebtRow)> {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);

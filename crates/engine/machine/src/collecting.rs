@@ -131,7 +131,7 @@ impl Machine {
         true
     }
 
-    /// Whether an account that owes may send an operation. The slow lane reverts a call that brings it no money.
+    /// Whether an account that owes may send an operation. The slow lane reverts a call unless it alone gains money.
     #[cold]
     pub(crate) fn is_open_to_debtor(&self, op: &Op) -> bool {
         match op {

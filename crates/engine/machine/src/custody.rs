@@ -3,12 +3,28 @@
 use crate::Machine;
 use kestrel_types::{AccountId, Admin, Atoms, Custody, Event, Op, Reference};
 
+/// Whether the custody feed shows an event.
+pub fn is_custody_line(event: &Event) -> bool {
+    matches!(event, Event::Custody(_) | Event::CustodyStep(_))
+}
+
 impl Machine {
     /// Whether it is between a branch and the end of its restore, where custody may know of each movement already.
     pub(crate) fn repeats_last_entries(&self) -> bool {
         self.rules().tells_custody_once()
             && self.forks.has_branched()
             && !self.has_ended_restore(self.history())
+    }
+
+    /// Takes all its output, and gives the custody feed's lines in that and in what it has yet to put out.
+    pub(crate) fn take_custody_lines(&mut self) -> Vec<Event> {
+        let mut events = Vec::new();
+        while let Some(output) = self.take_output() {
+            events.extend(output.encode().updates.iter().flatten().flat_map(|it| it.events));
+        }
+        events.extend(self.outbox.open.raw.events.iter().map(|it| it.1.clone()));
+        events.retain(is_custody_line);
+        events
     }
 
     /// Tells of an operation that has just run, and whose result is the event at `result_at`.

@@ -4,7 +4,7 @@
 //! account owes, and keeps it from spending that. The debts never form a circle, in which each would wait for the next.
 
 use crate::Machine;
-use crate::circles::Netting;
+use crate::circles::{Netting, net_among_customers};
 use crate::side_table::{Letter, SIDE_TABLES, SideTable};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,11 @@ impl Machine {
         }
         let old = Vec::from_iter(self.customers.debts.iter().map(|(key, row)| (key.1, *row)));
         old.iter().for_each(|(pair, row)| self.cancel_debt(*pair, row.amount));
-        for (pair, row) in Netting::of(&old, &new).left() {
+        let mut left = Vec::from_iter(Netting::of(&old, &new).left());
+        if self.rules().debts_bind_customers() {
+            left = net_among_customers(left, |it| self.exchange.controls().head_of(it));
+        }
+        for (pair, row) in left {
             self.exchange.add_owed(pair.0, row.amount);
             self.customers.debts.set((Letter, pair), Some(row));
         }

@@ -136,7 +136,7 @@ fn decode_part(requests: &Packed<Request>) -> (Vec<Request>, Option<Rules>) {
     let (mut batch, mut needs) = (Vec::with_capacity(requests.raw().count()), Some(Rules::FIRST));
     for request in requests.iter_whole() {
         match request {
-            Ok(it) if it.id.seq > 0 && it.ops.len() <= REQUEST_OPS_MAX => {
+            Ok(it) if it.id.seq > 0 && !Request::is_too_long(&it.ops) => {
                 needs = needs.map(|rules| rules.max(Rules::needed_for(&it.ops)));
                 batch.push(it);
             }

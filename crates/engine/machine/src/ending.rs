@@ -41,8 +41,8 @@ pub struct Ending {
     pub retaken: Vec<Retaken>,
     /// Those without a reference that it may lack, which only its records can tell.
     pub doubtful: Vec<PaidOut>,
-    /// The programs that are paused, although their owners resumed them later.
-    pub paused: Vec<AccountId>,
+    /// Describes the rights, keys and code that were given later, and that the restored state lacks.
+    pub undone: BTreeSet<String>,
     /// The programs that are paused because an account that owes has handed them over, each with that account.
     pub stopped: Vec<(AccountId, AccountId)>,
     /// The lost rights that come back, since the rules cannot take them away.
@@ -51,6 +51,8 @@ pub struct Ending {
     pub unset: Vec<Admin>,
     /// The accounts that are set aside and were sub-accounts, with their masters.
     pub sub_accounts: Vec<(AccountId, AccountId)>,
+    /// Each known sub-account's master.
+    pub masters: BTreeMap<AccountId, AccountId>,
     /// Whether too few folders tell of the end to be sure of it.
     pub is_end_presumed: bool,
     /// The block after which nothing is known, unless any folder tells how the venue ended.
@@ -73,8 +75,9 @@ impl Ending {
     }
 
     /// How many entries end a restore under these rules.
-    pub fn length(rules: Rules) -> u64 {
-        1 + u64::from(rules.amends_restores() && !rules.holds_withdrawals())
+    pub fn length(rules: Rules, findings: &Findings) -> u64 {
+        1 + marks(rules, findings).count() as u64
+            + u64::from(rules.amends_restores() && !rules.holds_withdrawals())
     }
 
     /// For a log that cannot be executed here. It leaves out all that only the state could decide.
@@ -96,15 +99,22 @@ impl Ending {
                     unknown_after,
                     ..Restore::default()
                 };
-                vec![Entry::Restore(restore.into())]
+                [Entry::Restore(restore.into())].into_iter().chain(marks(rules, findings)).collect()
             }
             false => {
-                let none = (Self::length(rules) > 1).then(|| Entry::Requests(<_>::default()));
+                let none =
+                    (Self::length(rules, findings) > 1).then(|| Entry::Requests(<_>::default()));
                 none.into_iter().chain([Entry::Amend(amends.into())]).collect()
             }
         };
         Self { entries, rules, unknown_after, ..Self::default() }
     }
+}
+
+/// Tells the state how far each history has been read, so that no replica brings in what that one discarded.
+fn marks(rules: Rules, findings: &Findings) -> impl Iterator<Item = Entry> {
+    let ends = findings.read_to().into_iter().filter(move |_| rules.amends_lock_nobody_out());
+    ends.map(|end| Entry::Addendum(Amends::mark(end).into()))
 }
 
 /// Each later history took a generation of its own, even if nothing shows a number of that.
@@ -115,7 +125,7 @@ fn next_generation(own: Generation, findings: &Findings) -> Generation {
 
 impl Machine {
     /// How a restore of this state ends. `committed` is what it had at the last entry that is known to be
-    /// committed, unless that is its last.
+    /// committed, unless that is its last. It lists as `repeated` only what is in no output that has been taken.
     pub fn end_restore(
         mut self,
         committed: Option<&Roster>,
@@ -124,6 +134,7 @@ impl Machine {
     ) -> Ending {
         self.run_held();
         self.deliver_arrivals();
+        let repeated = self.take_custody_lines();
         let (rules, roster, unknown_after) =
             (self.rules(), self.roster(), findings.unknown_after());
         let generation = next_generation(self.generation(), findings);
@@ -164,9 +175,7 @@ impl Machine {
             let bounds = self.bounds_of_master(family, &amends, &settings);
             ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
         }
-        let is_doubtful = |it: &PaidOut| !self.has_taken(it) && self.may_have_run(it, findings);
-        let is_restored = self.history() != HistoryId::ORIGINAL;
-        let doubtful = findings.paid().filter(|it| is_restored && is_doubtful(it)).collect();
+        let doubtful = self.doubtful(findings);
         let is_end_presumed = unknown_after.is_none() && !findings.is_end_witnessed();
         let (redone, retaken, cleared) = if rules.holds_withdrawals() {
             self.try_booking(findings)
@@ -193,7 +202,7 @@ impl Machine {
                 paid,
                 unknown_after: unknown_after.or(is_end_presumed.then_some(findings.told_to)),
             };
-            vec![Entry::Restore(restore.into())]
+            [Entry::Restore(restore.into())].into_iter().chain(marks(rules, findings)).collect()
         } else {
             amends.unnumbered = set_aside;
             amends.revoked.extend(&unsure_keys);
@@ -203,22 +212,23 @@ impl Machine {
             }
             roster.ending_before_rules_5(amends, ops, history)
         };
-        let unsure_keys = unsure_keys.into_iter().collect();
         Ending {
             entries,
             rules,
             amended,
-            unsure_keys,
+            unsure_keys: unsure_keys.into_iter().collect(),
             unsure_rights,
             settings,
             cleared,
             accounts: roster.accounts.clone(),
+            repeated,
+            masters: findings.masters.clone(),
             redone,
             retaken,
             doubtful,
             stopped,
             is_end_presumed,
-            paused: roster.programs_to_resume(&findings.amends),
+            undone: roster.undone(findings),
             regained: findings.lost_beyond(rules),
             unset: findings.settings_beyond(rules),
             sub_accounts,
@@ -268,9 +278,15 @@ impl Machine {
         paid.reference.request().is_some_and(is_spent) && !findings.never_ran.contains(paid)
     }
 
+    fn doubtful(&self, findings: &Findings) -> Vec<PaidOut> {
+        let is_doubtful = |it: &PaidOut| !self.has_taken(it) && self.may_have_run(it, findings);
+        let is_restored = self.history() != HistoryId::ORIGINAL;
+        findings.paid().filter(|it| is_restored && is_doubtful(it)).collect()
+    }
+
     /// The movements and the withdrawals that this state lacks.
     fn lacking(&self, findings: &Findings) -> Retake {
-        let mut naming = Naming::new(self);
+        let mut naming = Naming::new(self, &findings.movements);
         let movements = naming.movements(&findings.movements, |_, _| true);
         let paid = Vec::from_iter(findings.paid().filter(|it| !self.may_have_run(it, findings)));
         Retake { movements, paid: naming.paid(paid.iter().collect()).collect() }
@@ -279,6 +295,8 @@ impl Machine {
     /// Books the money that this state lacks, to see what becomes of it and whose orders are in its way.
     fn try_booking(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
         let Retake { movements, paid } = self.lacking(findings);
+        let fees = paid.iter().filter(|it| it.account == AccountId::VENUE).map(|it| it.amount);
+        let fees_lacking = self.exchange.fees_lacking(fees.sum(), self.slow.fees());
         let short = self.book_again(&movements, &paid);
         let cleared = self.free_what_orders_hold(short);
         self.collect_owed();
@@ -289,7 +307,8 @@ impl Machine {
             }
             _ => None,
         });
-        let (confirmed, mut owed) = (BTreeSet::from_iter(confirmed), BTreeMap::new());
+        let confirmed = BTreeSet::from_iter(confirmed);
+        let mut owed = BTreeMap::from([(AccountId::VENUE, fees_lacking)]);
         // What an account still owes is put down to its last withdrawals.
         let take = |paid: PaidOut| {
             if self.known(paid.account).is_err() {
@@ -316,7 +335,8 @@ impl Machine {
     fn try_requests(&mut self, findings: &Findings) -> (Vec<Redone>, Vec<Retaken>, Vec<AccountId>) {
         let refused =
             |(sender, movement)| Redone { sender, movement, outcome: Err(Reject::NotPermitted) };
-        let movements = Naming::new(self).movements(&findings.movements, |_, _| true);
+        let movements =
+            Naming::new(self, &findings.movements).movements(&findings.movements, |_, _| true);
         let short = self.retaken(findings).into_iter().filter(|it| it.taken < it.paid.amount);
         let cleared = self.free_what_orders_hold(short.map(|it| it.paid.account).collect());
         (movements.into_iter().map(refused).collect(), self.retaken(findings), cleared)

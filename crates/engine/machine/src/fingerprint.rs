@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     /// The newest rules' fingerprint, which moves to [`RELEASED`] when they are released.
-    const OPEN: u128 = 0x610ffc713c4e91ca9ac75678670584be;
+    const OPEN: u128 = 0x685381f5d49ef40251098c2e9842499d;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

@@ -134,6 +134,17 @@ impl Forks {
         self.successor(at.0).is_some_and(|it| self.rights.is_news(right, at, it, is_fresh))
     }
 
+    /// Whether a restore has had an abandoned block as it was committed.
+    pub fn has_read(&self, at: Moment) -> bool {
+        let mut ends = self.rights.read_to().chain(self.restore_after(at.0).map(|it| it.to));
+        ends.any(|end| is_within(at, end))
+    }
+
+    /// Whether it can tell the rights that it has from an abandoned history from those that were given since.
+    pub fn has_decisions_after(&self, abandoned: HistoryId) -> bool {
+        self.successor(abandoned).is_some_and(|it| self.rights.has_decisions_of(it))
+    }
+
     /// The history whose restore abandoned the rest of this one.
     fn successor(&self, history: HistoryId) -> Option<HistoryId> {
         self.forks.keys().copied().find(|it| *it > history)

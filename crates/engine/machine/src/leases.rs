@@ -20,7 +20,7 @@ use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, slice::from_ref};
 
 const WITHIN: RangeInclusive<Millis> = Millis(500)..=Millis(60_000);
 const PER_ACCOUNT_MAX: usize = 64;
@@ -79,12 +79,15 @@ impl Leases {
         self.put(session, Some(LeaseRow { until, ..self.rows[&session].clone() }));
     }
 
+    fn of_account(&self, account: AccountId) -> impl Iterator<Item = (&SessionRef, &LeaseRow)> {
+        let from = self.rows.range(((account, KeyId(0)), SessionId(0))..);
+        from.take_while(move |(session, _)| session.0.0 == account)
+    }
+
     /// Makes room for another of an account's, if it must by forgetting the oldest that has run out.
     fn make_room(&mut self, account: AccountId) -> Result<(), Reject> {
-        let from = self.rows.range(((account, KeyId(0)), SessionId(0))..);
-        let own = from.take_while(|(session, _)| session.0.0 == account);
-        if own.clone().count() >= PER_ACCOUNT_MAX {
-            let lapsed = own.filter(|(_, row)| row.until.is_none()).map(|(session, _)| *session);
+        if self.of_account(account).count() >= PER_ACCOUNT_MAX {
+            let lapsed = self.of_account(account).filter(|it| it.1.until.is_none()).map(|it| *it.0);
             self.put(lapsed.min_by_key(|session| session.1).ok_or(Reject::TableFull)?, None);
         }
         Ok(())
@@ -111,18 +114,24 @@ impl Leases {
         later.filter(|(_, row)| row.until.is_some()).map(|(_, row)| &row.markets[..])
     }
 
-    /// Whether a lease is running, and the wallet has not moved on from an action's markets since it signed that.
+    /// Whether an action that was sent under a lease may run. It may not once the lease's wallet has moved on
+    /// from a market in which it could change orders.
     fn answers_for(&self, lease: SessionId, action: &Request) -> bool {
-        let (key, nonce) = session_of(action.account, action.id);
-        let markets = action.ops.iter().filter_map(|op| match op {
-            Op::Place { order, .. } => Some(order.market),
-            Op::Modify(it) | Op::Supersede(it) => Some(it.order.market),
-            Op::Quote(ladder) => Some(ladder.market),
+        let (own, nonce) = session_of(action.account, action.id);
+        let of_another_key = || self.of_account(action.account).find(|it| it.0.1 == lease);
+        let found = self.rows.get_key_value(&(own, lease)).or_else(of_another_key);
+        let (key, leased) = found.map_or((own, &[][..]), |(it, row)| (it.0, &row.markets));
+        let reaches = action.ops.iter().filter_map(|op| match op {
+            Op::Place { order, .. } => Some(from_ref(&order.market)),
+            Op::Modify(it) | Op::Supersede(it) => Some(from_ref(&it.order.market)),
+            Op::Quote(ladder) => Some(from_ref(&ladder.market)),
+            Op::CancelAll { market } => Some(market.as_slice()),
+            Op::Cancel(OrderRef::Tag(_)) | Op::SetDeadMan { .. } => Some(leased),
             _ => None,
         });
-        let covers =
-            |own: &[MarketId]| markets.clone().any(|it| own.is_empty() || own.contains(&it));
-        self.is_in_force((key, lease)) && !self.successors((key, nonce.max(lease))).any(covers)
+        let covers = |theirs| reaches.clone().any(|reach| overlap(reach, theirs));
+        (self.is_in_force((key, lease)) || !action.ops.iter().any(Op::needs_running_lease))
+            && !self.successors((key, nonce.max(lease))).any(covers)
     }
 
     /// Has the next close end those of a key.
@@ -147,7 +156,8 @@ impl Leases {
     pub fn note_request(&mut self, request: &Request, rules: Rules) -> bool {
         let session = session_of(request.account, request.id);
         if rules.ties_actions_to_leases()
-            && request.needed_lease().is_some_and(|id| !self.answers_for(id, request))
+            && Request::lease_named_by(&request.ops)
+                .is_some_and(|id| !self.answers_for(id, request))
         {
             return false;
         }
@@ -298,6 +308,11 @@ impl Machine {
         self.held.cut_off.push((account, markets));
         looks + work
     }
+}
+
+/// An empty list means all markets.
+fn overlap(one: &[MarketId], other: &[MarketId]) -> bool {
+    one.is_empty() || other.is_empty() || one.iter().any(|it| other.contains(it))
 }
 
 /// Those of a lease's markets that no other list has, if there are any. An empty list means all.

@@ -30,6 +30,7 @@ mod gifts;
 mod held_requests;
 mod keeper;
 mod keys;
+mod late_changes;
 mod later_settings;
 mod leases;
 mod machine;
@@ -61,11 +62,13 @@ mod streams;
 mod sub_accounts;
 mod turns;
 mod two_steps;
+mod undone;
 mod views;
 mod vitals;
 mod waiting;
 mod withdrawals;
 
+pub use custody::is_custody_line;
 pub use decoding::Requests;
 pub use ending::{Ending, Retaken};
 pub use fingerprint::{digest_of, fingerprint, released_fingerprint};
@@ -75,6 +78,7 @@ pub use kestrel_slow_lane::{
     Allowance, BlockWork, Cause, Detour, DryRun, Plan, Question, Stopwatch,
 };
 pub use kestrel_workers::Workers;
+pub use late_changes::LateChanges;
 pub use later_settings::Setting;
 pub use machine::{Machine, Trial};
 pub use output::Output;
@@ -82,3 +86,4 @@ pub use records::BadRecord;
 pub use redoing::Redone;
 pub use retaking::LateMoney;
 pub use roster::{Amended, Roster};
+pub use undone::key_start;

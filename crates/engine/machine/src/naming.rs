@@ -46,6 +46,7 @@ fn gist(funds: &Funds) -> Funds {
 fn is_same(sent: &Funds, held: &Funds) -> bool {
     match (sent, held) {
         (Funds::Deposit { amount, .. }, Funds::OpenAccount { deposit, .. }) => amount == deposit,
+        (Funds::RequestWithdrawal { .. }, Funds::RequestWithdrawal { .. }) => sent == held,
         _ => gist(sent) == gist(held),
     }
 }
@@ -65,11 +66,29 @@ pub(crate) struct Naming<'a> {
     machine: &'a Machine,
     planned: BTreeMap<AccountId, BTreeMap<Reference, Funds>>,
     paid: BTreeSet<(AccountId, Reference)>,
+    /// Each history's requests, and whether it confirmed them. Their ends and payments name no destination.
+    requests: BTreeMap<(PaidOut, HistoryId), (Movement, bool)>,
+}
+
+fn payment(RequestedWithdrawal { account, reference, amount }: &RequestedWithdrawal) -> PaidOut {
+    PaidOut { account: *account, reference: reference.clone(), amount: *amount }
 }
 
 impl<'a> Naming<'a> {
-    pub fn new(machine: &'a Machine) -> Self {
-        Self { machine, planned: BTreeMap::new(), paid: BTreeSet::new() }
+    pub fn new(machine: &'a Machine, known: &BTreeSet<PastMovement>) -> Self {
+        let mut requests = BTreeMap::new();
+        for &(((history, _), _), account, ref sent) in known {
+            if let Funds::RequestWithdrawal { amount, .. } = sent.funds {
+                let paid = PaidOut { account, reference: sent.reference.clone(), amount };
+                requests.insert((paid, history), (sent.clone(), false));
+            }
+        }
+        for (((history, _), _), _, sent) in known {
+            if let Funds::ConfirmWithdrawal(it) = &sent.funds {
+                requests.entry((payment(it), *history)).and_modify(|it| it.1 = true);
+            }
+        }
+        Self { machine, planned: BTreeMap::new(), paid: BTreeSet::new(), requests }
     }
 
     fn place(&self, sender: AccountId, Movement { reference, funds }: &Movement) -> Place {
@@ -98,18 +117,28 @@ impl<'a> Naming<'a> {
         free.map_or_else(|| Place::Had(reference.clone()), Place::Free)
     }
 
-    /// Whether the state has a movement.
-    pub fn has(&self, sender: AccountId, sent: &Movement) -> bool {
-        matches!(self.place(sender, &self.with_own_request(sent)), Place::Had(_))
+    /// The reference under which the state has a movement of some history, if it does.
+    pub fn name_of(
+        &self,
+        history: HistoryId,
+        sender: AccountId,
+        sent: &Movement,
+    ) -> Option<Reference> {
+        match self.place(sender, &self.with_own_request(history, sent)) {
+            Place::Had(name) => Some(name),
+            _ => None,
+        }
     }
 
-    /// A confirmation or a void, naming its request as this history does.
-    fn with_own_request(&self, sent: &Movement) -> Movement {
+    /// A confirmation or a void of some history, naming its request as this one does.
+    pub fn with_own_request(&self, history: HistoryId, sent: &Movement) -> Movement {
         let mut sent = sent.clone();
         if let Funds::ConfirmWithdrawal(it) | Funds::VoidWithdrawal(it) = &mut sent.funds {
-            let (reference, funds) = (it.reference.clone(), Funds::Withdraw(it.amount));
+            let key = (payment(it), history);
+            let request =
+                self.requests.get(&key).map_or_else(|| key.0.movement(), |it| it.0.clone());
             let (Place::Had(name) | Place::Planned(name) | Place::Free(name)) =
-                self.place(it.account, &Movement { reference, funds });
+                self.place(it.account, &request);
             it.reference = name;
         }
         sent
@@ -123,7 +152,7 @@ impl<'a> Naming<'a> {
     ) -> Vec<(AccountId, Movement)> {
         let (mut lacking, mut displaced) = (Vec::new(), BTreeSet::new());
         for &(((history, _), _), sender, ref sent) in in_turn(all) {
-            let mut own = self.with_own_request(sent);
+            let mut own = self.with_own_request(history, sent);
             let Place::Free(name) = self.place(sender, &own) else { continue };
             match &sent.funds {
                 // With its reversal it comes to nothing, and that must not hit the deposit which has its reference.
@@ -146,11 +175,17 @@ impl<'a> Naming<'a> {
     /// A withdrawal as the state would take it, unless it has.
     pub fn lacking(&self, paid: &PaidOut) -> Option<PaidOut> {
         let under = |reference| PaidOut { reference, ..*paid };
-        match self.place(paid.account, &paid.movement()) {
+        let lacking = |sent: &Movement| match self.place(paid.account, sent) {
             Place::Had(name) => {
                 Some(under(name)).filter(|it| self.machine.unconfirmed(it).is_some())
             }
             Place::Planned(name) | Place::Free(name) => Some(under(name)),
+        };
+        let [first, last] = [0, u64::MAX].map(|it| (paid.clone(), HistoryId(it)));
+        let mut confirmed = self.requests.range(first..=last).filter(|it| it.1.1).peekable();
+        match confirmed.peek() {
+            Some(_) => confirmed.find_map(|it| lacking(&it.1.0)),
+            None => lacking(&paid.movement()),
         }
     }
 

@@ -226,7 +226,11 @@ impl Machine {
                 let found = Query::Key { account: Some(*account), key: *key };
                 let Reply::Key(key) = self.look_up_rights(&found)? else { unreachable!() };
                 let has_lease = self.leases[*account].has(((*account, key.id), *session));
-                Reply::Logon { key, has_lease }
+                Reply::Logon {
+                    key,
+                    has_lease,
+                    customer: self.exchange.controls().head_of(*account),
+                }
             }
             Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
             Query::Holder { key, among: Among::Only(account) } => {

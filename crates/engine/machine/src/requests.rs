@@ -1,5 +1,6 @@
 //! Runs a fast block's requests. See `docs/traders/native-api.md`.
 
+use crate::allowance::Allowances;
 use crate::{
     Machine,
     decoding::{Requests, Section, Sorted, foresee},
@@ -139,7 +140,10 @@ impl Machine {
         let (rules, now) = (self.rules(), self.head.time);
         let Keys { sessions, cutoff, permissions, .. } = &mut self.keys;
         let admitting = Admitting { rules, now, cutoff, permissions };
-        let admission = sessions[account].admit(request, due, &self.leases[account], &admitting);
+        let allowances = Allowances(&self.customers.allowances, self.exchange.program_time());
+        let has_memo_left = || allowances.has_memo_left(self.exchange.controls().head_of(account));
+        let admission =
+            sessions[account].admit(request, due, &self.leases[account], &admitting, has_memo_left);
         match admission {
             Admission::Run(slot, ahead_until) => {
                 self.run_admitted(request, Admitted { slot, ahead_until, due, ops_done: 0 }, ahead)
@@ -161,6 +165,7 @@ impl Machine {
     ) {
         let (account, Admitted { slot, ahead_until, due, ops_done }) = (request.account, admitted);
         if let Some(until) = ahead_until {
+            self.count_memo(account);
             self.tell_memo(Memo::Ahead { account, key: request.id.key, until });
             self.outbox.number_all_but(None, &mut self.streams);
         }

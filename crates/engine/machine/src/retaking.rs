@@ -25,9 +25,8 @@ pub struct LateMoney {
 impl LateMoney {
     /// Removes what a state can never take. Describes what is left to the operator, unless a restore has listed it.
     pub fn take_out_of_reach(&mut self, machine: &Machine) -> Vec<String> {
-        let is_settled =
-            |at: Moment| machine.forks.restore_after(at.0).is_some_and(|it| is_within(at, it.to));
-        let settled = BTreeSet::from_iter(self.unsure.extract_if(.., |it| is_settled(it.0)));
+        let settled = self.unsure.extract_if(.., |it| machine.forks.has_read(it.0));
+        let settled = BTreeSet::from_iter(settled);
         if !settled.is_empty() {
             self.paid
                 .retain(|(at, it)| !settled.contains(&(*at, it.account, it.reference.clone())));
@@ -57,18 +56,41 @@ impl LateMoney {
                 ));
             }
         }
+        left.extend(self.unsure_to_book(machine));
         left
+    }
+
+    /// Describes the movements that a state has yet to book, and that no custody feed may ever have shown.
+    fn unsure_to_book(&self, machine: &Machine) -> Vec<String> {
+        if self.unsure.is_empty() {
+            return Vec::new();
+        }
+        let naming = Naming::new(machine, &self.movements);
+        let paid = self.paid.iter().map(|(at, it)| (*at, it.account, it.movement()));
+        let moved = self.movements.iter().map(|(at, sender, it)| (at.0, *sender, it.clone()));
+        let is_to_book = |(at, sender, it): &(Moment, _, Movement)| {
+            self.unsure.contains(&(*at, *sender, it.reference.clone()))
+                && naming.name_of(at.0, *sender, it).is_none()
+        };
+        let describe = |(_, sender, it): (_, _, Movement)| {
+            format!(
+                "{}, which is booked although custody may never have been told",
+                it.describe(sender)
+            )
+        };
+        paid.chain(moved).filter(is_to_book).map(describe).collect()
     }
 
     /// Describes the deposits that the operator may not know of, and forgets those that have been sent again.
     pub fn unsent_deposits(&mut self, machine: &Machine) -> Vec<String> {
+        let naming = Naming::new(machine, &BTreeSet::new());
         self.deposits.retain(|&(at, account, amount, ref reference)| match reference.clone() {
             None => machine.may_have_missed(at, self.is_latecomers),
             // The restore that listed it may have been done again since.
             Some(reference) => {
                 let sent = Movement { reference, funds: Funds::Deposit { account, amount } };
                 machine.may_have_missed(at, true)
-                    && !Naming::new(machine).has(AccountId::VENUE, &sent)
+                    && naming.name_of(at.0, AccountId::VENUE, &sent).is_none()
             }
         });
         let describe = |(_, account, amount, reference)| {
@@ -80,17 +102,33 @@ impl LateMoney {
         self.deposits.iter().cloned().map(describe).collect()
     }
 
+    /// Describes the movements that a state refuses. Call it once there is no [next entry](Self::next_entry).
+    pub fn refused(&mut self, machine: &Machine) -> Vec<String> {
+        let naming = Naming::new(machine, &self.movements);
+        let describe = |((at, _), sender, sent): PastMovement| {
+            let why = machine.check_again(sender, &naming.with_own_request(at.0, &sent)).err()?;
+            Some((at, format!("{}, which is refused: {why}", sent.describe(sender))))
+        };
+        let refused = self.lacking_movements(machine, &naming).into_iter().filter_map(describe);
+        refused
+            .filter(|it| machine.may_have_missed(it.0, self.is_latecomers))
+            .map(|it| it.1)
+            .collect()
+    }
+
     /// Forgets the movements that a state has, and gives the others. It looks at no more transfers than fill an
     /// offer, since orders wait meanwhile.
-    fn lacking_movements(&mut self, machine: &Machine) -> BTreeSet<PastMovement> {
-        let (naming, mut lacking, mut transfers) = (Naming::new(machine), BTreeSet::new(), 0);
+    fn lacking_movements(&mut self, machine: &Machine, naming: &Naming) -> BTreeSet<PastMovement> {
+        let (mut lacking, mut transfers) = (BTreeSet::new(), 0);
         // One that cannot run is kept, since its request or deposit may yet come.
-        self.movements.retain(|past @ &(_, sender, ref it)| {
+        self.movements.retain(|past @ &(((history, _), _), sender, ref it)| {
             let is_transfer = it.funds.as_transfer(sender).is_some();
             if is_transfer && transfers == OFFER_MAX {
                 return true;
-            } else if naming.has(sender, it) {
-                return false;
+            } else if let Some(name) = naming.name_of(history, sender, it) {
+                // Only the steps of a request that has a stand-in tell its payment from its namesake's.
+                return !is_transfer
+                    && (name != it.reference || naming.with_own_request(history, it) != *it);
             }
             transfers += usize::from(is_transfer && machine.check_again(sender, it).is_ok());
             lacking.insert(past.clone())
@@ -101,7 +139,7 @@ impl LateMoney {
     /// The next entry that a state needs, if any. It forgets what the state has. Call
     /// [`Self::take_out_of_reach`] first.
     pub fn next_entry(&mut self, machine: &Machine) -> Option<Box<Retake>> {
-        let (mut naming, mut found) = (Naming::new(machine), 0);
+        let (mut naming, mut found) = (Naming::new(machine, &self.movements), 0);
         self.paid.retain(|(_, paid)| {
             let is_kept = found >= OFFER_MAX || naming.lacking(paid).is_some();
             found += usize::from(is_kept);
@@ -109,7 +147,8 @@ impl LateMoney {
         });
         let (mut offered, mut put_off) = (BTreeSet::new(), BTreeSet::new());
         // A request comes in one entry with its end, so that custody never sees it pending.
-        let movements = naming.movements(&self.lacking_movements(machine), |sender, it| {
+        let lacking = self.lacking_movements(machine, &naming);
+        let movements = naming.movements(&lacking, |sender, it| {
             let ends_one = match &it.funds {
                 Funds::ConfirmWithdrawal(it) | Funds::VoidWithdrawal(it) => {
                     offered.contains(&(it.account, it.reference.clone()))
@@ -139,7 +178,7 @@ impl Machine {
 
     /// Whether it has a withdrawal under a reference. One that had none may have run all the same.
     pub fn has_taken(&self, paid: &PaidOut) -> bool {
-        Naming::new(self).lacking(paid).is_none()
+        Naming::new(self, &BTreeSet::new()).lacking(paid).is_none()
     }
 
     /// Whether the restore that abandoned a block may not have read it. That has noted only the last which it read.

@@ -20,7 +20,11 @@ impl Row for RecoveredRow {
 
 /// What an account still owes of a deposit, from a reversal that fell short until the next.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct RestRow(Atoms);
+pub(crate) struct RestRow {
+    owed: Atoms,
+    /// The key that made that reversal alone under safeguards, and on which day.
+    by: Option<(KeyId, u64)>,
+}
 
 impl Row for RestRow {
     const TABLE: u8 = SIDE_TABLES;
@@ -53,15 +57,43 @@ impl Machine {
     /// How much of that no close has collected either.
     pub(crate) fn uncollected(&self, deposit: &Reference) -> Result<Atoms, Reject> {
         let (account, due) = self.unrecovered(deposit)?;
-        Ok(self.customers.rests.get(&(Letter, (account, deposit.clone()))).map_or(due, |it| it.0))
+        Ok(self
+            .customers
+            .rests
+            .get(&(Letter, (account, deposit.clone())))
+            .map_or(due, |it| it.owed))
+    }
+
+    /// Notes that a key alone has left the rest of this deposit owed, if there is any.
+    pub(crate) fn note_pursuer(&mut self, key: KeyId, deposit: &Reference) {
+        let Ok((account, _)) = self.unrecovered(deposit) else { return };
+        let name = (Letter, (account, deposit.clone()));
+        if let Some(&rest) = self.customers.rests.get(&name) {
+            let by = Some((key, self.head.time.0 / DAY_MS));
+            self.customers.rests.set(name, Some(RestRow { by, ..rest }));
+        }
+    }
+
+    /// What a key's reversals of today have left to the closes, of other deposits than this.
+    pub(crate) fn pursued_today(&self, key: KeyId, but_for: Option<&Reference>) -> Atoms {
+        let today = self.head.time.0 / DAY_MS;
+        (self.customers.rests.iter())
+            .filter(|(_, rest)| rest.by.is_some_and(|(by, day)| by == key && day >= today))
+            .map(|((_, (_, deposit)), _)| deposit)
+            .filter(|deposit| Some(*deposit) != but_for)
+            .filter_map(|deposit| Some(self.unrecovered(deposit).ok()?.1))
+            .sum()
     }
 
     /// Takes what a debtor owes of reversed deposits, from the account beside it.
     pub(crate) fn collect_reversed(&mut self, pair @ [debtor, payer]: [AccountId; 2]) {
         let later = self.customers.rests.range((Letter, (debtor, Reference::lowest()))..);
-        let own =
-            later.take_while(|((_, name), _)| name.0 == debtor).filter(|it| it.1.0 > Atoms::ZERO);
-        for (key, due) in Vec::from_iter(own.map(|(key, row)| (key.clone(), row.0))) {
+        let own = later
+            .take_while(|((_, name), _)| name.0 == debtor)
+            .filter(|it| it.1.owed > Atoms::ZERO);
+        for (key, RestRow { owed: due, by }) in
+            Vec::from_iter(own.map(|(key, row)| (key.clone(), *row)))
+        {
             let reason = TransferReason::DepositReversed;
             let taken =
                 self.out_of(pair, due, |exchange, out| exchange.collect(payer, due, reason, out));
@@ -69,7 +101,7 @@ impl Machine {
                 return;
             }
             self.withdrawals.note_taken(taken);
-            self.customers.rests.set(key, Some(RestRow(due - taken)));
+            self.customers.rests.set(key, Some(RestRow { owed: due - taken, by }));
         }
     }
 
@@ -96,19 +128,20 @@ impl Machine {
         let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
         let left = wanted - self.exchange.take_back(&family, wanted, reason, out);
         family.into_iter().for_each(|it| self.slow.note_withdrawal(it));
-        self.add_recovered(deposit, due - left);
-        if run == Run::Again {
-            // What it recovered the first time may have come from a deposit that is yet to be sent again.
+        // A restore counts all as reported, since it cannot tell how much of that the feed has shown.
+        let told = (due - left).max(Atoms::ZERO);
+        self.add_recovered(deposit, if run == Run::Again { due } else { told });
+        self.withdrawals.note_taken(due - left - told);
+        if run == Run::Again || self.rules().pursues_reversals() {
             self.exchange.add_owed(account, left);
-            self.add_recovered(deposit, left);
-        } else if left > Atoms::ZERO && self.rules().pursues_reversals() {
-            self.exchange.add_owed(account, left);
-            self.customers.rests.set(key, Some(RestRow(left)));
+        }
+        if left > Atoms::ZERO && self.rules().pursues_reversals() {
+            self.customers.rests.set(key, Some(RestRow { owed: left, by: None }));
         }
         self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
         let step = CustodyStepKind::Reversed { under };
-        if !self.tell_custody((account, deposit.clone()), due - left, step, run) {
-            self.withdrawals.note_taken(due - left);
+        if !self.tell_custody((account, deposit.clone()), told, step, run) {
+            self.withdrawals.note_taken(told);
         }
         Ok(account)
     }

@@ -64,6 +64,17 @@ impl From<Right> for RightKey {
     }
 }
 
+impl RightKey {
+    /// Has the first history in which [decisions](Rights::note_decision) were noted from the start. Since rules 6.
+    const DECIDED_FROM: Self = Self([32, 0, 0, 0, 0, 0, 0, 0, 0]);
+
+    /// Has the last block of a history that any restore has read. Since rules 6.
+    fn read_to(history: HistoryId) -> Self {
+        let [a, b, c, d, e, f, g, h] = history.0.to_be_bytes();
+        Self([33, a, b, c, d, e, f, g, h])
+    }
+}
+
 impl Key for RightKey {
     fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.0);
@@ -109,12 +120,34 @@ impl Rights {
     }
 
     pub fn note_changes(&mut self, amends: &Amends) {
-        for &(right, at, _) in &amends.rights {
-            let (key, row) = (right.into(), ChangeRow(at));
-            if self.changes.get(&key).is_none_or(|it| it.0 < at) {
-                self.edits.1.note(key, self.changes.insert(key, row), Some(row));
-            }
+        amends.rights.iter().for_each(|&(right, at, _)| self.raise(right.into(), at));
+    }
+
+    fn raise(&mut self, key: RightKey, to: Moment) {
+        if self.changes.get(&key).is_none_or(|it| it.0 < to) {
+            self.edits.1.note(key, self.changes.insert(key, ChangeRow(to)), Some(ChangeRow(to)));
         }
+    }
+
+    pub fn note_read_to(&mut self, last: Moment) {
+        self.raise(RightKey::read_to(last.0), last);
+    }
+
+    /// How far restores have read each history.
+    pub fn read_to(&self) -> impl Iterator<Item = Moment> {
+        let [first, last] = [0, u64::MAX].map(HistoryId).map(RightKey::read_to);
+        self.changes.range(first..=last).map(|it| it.1.0)
+    }
+
+    pub fn begin_decisions(&mut self, history: HistoryId) {
+        if !self.changes.contains_key(&RightKey::DECIDED_FROM) {
+            self.raise(RightKey::DECIDED_FROM, (history, BlockId::default()));
+        }
+    }
+
+    /// Whether it has noted every right that was given since a history began.
+    pub fn has_decisions_of(&self, history: HistoryId) -> bool {
+        self.changes.get(&RightKey::DECIDED_FROM).is_some_and(|it| it.0.0 <= history)
     }
 
     /// Notes a change in this history, which is later than every abandoned one. A right that is gone needs no row.

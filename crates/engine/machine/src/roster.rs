@@ -4,11 +4,12 @@ use crate::Machine;
 use crate::amends::UNKNOWN_KEY;
 use crate::keys::{KeyRef, KeyRow};
 use kestrel_types::*;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// A state's numbers and rights.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A state's numbers and rights. Stores of records note it, so another shape needs a new version of those notes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub(crate) rules: Rules,
     pub(crate) generation: Generation,
@@ -19,6 +20,8 @@ pub struct Roster {
     rights: BTreeSet<Right>,
     /// The delay of each program whose code can change.
     delays: BTreeMap<AccountId, Millis>,
+    /// What each program runs.
+    pub(crate) code: BTreeMap<AccountId, CodeHash>,
     /// When each live agent ends.
     agents: BTreeMap<KeyRef, Option<Millis>>,
     /// Each sub-account's master.
@@ -29,9 +32,11 @@ pub struct Roster {
     pub(crate) safeguards: Option<Safeguards>,
     /// Whether it comes from a restore whose unknowns the operator has yet to accept.
     pub has_unknown_past: bool,
+    /// How far its restores have read each history that they abandoned.
+    pub read_to: Vec<Moment>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub grant: KeyGrant,
     is_live: bool,
@@ -148,6 +153,31 @@ impl Roster {
         }
     }
 
+    /// Whether a right holds, if the state has what that is about.
+    pub(crate) fn holds(&self, right: Right) -> Option<bool> {
+        let is_known = match right {
+            _ if !right.exists_under(self.rules) => false,
+            Right::Holds(key, role) => return Some(self.roles.get(&key)?.contains(&role)),
+            Right::UpgradeSooner { program, delay } => {
+                return Some(self.upgrades_sooner(program, delay));
+            }
+            Right::Outlast { account, agent, until } => {
+                let (key, _) = self.of(account).find(|it| it.1.grant.key == agent)?;
+                return Some(self.outlasts(key, until));
+            }
+            Right::View { account, .. }
+            | Right::OwnLimits(account)
+            | Right::Permitted(account, _)
+            | Right::Unrestricted(account, _) => self.accounts.has(account),
+            Right::Run(program) | Right::Unpaused(program) | Right::Own { program, .. } => {
+                self.code.contains_key(&program)
+            }
+            Right::Open(it) | Right::Unhalted(it) => usize::from(it.0) < self.markets.len(),
+            Right::OneStepWithdrawals => true,
+        };
+        is_known.then(|| self.rights.contains(&right))
+    }
+
     /// Whether any account has a viewer.
     pub fn has_viewers(&self) -> bool {
         self.rights.iter().any(|it| matches!(it, Right::View { .. }))
@@ -245,20 +275,12 @@ impl Roster {
     }
 
     /// Whether a program is paused here, and was resumed later. Only an owner can do that again.
-    pub(crate) fn awaits_resuming(&self, program: AccountId, amends: &Amends) -> bool {
+    fn awaits_resuming(&self, program: AccountId, amends: &Amends) -> bool {
         let right = Right::Unpaused(program);
         self.rules.amends_lock_nobody_out()
             && self.accounts.has(program)
             && !self.rights.contains(&right)
             && amends.last_of(right) == Some(true)
-    }
-
-    pub(crate) fn programs_to_resume(&self, amends: &Amends) -> Vec<AccountId> {
-        let paused = amends.rights.iter().filter_map(|it| match it.0 {
-            Right::Unpaused(it) => self.awaits_resuming(it, amends).then_some(it),
-            _ => None,
-        });
-        paused.collect()
     }
 
     /// What gives programs the delays and the owners that they last had.
@@ -295,13 +317,11 @@ impl Roster {
     /// had them.
     pub fn learn_rights_from(&self, (later, at): (&Self, Moment), known: &Amends) -> Findings {
         let mut amends = Amends { known_to: at, ..Amends::default() };
-        let given_back = known.rights.iter().filter(|it| later.rights.contains(&it.0));
-        amends.rights.extend(given_back.map(|it| (it.0, at, true)));
-        amends.rights.extend(self.rights.difference(&later.rights).map(|it| (*it, at, false)));
-        let heirs = later.rights.difference(&self.rights);
-        let heirs = heirs
-            .filter(|it| matches!(it, Right::Own { program, .. } | Right::Unpaused(program) if self.accounts.has(*program)));
-        amends.rights.extend(heirs.map(|it| (*it, at, true)));
+        let told = known.rights.iter().filter(|it| later.rights.contains(&it.0) || it.2);
+        let gained = later.rights.iter().filter(|it| self.holds(**it) == Some(false));
+        let changed =
+            told.map(|it| &it.0).chain(self.rights.difference(&later.rights)).chain(gained);
+        amends.rights.extend(changed.filter_map(|&it| Some((it, at, later.holds(it)?))));
         for (&program, &delay) in
             later.delays.iter().filter(|it| self.upgrades_sooner(*it.0, *it.1))
         {
@@ -316,8 +336,9 @@ impl Roster {
         if later.rules.has_operator_roles() {
             later.roles.iter().for_each(|(key, roles)| amends.note_roles(*key, at, roles));
             // What has always been held is no news.
-            let was_told = |right| known.rights.iter().any(|it| it.0 == right);
-            amends.rights.retain(|it| !matches!(it, (Right::Holds(..), _, true)) || was_told(it.0));
+            let is_news =
+                |right| known.last_of(right).is_some() || self.holds(right) == Some(false);
+            amends.rights.retain(|it| !matches!(it, (Right::Holds(..), _, true)) || is_news(it.0));
         }
         // An account that is set aside has what every new one has.
         let opened = later.accounts.iter().filter(|it| !self.accounts.has(*it));
@@ -331,11 +352,28 @@ impl Roster {
         for (market, status) in (0..).map(MarketId).zip(&later.markets) {
             amends.note_status(market, at, *status);
         }
-        let mut findings = Findings { amends, ..Findings::default() };
+        let own = self.by_public();
+        let keys = later
+            .keys
+            .iter()
+            .filter(|(key, it)| it.is_live && !own.contains_key(&(key.0, it.grant.key)));
+        let code = later.code.iter().filter(|it| self.code.contains_key(it.0));
+        let gains = (keys.map(|(key, _)| Gain::Key(key.0, key.1)))
+            .chain(code.map(|(program, code)| Gain::Code(*program, *code)));
+        let gains = gains.map(|it| (at, it)).collect();
+        let mut findings = Findings { amends, gains, ..Findings::default() };
+        // A state lists no account's setting that is back at its default.
         for own in &self.settings {
-            if let Admin::SetFeeTier { account, .. } = *own {
-                findings.note_setting(at, &Admin::SetFeeTier { account, tier: FeeTier(0) });
-            }
+            let unset = match *own {
+                Admin::SetFeeTier { account, .. } => {
+                    Admin::SetFeeTier { account, tier: FeeTier(0) }
+                }
+                Admin::SetAccountCeilings { account, .. } => {
+                    Admin::SetAccountCeilings { account, ceilings: <_>::default() }
+                }
+                _ => continue,
+            };
+            findings.note_setting(at, &unset);
         }
         later.settings.iter().for_each(|it| findings.note_setting(at, it));
         findings
@@ -485,6 +523,8 @@ impl Machine {
         self.slow.paused().for_each(|program| _ = rights.remove(&Right::Run(program)));
         let delay = |it| Some((it, self.slow.ownership(it)?.upgrade_delay?));
         let delays = accounts.iter().filter_map(delay).collect();
+        let code = |it| Some((it, self.slow.ownership(it)?.code_hash));
+        let code = accounts.iter().filter_map(code).collect();
         let agents = accounts.iter().flat_map(|it| self.agents(it));
         let agents = agents.map(|(key, it)| (key, it.until)).collect();
         let controls = self.exchange.controls().iter();
@@ -497,6 +537,8 @@ impl Machine {
             keys: self.keys.iter().map(listed).collect(),
             rights,
             delays,
+            code,
+            read_to: self.forks.rights.read_to().collect(),
             agents,
             settings: self.settings(),
             roles: self.operator_keys().map(|it| (it.key, it.roles)).collect(),

@@ -123,8 +123,10 @@ impl Join<'_> {
                 let (market, trades) =
                     (self.turns.next_market(), self.outbox.open.raw.trades.len());
                 self.take_turn(head, market, left == 0);
-                let has_traded = self.outbox.open.raw.trades.len() > trades;
-                if !(has_traded && self.outbox.waiting.rebooking.has_waited((account, market))) {
+                let Outbox { open, waiting, .. } = &mut *self.outbox;
+                let may_have_fills =
+                    open.raw.trades.len() > trades || waiting.put_out_early(&mut open.raw.events);
+                if !(may_have_fills && waiting.rebooking.has_waited((account, market))) {
                     continue;
                 }
             }
@@ -145,7 +147,7 @@ impl Join<'_> {
         ends_answer: bool,
     ) {
         let Outbox { open, waiting, .. } = &mut *self.outbox;
-        let first = open.raw.events.len();
+        let (first, heir) = (open.raw.events.len(), self.turns.next_heir());
         self.turns.look_ahead(&waiting.rebooking, |it| self.streams[it].prefetch(it));
         let own_end = self.turns.take_turn(&mut waiting.rebooking, &mut open.raw);
         let is_other_removal = |at, event: &Event| match event {
@@ -161,5 +163,9 @@ impl Join<'_> {
             *whose == account && (is_latest || !is_other_removal(at, event))
         };
         self.outbox.number_turn((first, market), is_answer, self.streams);
+        if let Some(heir) = heir {
+            let own = self.outbox.open.raw.events.extract_if(first.., |it| it.0 == account);
+            self.outbox.waiting.keep_early(heir, own.collect());
+        }
     }
 }

@@ -6,6 +6,7 @@
 use crate::outbox::Told;
 use crate::piece::Piece;
 use crate::queue::{Part, UpdateQueue};
+use foldhash::HashMap;
 use kestrel_exchange::{HINT_DISTANCE, Rebooking, claim_appends, prefetch_all_of};
 use kestrel_types::*;
 
@@ -18,6 +19,8 @@ pub(crate) struct Waiting {
     pub queue: UpdateQueue,
     last: LastUpdates,
     pub rebooking: Rebooking,
+    /// For each replacement that has had its original's turn, its new id and what its answer has yet to tell.
+    early: HashMap<OrderId, (OrderId, Vec<Told>)>,
     /// Resends whose first answer may be among these.
     pub not_run: Vec<NotRun>,
 }
@@ -56,6 +59,27 @@ impl Waiting {
             self.queue.push(Part::Event(event));
         }
         self.queue.end_update(head, turns as u32);
+    }
+
+    /// Keeps the events of a replacement's turn until its own answer is put out.
+    #[cold]
+    pub fn keep_early(&mut self, [held_as, id]: [OrderId; 2], events: Vec<Told>) {
+        for (account, event) in &events {
+            if let Event::Filled(fill) = event {
+                self.rebooking.note_waiting(*account, fill);
+            }
+        }
+        self.early.insert(held_as, (id, events));
+    }
+
+    /// Adds those to the result at the end of `events`, if they are its own.
+    #[inline(always)]
+    pub fn put_out_early(&mut self, events: &mut Vec<Told>) -> bool {
+        let Some((_, Event::Replaced { order_id, .. })) = events.last_mut() else { return false };
+        let Some((id, early)) = self.early.remove(order_id) else { return false };
+        *order_id = id;
+        events.extend(early);
+        true
     }
 
     /// Adds an update that a turn in this market has made.
@@ -97,6 +121,7 @@ impl Waiting {
     /// Lets updates go out at once again. Gives the resends that have waited.
     pub fn finish(&mut self) -> impl Iterator<Item = NotRun> {
         debug_assert!(self.queue.updates().is_empty() && self.last.events.is_empty());
+        debug_assert!(self.early.is_empty());
         self.accounts.clear();
         self.not_run.drain(..)
     }

@@ -124,7 +124,7 @@ impl Machine {
         self.note_movement(account, paid.movement(), account);
         if account == AccountId::VENUE {
             self.count_for_every_key(&paid.movement());
-            self.exchange.take_fees_again(amount);
+            self.exchange.take_fees_again(amount, self.slow.fees());
             self.withdrawals.note_taken(amount);
         } else {
             self.exchange.add_owed(account, amount);

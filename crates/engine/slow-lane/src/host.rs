@@ -7,6 +7,7 @@ use kestrel_exchange::Exchange;
 use kestrel_types::*;
 use kestrel_vm::{Appraisal, Direct, HostCall, Reply, Traded};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 const UNPRICED: Reply = Reply::Acted(Err(Reject::StalePrice));
 
@@ -41,13 +42,25 @@ impl<'a> Host<'a> {
         self.block.rollback(self.exchange, self.before);
     }
 
-    /// Whether the call's sender owes, and has got no money from it. Any other call could give its claims away.
+    /// Whether the call's sender owes, and is not the only one to gain money by it.
     #[inline]
-    pub fn leaves_debtor_unpaid(&self, sender: AccountId) -> bool {
-        let pays = |(account, event): &(AccountId, Event)| matches!(event, Event::Transfer { amount, reason: TransferReason::Program(_) } if *account == sender && **amount > Atoms::ZERO);
+    pub fn is_barred_by_debt(&self, sender: AccountId) -> bool {
         self.exchange.owes(sender)
             && self.snapshot.rules.debts_bind_customers()
-            && !self.block.output.events_since(self.before.output).iter().any(pays)
+            && !self.gainers().eq([sender])
+    }
+
+    /// Those whom the call has paid more than it took. A program's cash and its account count as one.
+    #[cold]
+    fn gainers(&self) -> impl Iterator<Item = AccountId> {
+        let mut gains = BTreeMap::<_, Atoms>::new();
+        for (account, event) in self.block.output.events_since(self.before.output) {
+            if let Event::Transfer { amount, reason: TransferReason::Program(program) } = event {
+                *gains.entry(*account).or_default() += **amount;
+                *gains.entry(*program).or_default() -= **amount;
+            }
+        }
+        gains.into_iter().filter(|it| it.1 > Atoms::ZERO).map(|it| it.0)
     }
 
     /// Call it before the call's first action.

@@ -83,9 +83,7 @@ impl<'a> Attempt<'a> {
         };
         if has_expired {
             ended = self.end(Err(Revert::Expired), ended.used);
-        } else if ended.committed
-            && !self.is_dry_run
-            && self.host.leaves_debtor_unpaid(listed.sender)
+        } else if ended.committed && !self.is_dry_run && self.host.is_barred_by_debt(listed.sender)
         {
             ended = self.end(Err(Revert::Refused(Reject::OwesWithdrawal)), ended.used);
         } else if ended.committed

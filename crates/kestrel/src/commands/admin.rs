@@ -196,6 +196,13 @@ pub enum AdminCommand {
         #[arg(value_parser = parse_seconds)]
         seconds: Millis,
     },
+    /// Let the delay of a program's announced upgrade run, although some of its users cannot leave
+    ///
+    /// The new code can take what they have in the program.
+    WaiveExits {
+        /// The program's account
+        program: AccountId,
+    },
     /// Have every call to a program revert, from the next boundary on, and cancel its orders
     PauseProgram {
         /// The program's account
@@ -338,7 +345,8 @@ async fn account_limits(
 ) -> Result<Vec<Admin>> {
     let venue = ask!(client, Query::Venue, Reply::Venue(it) => it.limits);
     let (mut raised, mut old) = (limits.unwrap_or_default(), SomeAccountLimits::default());
-    if client.rules().await?.has_sub_accounts() {
+    let rules = client.rules().await?;
+    if rules.has_sub_accounts() {
         old = client.profile(account).await?.ceilings;
     } else if raised.is_any_below(&venue) {
         anyhow::bail!(
@@ -347,22 +355,18 @@ async fn account_limits(
             venue.ops_per_block_max
         );
     }
-    let mut ceilings = limits.map(|_| old).unwrap_or_default();
-    for (raised, ceiling, venues) in [
-        (&mut raised.open_orders_max, &mut ceilings.open_orders_max, venue.open_orders_max),
-        (&mut raised.ops_per_block_max, &mut ceilings.ops_per_block_max, venue.ops_per_block_max),
-    ] {
-        if raised.is_some() {
-            *ceiling = raised.take_if(|it| *it < venues);
-        }
-    }
+    let ceilings = limits.map(|it| it.as_ceilings(old, &venue)).unwrap_or_default();
+    raised.open_orders_max.take_if(|it| *it < venue.open_orders_max);
+    raised.ops_per_block_max.take_if(|it| *it < venue.ops_per_block_max);
     let raising = match limits {
         None => Some(Admin::SetAccountLimits { account, limits: AccountLimits::default() }),
         Some(given) if raised == SomeAccountLimits::default() && given != raised => None,
         Some(_) => Some(Admin::Amend(Amendment::AccountLimits { account, limits: raised })),
     };
-    let lowering = (ceilings != old || raising.is_none())
-        .then_some(Admin::SetAccountCeilings { account, ceilings });
+    let lowering = (limits.map(|limits| Admin::Amend(Amendment::Ceilings { account, limits })))
+        .filter(|it| Rules::needed_for(&[Op::Admin(it.clone().into())]) <= rules)
+        .unwrap_or(Admin::SetAccountCeilings { account, ceilings });
+    let lowering = (ceilings != old || raising.is_none()).then_some(lowering);
     Ok(lowering.into_iter().chain(raising).collect())
 }
 
@@ -391,6 +395,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         |funds, it: ReferenceArg| sender.move_money(funds, Naming::Given(it.reference), None);
     let once = |action: Admin| sender.once(Op::Admin(action.into()));
     let set = |action: Admin| sender.again(Op::Admin(action.into()), None);
+    let pause = |program, paused| set(Admin::PauseProgram { program, paused });
     let set_status = async |it: OneMarket, status| {
         set(Admin::SetStatus { market: markets.find(&it.market)?.id, status }).await
     };
@@ -459,9 +464,8 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             set(Admin::SetPositionCap { market: markets.find(&market)?.id, value }).await
         }
         AdminCommand::UpgradeDelay { seconds } => set(Admin::SetUpgradeDelay(seconds)).await,
-        AdminCommand::PauseProgram { program, resume } => {
-            set(Admin::PauseProgram { program, paused: !resume }).await
-        }
+        AdminCommand::WaiveExits { program } => once(waiver(&sender.client, program).await?).await,
+        AdminCommand::PauseProgram { program, resume } => pause(program, !resume).await,
         AdminCommand::Guards(guards) => set(Admin::Amend(Amendment::Guards(guards.given()))).await,
         AdminCommand::GrantOwner { account, owner: key } => {
             once(Admin::GrantOwner { account, key }).await
@@ -475,6 +479,13 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
     };
     answered?.report(&markets, output)
+}
+
+/// A gateway of an earlier release could not even decode it.
+async fn waiver(client: &Client, program: AccountId) -> Result<Admin> {
+    let rules = client.rules().await?;
+    anyhow::ensure!(rules.waits_for_users(), "under rules {rules}, no upgrade waits for a user");
+    Ok(Admin::WaiveExits { program })
 }
 
 fn refuse_the_venue(command: &AdminCommand) -> Result<()> {
@@ -524,9 +535,12 @@ async fn send_price(
     // One that an outage held up would pass for fresh.
     let within = Some(Limits::default().price_age_max);
     // A second sending would confirm a slip of the finger, before its user was told of it.
-    let could_confirm = market.mark != price.1;
-    let answered = sender.again_unless(could_confirm, Op::SetPrices(vec![price]), within);
-    answered.await?.report(markets, output)?;
+    let op = Op::SetPrices(vec![price]);
+    let answered = match sender.is_settling() || marks::is_wild(&sender.client, price).await? {
+        true => sender.once_within(op, within).await?,
+        false => sender.again(op, within).await?,
+    };
+    answered.report(markets, output)?;
     marks::warn_unless_mark(&sender.client, price).await;
     Ok(())
 }

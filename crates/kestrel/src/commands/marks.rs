@@ -97,3 +97,13 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
         );
     }
 }
+
+/// Whether a price could start a jump, or confirm one.
+pub async fn is_wild(client: &Client, (market, price): (MarketId, Ticks)) -> Result<bool> {
+    let MarksInfo { guards, markets } = ask!(client, Query::Marks, Reply::Marks(it) => it);
+    let is_far = |mark: u32| {
+        i64::from(price.0.abs_diff(mark)) * 1_000_000 > i64::from(mark) * i64::from(guards.jump.0)
+    };
+    let is_wild = |it: &MarkInfo| it.mark != price && (it.jump.is_some() || is_far(it.mark.0));
+    Ok(markets.iter().any(|it| it.market == market && is_wild(it)))
+}

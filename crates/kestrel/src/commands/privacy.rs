@@ -70,7 +70,7 @@ pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> R
                 anyhow::ensure!(is_token, "no live token has id {id}");
                 Ok(Draft::new(Op::RevokeKey(id), None))
             };
-            sender.once_as(&Op::RevokeKey(id), draft).await?.report(&Markets(Vec::new()), output)
+            sender.revoke(id, draft).await?.report(&Markets(Vec::new()), output)
         }
     }
 }

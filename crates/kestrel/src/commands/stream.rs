@@ -103,7 +103,8 @@ async fn print(
     }
     let mut subscription = client.subscribe(stream, Some(after)).await?;
     while range.follow || subscription.cursor() < end {
-        let (block, mut item) = subscription.next().await?;
+        let warn = || kestrel_net::remark!("This stream is still catching up with the venue.");
+        let (block, mut item) = subscription.next_or_warn(warn).await?;
         if let StreamItem::Update(update) = &mut item {
             update.events.retain(|event| wanted(event));
             if update.events.is_empty() {

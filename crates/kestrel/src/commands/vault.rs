@@ -76,20 +76,28 @@ pub async fn run(command: VaultCommand) -> Result<()> {
         VaultCommand::Show(vault) => vault.show().await,
         VaultCommand::Deposit { vault, amount } => {
             // No program gets the grant unless it has answered as a vault.
-            vault.standing().await?;
-            vault.send(FundRequest::Deposit(amount), "bought").await
+            let request = async { vault.standing().await.and(Ok(FundRequest::Deposit(amount))) };
+            vault.send(format!("deposit {}", amount.0), request, "bought").await
         }
         VaultCommand::Withdraw { vault, amount, all: _ } => {
-            vault.send(FundRequest::Withdraw(amount), "redeemed").await
+            let name = format!("withdraw {}", or_dash(amount.map(|it| it.0)));
+            vault.send(name, async { Ok(FundRequest::Withdraw(amount)) }, "redeemed").await
         }
-        VaultCommand::CollectFees(vault) => vault.send(FundRequest::CollectFees, "minted").await,
+        VaultCommand::CollectFees(vault) => {
+            vault
+                .send("collect-fees".into(), async { Ok(FundRequest::CollectFees) }, "minted")
+                .await
+        }
         VaultCommand::LowerFees { vault, management, performance } => {
-            let now = vault.standing().await?;
-            let request = FundRequest::LowerFees {
-                management_ppm: management.unwrap_or(now.management_ppm),
-                performance_ppm: performance.unwrap_or(now.performance_ppm),
+            let request = async {
+                let now = vault.standing().await?;
+                Ok(FundRequest::LowerFees {
+                    management_ppm: management.unwrap_or(now.management_ppm),
+                    performance_ppm: performance.unwrap_or(now.performance_ppm),
+                })
             };
-            vault.send(request, "lowered the fees, having minted").await
+            let name = format!("lower-fees {} {}", or_dash(management), or_dash(performance));
+            vault.send(name, request, "lowered the fees, having minted").await
         }
     }
 }
@@ -129,9 +137,15 @@ impl Vault {
         })
     }
 
-    async fn send(&self, request: FundRequest, done: &str) -> Result<()> {
+    async fn send(
+        &self,
+        name: String,
+        request: impl Future<Output = Result<FundRequest>>,
+        done: &str,
+    ) -> Result<()> {
         program::settle(
-            request.call(self.vault),
+            Some(format!("vault {} {name}", self.vault)),
+            async { Ok(request.await?.call(self.vault)) },
             &self.common,
             async |_, _| (),
             |receipt, ()| {

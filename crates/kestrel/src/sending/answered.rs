@@ -116,6 +116,7 @@ impl Answered {
     /// Shows the answer, and only then forgets the request. A command that is killed in between is
     /// taken for one in doubt, which is the safe mistake. So is one whose output fails.
     pub fn settle_after(self, show: impl FnOnce() -> Result<()>) -> Result<()> {
+        crate::interrupt::outlast_hangups();
         let shown = match show() {
             Err(error) if error.is::<std::io::Error>() => match self.advice.way {
                 Way::Harmless if reader_left(&error) => Err(error),

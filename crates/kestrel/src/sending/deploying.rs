@@ -1,5 +1,5 @@
-//! Deploying once, although the same line may bring other code the second time: a crate is built
-//! again, and each release has its own examples.
+//! Calling and deploying once, although the same line may bring other bytes the second time: a crate is
+//! built again, each release has its own examples, and an upgrade changes a schema.
 
 use super::unsettled::id_of;
 use super::{Answered, Draft, Guard, Note, Sender, Sent};
@@ -8,8 +8,24 @@ use kestrel_types::*;
 
 impl Sender {
     /// Sends a call or a deployment, which must happen once.
-    pub async fn call(&self, call: Call) -> Result<Answered> {
-        let op = Op::Call(call.into());
+    ///
+    /// If making it reads the venue, a retry could make another call, or fail. So give it a `name` that has
+    /// only what its line says. `call` is then awaited only if no earlier run has had the effect.
+    pub async fn call(
+        &self,
+        name: Option<String>,
+        call: impl Future<Output = Result<Call>>,
+    ) -> Result<Answered> {
+        let op = async { anyhow::Ok(Op::Call(call.await?.into())) };
+        let named = name.map(|it| self.unsettled(&it));
+        if let Some(by_name) = &named
+            && let Some(note) = by_name.take_by_alias(|path| self.may_settle(path))?
+        {
+            let unsettled = self.unsettled(&note.content.op).with_alias(named);
+            let draft = async { Ok(Draft::new(op.await?, None)) };
+            return self.once_after(Some(note), &unsettled, draft, Guard::Note).await;
+        }
+        let op = op.await?;
         let unsettled = self.unsettled(&op);
         let note = match self.other_deployment(&op)? {
             None => self.left_behind(&unsettled)?,
@@ -19,27 +35,28 @@ impl Sender {
                     "nothing was sent: a deployment of other code was left in doubt, perhaps by \
                      this same line. With --settle {}, this shows its answer if it has run, and \
                      deploys only if it has not. If it was another program, remove {}",
-                    id_of(&note),
+                    id_of(note.path()),
                     note.path().display()
                 ),
                 own => own,
             },
         };
+        let unsettled = unsettled.with_alias(named);
         self.once_after(note, &unsettled, async { Ok(Draft::new(op, None)) }, Guard::Note).await
     }
 
     /// The note of a deployment of other code by this account, which `--settle` names if it is given.
     fn other_deployment(&self, op: &Op) -> Result<Option<Note<Sent>>> {
         let Some(code) = code_of(op) else { return Ok(None) };
-        for path in self.unsettled(op).all_commands() {
+        for path in self.unsettled(op).all_commands()? {
             // Locking another command's note would make its retry take it for one that still runs.
             let is_other = |sent: Sent| {
                 code_of(&sent.op).is_some_and(|it| it != code)
                     && self.unsettled(&sent.op).owns(&path)
             };
             if Note::peek(&path).is_some_and(is_other)
+                && self.may_settle(&path)
                 && let Some(note) = Note::take(&path)?
-                && self.settles.as_ref().is_none_or(|id| *id == id_of(&note))
             {
                 return Ok(Some(note));
             }

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_client::{Ack, ClientError, ConnectArgs, Doubt};
 use kestrel_net::{KeyFile, remark};
 use kestrel_types::*;
+use std::path::Path;
 
 /// None of these can change any more.
 pub(super) enum Fate {
@@ -17,10 +18,14 @@ pub(super) enum Fate {
 }
 
 impl Sender {
+    /// False if `--settle` names another.
+    pub(super) fn may_settle(&self, note: &Path) -> bool {
+        self.settles.as_ref().is_none_or(|id| *id == id_of(note))
+    }
+
     /// The note of an equal command, or the one that `--settle` names.
     pub(super) fn left_behind(&self, unsettled: &Unsettled) -> Result<Option<Note<Sent>>> {
-        let note =
-            unsettled.take(|note| self.settles.as_ref().is_none_or(|id| *id == id_of(note)))?;
+        let note = unsettled.take(|path, _| self.may_settle(path))?;
         ensure!(
             note.is_some() || self.settles.is_none(),
             "nothing was done: that doubt is settled, or being settled, or its note is elsewhere"
@@ -77,7 +82,7 @@ impl Sender {
         let file = connect.key.clone().unwrap_or_else(|| first_account(&config));
         let key = KeyFile::load(&file)?;
         Unsettled::of(config.id, key.account, &Op::RevokeKey(id), &file)
-            .take(|note| (note.content.key, note.content.public) == (id, Some(key.public())))
+            .take(|_, sent| (sent.key, sent.public) == (id, Some(key.public())))
     }
 }
 

@@ -27,6 +27,9 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
                 "That takes the risk role, and a customer's account. `kestrel admin pause-program` \
                  stops a program."
             }
+            Admin::WaiveExits { .. } => {
+                "That takes the risk role, and a program whose upgrade has been announced."
+            }
             Admin::GrantOwner { .. } | Admin::GrantReader { .. } => {
                 "That takes the custody role, and a customer's account that is no sub-account and has no \
                  owner but wallets."

@@ -94,18 +94,8 @@ impl Sender {
     /// Sends what does no harm twice: a cancel or a halt that is given again has to act on what is
     /// there now. An earlier run's request is closed first, or it could undo what comes next.
     pub async fn again(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
-        self.again_unless(false, op, within).await
-    }
-
-    /// The same, but if `once_is_enough`, an earlier run that has just had its effect is the answer.
-    pub async fn again_unless(
-        &self,
-        once_is_enough: bool,
-        op: Op,
-        within: Option<Millis>,
-    ) -> Result<Answered> {
         let unsettled = self.unsettled(&timeless(&op));
-        let mut note = unsettled.take(|note| note.content.key == self.key.id).unwrap_or_default();
+        let note = unsettled.take(|_, sent| sent.key == self.key.id).unwrap_or_default();
         let first = match &note {
             Some(note) => match self.close(note, Guard::Needless).await? {
                 Fate::Ran(ack) if !note.content.is_stale() => Some(ack),
@@ -113,11 +103,6 @@ impl Sender {
             },
             None => None,
         };
-        if let Some(ack) = first.as_ref().filter(|_| once_is_enough)
-            && let Some(note) = note.take()
-        {
-            return self.first_answer(ack.clone(), note, Guard::Needless).await;
-        }
         let sent = self.sent(Draft::new(op, within));
         let answered = self.send(sent, within, &unsettled, note, Guard::Needless).await?;
         Ok(match (first, answered.ack.update.events.first()) {
@@ -140,7 +125,26 @@ impl Sender {
 
     /// The same, for a request that may expire.
     pub async fn once_within(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
-        self.once_as(&op, async { Ok(Draft::new(op.clone(), within)) }).await
+        let draft = async { Ok(Draft::new(op.clone(), within)) };
+        match op {
+            Op::RevokeKey(id) => self.revoke(id, draft).await,
+            _ => self.once_as(&op, draft).await,
+        }
+    }
+
+    /// Sends a revocation, which no trouble with a folder may hold up.
+    pub async fn revoke(
+        &self,
+        id: KeyId,
+        draft: impl Future<Output = Result<Draft>>,
+    ) -> Result<Answered> {
+        let unsettled = self.unsettled(&Op::RevokeKey(id)).where_listable();
+        self.once_after(self.left_behind(&unsettled)?, &unsettled, draft, Guard::Note).await
+    }
+
+    /// Whether its line has `--settle`.
+    pub fn is_settling(&self) -> bool {
+        self.settles.is_some()
     }
 
     /// Sends what must happen once. `meaning` leaves out the parts that differ from run to run,
@@ -236,7 +240,7 @@ impl Sender {
             _ if guard == Guard::Needless => Harmless,
             (Op::Move(it), _) if guard == Guard::Pending => ReferencedHere(it.reference.clone()),
             (Op::Move(it), _) => Referenced(it.reference.clone()),
-            (_, Some(note)) => Noted(unsettled::id_of(note)),
+            (_, Some(note)) => Noted(unsettled::id_of(note.path())),
             (_, None) => Harmless,
         };
         Advice { way, key_file: Some(self.key_file.clone()) }

@@ -58,10 +58,11 @@ impl Sender {
             // This may be the line that an earlier run advised, and then settles that run's note.
             Some(reference) => {
                 let op = under(reference);
-                let mut note = unsettled.take(|note| note.content.op == op)?;
+                unsettled = unsettled.where_listable();
+                let mut note = unsettled.take(|_, sent| sent.op == op)?;
                 if note.is_none() {
-                    unsettled = self.unsettled(&op);
-                    note = unsettled.take(|_| true)?;
+                    unsettled = self.unsettled(&op).where_listable();
+                    note = unsettled.take(|_, _| true)?;
                 }
                 (op, note)
             }

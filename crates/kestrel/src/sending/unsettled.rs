@@ -4,10 +4,11 @@
 //! however it is spelled, and whatever its timeout or gateway.
 
 use super::note::{Note, folder_of};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kestrel_client::wall_clock;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// An equal command this long after a doubt may well be a new one, and not its retry.
@@ -29,6 +30,8 @@ pub struct Sent {
     /// Set for a movement that has had another try, which may have run or may yet.
     #[serde(default)]
     pub may_be_under_way: bool,
+    /// A second name, by which a run finds it before that run has made its request.
+    pub alias: Option<String>,
 }
 
 impl Sent {
@@ -36,7 +39,17 @@ impl Sent {
     pub(super) fn new((key, public): (KeyId, PublicKey), op: Op, secret: Option<String>) -> Self {
         let (public, made) = (Some(public), Some(wall_clock()));
         let (session, expires) = (SessionId(0), None);
-        Self { key, session, op, expires, public, made, secret, may_be_under_way: false }
+        Self {
+            key,
+            session,
+            op,
+            expires,
+            public,
+            made,
+            secret,
+            may_be_under_way: false,
+            alias: None,
+        }
     }
 
     pub(super) fn is_stale(&self) -> bool {
@@ -46,8 +59,8 @@ impl Sent {
 }
 
 /// What `--settle` calls a note.
-pub fn id_of(note: &Note<Sent>) -> String {
-    let name = note.path().file_stem().unwrap_or_default().to_string_lossy();
+pub fn id_of(path: &Path) -> String {
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
     name.rsplit('-').next().unwrap_or_default().into()
 }
 
@@ -56,6 +69,7 @@ pub struct Unsettled {
     /// The key's folder, and the user's own for when that is read-only.
     folders: Vec<PathBuf>,
     prefix: String,
+    alias: Option<String>,
 }
 
 impl Unsettled {
@@ -74,7 +88,28 @@ impl Unsettled {
         Self {
             folders: folders.into_iter().flatten().collect(),
             prefix: format!("{STEM}{hash:032x}-"),
+            alias: None,
         }
+    }
+
+    /// Has its notes also be found by [`Self::take_by_alias`] of another meaning.
+    pub fn with_alias(self, other: Option<Self>) -> Self {
+        Self { alias: other.map(|it| it.prefix), ..self }
+    }
+
+    /// Leaves out the folders that cannot be listed, for what is safe without a note.
+    pub fn where_listable(mut self) -> Self {
+        self.folders
+            .retain(|it| it.read_dir().err().is_none_or(|error| shows_no_notes(&error, it)));
+        self
+    }
+
+    /// Takes over a wanted note that has this meaning as its alias.
+    pub fn take_by_alias(&self, wanted: impl Fn(&Path) -> bool) -> Result<Option<Note<Sent>>> {
+        let is_aliased = |sent: Sent| sent.alias.as_ref() == Some(&self.prefix);
+        let all = self.all_commands()?;
+        let own = all.iter().filter(|it| wanted(it) && Note::peek(it).is_some_and(is_aliased));
+        own.map(|path| Note::take(path)).find_map(Result::transpose).transpose()
     }
 
     /// Whether this is the name of one of them.
@@ -83,18 +118,32 @@ impl Unsettled {
     }
 
     /// The notes that any command keeps in the same folders.
-    pub fn all_commands(&self) -> Vec<PathBuf> {
-        let entries = self.folders.iter().flat_map(|it| it.read_dir()).flatten().flatten();
-        entries.map(|it| it.path()).filter(|it| begins_with(it, STEM)).collect()
+    pub fn all_commands(&self) -> Result<Vec<PathBuf>> {
+        let mut all = Vec::new();
+        for folder in &self.folders {
+            let failed =
+                || format!("cannot look in {} for a doubt of an earlier run", folder.display());
+            let entries = match folder.read_dir() {
+                Err(error) if shows_no_notes(&error, folder) => continue,
+                entries => entries.with_context(failed)?,
+            };
+            for entry in entries {
+                all.extend(
+                    Some(entry.with_context(failed)?.path()).filter(|it| begins_with(it, STEM)),
+                );
+            }
+        }
+        Ok(all)
     }
 
-    /// Takes over a wanted note that an earlier run left.
-    pub fn take(&self, wanted: impl Fn(&Note<Sent>) -> bool) -> Result<Option<Note<Sent>>> {
-        for entry in self.folders.iter().flat_map(|it| it.read_dir()).flatten() {
-            let path = entry?.path();
+    /// Takes over a wanted note that an earlier run left. It never locks another, whose own retry would
+    /// then take it for that of a command that still runs.
+    pub fn take(&self, wanted: impl Fn(&Path, &Sent) -> bool) -> Result<Option<Note<Sent>>> {
+        for path in self.all_commands()? {
             if self.owns(&path)
+                && Note::peek(&path).is_none_or(|sent| wanted(&path, &sent))
                 && let Some(note) = Note::take(&path)?
-                && wanted(&note)
+                && wanted(&path, &note.content)
             {
                 return Ok(Some(note));
             }
@@ -105,6 +154,7 @@ impl Unsettled {
     /// Notes a request that is about to be sent, in place of an earlier try if there is one. None if no
     /// folder can be written.
     pub fn write(&self, sent: &Sent, earlier: Option<Note<Sent>>) -> Option<Note<Sent>> {
+        let sent = Sent { alias: self.alias.clone(), ..sent.clone() };
         if let Some(mut note) = earlier {
             // Even as it is, a movement's note keeps a later run to the same reference.
             let has_reference = matches!(note.content.op, Op::Move(_));
@@ -122,6 +172,34 @@ impl Unsettled {
     }
 }
 
+/// Whether an error in listing a folder means that this user cannot have left a note there.
+fn shows_no_notes(error: &io::Error, folder: &Path) -> bool {
+    match error.kind() {
+        ErrorKind::PermissionDenied => tempfile::tempfile_in(folder).is_err(),
+        kind => matches!(kind, ErrorKind::NotFound | ErrorKind::NotADirectory),
+    }
+}
+
 fn begins_with(path: &Path, start: &str) -> bool {
     path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_is_free_for_its_retry_while_another_command_looks_at_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let unsettled =
+            Unsettled { folders: vec![dir.path().into()], prefix: STEM.into(), alias: None };
+        let sent =
+            Sent::new((KeyId(0), PublicKey::Ed25519([1; 32])), Op::RevokeKey(KeyId(1)), None);
+        drop(unsettled.write(&sent, None).unwrap());
+        let retry_meanwhile = |_: &Path, _: &Sent| {
+            assert!(unsettled.take(|_, _| true).unwrap().is_some());
+            false
+        };
+        assert!(unsettled.take(retry_meanwhile).unwrap().is_none());
+    }
 }

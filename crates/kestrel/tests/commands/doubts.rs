@@ -446,6 +446,22 @@ fn a_change_of_settings_that_is_held_up_undoes_no_other() {
 }
 
 #[test]
+fn a_ceiling_that_is_held_up_undoes_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let (mut command, request) = up.catch("admin limits --account 1 --open-orders 5 --timeout 60");
+    up.play("admin limits --account 1 --ops-per-block 7 => done");
+    up.mend_link();
+    drop(request);
+    assert!(command.wait().unwrap().success());
+    up.play(
+        r#"admin account 1 --json => "ceilings":{"open_orders_max":5,"ops_per_block_max":7}
+           admin limits --account 1 --ops-per-block 30000 => done
+           admin account 1 --json => "ceilings":{"open_orders_max":5,"ops_per_block_max":null}"#,
+    );
+}
+
+#[test]
 fn under_rules_3_a_change_of_settings_asks_for_an_activation() {
     let dir = tempfile::tempdir().unwrap();
     let _founded = crate::found_under(dir.path(), 3);
@@ -525,9 +541,70 @@ fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
     up.flush();
     assert_eq!(mark(), 650_000, "{text}");
     assert!(text.contains("a repeat") && text.contains("must be sent again"), "{text}");
+    let full_disk = std::fs::File::create("/dev/full").unwrap();
+    let unshown = kestrel(up.dir, "admin price ETH 250").stdout(full_disk).output().unwrap();
+    assert!(!outcome(unshown).0);
+    up.play("admin price ETH 250 => a repeat");
     up.play("admin price BTC 6500 => done \n markets ~> BTC open 6500 -");
+
+    assert!(up.run(&advised(&said)).1.contains("that doubt is settled"));
 
     // The mark's own price is only made fresh, so it is sent again.
     let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
     assert!(!up.follow_advice(&said).contains("a repeat"));
+}
+
+#[test]
+fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let unlistable = dir.path().join("loop");
+    std::os::unix::fs::symlink(&unlistable, &unlistable).unwrap();
+    let run =
+        |line| outcome(kestrel(up.dir, line).env("XDG_STATE_HOME", &unlistable).output().unwrap());
+    let (succeeded, text) = run("withdraw 7");
+    assert!(!succeeded && text.contains("cannot look in"), "{text}");
+    assert!(run("withdraw 7 --reference a").0 && run("key revoke 1").0);
+
+    up.play("vault show 11 ~> manager");
+    let by_schema =
+        r#"program call 11 --spend 1000 {"deposit":{"amount":1000000000,"min_shares":0}}"#;
+    let lines = ["vault deposit 11 1000", by_schema];
+    let by_example = format!("{} --example vault", by_schema.replace("1000", "2000"));
+    for line in [lines[0], lines[1], &by_schema.replace("1000", "2000")] {
+        let full_disk = std::fs::File::create("/dev/full").unwrap();
+        let (_, text) = outcome(kestrel(up.dir, line).stdout(full_disk).output().unwrap());
+        assert!(text.contains("The command has run"), "{text}");
+    }
+    up.play("admin pause-program 11 => done");
+    oracle::until("the pause to show", || !up.run("vault show 11").0);
+    lines
+        .into_iter()
+        .chain([&*by_example])
+        .for_each(|line| up.play(&format!("{line} => a repeat")));
+}
+
+#[test]
+fn a_call_in_doubt_runs_once_although_an_upgrade_changes_its_schema() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    for kind in ["u32", "u64"] {
+        let schema = format!(r#"{{"version":1,"input":"{kind}"}}"#);
+        let text = format!(
+            r#"(module (memory (export "memory") 1) (func (export "call") (export "migrate"))
+                (@custom "kestrel.schema" {schema:?}))"#
+        );
+        std::fs::write(dir.path().join(kind), wat::parse_str(text).unwrap()).unwrap();
+    }
+    up.play(
+        "admin upgrade-delay 1 => done
+        program deploy --code u32 --upgrade-delay 1 => program 13
+        program schema 13 ~> u32",
+    );
+    up.doubt("program call 13 5", Fault::AnswerLost(Signal::INT));
+    up.play(
+        "program upgrade 13 --code u64 => durable
+        program schema 13 ~> u64
+        program call 13 5 => a repeat",
+    );
 }

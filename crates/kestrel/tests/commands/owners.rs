@@ -40,3 +40,18 @@ fn a_depositor_still_gets_json_from_a_program_that_has_been_upgraded() {
         program call 13 --spend 5 {"deposit":{"amount":5000000,"min_shares":0}} as2 => "amount":"5000000""#,
     );
 }
+
+#[test]
+fn the_operator_lets_an_upgrade_go_on_without_a_frozen_depositor() {
+    let dir = tempfile::tempdir().unwrap();
+    Up::start(dir.path()).play(
+        r#"admin upgrade-delay 1 => done
+        program deploy --example vault --upgrade-delay 1 {"manager":1,"band_ppm":50000,"anyone_may_trade":false,"limits":{"lock_up_ms":0}} => program 13
+        program call 13 --spend 5 {"deposit":{"amount":5000000,"min_shares":0}} as2 => "amount":"5000000"
+        admin account 2 frozen => done
+        admin waive-exits 13 !> whose upgrade has been announced
+        program upgrade 13 --example vault => announced
+        admin waive-exits 13 => done
+        program show 13 ~> upgrades so far 1"#,
+    );
+}

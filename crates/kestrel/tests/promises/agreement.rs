@@ -189,7 +189,16 @@ async fn with_five_different_hashes_nothing_is_served_until_two_agree() {
     // The client tries again and again.
     let reply = tokio::time::timeout(Duration::from_secs(1), trader.client.query(Query::Venue));
     assert!(!matches!(reply.await, Ok(Ok(_))));
-    let order = trader.send(vec![place(2, Side::Sell, MARK, 1)]).await;
+    // A client that loses its connection just after sending is rightly in doubt. It then refuses the next order itself.
+    let mut first = tokio::spawn(trader.send(vec![place(2, Side::Sell, MARK, 1)]));
+    let order = match tokio::time::timeout(Duration::from_secs(10), &mut first).await {
+        Ok(answer) => answer.unwrap(),
+        Err(_) => {
+            let is_connected = tokio::time::timeout(Duration::from_secs(1), trader.client.status());
+            assert!(is_connected.await.is_err(), "a gateway has neither refused nor hung up");
+            trader.send(vec![place(4, Side::Sell, MARK, 1)]).await
+        }
+    };
     assert!(matches!(order, Err(ClientError::Refused(Refusal::NoMajority))), "{order:?}");
 
     // No checkpoint has taken a wrong state, so a restart computes the right one.

@@ -5,8 +5,8 @@
 
 use crate::released::stopped_cluster;
 use crate::traffic::kestrel;
-use crate::user::PATIENCE;
-use kestrel_client::Client;
+use crate::user::{PATIENCE, insist};
+use kestrel_client::{Client, Options};
 use kestrel_log::Witness;
 use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::{node_wire::ReplicaStatus, *};
@@ -49,16 +49,20 @@ async fn opens_with_every_order(name: &str, sound: &[u64]) {
     }
 
     let operator = KeyFile::load(&cluster.config().operator_key()).unwrap();
-    let operator = Client::connect(cluster.config(), Some(&operator)).await.unwrap();
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let operator = Client::connect_with(cluster.config(), Some(&operator), options).await.unwrap();
     let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
     let (block, Reply::Orders(live)) = operator.query(orders).await.unwrap() else { panic!() };
     assert_eq!(Vec::from_iter(live.iter().map(|it| it.order.client_id.0)), told);
-    operator.run(Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into())).await.unwrap();
+    let deposit = Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into());
+    assert_eq!(insist(&operator, vec![deposit]).await.unwrap().update.events[0], Event::Done);
 
-    let later =
-        |it: &ReplicaStatus| it.hashes.iter().find(|it| it.0.block() > block.id.number).copied();
+    // One that has loaded a peer's checkpoint lacks the hashes before it.
     let hashes = cluster.wait_for("the hashes of a later boundary", PATIENCE, |statuses| {
-        let of = |id: &u64| later(statuses.iter().find(|it| it.id.0 == *id)?);
+        let all_of = |id: &u64| Some(&statuses.iter().find(|it| it.id.0 == *id)?.hashes);
+        let newest = sound.iter().map(|id| Some(all_of(id)?.last()?.0));
+        let shared = newest.min()?.filter(|it| it.block() > block.id.number)?;
+        let of = |id| all_of(id)?.iter().find(|it| it.0 == shared).copied();
         sound.iter().map(of).collect::<Option<Vec<_>>>()
     });
     let hashes = hashes.await.unwrap();
@@ -99,4 +103,9 @@ async fn a_venue_that_a_dry_run_split_opens() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_venue_that_two_cancel_alls_split_opens() {
     opens_with_every_order("cancel-alls", &[3, 4, 5]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn such_a_venue_opens_although_no_checkpoint_has_passed_the_cancel_alls() {
+    opens_with_every_order("recent-cancel-alls", &[3, 4, 5]).await;
 }

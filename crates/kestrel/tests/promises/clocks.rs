@@ -207,6 +207,32 @@ async fn the_clocks_of_a_gateway_and_an_oracle_decide_nothing() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_can_cancel_after_a_step_back_into_times_that_it_has_used() {
+    let (venue, wallet) = (ahead_by(HOURS_8).await, Wallet::generate());
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    venue.traders[0].run(vec![Op::AddKey(grant.into())]).await;
+    let url = format!("http://{}/exchange", venue.cluster.config().gateways[0].http);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let runs = async |kind: &str, nonce: u64| {
+        let body = wallet.sign(json!({"type": kind}), nonce);
+        let post = async || http.post(&url).json(&body).send().await.ok()?.error_for_status().ok();
+        until("an answer", post).await.json::<Value>().await.unwrap()["status"] == "ok"
+    };
+    let (hour, ahead) = (3_600_000, venue.time().await.0);
+    for nonce in [now().0 - 2 * hour, now().0 - hour, now().0 + hour] {
+        assert!(runs("noop", nonce).await);
+    }
+    futures_util::future::join_all((ahead - 130..ahead).map(|nonce| runs("noop", nonce))).await;
+    venue.set_time(0).await;
+    assert!(!runs("noop", now().0).await);
+    assert!(!runs("kestrelCancelAll", now().0 - 60_000).await);
+    let nonce = now().0 + 5_000;
+    assert!(runs("kestrelCancelAll", nonce).await);
+    venue.traders[0].run(vec![Op::RevokeKey(KeyId(1))]).await;
+    assert!(runs("kestrelCancelAll", nonce).await, "a resend gets the first answer");
+}
+
 /// The replicas are behind, so the client's clock is fast: by hours, and by less than the tolerance.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_clients_time_is_the_venues_before_it_has_asked_anything() {

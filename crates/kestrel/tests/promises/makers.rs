@@ -65,3 +65,29 @@ async fn a_renewal_that_fails_is_tried_again_without_waiting_for_the_next() {
     })
     .await;
 }
+
+/// Each try has a long of its own, and the first shows that the bid fills unless it is cancelled.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_off() {
+    let venue = Venue::open(&[&[RICH][..], &[Atoms(70_000_000); 30]].concat()).await;
+    let (maker, longs) = venue.traders.split_first().unwrap();
+    let price = |mark| vec![Op::SetPrices(vec![(MARKET, Ticks(mark))])];
+    for (tries, long) in longs.iter().enumerate() {
+        venue.oracle.run(price(MARK)).await;
+        maker.run(vec![place(1, Side::Sell, MARK, 100), place(2, Side::Buy, MARK - 400, 20)]).await;
+        long.run(vec![place(1, Side::Buy, MARK, 100)]).await;
+        let fall = tokio::spawn(venue.oracle.send(price(MARK - 600)));
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        until("the first price", async || (tries > 0 || fall.is_finished()).then_some(())).await;
+        let cancel =
+            until("a cancel", async || maker.send(vec![Op::cancel(ClientOrderId(2))]).await.ok());
+        let (cancel, Ok(fall)) = (cancel.await, fall.await.unwrap()) else { continue };
+        let has_filled = matches!(cancel.update.events[0], Event::Gone { .. });
+        if tries == 0 {
+            assert!(has_filled, "{cancel:?}");
+        } else if fall.head == cancel.head {
+            return assert!(!has_filled, "the liquidation beat the cancel");
+        }
+    }
+    panic!("no cancel came in its price's block");
+}

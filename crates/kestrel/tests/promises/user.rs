@@ -1,7 +1,7 @@
 //! Clients that write down everything that they send and get.
 
 use kestrel_check::Record;
-use kestrel_client::{Ack, Client, ClientError, Doubt, Options};
+use kestrel_client::{Ack, Client, ClientError, Doubt, Options, Refusal};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::*;
 use std::sync::{Arc, Mutex};
@@ -170,6 +170,15 @@ impl User {
     pub async fn query(&self, query: Query) -> (BlockHead, Reply) {
         until("a reply", async || self.client.query(query.clone()).await.ok()).await
     }
+}
+
+/// Sends a request again while it is refused for a reason that passes, as in a slow election.
+pub async fn insist(client: &Client, ops: Vec<Op>) -> Result<Ack, ClientError> {
+    until("room for a request", async || match client.request(ops.clone()).await {
+        Err(ClientError::Refused(Refusal::NoMajority | Refusal::Overloaded)) => None,
+        answer => Some(answer),
+    })
+    .await
 }
 
 /// Tries until an attempt gives something.

@@ -236,26 +236,31 @@ fn gas_does_not_tell_in_how_many_markets_a_credit_borrower_is() {
 }
 
 #[test]
-fn known_gas_tells_that_a_credit_line_is_drawn_or_short_of_margin() {
+fn gas_does_not_tell_whether_a_credit_borrower_is_short_of_free_margin() {
+    assert_eq!(strangers_gas(500_000, 499_900), strangers_gas(500_000, 600_000));
+}
+
+#[test]
+fn known_gas_tells_that_a_credit_line_is_drawn_or_above_its_borrowers_equity() {
     let [unused, drawn, short] =
-        [(false, false), (true, false), (true, true)].map(|(draws, loses)| {
-            let mut world = World::new();
-            let (alice, stranger) = (world.alice, world.maker);
-            world.open_pool(None, &[alice]);
-            if draws {
-                world.run(alice, Command::Borrow { amount: 500_000 });
-            }
-            if loses {
-                let market = world.venue.list_market(Ticks(1_000));
-                world.venue.place(stranger, market, Side::Sell, 9, 1_000);
-                world.venue.place(alice, market, Side::Buy, 9, 1_000);
-                world.drain(alice, 499_900);
-            }
-            let it = world.try_run(stranger, Command::Enforceable { from: 0 });
-            assert!(output::<Loans>(&it).borrowers.is_empty(), "the answer itself tells nothing");
-            it.gas + it.late_gas
-        });
-    assert!(unused < drawn && drawn < short, "{unused}, {drawn}, {short}");
+        [(0, 600_000), (500_000, 600_000), (500_000, 400_000)].map(|it| strangers_gas(it.0, it.1));
+    assert!(unused < drawn && drawn < short, "{unused:?}, {drawn:?}, {short:?}");
+}
+
+/// That of a call which looks at Alice's line, when she has drawn so much and has so much free margin.
+fn strangers_gas(drawn: i128, free: i128) -> [Gas; 2] {
+    let mut world = World::new();
+    let (alice, stranger) = (world.alice, world.maker);
+    world.open_secured_pool(&[alice]);
+    if drawn > 0 {
+        world.run(alice, Command::Borrow { amount: drawn });
+    }
+    world.venue.place(stranger, world.market, Side::Sell, 9, 1_000);
+    world.venue.place(alice, world.market, Side::Buy, 9, 1_000);
+    world.drain(alice, free);
+    let it = world.try_run(stranger, Command::Enforceable { from: 0 });
+    assert!(output::<Loans>(&it).borrowers.is_empty(), "the answer itself tells nothing");
+    [it.gas, it.late_gas]
 }
 
 #[test]
@@ -271,6 +276,6 @@ fn hiding_a_borrowers_markets_costs_no_more_with_thousands_listed() {
         world.drain(alice, 499_000);
         world.try_run(maker, Command::Enforceable { from: 0 }).gas.0
     });
-    // Only its two checks of margin grow, by every sixth market.
-    assert_eq!(thousands - some, 2 * 2_700 / 6 * 50);
+    // Only its one check of margin grows, by every sixth market.
+    assert_eq!(thousands - some, 2_700 / 6 * 50);
 }

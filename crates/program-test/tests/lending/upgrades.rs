@@ -96,12 +96,16 @@ fn a_loan_that_falls_short_after_the_upgrade_is_auctioned() {
 }
 
 #[test]
-#[should_panic(expected = "the code changed under a pledge that could not be released")]
-fn known_an_upgrades_delay_runs_on_while_the_lender_of_a_pledge_is_paused() {
-    let mut world = announced();
-    world.venue.admin(Admin::PauseProgram { program: world.pool, paused: true });
-    [DAY, Millis(2_000)].into_iter().for_each(|time| world.venue.pass_time(time));
-    let is_waiting =
-        world.venue.ownership(world.vault).upgrade.is_some_and(|it| it.left > Millis::ZERO);
-    assert!(is_waiting, "the code changed under a pledge that could not be released");
+fn an_upgrades_delay_stands_still_while_the_lender_of_a_pledge_is_paused() {
+    for is_pledged in [true, false] {
+        let mut world = announced();
+        if !is_pledged {
+            world.run(world.alice, Command::Repay);
+            world.run(world.alice, Command::Release);
+        }
+        world.venue.admin(Admin::PauseProgram { program: world.pool, paused: true });
+        [DAY, Millis(2_000)].into_iter().for_each(|time| world.venue.pass_time(time));
+        let upgrade = world.venue.ownership(world.vault).upgrade;
+        assert_eq!(upgrade.is_some_and(|it| it.left > Millis::ZERO), is_pledged);
+    }
 }

@@ -84,6 +84,59 @@ fn depositors_who_stay_keep_their_shares_through_an_upgrade() {
     assert_eq!(world.redeem(world.alice, shares).amount, 1_000_000);
 }
 
+impl World {
+    /// Announces an upgrade, and says whether its delay runs.
+    fn delay_runs(&mut self) -> bool {
+        self.venue.announce(self.manager, self.vault, vault::WASM, &());
+        self.wait(Millis(2 * HOUR));
+        self.venue.next_boundary();
+        self.venue.ownership(self.vault).upgrade.unwrap().left < DAY
+    }
+
+    /// The vault is 2.95 times long. Gives Alice's shares, which are half of all.
+    fn at_its_cap(leverage_max: u16) -> (Self, i128) {
+        let mut world = World::new();
+        world.set_terms(MarketTerms { leverage_max, ..<_>::default() });
+        let [shares, _] = [world.alice, world.bob].map(|it| world.deposit(it, 100_000));
+        world.take(0, 590);
+        (world, shares)
+    }
+}
+
+#[test]
+fn an_upgrade_waits_for_a_restricted_holder_but_not_for_one_who_has_left() {
+    for has_left in [false, true] {
+        let mut world = World::new();
+        let (account, status) = (world.alice, AccountStatus::Frozen);
+        let shares = world.deposit(account, 1_000_000);
+        world.redeem(account, if has_left { shares } else { shares / 2 });
+        world.venue.admin(Admin::SetAccountStatus { account, status });
+        assert_eq!(world.delay_runs(), has_left);
+    }
+}
+
+#[test]
+fn an_upgrade_waits_while_margin_or_a_cap_may_keep_a_holder_from_leaving_in_kind() {
+    let runs = [(20, 1_000_000), (3, 1_000_000), (20, 50_000)].map(|(leverage_max, cap)| {
+        let (mut world, _) = World::at_its_cap(leverage_max);
+        world.venue.admin(Admin::SetPositionCap { market: MarketId(0), value: Atoms(cap) });
+        world.delay_runs()
+    });
+    assert_eq!(runs, [true, false, false]);
+}
+
+#[test]
+fn known_leaving_in_kind_needs_outside_money_near_a_markets_highest_leverage() {
+    let (mut world, shares) = World::at_its_cap(3);
+    world.wait(DAY);
+    let all = world.venue.account(world.alice).withdrawable;
+    world.venue.send(world.alice, Op::Withdraw(all.into()));
+    for shares in [shares, shares / 10, shares / 100] {
+        let leave = vault::Command::RedeemInKind { shares, min_amount: 0 };
+        world.refused(world.alice, leave, "the sender cannot take its part of a position");
+    }
+}
+
 #[test]
 fn an_upgrade_lifts_no_lock_up_of_its_owner() {
     let mut world = World::new();

@@ -1,6 +1,6 @@
 //! Settings. They suit any distance, since each wait for a peer grows by the measured round trip.
 
-use kestrel_types::{Genesis, HistoryId, NodeId, Rules};
+use kestrel_types::{BlockNumber, Genesis, HistoryId, NodeId, Rules};
 use std::time::Duration;
 
 /// What a replica needs to be told.
@@ -20,6 +20,8 @@ pub struct Config {
     pub history: HistoryId,
     /// The term and the index that its log must reach before it stands, since that history begins there.
     pub first_entry: (u64, u64),
+    /// A block that is known to have closed. No log without it can be a leader's.
+    pub known_closed: Option<BlockNumber>,
     /// What to make of its disk.
     pub start: Start,
     /// The newest rules that it supports. A cluster that it founds starts under them.
@@ -43,6 +45,7 @@ impl Config {
             genesis,
             history,
             first_entry,
+            known_closed: None,
             start,
             rules,
             timing,

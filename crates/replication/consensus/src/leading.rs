@@ -67,6 +67,8 @@ pub(crate) struct Leading {
     /// The members or the rules may change once this is committed: the last change of either, or
     /// this term's first entry.
     settled_index: u64,
+    /// For a change of members, only those count that have stored this entry.
+    pub proof_index: u64,
     /// Rules that wait for the next boundary.
     activating: Option<Rules>,
     /// These wait for the next close.
@@ -90,6 +92,7 @@ impl Leading {
             handover: None,
             tenure_until: clock.now + TENURE,
             settled_index: last,
+            proof_index: 0,
             activating: None,
             addenda: Vec::new(),
         }
@@ -245,14 +248,18 @@ impl Leading {
         let members = change.clone().apply(engine.members(), index)?;
         let (own, voters, majority) = (engine.id(), &members.voters, members.majority());
         let is_level = |id| self.lag(engine, id, now).is_some_and(|lag| lag <= self.timing.level);
+        // One whose disk hangs still answers.
+        let stores = |id| engine.matched(id) >= self.proof_index;
         let is_up = |id| id == own || self.is_reachable(id, now);
         let is_whole = |id| match id == own {
             true => engine.is_whole && engine.health.lag.is_some(),
             false => self.lag(engine, id, now).is_some() && self.followers[&id].is_whole,
         };
-        let count = |test: &dyn Fn(NodeId) -> bool| voters.iter().filter(|id| test(**id)).count();
+        let count = |test: &dyn Fn(NodeId) -> bool| {
+            voters.iter().filter(|id| stores(**id) && test(**id)).count()
+        };
         match change {
-            Change::Promote(id) if !is_level(id) || !is_whole(id) => {
+            Change::Promote(id) if !stores(id) || !is_level(id) || !is_whole(id) => {
                 return Err(ChangeError::NotLevel(id));
             }
             Change::Remove(id) if id == own => return Err(ChangeError::Leads(id)),

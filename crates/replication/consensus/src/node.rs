@@ -231,6 +231,8 @@ impl Consensus {
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
         if term == engine.term() {
             if from_leader {
+                // A store may show another run's blocks, and must not bar a follower for good.
+                self.config.known_closed = None;
                 self.election.heard_leader(now, from);
                 self.time_commits();
             } else if let Some(leading) = self.leading.as_mut().filter(|_| follows) {
@@ -433,6 +435,12 @@ impl Consensus {
         leading.hand_over(&mut self.engine, self.clock.now, to)
     }
 
+    /// From now on, [`Self::change`] counts only on members that have stored an entry since.
+    pub fn doubt_disks(&mut self) {
+        let next = self.engine.store().last().index + 1;
+        self.leading.iter_mut().for_each(|leading| leading.proof_index = next);
+    }
+
     /// Logs a change of members and returns its index. It is in force once the membership of
     /// [`Consensus::committed_position`] has that index.
     pub fn change(&mut self, now: Now, change: Change) -> Result<u64, ChangeError> {
@@ -546,8 +554,13 @@ impl Consensus {
             && self.rejoin.is_none()
             && engine.is_voter()
             && (last.term, last.index) >= self.config.first_entry
+            && self.lacked_block().is_none()
             && engine.outbox.is_synced();
         may.then(|| self.election.turn(engine.members(), engine.health.lag))
+    }
+
+    fn lacked_block(&self) -> Option<BlockNumber> {
+        self.config.known_closed.filter(|it| *it > self.engine.store().last_block().number)
     }
 
     /// The next thing to do.
@@ -631,7 +644,15 @@ impl Consensus {
                 Some(crate::members::awaited_by_stranger(engine.members(), engine.id()))
             }
             None if role == ReplicaRole::Observer => Some("word from a leader".to_owned()),
-            None => Some("a reachable majority of the voters".to_owned()),
+            None => Some(self.lacked_block().map_or_else(
+                || "a reachable majority of the voters".to_owned(),
+                |block| {
+                    format!(
+                        "a leader with block {block}, which its records or its backup show. If every \
+                         disk is an old image, start them with --trust-disk"
+                    )
+                },
+            )),
         };
         Status { term: engine.term(), leader: engine.leader(), leads, role, waiting_for }
     }

@@ -139,6 +139,19 @@ fn a_new_leader_seals_at_the_logged_count_and_ignores_the_old_term() {
     cluster.assert_level(1..=5);
 }
 
+/// A known issue.
+#[test]
+fn known_a_leader_that_dies_as_its_trial_begins_costs_every_call_a_boundary() {
+    let mut cluster = Cluster::new(3);
+    let (old, _) = until_trial(&mut cluster);
+    cluster.run(10);
+    cluster.isolate(&[old]);
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != old));
+    cluster.heal();
+    cluster.run(150);
+    assert_eq!(after_tenth_close(&cluster)[0], "seal 0");
+}
+
 #[test]
 fn a_leader_that_cannot_commit_pushes_back_before_it_overflows() {
     let mut cluster = Cluster::new(4);

@@ -102,3 +102,17 @@ fn a_follower_whose_answer_is_slow_to_come_is_not_sent_the_same_entries_over_and
     }
     assert!((100_000..500_000).contains(&most), "{most} bytes were under way");
 }
+
+#[test]
+fn no_commit_waits_for_a_leader_to_read_a_backlog_that_is_larger_than_its_cache() {
+    let mut cluster = Cluster::new(0);
+    let [leader, followers @ ..] = cluster.roles();
+    cluster.isolate(&[leader]);
+    (0..5).for_each(|it| cluster.forward(leader, &[it; 2_000]));
+    cluster.run(60);
+    cluster.heal();
+    cluster.isolate(&followers[2..]);
+    let before = cluster.process(leader).reads;
+    cluster.run_until(|it| it.committed_items().len() == 5);
+    assert_eq!((cluster.leader(), cluster.process(leader).reads), (Some(leader), before));
+}

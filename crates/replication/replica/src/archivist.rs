@@ -622,39 +622,49 @@ mod tests {
         }
     }
 
-    /// Whether the last copy of a boundary's blocks stays, which no log can give. The other voter
-    /// remembers the digest of blocks with this count, and theirs is 1.
-    fn stays_unconfirmed(count: Option<u32>) -> bool {
-        let blocks = |count| {
+    /// Whether the last copy of each boundary's blocks stays, which no log can give. The other voter
+    /// remembers the digests of blocks with these counts, and theirs is 1.
+    fn stay_unconfirmed<const N: usize>(counts: [Option<u32>; N]) -> [bool; N] {
+        let blocks = |at: u64, count| {
             let ids = std::iter::successors(Some(BlockId::FIRST), |it| Some(it.next()));
-            ids.take_while(|id| *id <= last_block(Boundary(1))).map(move |id| {
+            let ids = ids.skip_while(move |id| *id <= last_block(Boundary(at - 1)));
+            ids.take_while(move |id| *id <= last_block(Boundary(at))).map(move |id| {
                 let close = Some(BlockHead { id, count, ..BlockHead::default() });
                 [Chunk { block: id, close, ..Chunk::default() }]
             })
         };
-        let digests = |count| blocks(count).map(|it| BlockDigest::of(&it).unwrap());
-        let digest = count.map(|it| digests(it).fold(BlockDigest::default(), BlockDigest::then));
-        let outputs = Vec::from_iter(digest.map(|it| (Boundary(1), it)));
-        let (board, note) =
-            (Board::default(), Note { outputs, agreed: Boundary(1), ..Note::default() });
+        let digest = |(at, count): (u64, Option<u32>)| {
+            let digests = blocks(at, count?).map(|it| BlockDigest::of(&it).unwrap());
+            Some((Boundary(at), digests.fold(BlockDigest::default(), BlockDigest::then)))
+        };
+        let (outputs, agreed) =
+            ((1..).zip(counts).filter_map(digest).collect(), Boundary(N as u64));
+        let (board, note) = (Board::default(), Note { outputs, agreed, ..Note::default() });
         board.ordering.take_pen().post(|it| it.membership.voters = [1, 2].map(NodeId).into());
         board.notes.take_pen().post(|it| it.0.insert(NodeId(2), (Duration::ZERO, note)));
         let mut archivist = with_one_block(&board);
-        blocks(1).skip(1).for_each(|block| archivist.archive.append(&block).unwrap());
-        archivist.handle(ToArchivist::Skipped(Boundary(1)), &mut Idle).unwrap();
-        (0..2).for_each(|_| _ = archivist.work(&mut Idle).unwrap());
-        board.archiving.get().offered.contains(&BlockId::FIRST)
+        let later = (1..=agreed.0).flat_map(|at| blocks(at, 1)).skip(1);
+        later.for_each(|block| archivist.archive.append(&block).unwrap());
+        archivist.handle(ToArchivist::Skipped(agreed), &mut Idle).unwrap();
+        (0..2 * N).for_each(|_| _ = archivist.work(&mut Idle).unwrap());
+        let offered = board.archiving.get().offered.clone();
+        std::array::from_fn(|at| blocks(at as u64 + 1, 1).any(|[it]| offered.contains(&it.block)))
+    }
+
+    #[test]
+    fn a_drop_takes_no_confirmed_block_before_or_after_it() {
+        assert_eq!(stay_unconfirmed([1, 2, 1].map(Some)), [true, false, true]);
     }
 
     #[test]
     fn a_last_copy_stays_only_if_a_peers_digest_fits_it() {
-        assert_eq!([1, 2].map(|count| stays_unconfirmed(Some(count))), [true, false]);
+        assert_eq!([1, 2].map(|count| stay_unconfirmed([Some(count)])), [[true], [false]]);
     }
 
     #[test]
     #[should_panic(expected = "the last copy stays")]
     fn known_last_copy_that_nothing_can_confirm_is_dropped() {
-        assert!(stays_unconfirmed(None), "the last copy stays");
+        assert!(stay_unconfirmed([None])[0], "the last copy stays");
     }
 
     /// Keeps what was sent to a peer.

@@ -1,23 +1,38 @@
 //! Whether a replica that is behind takes its peers' changes, or executes its log.
 //!
 //! Taking them is quicker as a rule, but moves far more bytes. So each way gives way to the other
-//! once it has lost ground.
+//! once it has lost ground, against the venue or against the pace that the other last had.
 
-use kestrel_types::{BLOCK_MS, Boundary};
+use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, Boundary};
 use std::time::Duration;
 
 /// More than a cold start of either way costs.
 const LOSS_MAX: Duration = Duration::from_secs(5);
+const LIVE: Duration = Duration::from_millis(BLOCKS_PER_BOUNDARY * BLOCK_MS);
 
-/// The boundary at which a replica was least behind, and when that was.
+/// The time for each boundary that a way has to beat.
+#[derive(Clone, Copy)]
+pub(crate) struct Rival(Duration);
+
+/// A way that has not been tried may well be half as fast again as the venue.
+impl Default for Rival {
+    fn default() -> Self {
+        Self(LIVE * 2 / 3)
+    }
+}
+
+fn boundaries(from: Boundary, to: Boundary) -> u32 {
+    to.0.saturating_sub(from.0).try_into().unwrap_or(u32::MAX)
+}
+
+/// The boundary at which a replica stood best against its rival, and when that was.
 #[derive(Default)]
 pub(crate) struct Ground(Option<(Boundary, Duration)>);
 
 impl Ground {
-    pub fn is_lost(&mut self, reached: Boundary, now: Duration) -> bool {
+    pub fn is_lost(&mut self, reached: Boundary, Rival(pace): Rival, now: Duration) -> bool {
         let (best, then) = *self.0.get_or_insert((reached, now));
-        let blocks = reached.block().0.saturating_sub(best.block().0);
-        let loss = now.saturating_sub(then + Duration::from_millis(blocks * BLOCK_MS));
+        let loss = now.saturating_sub(then + pace * boundaries(best, reached));
         if loss.is_zero() {
             self.0 = Some((reached, now));
         }
@@ -30,6 +45,9 @@ impl Ground {
 pub(crate) struct Chase {
     executes: bool,
     ground: Ground,
+    pub rival: Rival,
+    /// Where and when the present way began.
+    start: Option<(Boundary, Duration)>,
 }
 
 impl Chase {
@@ -40,13 +58,16 @@ impl Chase {
         [peer, log]: [bool; 2],
         now: Duration,
     ) -> bool {
+        let (first, then) = *self.start.get_or_insert((sealed, now));
         if !peer {
             *self = Self::default();
         } else if self.executes && !log {
             // It waits for the log, which a fetch would only hold up.
-            self.ground = Ground::default();
-        } else if self.ground.is_lost(sealed, now) {
-            *self = Self { executes: !self.executes, ground: Ground(Some((sealed, now))) };
+            (self.ground, self.start) = Default::default();
+        } else if self.ground.is_lost(sealed, self.rival, now) {
+            let rival = Rival(LIVE.min((now - then) / boundaries(first, sealed).max(1)));
+            let start = Some((sealed, now));
+            *self = Self { executes: !self.executes, ground: Ground(start), rival, start };
         }
         peer && !self.executes
     }
@@ -71,11 +92,14 @@ mod tests {
     #[test]
     fn a_replica_catches_up_if_either_way_gains_ground() {
         assert_eq!(seconds_to_level(200, 900), Some(8));
-        assert_eq!(seconds_to_level(2_000, 200), Some(21));
+        assert_eq!(seconds_to_level(2_000, 200), Some(16));
     }
 
     #[test]
-    fn known_replica_whose_fetching_just_keeps_up_stays_behind() {
-        assert_eq!(seconds_to_level(1_000, 200), None);
+    fn a_replica_does_not_stay_with_a_way_that_only_just_keeps_up() {
+        for (fetch_ms, execute_ms, most) in [(1_000, 200, 25), (950, 500, 50), (900, 2_000, 450)] {
+            let seconds = seconds_to_level(fetch_ms, execute_ms);
+            assert!(seconds.is_some_and(|it| it <= most), "{fetch_ms} {execute_ms} {seconds:?}");
+        }
     }
 }

@@ -54,7 +54,7 @@ pub use clock::Boot;
 pub use config::{Config, RecordsConfig};
 pub use executor::Evidence;
 pub use kestrel_consensus::Now;
-pub use kestrel_machine::{LateMoney, Workers};
+pub use kestrel_machine::{LateChanges, LateMoney, Workers};
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
 };

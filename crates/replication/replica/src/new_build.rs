@@ -7,7 +7,12 @@
 mod dispute;
 mod fingerprints;
 
-use crate::{Error, Result, checkpointer::position_at, offline::rehearse, orderer};
+use crate::{
+    Error, Result,
+    checkpointer::position_at,
+    offline::{keep_if_twofold, rehearse},
+    orderer,
+};
 use fingerprints::Fingerprints;
 use kestrel_checkpoint::Manifest;
 use kestrel_disk::Disk;
@@ -38,6 +43,11 @@ pub fn admit_build(disk: Arc<dyn Disk>, build: &str, threads: usize) -> Result<(
         // The start finds the same damage, and takes its peers' state instead of replaying.
         Err(error @ Error::Checkpoint(kestrel_checkpoint::Error::Damaged(_))) => {
             tracing::warn!(%error, "cannot try this build on the log");
+        }
+        Err(Error::Disputed(Dispute::State { boundary, .. }))
+            if keep_if_twofold(&disk, boundary)? =>
+        {
+            return admit_build(disk, build, threads);
         }
         other => other?,
     }

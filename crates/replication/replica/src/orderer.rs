@@ -2,6 +2,9 @@
 
 mod addendum;
 mod admission;
+mod changing;
+#[cfg(test)]
+mod command_tests;
 mod fitness;
 mod handover;
 mod head_start;
@@ -30,6 +33,7 @@ use crate::{
     stage::*,
 };
 use admission::{Admission, Forward};
+use changing::Changing;
 use handover::Handover;
 use kestrel_consensus::{Change, Committed, Consensus, Effect, Status};
 use kestrel_log::{LogEntry, Position};
@@ -112,6 +116,7 @@ pub(crate) struct Orderer {
     ahead: Ahead,
     commands: Vec<(Caller, Outcome, Duration)>,
     handovers: Vec<(Caller, Handover, Cause)>,
+    changes: Vec<(Caller, Changing)>,
     steering: Steering,
     pulse: Pulse,
     next_pulse: Duration,
@@ -140,6 +145,7 @@ impl Orderer {
             ahead,
             commands: Vec::new(),
             handovers: Vec::new(),
+            changes: Vec::new(),
             steering: Steering::new(board),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
@@ -302,6 +308,17 @@ impl Orderer {
         }
     }
 
+    fn pursue_changes(&mut self, now: Now, world: &mut dyn World) {
+        for (caller, changing) in std::mem::take(&mut self.changes) {
+            let term = self.consensus.status(now).term;
+            let outcome = |index| Outcome::Members { term, index };
+            match changing.pursue(&mut self.consensus, now) {
+                Some(begun) => self.await_outcome(caller, begun.map(outcome), world),
+                None => self.changes.push((caller, changing)),
+            }
+        }
+    }
+
     fn finish_commands(&mut self, world: &mut dyn World) {
         let (committed, now) = (self.consensus.committed_position(), world.elapsed());
         self.commands.retain(|(caller, outcome, deadline)| {
@@ -418,13 +435,7 @@ impl Logic for Orderer {
                 self.leaving.get_or_insert_with(|| leaving::Leaving::new(now.elapsed));
             }
             ToOrderer::Change(caller, change) => {
-                let term = self.consensus.status(now).term;
-                let begun = self.consensus.change(now, change);
-                self.await_outcome(
-                    caller,
-                    begun.map(|index| Outcome::Members { term, index }),
-                    world,
-                );
+                self.changes.push((caller, Changing::new(change, &mut self.consensus, now)));
             }
         }
         Ok(())
@@ -436,6 +447,7 @@ impl Logic for Orderer {
         self.admit(now);
         self.offer_addendum(world);
         self.pursue_handovers(now, world);
+        self.pursue_changes(now, world);
         self.consensus.set_spare_bytes(self.board.spare_bytes());
         self.consensus.tick(now);
         let effects: Vec<_> = std::iter::from_fn(|| self.consensus.poll()).collect();

@@ -8,7 +8,9 @@ mod voucher;
 
 pub(crate) use journey::{Closes, Executed};
 
-use crate::{Config, Result, archivist::ToArchivist, board::*, recorder::ToNoter, stage::*, wrong};
+use crate::{
+    Config, Result, archivist::ToArchivist, board::*, recorder::ToSifter, stage::*, wrong,
+};
 use feeds::Feeds;
 use kestrel_machine::{Output, Workers};
 use kestrel_types::{node_wire::FromReplica, *};
@@ -136,7 +138,7 @@ impl Logic for Publisher {
                     self.has_noter && output.has_event(kestrel_records::outlasts_a_restore);
                 let mut publish = |part: Chunk| {
                     if is_noted {
-                        world.send(ToNoter(part.clone()));
+                        world.send(ToSifter(part.clone()));
                     }
                     self.publish(part, world)
                 };

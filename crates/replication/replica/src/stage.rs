@@ -204,6 +204,8 @@ stages! {
     AheadWriter(WriteAhead),
     /// Notes movements and lost rights in the store of records, ahead of its files.
     Noter(ToNoter),
+    /// Picks those out of the blocks.
+    Sifter(ToSifter),
 }
 
 /// Names a stage within its replica.
@@ -279,8 +281,8 @@ impl Input {
     }
 
     /// What the replica's records tell of the blocks that its history abandoned.
-    pub fn addendum(amends: Box<kestrel_types::Amends>) -> Self {
-        ToExecutor::Addendum(amends).into()
+    pub fn addendum(late: crate::LateChanges) -> Self {
+        ToExecutor::Addendum(late.into()).into()
     }
 
     /// What they tell of money.

@@ -1,7 +1,7 @@
 //! Writes the entries that begin a history, in a restored folder or in the best of the trusted ones.
 //!
 //! ```text
-//! the kept log   Branch   the entries that may not have been committed   [Seal]   Restore
+//! the kept log   Branch   the entries that may not have been committed   [Seal]   Restore   an Addendum for each history read
 //! the kept log   Branch   the entries that may not have been committed   [Seal]   Requests   Amend     rules 4
 //! the whole log  Fork     [Seal]   Requests                                                            rules 1 to 3
 //! ```
@@ -9,11 +9,11 @@
 //! Earlier rules end so only if they are [kept](Findings::rules_after). Otherwise empty blocks lead to the next
 //! boundary, where the newest rules are activated, and `Restore` follows.
 
-use crate::{Begun, Ending, Origin, describe_ending, outline::*};
+use crate::{Begun, Ending, Origin, describe_deposits, describe_ending, outline::*};
 use kestrel_archive::Archive;
 use kestrel_disk::Disk;
 use kestrel_log::*;
-use kestrel_types::{BlockNumber, Entry, Event, Findings, HistoryId, NodeId, Rules};
+use kestrel_types::{BlockNumber, Entry, Findings, HistoryId, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
@@ -37,7 +37,7 @@ impl Sequel {
     /// How many entries it adds to a log that ends here.
     pub(crate) fn adds(&self, end: &Position) -> u64 {
         let rules = self.findings.rules_after(end.cursor.rules);
-        1 + lead_in(end.cursor, rules).len() as u64 + Ending::length(rules)
+        1 + lead_in(end.cursor, rules).len() as u64 + Ending::length(rules, &self.findings)
     }
 }
 
@@ -70,13 +70,13 @@ pub fn plan(
         let updates =
             chunk.updates.iter().flatten().filter(|_| branch.is_some() && chunk.block > kept);
         let events = updates.flat_map(|it| it.events);
-        repeated
-            .extend(events.filter(|it| matches!(it, Event::Custody(_) | Event::CustodyStep(_))));
+        repeated.extend(events.filter(kestrel_machine::is_custody_line));
     });
     let (mut machine, committed) = replayed.map_err(io::Error::other)?;
     let end = log.end().cursor;
     lead_in(end, findings.rules_after(end.rules)).iter().for_each(|it| _ = machine.apply(it));
-    let ending = machine.end_restore(committed.as_ref(), &findings.clone().settled(), history);
+    let mut ending = machine.end_restore(committed.as_ref(), &findings.clone().settled(), history);
+    repeated.extend(ending.repeated.drain(..).filter(|_| branch.is_some()));
     Ok(Ending { repeated, repeats_in_feed: !end.rules.tells_custody_once(), ..ending })
 }
 
@@ -141,7 +141,8 @@ fn ending(
         }
         planned => planned?,
     };
-    describe_ending(&ending).iter().for_each(|what| tracing::warn!(what, "restoring"));
+    let lines = [describe_deposits(findings, &ending), describe_ending(&ending)];
+    lines.concat().iter().for_each(|what| tracing::warn!(what, "restoring"));
     Ok(ending)
 }
 

@@ -63,8 +63,7 @@ impl Founder {
         });
         let found = founded.or_else(|| self.found(branch, claims));
         let (begun, tickets, findings) = found.ok_or_else(|| self.waiting_for(branch, claims))?;
-        let amends =
-            Some(Amends { known_to: findings.amends.known_to, ..Amends::default() }.into());
+        let amends = Some(Amends::mark(findings.amends.known_to).into());
         let running =
             Running { begun, tickets, amends, findings: Some(findings.clone()), ..<_>::default() };
         Ok((running, findings))

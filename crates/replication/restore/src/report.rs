@@ -1,6 +1,6 @@
 //! Tells the operator what a restore does, and what it leaves to be done.
 
-use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting};
+use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting, key_start};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
 
@@ -53,11 +53,12 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
              with that one's status and ceilings"
         )
     }));
-    lines.extend(ending.paused.iter().map(|program| {
-        format!(
-            "program {program} is paused, as in the backup. It keeps an owner, who can resume it"
-        )
-    }));
+    lines.extend(ending.undone.iter().map(|what| format!("{what} later, and that is UNDONE")));
+    lines.push(
+        "all later orders, trades and calls are abandoned, with what owners set for their trading, such as \
+         leverage, protection and agents' later ends. Announced upgrades and lasting grants have ended"
+            .into(),
+    );
     lines.extend(ending.stopped.iter().map(|(program, giver)| {
         format!(
             "program {program} is paused, since account {giver} handed it over and owes money that may be \
@@ -155,10 +156,7 @@ fn describe_op((sender, op): &(AccountId, Op)) -> Option<String> {
             Admin::SetStatus { market, .. } => format!("market {market} was halted"),
             Admin::SetSafeguards(_) => "the safeguards were tightened".into(),
             Admin::SetOperator { key, ref roles } => {
-                let (PublicKey::Ed25519([a, b, c, d, ..]) | PublicKey::Address([a, b, c, d, ..])) =
-                    key;
-                let start = u32::from_be_bytes([a, b, c, d]);
-                format!("the operator's key {start:08x}... was left with the roles {roles:?}")
+                format!("the operator's key {} was left with the roles {roles:?}", key_start(key))
                     .to_lowercase()
             }
             Admin::SetTwoStepWithdrawals { .. } => "withdrawing was set to two steps".into(),
@@ -219,7 +217,10 @@ fn describe_redone(Redone { sender, movement, outcome }: &Redone, ending: &Endin
             "is made again, and the custody feed does not show it a second time"
         }
         (Funds::ConfirmWithdrawal(_) | Funds::VoidWithdrawal(_), _) => "stands",
-        (Funds::ReverseDeposit(_), _) => "stands, and the account owes what cannot be recovered",
+        (Funds::ReverseDeposit(_), _) => {
+            "stands, and the account owes what cannot be recovered. The custody feed shows no more of that \
+             deposit, so book ALL of it as taken back"
+        }
         (Funds::Transfer { to, .. }, _) if !ending.has_account(*to) => {
             "goes to the venue, since this history has no such number; hold back from the receiver what the payer still owes"
         }
@@ -235,6 +236,13 @@ fn describe_retaken(retaken @ Retaken { paid, taken }: &Retaken, ending: &Ending
     let rest = money(paid.amount - *taken);
     let fate = match (*taken == paid.amount, !is_lost(retaken, ending)) {
         (true, _) => "is taken again".into(),
+        (false, true) if paid.account == AccountId::VENUE => format!(
+            "is taken again, but the fees LACK {rest} of it, which traders have back. Return that to custody{}",
+            match ending.rules.insures_lacking_fees() {
+                true => ", and then to the insurance fund, which has paid it",
+                false => "",
+            }
+        ),
         (false, true) => {
             format!("is taken again, but {rest} of it is owed until that much is free")
         }

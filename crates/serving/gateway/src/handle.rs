@@ -126,6 +126,11 @@ impl Handle {
         }
     }
 
+    /// Has a sub-account's further requests draw on its master's share of the window.
+    pub fn note_master(&self, account: AccountId, master: AccountId) {
+        self.shard.send(LocalInput::SubAccount { account, master });
+    }
+
     /// Asks a question, to be answered as of block `at_least` or later.
     pub async fn query(&self, at_least: BlockId, query: Query) -> QueryResult {
         let message = ToGateway::Query { id: 0, at_least, query: Box::new(query) };

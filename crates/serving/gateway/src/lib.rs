@@ -6,6 +6,7 @@
 //! - Each shard has a thread with its own poll loop.
 //! - HTTP has a runtime with threads of its own, and its own shard, reached through a [`Handle`].
 
+mod crowding;
 mod handle;
 mod history;
 mod http;
@@ -19,6 +20,7 @@ mod shared;
 mod socket;
 mod uplink_task;
 
+pub use crowding::network_of;
 pub use handle::{Handle, KeyWatch, StopNotice, Subscription};
 pub use http::{sockets_max, spawn as spawn_http};
 pub use kestrel_client::{Ack, ClientError};
@@ -95,7 +97,9 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
     let gather = Duration::from_micros(args.gather_us);
     let native_tls = (!own.address.is_loopback()).then(|| tls.clone());
     let shards = (0..threads)
-        .map(|index| ShardThread::spawn(index, shared.clone(), native_tls.clone(), gather))
+        .map(|index| {
+            ShardThread::spawn((index, threads), shared.clone(), native_tls.clone(), gather)
+        })
         .collect::<Result<Vec<_>, _>>()
         .context("cannot start the threads for clients")?;
     let stop_accepting = listener::spawn(native, shards.clone())?;

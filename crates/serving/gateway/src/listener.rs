@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use kestrel_net::Address;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Socket, TcpKeepalive};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{
     io,
@@ -21,6 +22,12 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 /// Open files that clients may not take, so that links to replicas can always be made again.
 const FILES_RESERVED: u64 = 128;
 
+/// With no more than this left beside those, files are short.
+const FILES_SPARE: u64 = 64;
+
+/// How many clients have found files short. Shards then [make room](crate::crowding).
+pub(crate) static SHORTAGES: AtomicU64 = AtomicU64::new(0);
+
 /// The process's limit on open files.
 pub(crate) static FILES_MAX: LazyLock<u64> =
     LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()));
@@ -28,7 +35,9 @@ pub(crate) static FILES_MAX: LazyLock<u64> =
 /// Whether a client's socket may stay open. One that may not is closed, and tries another gateway.
 pub(crate) fn has_room_for(socket: &impl AsRawFd) -> bool {
     // A new file gets the lowest free number, so that number counts the files in use below it.
-    socket.as_raw_fd() as u64 + FILES_RESERVED < *FILES_MAX
+    let left = FILES_MAX.saturating_sub(socket.as_raw_fd() as u64 + FILES_RESERVED);
+    SHORTAGES.fetch_add((left <= FILES_SPARE).into(), Relaxed);
+    left > 0
 }
 
 pub(crate) fn bind(address: &Address) -> Result<TcpListener> {

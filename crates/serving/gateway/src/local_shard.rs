@@ -31,6 +31,8 @@ pub(crate) enum LocalInput {
     Open { frames: Vec<u8>, output: Output },
     /// A connection that is welcomed if a key is live, and ends with it. Then `life` is dropped.
     Watch { account: AccountId, key: [u8; 32], output: Output, life: watch::Sender<()> },
+    /// The account's requests draw on this master's share.
+    SubAccount { account: AccountId, master: AccountId },
 }
 
 /// Where a connection's bytes go. It ends once the receiver is dropped.
@@ -168,6 +170,7 @@ impl LocalShard {
                 self.outputs.insert(conn, output);
                 self.lives.insert(conn, life);
             }
+            LocalInput::SubAccount { account, master } => self.shard.note_customer(account, master),
         }
     }
 

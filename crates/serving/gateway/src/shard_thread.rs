@@ -5,12 +5,14 @@
 //! rest, and then what is less urgent, are written some in each round, so that no request misses
 //! its block while the thread writes.
 
-use crate::{shared::Shared, socket::Socket};
+use crate::listener::{FILES_MAX, SHORTAGES};
+use crate::{crowding, shared::Shared, socket::Socket};
 use kestrel_gateway_core::{ConnId, Shard, ToShard, Urgency};
 use kestrel_net::rustls::ServerConfig;
 use kestrel_types::{Chunk, Lane};
 use mio::{Events, Interest, Poll, Token, Waker};
 use slotmap::{Key, KeyData, SecondaryMap};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{collections::VecDeque, io, net::TcpStream, sync::Arc, thread};
 use tokio::sync::oneshot;
@@ -32,6 +34,8 @@ const FIRST_WRITES_MAX: usize = 1_024;
 const URGENT_WRITES_MAX: usize = 256;
 /// The writes of a round that are not urgent, beyond one for every two sockets that it read.
 const LEISURELY_WRITES_MAX: usize = 48;
+/// After a vain search for connections that must give way, the next waits this long.
+const SEARCH_GAP: Duration = Duration::from_millis(100);
 
 enum Input {
     Uplink(ToShard),
@@ -86,11 +90,15 @@ pub(crate) struct ShardThread {
     /// When each fast block arrived whose answers are not all written.
     fanning_out: Vec<Duration>,
     left: Option<oneshot::Sender<()>>,
+    /// This thread's part of the connections that one holder may keep when files are short.
+    kept: usize,
+    shortages_seen: u64,
+    search_due: Duration,
 }
 
 impl ShardThread {
     pub fn spawn(
-        index: usize,
+        (index, threads): (usize, usize),
         shared: Arc<Shared>,
         tls: Option<Arc<ServerConfig>>,
         gather: Duration,
@@ -110,6 +118,9 @@ impl ShardThread {
             buffer: vec![0; READ_BYTES],
             fanning_out: Vec::new(),
             left: None,
+            kept: (*FILES_MAX / 4) as usize / threads,
+            shortages_seen: 0,
+            search_due: Duration::ZERO,
         };
         let spawned = thread::Builder::new()
             .name(format!("shard-{index}"))
@@ -129,6 +140,7 @@ impl ShardThread {
             }
             let round_start = self.shared.now();
             self.take_inputs();
+            self.make_room(round_start);
             events.iter().filter(|event| event.token() != WAKER).for_each(|event| self.note(event));
             let sockets = self.readable.len();
             for count in 1..=sockets {
@@ -190,18 +202,35 @@ impl ShardThread {
     }
 
     fn adopt(&mut self, stream: TcpStream) {
-        let conn = self.shard.connect(self.shared.now(), rand::random());
+        let now = self.shared.now();
+        let conn = self.shard.connect(now, rand::random());
         let mut tcp = mio::net::TcpStream::from_std(stream);
         let (token, both) =
             (Token(conn.data().as_ffi() as usize), Interest::READABLE | Interest::WRITABLE);
         let registered = self.poll.registry().register(&mut tcp, token, both);
-        match registered.and_then(|()| Socket::new(tcp, self.tls.as_ref())) {
+        match registered.and_then(|()| Socket::new(tcp, self.tls.as_ref(), now)) {
             Ok(socket) => _ = self.sockets.insert(conn, socket),
             Err(error) => {
                 tracing::warn!(%error, "cannot take a client");
                 self.shard.disconnect(conn);
             }
         }
+    }
+
+    fn make_room(&mut self, now: Duration) {
+        let shortages = SHORTAGES.load(Relaxed);
+        if now < self.search_due
+            || std::mem::replace(&mut self.shortages_seen, shortages) == shortages
+        {
+            return;
+        }
+        let all =
+            self.sockets.iter().map(|(conn, it)| (conn, self.shard.customer_of(conn), it.origin));
+        let excess = crowding::excess(all, self.kept);
+        if excess.is_empty() {
+            self.search_due = now + SEARCH_GAP;
+        }
+        excess.into_iter().for_each(|conn| self.close(conn));
     }
 
     fn note(&mut self, event: &mio::event::Event) {

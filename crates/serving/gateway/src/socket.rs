@@ -1,9 +1,10 @@
 //! A client's non-blocking socket, with or without TLS.
 
+use crate::crowding::{Origin, network_of};
 use kestrel_net::rustls::{ServerConfig, ServerConnection, StreamOwned};
 use mio::net::TcpStream;
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::Arc;
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 enum Transport {
     Plain(TcpStream),
@@ -12,6 +13,7 @@ enum Transport {
 
 pub(crate) struct Socket {
     transport: Transport,
+    pub origin: Origin,
     /// Whether the last write left something for the next event.
     pub is_blocked: bool,
     /// Whether the peer has hung up, which only reading to the end shows.
@@ -21,7 +23,10 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(tcp: TcpStream, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
+    pub fn new(tcp: TcpStream, tls: Option<&Arc<ServerConfig>>, now: Duration) -> io::Result<Self> {
+        // One that has no peer any more is closed at its first read.
+        let peer = tcp.peer_addr().map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.ip());
+        let origin = (network_of(peer), now);
         let transport = match tls {
             None => Transport::Plain(tcp),
             Some(config) => {
@@ -29,7 +34,7 @@ impl Socket {
                 Transport::Tls(Box::new(StreamOwned::new(tls, tcp)))
             }
         };
-        Ok(Self { transport, is_blocked: false, is_ending: false, is_listed: false })
+        Ok(Self { transport, origin, is_blocked: false, is_ending: false, is_listed: false })
     }
 
     /// Reads once. Returns the count, and whether more may be there without a new event.

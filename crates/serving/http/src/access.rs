@@ -7,9 +7,10 @@ use axum::http::{HeaderMap, Uri, header, request::Parts};
 use kestrel_gateway::{HttpConnection, KeyWatch};
 use kestrel_types::*;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, net::SocketAddr, sync::Arc};
 
-const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
+/// A header with one of these words in its name is a proxy's, such as `X-Forwarded-Host` or `CF-Connecting-IP`.
+const PROXY_WORDS: [&str; 3] = ["forwarded", "via", "ip"];
 
 /// Who may read any account's orders, fills and balances without a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +104,9 @@ impl Sender {
 /// The last address is the one that the nearest proxy has added.
 fn forwarded_for(headers: &HeaderMap) -> Option<IpAddr> {
     let list = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
-    list.rsplit(',').next()?.trim().parse().ok()
+    let last = list.rsplit(',').next()?.trim();
+    // Some proxies add the caller's port.
+    last.parse().map(|it: SocketAddr| it.ip()).or(last.trim_matches(['[', ']']).parse()).ok()
 }
 
 /// What a caller is until its token has been looked up.
@@ -299,7 +302,7 @@ fn is_local(headers: &HeaderMap) -> bool {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
     };
-    let proxied = PROXY_HEADERS.iter().any(|name| headers.contains_key(*name));
-    !proxied
+    let mut words = headers.keys().flat_map(|name| name.as_str().split('-'));
+    !words.any(|word| PROXY_WORDS.contains(&word))
         && [header::HOST, header::ORIGIN].iter().flat_map(|it| headers.get(it)).all(names_loopback)
 }

@@ -134,6 +134,7 @@ impl Venue {
             Err(error) if error.rejection() == Some(Reject::UnknownAccount) => return Ok(None),
             profile => profile?.master,
         };
+        master.inspect(|master| self.handle.note_master(account, *master));
         self.directory.masters.lock().put(account, master);
         Ok(master)
     }

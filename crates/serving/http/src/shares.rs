@@ -8,8 +8,9 @@
 use crate::error::{ApiError, Result};
 use crate::exchange::Scope;
 use foldhash::HashMap;
+use kestrel_gateway::network_of;
 use parking_lot::Mutex;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::{sync::Arc, sync::Weak};
 use tokio::sync::Notify;
 
@@ -19,14 +20,6 @@ pub enum Party {
     Known(Scope),
     /// A network, and any other for which it says that it forwards.
     Stranger(IpAddr, Option<IpAddr>),
-}
-
-/// One host may have a whole /64.
-fn network_of(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    }
 }
 
 impl Party {

@@ -53,7 +53,7 @@ impl ContinuousArgs {
             place: BackupPlace(open(Store::top(place))?),
             records: open(Store::new(&place.join(RECORDS_FOLDER), &owner.cluster))?,
             cluster: owner.cluster.clone(),
-            hosts: cluster.replicas.iter().map(|it| it.address.to_string()).collect(),
+            hosts: crate::records::hosts_of(cluster),
             base_boundaries: self.backup_checkpoint_every,
             keep: Millis(u64::from(self.backup_keep) * DAY_MS),
         }))

@@ -76,32 +76,53 @@ fn replay(
 }
 
 /// All that folders tell of money and rights, in any history. Each restore picks what it has abandoned.
-pub(crate) struct Testimony(Abandoned, Findings);
+pub(crate) struct Testimony(Abandoned, Findings, Notes);
 
 impl Testimony {
     pub fn new() -> Self {
-        Self(Abandoned::new(Lineage::default(), BlockId::default(), now().wall), <_>::default())
+        Self(
+            Abandoned::new(Lineage::default(), BlockId::default(), now().wall),
+            <_>::default(),
+            <_>::default(),
+        )
     }
 
     fn read(&mut self, source: (HistoryId, BlockId), chunk: &Chunk) {
         self.0.read_chunk(source, chunk, &mut self.1);
     }
 
+    /// Its archive may not go back to the backup.
+    fn note_state(&mut self, state: &Verified) {
+        self.2.states.push((state.lineage.clone(), end_of(state).1, codec::encode(&state.roster)));
+    }
+
     pub fn into_notes(mut self) -> Notes {
         self.0.read_tails();
-        let Amends { rights, barred, .. } = self.1.amends;
-        Notes { rights, barred, ..self.0.notes() }
+        let Findings { amends: Amends { rights, barred, .. }, gains, settings, .. } = self.1;
+        self.2.merge(Notes { rights, barred, gains, settings, ..self.0.notes() });
+        self.2
     }
+}
+
+fn end_of(state: &Verified) -> Moment {
+    (state.lineage.history(), BlockId { number: state.committed_block.number, lane: Lane::Fast })
+}
+
+/// The deposits that a folder's archive and log tell of.
+pub(crate) fn deposits_in(path: &Path, cluster: &str) -> Result<BTreeSet<PastDeposit>> {
+    let mut all = Testimony::new();
+    replay(path, cluster, |source, chunk| all.read(source, chunk))?;
+    Ok(all.into_notes().deposits)
 }
 
 /// Notes an abandoned folder's movements and lost rights in the replica's store, where they outlast the folder.
 pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()> {
     let mut all = Testimony::new();
     let read = replay(path, cluster, |source, chunk| all.read(source, chunk));
-    // Its archive may not go back to the backup.
     if let Ok(state) = &read {
-        let end = BlockId { number: state.committed_block.number, lane: Lane::Fast };
-        state.roster.note_lost_rights((state.lineage.history(), end), &mut all.1.amends);
+        all.note_state(state);
+        // These count even if it does not come from the backup.
+        state.roster.note_lost_rights(end_of(state), &mut all.1.amends);
     }
     (all.into_notes().keep(store).and(read.map(drop)))
         .with_context(|| format!("cannot note the withdrawals of {}", path.display()))
@@ -158,7 +179,12 @@ impl Restored<'_> {
         let is_joined_up = found.told_to() >= later.end.cursor.block;
         let (own, history, findings) =
             (&self.state.roster, later.lineage.history(), &mut found.findings);
-        let end = (history, BlockId { number: later.committed_block.number, lane: Lane::Fast });
+        all.note_state(&later);
+        if is_joined_up {
+            // Its first blocks have the money of all that its restores read.
+            let read = |&(history, last)| PastBlocks { history, first: BlockId::default(), last };
+            findings.read.extend(later.roster.read_to.iter().map(read));
+        }
         findings.merge(own.learn_numbers_from(&later.roster, now().wall));
         let forks = later.lineage.0.iter().map(|it| it.history);
         forks
@@ -174,7 +200,8 @@ impl Restored<'_> {
         if !self.leads_to(&later) {
             // Its state may lack a right that it never had, so only its events count.
             let amends = Amends { rights: told.amends.rights, ..Amends::default() };
-            findings.merge(Findings { amends, settings: told.settings, ..Findings::default() });
+            let Findings { settings, gains, .. } = told;
+            findings.merge(Findings { amends, settings, gains, ..Findings::default() });
             remark!(
                 "the abandoned folder, at block {} of {history}, does not come from this backup, so it \
                  tells of rights and money only as far back as its archive goes",
@@ -182,7 +209,7 @@ impl Restored<'_> {
             );
             return Ok(None);
         }
-        findings.merge(own.learn_rights_from((&later.roster, end), &findings.amends));
+        findings.merge(own.learn_rights_from((&later.roster, end_of(&later)), &findings.amends));
         let end = (history, later.extent().end);
         let is_whole = is_joined_up && !later.roster.has_unknown_past;
         findings.whole_to = findings.whole_to.max(is_whole.then_some(end));

@@ -101,6 +101,11 @@ impl Places {
     }
 }
 
+/// The replicas' addresses, by which stores tell a venue from one that was restored elsewhere.
+pub(crate) fn hosts_of(cluster: &kestrel_net::ClusterConfig) -> Vec<String> {
+    cluster.replicas.iter().map(|it| it.address.to_string()).collect()
+}
+
 /// That of a path, or of the nearest folder above it that exists.
 fn volume(path: &Path) -> Option<u64> {
     path.ancestors().find_map(|path| path.metadata().ok()).map(|it| it.dev())

@@ -2,7 +2,7 @@
 
 use crate::{
     folder,
-    history::{self, History, Settler},
+    history::{self, History, Settler, Stores},
     later,
     links::{Compression, Links},
     listener::listen,
@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use crossbeam_channel::unbounded;
 use kestrel_consensus::Start;
 use kestrel_disk::{Disk, RealDisk};
-use kestrel_log::{Log, Witness};
+use kestrel_log::{Doubt, Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
 use kestrel_replica::{Config, Error, Input, Kind, RecordsConfig, Stage, Workers};
@@ -157,7 +157,7 @@ impl ReplicaArgs {
         later::keep_notes_if_abandoned(&self.data, &owner.cluster, &records.store);
         history::observer::clear_if_abandoned(&self.data, owner).with_context(in_folder)?;
         let (lock, standing) = folder::claim(&self.data, owner).with_context(in_folder)?;
-        records.store.hosts = cluster.replicas.iter().map(|it| it.address.to_string()).collect();
+        records.store.hosts = crate::records::hosts_of(cluster);
         self.make_room(cluster, &records).with_context(in_folder)?;
         self.records.note(&self.data).with_context(in_folder)?;
         crate::onlooker::note(&self.data, &self.cluster).with_context(in_folder)?;
@@ -191,12 +191,17 @@ impl ReplicaArgs {
         Door::open(&address, linker.clone())
     }
 
-    fn open(&self, config: Config) -> Result<Vec<Stage>> {
+    fn open(&self, mut config: Config, stores: &Stores) -> Result<Vec<Stage>> {
         let volume = Arc::new(RealDisk::new(&self.data)?);
         let disk = Arc::new(PatientDisk::new(volume.clone()));
         let options = kestrel_log::Options::new(self.id, rand::random());
         // The log's writer does its own waiting, so that a trim can overtake the write that waits.
         let log = Log::open(volume, Witness::for_folder(&self.data)?, options)?;
+        if log.1.state.doubt != Doubt::None && log.1.state.term > 0 {
+            let mut end = log.1.base.clone();
+            log.1.entries.iter().for_each(|entry| end.advance(entry));
+            config.consensus.known_closed = stores.closed_after(end.cursor.block)?;
+        }
         let stages = kestrel_replica::open(config, disk.clone(), log, now())?;
         disk.begin_waiting();
         Ok(stages)
@@ -259,9 +264,14 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     };
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
     args.admit_build(&running.claim_for(None), &linker, &runtime).with_context(in_folder)?;
-    let is_latecomer = !running.begun.founders.contains(&args.id) || !args.abandoned.is_empty();
+    let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
+    let (history, place) = (running.begun.id, backup.as_ref().map(|it| it.place.clone()));
+    let stores = Stores { history, records: records.store.clone(), backup: place };
+    let (ended, end) = unbounded();
+    stores.watch(address.to_string(), &ended)?;
+    end.try_recv().unwrap_or(Ok(()))?;
     config.backup = backup;
     config.consensus.first_entry = running.begun.first_entry();
     let [workers, hashers] = args.pools().context("cannot start the engine's threads")?;
@@ -271,11 +281,10 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         let rest = rest.clone();
         move || rest.take(Rester::Background)
     });
-    let stages = args.open(config).with_context(in_folder)?;
+    let stages = args.open(config, &stores).with_context(in_folder)?;
     let door = args.door(&linker, &runtime)?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| threads::mailbox()).unzip();
-    let (ended, end) = unbounded();
     let history = Arc::new(History::new(
         (args.data.clone(), owner.clone()),
         (running, linker.clone()),
@@ -296,11 +305,30 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let replica = wiring.clone();
-    history::tell_addenda(records.clone(), (cluster.clone(), is_latecomer), move |input| {
+    history::tell_addenda(records.clone(), (cluster.clone(), sources), move |input| {
         replica.post(input)
     })?;
 
-    for (stage, inputs) in stages.into_iter().zip(receivers) {
+    start_stages(stages.into_iter().zip(receivers), &wiring, [&workers, &hashers])?;
+    tracing::info!(id = %args.id, %address, build = build_name(), "started");
+    let result = end.recv()?.context("the replica has stopped");
+    if result.is_err() {
+        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
+        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+        history::observer::restart_if_abandoned(&args.data, &owner);
+        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
+    } else {
+        runtime.shutdown_background();
+    }
+    result
+}
+
+fn start_stages(
+    stages: impl Iterator<Item = (Stage, threads::Inbox)>,
+    wiring: &Arc<Wiring>,
+    [workers, hashers]: [&Workers; 2],
+) -> std::io::Result<()> {
+    for (stage, inputs) in stages {
         let wiring = wiring.clone();
         let kind = stage.id().kind;
         // A stage with a pool moves to its first thread, and this one only waits for it to end.
@@ -320,17 +348,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
             });
         })?;
     }
-    tracing::info!(id = %args.id, %address, build = build_name(), "started");
-    let result = end.recv()?.context("the replica has stopped");
-    if result.is_err() {
-        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
-        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
-        history::observer::restart_if_abandoned(&args.data, &owner);
-        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
-    } else {
-        runtime.shutdown_background();
-    }
-    result
+    Ok(())
 }
 
 /// Only Linux tells of it.

@@ -6,18 +6,22 @@ use crate::folder::{self, Kind, Owner};
 use crate::later::{self, Restored};
 use crate::offline::{Job, WAIT_MIN, report};
 use crate::saved_records::{Backup, SavedRecords};
-use crate::{currency, records::beside, replica::load_threads};
+use crate::{
+    currency,
+    records::{beside, hosts_of},
+    replica::load_threads,
+};
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Location, Store};
-use kestrel_replica::Verified;
+use kestrel_records::{Abandoned, Location, Notes, Store};
+use kestrel_replica::{BackupPlace, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
-use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId};
-use std::{path::PathBuf, sync::Arc};
+use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId, PastDeposit};
+use std::{collections::BTreeSet, io::Write, path::PathBuf, sync::Arc};
 
 /// Fill a replica's empty data folder from a backup, to begin a new history
 #[derive(Debug, clap::Args)]
@@ -100,7 +104,9 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
             if args.drill || args.records.is_some() {
                 let (place, venue) = (args.own_records()?, &job.owner.cluster);
                 let check = Store::top(&place).and_then(|it| it.check_is_free_for(venue));
-                check.with_context(|| format!("cannot keep records in {place}"))?;
+                check
+                    .and_then(|()| args.check_hosts(&place, &cluster, venue))
+                    .with_context(|| format!("cannot keep records in {place}"))?;
             }
             if !args.no_records
                 && let Some(records) = SavedRecords::of(&args.backup)?
@@ -123,6 +129,14 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
         })
     };
     let made = restore().context(in_backup)?;
+    if let Some(backup) = continuous.filter(|_| !args.drill)
+        && let Err(why) = BackupPlace(backup.place.0.shared_by(args.id.0))
+            .fence(&hosts_of(&ClusterConfig::load(&args.cluster)?))
+    {
+        remark!(
+            "cannot leave word for the old replicas, so see to it that they never run again: {why:#}"
+        );
+    }
     let shown = report("restored", &made);
     let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
     remark!(
@@ -171,9 +185,11 @@ impl RestoreArgs {
         let restored = Restored { state, log: &log, after: origin.block(), cluster: &venue };
 
         let mut found = self.read_records(&restored, cluster)?;
+        let earlier = self.read_notes(&venue)?;
+        found.findings.read = earlier.read;
         let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
         self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
-        let deposits = found.flows.deposits();
+        found.findings.kept_deposits = self.kept_deposits(&restored, &found, earlier.deposits);
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
         sequel.findings.keeps_rules = self.keep_rules;
@@ -183,10 +199,11 @@ impl RestoreArgs {
             "every operator's key that it has was revoked later, and the cluster file names no new one. \
              Put the public half of today's key into the file's `operators`"
         );
-        describe_deposits(&deposits, Some(&ending))
-            .into_iter()
-            .chain(describe_ending(&ending))
-            .for_each(|line| remark!("{line}"));
+        for line in
+            [describe_deposits(&sequel.findings, &ending), describe_ending(&ending)].concat()
+        {
+            writeln!(std::io::stderr(), "{line}").context("cannot print what it leaves to you")?;
+        }
         let own = state.end.cursor.rules;
         if ending.rules > own {
             remark!(
@@ -212,8 +229,52 @@ impl RestoreArgs {
         Ok(Standing::Waiting(origin, sequel))
     }
 
+    /// The restore may be for practice, and the store that of the live venue.
+    fn check_hosts(&self, place: &Location, cluster: &ClusterConfig, venue: &str) -> Result<()> {
+        let place = place.clone().absolute()?;
+        let mut store = Store::new(&place, venue)?;
+        (store.hosts, store.goes_with_data) = (hosts_of(cluster), place == beside(&self.data)?);
+        store.check_is_not_others()
+    }
+
     fn own_records(&self) -> Result<Location> {
         self.records.clone().map_or_else(|| beside(&self.data), Ok)
+    }
+
+    /// The backup's deposits that a history from an earlier backup may have had again. Some are among those `noted`.
+    fn kept_deposits(
+        &self,
+        Restored { state, after, cluster, .. }: &Restored,
+        found: &Abandoned,
+        mut noted: BTreeSet<PastDeposit>,
+    ) -> BTreeSet<PastDeposit> {
+        let own = state.lineage.history();
+        let others = found.flows.deposits().into_iter().filter(|it| it.0.0 != own);
+        let others = BTreeSet::from_iter(others.map(|it| (it.1, it.2)));
+        if !others.is_empty() {
+            match later::deposits_in(&self.backup, cluster) {
+                Ok(more) => noted.extend(more),
+                Err(why) => {
+                    remark!("cannot tell which of the deposits below the backup has: {why:#}")
+                }
+            }
+        }
+        noted.retain(|&(at, account, amount, _)| {
+            at <= (own, *after)
+                && state.lineage.keeps(at.0, at.1)
+                && others.contains(&(account, amount))
+        });
+        noted
+    }
+
+    /// What earlier restores have noted in the replica's store. The replica itself reports damaged notes.
+    fn read_notes(&self, venue: &str) -> Result<Notes> {
+        let mut notes = Notes::default();
+        match Store::new(&self.own_records()?, venue).and_then(|it| notes.read(&it)) {
+            Err(why) if self.partial => remark!("cannot read earlier restores' notes: {why:#}"),
+            read => _ = read.context("cannot read earlier restores' notes")?,
+        }
+        Ok(notes)
     }
 
     fn read_records(&self, restored: &Restored, cluster: &ClusterConfig) -> Result<Abandoned> {

@@ -19,6 +19,7 @@ pub(crate) enum Reason {
     TooOld,
     NotNewer,
     Unchanged,
+    Repeated,
     Ambiguous,
     Superseded,
 }

@@ -5,7 +5,9 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kestrel_client::{Client, ClientError, ConnectArgs};
 use kestrel_net::ClusterConfig;
-use kestrel_types::{BLOCK_MS, Event, MarketInfo, Millis, Op, Query, REQUEST_OPS_MAX, Reply, Role};
+use kestrel_types::{
+    BLOCK_MS, Event, MarkInfo, MarketInfo, Millis, Op, Query, REQUEST_OPS_MAX, Reply, Role,
+};
 use parking_lot::Mutex;
 use std::{cell::Cell, pin::pin, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -45,12 +47,17 @@ impl<'a> Venue<'a> {
 
     /// Tells what an earlier feeder with this key has sent.
     pub async fn tell_votes(&self, ledger: &mut Ledger) -> Result<()> {
-        if let Some(key) = self.client.key()
-            && let (_, Reply::Marks(marks)) = self.client.query(Query::Marks).await?
-        {
-            ledger.set_votes(key.id, &marks.markets);
+        if let Some(key) = self.client.key() {
+            ledger.set_votes(key.id, &self.marks().await?);
         }
         Ok(())
+    }
+
+    async fn marks(&self) -> Result<Vec<MarkInfo>, ClientError> {
+        Ok(match self.client.query(Query::Marks).await?.1 {
+            Reply::Marks(marks) => marks.markets,
+            _ => Vec::new(),
+        })
     }
 
     /// Sends prices until the source has ended. Fails if the venue turns the feeder away.
@@ -116,6 +123,10 @@ impl<'a> Venue<'a> {
             if is_last && ledger.lock().has_strangers() {
                 let markets = self.client.markets().await?;
                 self.tell(&mut ledger.lock(), markets);
+            }
+            if ledger.lock().has_repeats() {
+                let marks = self.marks().await?;
+                ledger.lock().drop_confirming_repeats(&marks);
             }
             let now = Instant::now();
             let mut due = ledger.lock().take_due(now);

@@ -22,7 +22,7 @@ pub use manifest::{FileName, Manifest, Stamp};
 pub use snapshot::{RecordHash, Snapshot};
 pub use store::{Adoption, Store, Tuning};
 pub use transfer::{Download, Progress, Reply, Request, Transfer, answer};
-pub use uncommitted::stamps_after;
+pub use uncommitted::{commit_saved, stamps_after};
 
 /// The folder of the data folder that holds every file of this crate.
 pub const FOLDER: &str = "checkpoint";

@@ -1,6 +1,6 @@
 //! The runs that a replica saved after its last checkpoint.
 
-use crate::{FileName, Stamp, table::Table};
+use crate::{FileName, Manifest, Result, Snapshot, Stamp, table::Table};
 use kestrel_disk::Disk;
 use kestrel_types::Boundary;
 
@@ -12,4 +12,9 @@ pub fn stamps_after(disk: &dyn Disk, checkpoint: &Stamp) -> Vec<Stamp> {
         run.step().filter(|step| step.from == before.hash).map(|step| step.to.clone())
     };
     std::iter::successors(next(checkpoint), next).collect()
+}
+
+/// Moves a stopped replica's checkpoint on to one of those.
+pub fn commit_saved(checkpoint: &Snapshot, stamp: Stamp) -> Result<()> {
+    Manifest { stamp, ..checkpoint.manifest() }.write(&*checkpoint.disk)
 }

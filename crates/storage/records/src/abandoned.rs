@@ -150,9 +150,10 @@ impl Abandoned {
     /// their blocks as they were committed. Call it after the last source.
     pub fn read_tails(&mut self) {
         for (history, chunk) in std::mem::take(&mut self.tails) {
-            if !self.has_read((history, chunk.block)) {
+            let at = (history, chunk.block);
+            if !self.has_read(at) && !self.findings.has_read(at) {
                 self.flows.note_chunk(history, &chunk);
-                self.unsure.insert((history, chunk.block));
+                self.unsure.insert(at);
             }
         }
     }
@@ -164,6 +165,19 @@ impl Abandoned {
 
     fn has_read(&self, (history, block): Moment) -> bool {
         self.covered.get(&history).is_some_and(|it| it.0.contains(&block))
+    }
+
+    fn blocks_read(&self) -> BTreeSet<PastBlocks> {
+        let all = self.covered.iter().flat_map(|(&history, (read, _))| {
+            let ends = read.iter().map(|it| (it.start, crate::part::before(it.end)));
+            ends.map(move |(first, last)| PastBlocks { history, first, last })
+        });
+        // A file is read only from the restore's block on.
+        let cut = |it: PastBlocks| match it.history == self.lineage.history() {
+            true => PastBlocks { first: it.first.max(self.after.next()), ..it },
+            false => it,
+        };
+        all.map(cut).collect()
     }
 
     fn note_read(&mut self, history: HistoryId, blocks: std::ops::Range<BlockId>) {
@@ -210,6 +224,9 @@ impl Abandoned {
     /// All that has been read.
     pub fn into_findings(mut self) -> Findings {
         self.admit_hole();
+        let read = self.blocks_read();
+        self.findings.read.extend(read);
+        self.findings.note_deposits(self.flows.deposits());
         for it in self.flows.withdrawals().without_parts().0 {
             if it.is_retaken && it.at.0 == self.lineage.history() {
                 self.findings.never_ran.insert(it.paid.clone());
@@ -234,6 +251,7 @@ impl Abandoned {
     /// Its money, for a store to keep.
     pub fn notes(&self) -> Notes {
         let (mut notes, is_unsure) = (self.flows.notes(), |at| self.unsure.contains(&at));
+        notes.read = self.blocks_read();
         notes.unsure_payouts = notes.payouts.0.extract_if(.., |it| is_unsure(it.at)).collect();
         notes.unsure_movements = notes.movements.extract_if(.., |it| is_unsure(it.0.0)).collect();
         notes
@@ -254,7 +272,7 @@ impl Abandoned {
     /// Spares a replica's later starts the reading, unless they may be able to read more.
     pub fn keep_summary(&self, store: &Store, history: HistoryId) -> Result<()> {
         self.damage().map_or(Ok(()), |why| Err(anyhow!(why)))?;
-        store.check_is_alone()?;
+        store.check_takes_notes()?;
         store.replace(SUMMARY, codec::encode(&(history, &self.findings.amends)).into())
     }
 

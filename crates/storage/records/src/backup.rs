@@ -29,7 +29,7 @@ impl Store {
     }
 }
 
-fn check_is_not_live(store: &Store) -> Result<()> {
+pub(crate) fn check_is_not_live(store: &Store) -> Result<()> {
     ensure!(
         !is_live(store)?,
         "replicas keep their records in {}, and a backup needs a place of its own. If that is \
@@ -37,41 +37,6 @@ fn check_is_not_live(store: &Store) -> Result<()> {
         store.location()
     );
     Ok(())
-}
-
-impl Records {
-    /// Gives a continuous backup the oldest file that it lacks, and says whether there was one. `has`
-    /// remembers that store's blocks from call to call.
-    pub fn ship(&self, to: &Store, has: &mut Option<Blocks>) -> Result<bool> {
-        let (own, lineage) = (self.covered(), &self.lineage);
-        let has = match has {
-            Some(has) => has,
-            None => {
-                check_is_not_live(to)?;
-                let is_later = |shown: Lineage| shown.history() > lineage.history();
-                ensure!(!tidy::shown(to)?.is_some_and(is_later), "a later history ships there");
-                // Only committed blocks come here, and a restore may have run others in their place.
-                tidy::tidy(to, lineage, |_| true)?;
-                has.insert(Self::new(to.clone(), lineage.clone()).listing()?.covered)
-            }
-        };
-        let lacking = own.iter().find_map(|run| has.gaps(run).next());
-        let holder = |run: Range<BlockId>| self.catalog.read().as_ref()?.holder(run.start, lineage);
-        let Some(part) = lacking.and_then(holder) else { return Ok(false) };
-        let read = || {
-            let bytes = self.store.read_whole(&part.name())?;
-            let times = TableFile::of_bytes(bytes.clone())?.times()?;
-            ensure!(!self.is_denied(part, times), crate::register::Foreign);
-            batch::kept_of(part, bytes, lineage)
-        };
-        let Some((kept, bytes)) = unless_lost(read())? else {
-            self.lost.lock().insert(part.name());
-            anyhow::bail!("{} of its own records is damaged", part.name());
-        };
-        to.put_right(&kept.name(), bytes)?;
-        has.insert(kept.blocks());
-        Ok(true)
-    }
 }
 
 /// The records of one history, as far as a backup goes.

@@ -107,21 +107,8 @@ impl Flows {
         })
     }
 
-    /// The deposits that were not reversed, in the order of their blocks, with those that have references first.
-    pub fn deposits(&self) -> Vec<Custody> {
-        let (mut seen, mut all) = (BTreeSet::new(), self.standing_deposits());
-        let mut counts = BTreeMap::<_, u32>::new();
-        all.retain(|&(at, account, amount, ref it)| {
-            // A backup's last entries run in blocks of the same numbers in each history.
-            let count = counts.entry((at, account, amount)).and_modify(|it| *it += 1).or_default();
-            seen.insert((account, amount, it.clone().ok_or((at.1, *count))))
-        });
-        all.into_iter()
-            .map(|(_, account, amount, reference)| Custody { account, amount, reference })
-            .collect()
-    }
-
-    fn standing_deposits(&self) -> Vec<PastDeposit> {
+    /// The deposits that were not reversed. One may come in several histories.
+    pub fn deposits(&self) -> Vec<PastDeposit> {
         let reversed = self.reversed();
         let named =
             self.named_deposits().filter(|(_, change, it)| !reversed.contains_key(&(*change, *it)));
@@ -161,7 +148,7 @@ impl Flows {
 
     /// All that a later history must not undo, or must list.
     pub fn notes(&self) -> Notes {
-        let deposits = self.standing_deposits().into_iter().collect();
+        let deposits = self.deposits().into_iter().collect();
         Notes {
             payouts: self.withdrawals(),
             movements: self.movements(),
@@ -248,8 +235,8 @@ mod tests {
         let paid =
             Vec::from_iter(findings.paid().map(|it| format!("{} {}", it.reference, it.amount)));
         assert_eq!(paid, ["already-paid:0.1.1 5", "already-paid:0.1.2 7", "earlier 5", "named 5"]);
-        let named = Vec::from_iter(flows.deposits().into_iter().map(|it| it.reference.is_some()));
-        assert_eq!(named, [true, false]);
+        let named = Vec::from_iter(flows.deposits().into_iter().map(|it| it.3.is_some()));
+        assert_eq!(named, [true, true, false, false]);
     }
 
     #[test]
@@ -263,7 +250,7 @@ mod tests {
             let place = RecordPlace { block: BlockId::FIRST, update: UpdateSeq(0), item: 0 };
             flows.note((HistoryId(history), place), (account, None), &event);
         }
-        assert_eq!(Vec::from_iter(flows.deposits().iter().map(|it| it.amount.0)), [7]);
+        assert_eq!(Vec::from_iter(flows.deposits().iter().map(|it| it.2.0)), [7]);
     }
 
     #[test]

@@ -11,7 +11,7 @@
 //! - `part` names the files, `store` keeps them, `catalog` knows which there are, and `register` of which run.
 //! - `table` is Parquet, `schema` the records' columns, `columns` shows them to tools, and `batch` makes a file of blocks.
 //! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
-//! - `survey`, `tidy`, `recent`, `abandoned`, `flows` and `payouts` serve restores, `cold` moves old files away, and `backup` copies them.
+//! - `survey`, `tidy`, `recent`, `abandoned`, `flows` and `payouts` serve restores, `cold` moves old files away, and `backup` and `shipper` copy them.
 //! - `reader` finds one subject's records, with the help of `index` and `summary`, and `audit` whole blocks.
 //! - `scan` goes through all blocks, in the archive or the store, and `chart` sums their trades up as candles.
 
@@ -27,6 +27,7 @@ mod cold;
 mod columns;
 mod due;
 mod flows;
+mod hosts;
 mod index;
 mod location;
 #[cfg(test)]
@@ -41,6 +42,7 @@ mod register;
 mod scan;
 mod schema;
 mod scrub;
+mod shipper;
 mod store;
 mod summary;
 mod survey;
@@ -57,9 +59,10 @@ pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};
 pub use peers::Holdings;
-pub use recent::{Recent, outlasts_a_restore};
+pub use recent::{Recent, Sieve, outlasts_a_restore};
 pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};
 pub use register::{REGISTER_FILE, Register};
 pub use schema::Row;
+pub use shipper::Shipper;
 pub use store::{Store, unless_lost};

@@ -52,6 +52,10 @@ impl Volume {
         (self.0..=last.0).map(Self)
     }
 
+    pub fn folder(self, history: HistoryId) -> String {
+        format!("history-{}/{:06}", history.0, self.0)
+    }
+
     /// The name of its index. A restore within the volume changes what that lists.
     pub fn index_name(self, lineage: &Lineage) -> String {
         let (history, _) = history_at(lineage, before(self.blocks().end));
@@ -93,9 +97,8 @@ impl Part {
     pub fn name(self) -> String {
         let (first, last) = (self.first, before(self.end));
         format!(
-            "history-{}/{:06}/{:012}{}-{:012}{}{}.parquet",
-            self.history.0,
-            Span::of(first).volume().0,
+            "{}/{:012}{}-{:012}{}{}.parquet",
+            Span::of(first).volume().folder(self.history),
             first.number.0,
             if first.lane == Lane::Slow { "s" } else { "" },
             last.number.0,

@@ -21,6 +21,10 @@ const UNSURE_MOVED_PREFIX: &str = "_unsure-movements-1-";
 const DEPOSITS_PREFIX: &str = "_deposits-1-";
 const RIGHTS_PREFIX: &str = "_rights-1-";
 const KEYS_PREFIX: &str = "_revoked-1-";
+const GAINS_PREFIX: &str = "_gains-1-";
+const SETTINGS_PREFIX: &str = "_settings-1-";
+const STATES_PREFIX: &str = "_states-1-";
+const READ_PREFIX: &str = "_read-1-";
 /// The entries that a restore runs again span far fewer blocks.
 const RERUN_BLOCKS_MAX: u64 = PART_BLOCKS;
 
@@ -71,26 +75,39 @@ pub struct Notes {
     pub rights: BTreeSet<(Right, Moment, bool)>,
     /// As in [`Amends`].
     pub barred: BTreeSet<(AccountId, PublicKey)>,
+    /// As in [`Findings`].
+    pub gains: BTreeSet<(Moment, Gain)>,
+    /// As in [`Findings`].
+    pub settings: Vec<(Moment, Admin)>,
+    /// The last state of each old folder: its history, its block, and its rights and settings, encoded.
+    pub states: Vec<(Lineage, BlockId, Vec<u8>)>,
+    /// The blocks whose money is all noted.
+    pub read: BTreeSet<PastBlocks>,
 }
 
 fn note_name(prefix: &str, bytes: &[u8]) -> String {
     format!("{prefix}{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
 }
 
-fn keep_note<T: Serialize>(store: &Store, prefix: &str, all: &BTreeSet<T>) -> Result<()> {
-    let bytes = codec::encode(all);
+fn keep_note<T: Serialize>(
+    store: &Store,
+    prefix: &str,
+    all: impl IntoIterator<Item = T>,
+) -> Result<()> {
+    let all = Vec::from_iter(all);
+    let bytes = codec::encode(&all);
     if all.is_empty() {
         return Ok(());
     }
-    store.check_is_alone()?;
+    store.check_takes_notes()?;
     store.upload(&note_name(prefix, &bytes), bytes.into())
 }
 
 /// Gives the names of the notes that are damaged.
-fn read_notes<T: DeserializeOwned + Ord>(
+fn read_notes<T: DeserializeOwned>(
     store: &Store,
     prefix: &str,
-    all: &mut BTreeSet<T>,
+    all: &mut (impl Extend<T> + IntoIterator<Item = T>),
 ) -> Result<Vec<String>> {
     let (mut names, mut damaged) = (Vec::new(), Vec::new());
     store.list(|name| names.extend(name.starts_with(prefix).then(|| name.to_owned())))?;
@@ -107,6 +124,16 @@ fn is_abandoned((history, block): Moment, by: &Lineage) -> bool {
     history < by.history() && !by.keeps(history, block)
 }
 
+/// Whether a state has all that a history kept of it, and went on until a restore abandoned it.
+fn has_left_behind(own: &Lineage, theirs: &Lineage, end: BlockId) -> bool {
+    let mut forks = own.ancestors().zip(&own.0);
+    forks.find(|it| !theirs.0.contains(it.1)).is_some_and(|(parent, fork)| {
+        theirs.keeps(parent, fork.after)
+            && (parent, fork.after) < (theirs.history(), end)
+            && theirs.history() < fork.history
+    })
+}
+
 impl Notes {
     /// Notes them in a store, for good.
     pub fn keep(&self, store: &Store) -> Result<()> {
@@ -116,7 +143,12 @@ impl Notes {
         keep_note(store, DEPOSITS_PREFIX, &self.deposits)?;
         keep_note(store, RIGHTS_PREFIX, &self.rights)?;
         keep_note(store, KEYS_PREFIX, &self.barred)?;
-        keep_note(store, MOVED_PREFIX, &self.movements)
+        keep_note(store, MOVED_PREFIX, &self.movements)?;
+        keep_note(store, GAINS_PREFIX, &self.gains)?;
+        keep_note(store, SETTINGS_PREFIX, &self.settings)?;
+        keep_note(store, STATES_PREFIX, &self.states)?;
+        // Last, since it vouches for the others.
+        keep_note(store, READ_PREFIX, &self.read)
     }
 
     /// Adds all that a store has noted, and gives the names of the notes that are damaged.
@@ -129,6 +161,10 @@ impl Notes {
             read_notes(store, DEPOSITS_PREFIX, &mut self.deposits)?,
             read_notes(store, RIGHTS_PREFIX, &mut self.rights)?,
             read_notes(store, KEYS_PREFIX, &mut self.barred)?,
+            read_notes(store, GAINS_PREFIX, &mut self.gains)?,
+            read_notes(store, SETTINGS_PREFIX, &mut self.settings)?,
+            read_notes(store, STATES_PREFIX, &mut self.states)?,
+            read_notes(store, READ_PREFIX, &mut self.read)?,
         ];
         Ok(damaged.concat())
     }
@@ -142,10 +178,17 @@ impl Notes {
         self.deposits.extend(other.deposits);
         self.rights.extend(other.rights);
         self.barred.extend(other.barred);
+        self.gains.extend(other.gains);
+        self.settings.extend(other.settings);
+        self.states.extend(other.states);
+        self.read.extend(other.read);
     }
 
     /// Puts the unsure money with the rest, and names what no sure source has told of.
     pub fn mix_in_unsure(&mut self) -> BTreeSet<(Moment, AccountId, Reference)> {
+        let is_open = |at| !self.read.iter().any(|it| it.has(at));
+        self.unsure_payouts.retain(|it| is_open(it.at));
+        self.unsure_movements.retain(|it| is_open(it.0.0));
         let mut names = BTreeSet::new();
         for it in std::mem::take(&mut self.unsure_payouts) {
             let name = (it.at, it.paid.account, it.paid.reference.clone());
@@ -163,6 +206,9 @@ impl Notes {
         self.payouts.0.retain(|it| is_abandoned(it.at, lineage));
         self.deposits.retain(|it| is_abandoned(it.0, lineage));
         self.rights.retain(|(_, at, _)| is_abandoned(*at, lineage));
+        self.gains.retain(|it| is_abandoned(it.0, lineage));
+        self.settings.retain(|it| is_abandoned(it.0, lineage));
+        self.states.retain(|(theirs, end, _)| has_left_behind(lineage, theirs, *end));
         self.movements.retain(|((at, _), ..)| is_abandoned(*at, lineage));
         self
     }
@@ -212,5 +258,24 @@ impl Payouts {
         }
         let run = BTreeSet::from_iter(flows.withdrawals().0.iter().map(Payout::name));
         Ok(Self(self.0.iter().filter(|it| !run.contains(&it.name())).cloned().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_takes_no_note_from_replicas_at_other_addresses() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store =
+            Store::new(&folder.path().to_str().unwrap().parse().unwrap(), "venue").unwrap();
+        store.replace(crate::hosts::HOSTS, "east".into()).unwrap();
+        let deposits = [(Moment::default(), AccountId(1), Atoms(1), None)].into();
+        let notes = Notes { deposits, ..Notes::default() };
+        for (host, is_kept) in [("west", false), ("east", true)] {
+            store.hosts = vec![host.into()];
+            assert_eq!(notes.keep(&store).is_ok(), is_kept);
+        }
     }
 }

@@ -3,10 +3,12 @@
 //! A restore that has no data folder reads them. They need no peer's word and may have gaps, so they never show
 //! that nothing else happened. Each is removed once its blocks are recorded, which leaves those of a history's end.
 
+use crate::part::{Part, Span, before};
 use crate::store::{Store, unless_lost};
 use crate::{PART_BLOCKS, Records};
 use anyhow::Result;
 use kestrel_types::*;
+use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
@@ -69,30 +71,77 @@ pub(crate) fn noted_after(store: &Store, after: Moment) -> Result<Vec<(Moment, U
     Ok(all.into_iter().map(|((at, ..), update)| (at, update)).filter(|it| it.0 > after).collect())
 }
 
+impl Store {
+    /// A block that it shows to have closed in a history. If it shows any after `known`, it gives such a one.
+    pub fn closed_in(&self, history: HistoryId, known: BlockNumber) -> Result<BlockNumber> {
+        // A note does not wait for its block's close.
+        let notes = Note::all_in(self)?.into_iter().filter(|it| it.history == history);
+        let mut closed = notes.map(|it| BlockNumber(it.last.0.saturating_sub(1))).max();
+        let volume =
+            Span::of(BlockId { number: BlockNumber(known.0 + 1), lane: Lane::Fast }).volume();
+        let folder = volume.folder(history);
+        for store in self.and_cold() {
+            if closed <= Some(known) {
+                let names = store.names_in(&folder)?;
+                let parts = names.iter().filter_map(|it| Part::parse(&format!("{folder}/{it}")));
+                closed = closed.max(parts.map(|it| before(it.end).number).max());
+            }
+        }
+        Ok(closed.unwrap_or_default())
+    }
+}
+
+type Updates = VecDeque<(BlockId, Update)>;
+
+fn keep_newest(all: &mut Updates, more: impl IntoIterator<Item = (BlockId, Update)>) {
+    all.extend(more);
+    all.drain(..all.len().saturating_sub(WAITING_MAX));
+}
+
+/// The way into a [`Recent`], which never waits for the store.
+#[derive(Clone)]
+pub struct Sieve {
+    /// A restored replica first replays its backup, whose blocks are of an earlier history.
+    after: Option<BlockId>,
+    sifted: Arc<Mutex<Updates>>,
+}
+
+impl Sieve {
+    /// Takes what a restore needs of a piece of a block. Says whether that is the first since
+    /// [`Recent::work`] last began.
+    pub fn add(&self, chunk: &Chunk) -> bool {
+        if Some(chunk.block) <= self.after {
+            return false;
+        }
+        let updates = chunk.updates.iter().flatten();
+        let needed = updates.filter(|it| it.events.iter().any(outlasts_a_restore));
+        let mut sifted = self.sifted.lock();
+        let was_empty = sifted.is_empty();
+        keep_newest(&mut sifted, needed.map(|it| (chunk.block, it)));
+        was_empty && !sifted.is_empty()
+    }
+}
+
 /// Writes one replica's notes. It owns no thread or clock, and blocks on its store.
 pub struct Recent {
     records: Arc<Records>,
-    waiting: VecDeque<(BlockId, Update)>,
-    /// Those of its history, once it has looked.
+    sieve: Sieve,
+    waiting: Updates,
+    /// Those of its history that it has yet to remove, once it has looked.
     notes: Option<Vec<Note>>,
 }
 
 impl Recent {
     /// Reaches nothing yet.
     pub fn new(records: Arc<Records>) -> Self {
-        Self { records, waiting: VecDeque::new(), notes: None }
+        let after = records.lineage.0.last().map(|fork| fork.after);
+        let sieve = Sieve { after, sifted: Arc::default() };
+        Self { records, sieve, waiting: Updates::new(), notes: None }
     }
 
-    /// Takes what a restore needs of a piece of a block.
-    pub fn add(&mut self, chunk: &Chunk) {
-        // A restored replica first replays its backup, whose blocks are of an earlier history.
-        if self.records.lineage.0.last().is_some_and(|fork| chunk.block <= fork.after) {
-            return;
-        }
-        let updates = chunk.updates.iter().flatten();
-        let needed = updates.filter(|it| it.events.iter().any(outlasts_a_restore));
-        self.waiting.extend(needed.map(|it| (chunk.block, it)));
-        self.waiting.drain(..self.waiting.len().saturating_sub(WAITING_MAX));
+    /// Where its updates come from.
+    pub fn sieve(&self) -> Sieve {
+        self.sieve.clone()
     }
 
     /// The least time between two notes.
@@ -103,6 +152,7 @@ impl Recent {
     /// Notes what waits, and removes the notes that are no longer needed. Says whether it has written one.
     pub fn work(&mut self) -> Result<bool> {
         let Records { store, lineage, catalog, .. } = &*self.records;
+        keep_newest(&mut self.waiting, std::mem::take(&mut *self.sieve.sifted.lock()));
         // Until the recorder has claimed the store, it may be another venue's.
         if catalog.read().is_none() {
             return Ok(false);
@@ -130,11 +180,11 @@ impl Recent {
             let block = |number| BlockId { number: BlockNumber(number), lane: Lane::Fast };
             covered.gaps(&(block(it.first.0)..block(it.last.0 + 1 + PART_BLOCKS))).next().is_none()
         };
-        // Few at a time, since the next note may be waiting.
+        // Few at a time, since the next note may be waiting. Each gets one try in a process's life,
+        // since a store may refuse every one.
         for _ in 0..2 {
             let Some(at) = notes.iter().position(is_needless) else { break };
-            store.remove(&notes[at].name())?;
-            notes.swap_remove(at);
+            store.remove(&notes.swap_remove(at).name())?;
         }
         Ok(blocks.is_some())
     }
@@ -143,7 +193,26 @@ impl Recent {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::part::{Part, Span};
+
+    #[test]
+    fn a_writer_that_hangs_is_called_once_and_only_the_newest_updates_wait_for_it() {
+        let store = Store::on_disk(Arc::new(kestrel_disk::SimDisk::new(0)), "records");
+        let records = Arc::new(Records::new(store.clone(), Lineage::default()));
+        records.list().unwrap();
+        let mut recent = Recent::new(records);
+        let sieve = recent.sieve();
+        let calls = |seq: &u64| {
+            let head = UpdateHead { account: AccountId(1), seq: UpdateSeq(*seq), answer: None };
+            let updates = [Update { head, events: [Event::KeyRevoked(KeyId(1))].into() }];
+            let (block, updates) = (BlockId::FIRST, updates.iter().collect());
+            sieve.add(&Chunk { block, updates, ..Chunk::default() })
+        };
+        assert_eq!((0..WAITING_MAX as u64 + 7).filter(calls).count(), 1);
+        assert!(recent.work().unwrap());
+        let noted = noted_after(&store, Moment::default()).unwrap();
+        assert_eq!((noted.len(), noted[0].1.head.seq), (WAITING_MAX, UpdateSeq(7)));
+        assert!(calls(&0));
+    }
 
     #[test]
     fn a_note_is_written_only_to_a_claimed_store_and_stays_until_a_later_file_is_recorded() {
@@ -154,7 +223,7 @@ mod tests {
             .map(|it| Update { head, events: [it].into() });
         let mut recent = Recent::new(records.clone());
         let block = BlockId::FIRST;
-        recent.add(&Chunk { block, updates: updates.iter().collect(), ..Chunk::default() });
+        recent.sieve().add(&Chunk { block, updates: updates.iter().collect(), ..Chunk::default() });
         assert!(!recent.work().unwrap());
         records.list().unwrap();
         for span in 0..3 {

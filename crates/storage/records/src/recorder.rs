@@ -5,7 +5,7 @@ mod partial;
 mod proof;
 mod usage;
 
-pub(crate) use claim::{HOSTS, OWNER, check_cold_answers, check_cold_is_there};
+pub(crate) use claim::{OWNER, check_cold_answers, check_cold_is_there};
 pub use claim::{is_live, moved_to};
 pub use usage::Usage;
 

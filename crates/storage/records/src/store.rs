@@ -125,6 +125,10 @@ impl Store {
         self.cold.is_some()
     }
 
+    pub(crate) fn and_cold(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.cold.iter().map(|cold| &cold.store))
+    }
+
     /// The size of its files, if it is a folder.
     pub(crate) fn used_bytes(&self) -> Result<u64> {
         Ok(self.folder().map_or(Ok(0), |it| it.disk.folder_bytes(&it.root))?)
@@ -287,7 +291,7 @@ impl Store {
     /// Whether it or the cheaper store shows the records of any block. Fails if either may hide some.
     pub fn has_records(&self) -> Result<bool> {
         let mut found = false;
-        for store in [self].into_iter().chain(self.cold.iter().map(|cold| &cold.store)) {
+        for store in self.and_cold() {
             let listed = store.list(|name| found |= Part::parse(name).is_some());
             if found {
                 return Ok(true);
@@ -357,7 +361,7 @@ impl Store {
         let Some(bytes) = unless_lost(self.read_whole(name))? else { return Ok(None) };
         // Several runs may have had a file of that name.
         let aside = hidden(name, &format!("{FOREIGN}{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
-        for store in [self].into_iter().chain(self.cold.iter().map(|cold| &cold.store)) {
+        for store in self.and_cold() {
             if unless_lost(store.read_own(name))?.is_some_and(|found| found == bytes) {
                 unless_lost(store.rename(name, &aside))?;
             }

@@ -40,15 +40,18 @@ struct Position {
     lots: i128,
     /// No later fill has this trade, or an earlier one.
     last_trade: TradeSeq,
-    /// Its latest trade that may have been a held order's, with its block and update. Later updates of
-    /// that block can tell of earlier trades.
-    last_taken: (TradeSeq, BlockId, UpdateSeq),
+    /// Its latest trade that may have been a held order's, with its block. Later updates of that block can
+    /// tell of earlier trades.
+    last_taken: (TradeSeq, BlockId),
+    /// The last such trade to be told, with its update. Those of one update rise, but a replace begins anew, since
+    /// it may have kept an earlier turn.
+    last_answered: (UpdateSeq, TradeSeq),
 }
 
 impl Position {
     /// Notes a fill's trade, and says whether that can come next.
     fn follow_trade(&mut self, fill: &Fill, block: BlockId, update: UpdateHead) -> bool {
-        let (taken, taken_in, told_in) = self.last_taken;
+        let (taken, taken_in) = self.last_taken;
         let may_be_held = fill.kind == FillKind::Taker && update.answer.is_some();
         if taken_in != block {
             self.last_trade = self.last_trade.max(taken);
@@ -58,8 +61,9 @@ impl Position {
             self.last_trade = fill.trade;
             return follows;
         }
-        self.last_taken = (fill.trade.max(taken), block, update.seq);
-        follows && (told_in != update.seq || fill.trade > taken)
+        self.last_taken = (fill.trade.max(taken), block);
+        let before = std::mem::replace(&mut self.last_answered, (update.seq, fill.trade));
+        follows && (before.0 != update.seq || fill.trade > before.1)
     }
 }
 
@@ -120,6 +124,11 @@ impl Account {
                         all.blocks.took(block, self.id, fill, &self.grants);
                     }
                     all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
+                }
+                Event::Replaced { market, .. } => {
+                    if let Some(position) = self.positions.get_mut(market) {
+                        position.last_answered = <_>::default();
+                    }
                 }
                 Event::Transfer { amount, .. } => self.credit(amount.0),
                 Event::Queued { call, .. } => {

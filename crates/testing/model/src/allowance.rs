@@ -11,6 +11,24 @@ const WHOLE: u64 = 10_000 * 1_000;
 #[derive(Clone, Default)]
 pub struct Allowances(BTreeMap<AccountId, (u64, Millis)>);
 
+/// What each master has used of its allowance of sessions that lie ahead: before the open block, and in it.
+#[derive(Clone, Default)]
+pub struct SessionsAhead(BTreeMap<AccountId, [u64; 2]>);
+
+impl SessionsAhead {
+    pub fn has_left(&self, master: AccountId) -> bool {
+        self.0.get(&master).is_none_or(|used| used[0] < 10_000)
+    }
+
+    pub fn take(&mut self, master: AccountId) {
+        self.0.entry(master).or_default()[1] += 1;
+    }
+
+    pub fn close_block(&mut self) {
+        self.0.values_mut().for_each(|used| *used = [(used[0] + used[1]).saturating_sub(1), 0]);
+    }
+}
+
 impl Allowances {
     pub fn take(&mut self, master: AccountId, op: &Op, now: Millis) -> Result<(), Reject> {
         use Manage::*;

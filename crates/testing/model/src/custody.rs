@@ -153,6 +153,7 @@ impl Model {
         let ((account, due), exchange) = (self.unrecovered(deposit)?, &mut self.now.exchange);
         let mut family = exchange.with_sub_accounts(exchange.master(account).unwrap_or(account));
         family.sort_by_key(|it| *it != account);
+        self.operators.reversers.remove(deposit);
         let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
         let collected = due - rest.unwrap_or(due);
         exchange.withdrawals.let_off(account, rest.unwrap_or(0));
@@ -162,12 +163,14 @@ impl Model {
                 exchange.take_out(who, amount, TransferReason::DepositReversed)
             });
         exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
-        let owed = if again { due - taken } else { 0 };
         exchange.withdrawals.debts.owe_venue(account, due - taken);
-        if !again && taken < due {
+        if taken < due {
             exchange.withdrawals.rests.insert((account, deposit.clone()), due - taken);
         }
-        *self.recovered.entry(deposit.clone()).or_default() += taken + owed;
+        // After a restore nothing is left to report, although something may be owed.
+        exchange.withdrawals.taken_again += taken.min(0);
+        let taken = taken.max(0);
+        *self.recovered.entry(deposit.clone()).or_default() += if again { due } else { taken };
         let recovered =
             RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };
         match again {
@@ -182,6 +185,7 @@ impl Model {
         let (reversals, others): (Vec<_>, Vec<_>) =
             movements.iter().partition(|it| matches!(it.1.funds, Funds::ReverseDeposit(_)));
         others.into_iter().for_each(|it| self.run_again(it));
+        self.now.exchange.cancel_circles_of_customers();
         paid.iter().for_each(|it| self.take_again(it.clone()));
         self.now.exchange.collect_what_is_owed();
         reversals.into_iter().for_each(|it| self.run_again(it));

@@ -69,6 +69,28 @@ impl Debts {
 }
 
 impl Exchange {
+    /// Of two customers' debts, those of lower numbers are the last to be cancelled.
+    pub fn cancel_circles_of_customers(&mut self) {
+        let mut outward = self.withdrawals.debts.between.clone();
+        outward.retain(|it, _| !self.are_kin(it.0, it.1));
+        let mut customers = Debts::default();
+        for (&(payer, receiver), &(amount, _)) in &outward {
+            customers.owe((self.head_of(payer), self.head_of(receiver)), amount, false);
+        }
+        let mut within = Vec::new();
+        for (pair @ (payer, receiver), (mut cancelled, _)) in outward {
+            let heads = (self.head_of(payer), self.head_of(receiver));
+            let stays = customers.between.get(&heads).map_or(0, |it| it.0.min(cancelled));
+            customers.lower(heads, stays);
+            cancelled -= stays;
+            self.withdrawals.debts.lower(pair, cancelled);
+            within.extend([((payer, heads.0), cancelled), ((heads.1, receiver), cancelled)]);
+        }
+        for (pair, amount) in within.into_iter().filter(|it| it.0.0 != it.0.1) {
+            self.withdrawals.debts.owe(pair, amount, true);
+        }
+    }
+
     pub fn collect_what_is_owed(&mut self) {
         self.withdrawals.debts.sureties.clear();
         loop {

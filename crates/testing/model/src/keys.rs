@@ -48,7 +48,7 @@ impl Key {
         next: UpdateSeq,
         ([nonces, natives], now): ([SessionId; 2], Millis),
         leased: &[SessionId],
-        takes_nonce: bool,
+        [takes_nonce, is_within_allowance]: [bool; 2],
     ) -> Result<(), (UpdateSeq, UpdateSeq)> {
         let is_nonce = matches!(self.grant.key, PublicKey::Address(_));
         let plain_times = [natives.0 >> 20, (natives.0 >> 20) * 1_000];
@@ -70,6 +70,7 @@ impl Key {
             None if (id.session <= self.floor && !is_in_gap) || predates_restore => {
                 return Err((band.map_or(oldest, |it| it.1.max(oldest)), UpdateSeq(next.0 - 1)));
             }
+            None if !is_within_allowance => return Err((next, UpdateSeq(next.0 - 1))),
             None if is_nonce
                 && (self.revoked
                     || !takes_nonce

@@ -59,6 +59,7 @@ pub struct Model {
     slow: SlowLane,
     keys: Keys,
     allowances: allowance::Allowances,
+    sessions_ahead: allowance::SessionsAhead,
     operators: operators::Operators,
     /// What owners have allowed or denied.
     permissions: BTreeMap<(AccountId, Permission), bool>,
@@ -111,6 +112,7 @@ impl Model {
             now,
             keys: Keys::default(),
             allowances: <_>::default(),
+            sessions_ahead: <_>::default(),
             operators: operators::Operators::default(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),
@@ -165,7 +167,9 @@ impl Model {
 
     /// Runs the next request of the open fast block.
     pub fn request(&mut self, request: &Request) {
-        if request.ops.len() > REQUEST_OPS_MAX || request.id.seq == 0 {
+        let names_lease =
+            matches!(request.ops[..], [.., Op::Disconnect { seq: 0, .. }, Op::Cancel(_)]);
+        if request.ops.len() - usize::from(names_lease) > REQUEST_OPS_MAX || request.id.seq == 0 {
             return;
         }
         if self.admit(request) {
@@ -187,13 +191,16 @@ impl Model {
         let takes_nonce = self.takes_nonce_of(request);
         let Some(key) = self.keys.get(account, id.key) else { return false };
         let ahead = key.runs_ahead(id.session, self.now.exchange.now);
+        let master = self.now.exchange.head_of(account);
+        let may_open = [takes_nonce, ahead.is_none() || self.sessions_ahead.has_left(master)];
         if let Err((first, last)) =
-            key.admit(id, oldest, next, (cutoffs, self.now.exchange.now), &leased, takes_nonce)
+            key.admit(id, oldest, next, (cutoffs, self.now.exchange.now), &leased, may_open)
         {
             self.open.not_run.push(NotRun { account, id, first, last });
             return false;
         }
         if let Some(until) = ahead {
+            self.sessions_ahead.take(master);
             let memo = Memo::Ahead { account, key: id.key, until };
             self.update(AccountId::VENUE, None, vec![Event::Memo(memo.into())]);
         }
@@ -275,6 +282,7 @@ impl Model {
     /// Closes the open fast block.
     pub fn close(&mut self, time: Millis) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
+        self.sessions_ahead.close_block();
         self.remove_held_of_revoked();
         self.now.exchange.end_leases(time);
         self.run_held();

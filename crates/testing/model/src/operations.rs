@@ -143,6 +143,12 @@ impl Model {
             Admin::SetAccountStatus { account, .. }
             | Admin::CancelOrders { account, .. }
             | Admin::SetAccountCeilings { account, .. } => self.control(account, admin)?,
+            Admin::WaiveExits { program } => {
+                let title =
+                    &mut self.now.programs.get_mut(&program).ok_or(Reject::UnknownProgram)?.title;
+                title.upgrade.as_mut().ok_or(Reject::NotPermitted)?.is_waived = true;
+                exchange.tell(AccountId::VENUE, Event::Done);
+            }
             Admin::SetUpgradeDelay(delay) => {
                 Lanes::check_delay(delay, Millis(1_000))?;
                 self.now.delay_min = delay;

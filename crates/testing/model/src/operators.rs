@@ -14,6 +14,8 @@ pub struct Operators {
     roles: BTreeMap<KeyId, OperatorRoles>,
     /// The last day on which each key moved money alone, and how much.
     totals: BTreeMap<KeyId, (u64, i128)>,
+    /// For each deposit whose last reversal a key made alone, that key and the day.
+    pub reversers: BTreeMap<Reference, (KeyId, u64)>,
     safeguards: Option<Safeguards>,
     pub proposals: Vec<Proposal>,
     proposed: u64,
@@ -47,6 +49,13 @@ impl Operators {
     }
 }
 
+fn reversed(op: &Op) -> Option<&Reference> {
+    match op {
+        Op::Move(it) if let Funds::ReverseDeposit(deposit) = &it.funds => Some(deposit),
+        _ => None,
+    }
+}
+
 fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
     use Admin::*;
     let any_of: &[OperatorRole] = match admin {
@@ -68,6 +77,7 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | SetFeeTier { .. } => &[Markets],
         SetLimits(_)
         | SetUpgradeDelay(_)
+        | WaiveExits { .. }
         | SetAccountLimits { .. }
         | SetGuards(_)
         | Amend(_)
@@ -183,7 +193,13 @@ impl Model {
                 loosens(new.daily_cap, daily_cap) || loosens(new.approval_above, approval_above)
             }),
             _ => {
-                let left_today = daily_cap.map(|cap| cap.0 - self.moved_today(key));
+                let today = self.now.exchange.now.0 / DAY_MS;
+                let left_owed: i128 = (self.operators.reversers.iter())
+                    .filter(|(_, by)| by.0 == key && by.1 >= today)
+                    .filter(|(deposit, _)| reversed(op) != Some(deposit))
+                    .map(|(deposit, _)| self.unrecovered(deposit).map_or(0, |it| it.1))
+                    .sum();
+                let left_today = daily_cap.map(|cap| cap.0 - self.moved_today(key) - left_owed);
                 let mut limits = left_today.into_iter().chain(approval_above.map(|it| it.0));
                 limits.any(|limit| self.amount_of(op) > limit.max(0))
             }
@@ -204,11 +220,10 @@ impl Model {
         }
         if self.run_for_operator(request, op)? && self.operators.safeguards.is_some() && amount > 0
         {
-            let is_reversal =
-                matches!(op, Op::Move(it) if matches!(it.funds, Funds::ReverseDeposit(_)));
-            let moved = if is_reversal { amount - self.amount_of(op) } else { amount };
+            let moved = if reversed(op).is_some() { amount - self.amount_of(op) } else { amount };
             let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + moved);
             self.operators.totals.insert(key, total);
+            self.operators.reversers.extend(reversed(op).map(|it| (it.clone(), (key, total.0))));
         }
         Ok(())
     }

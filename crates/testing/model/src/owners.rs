@@ -30,6 +30,7 @@ pub struct Announced {
     /// Zero once it is there.
     left: Millis,
     counted_to: Millis,
+    pub is_waived: bool,
 }
 
 impl Announced {
@@ -50,7 +51,12 @@ impl Title {
         } else if table == 0x91 {
             let (_, _, sender, price, call) = value.next::<(CodeHash, CallId, _, _, _)>();
             let queued = Queued::new(sender, call, price);
-            self.upgrade = Some(Announced { queued, left: Millis(0), counted_to: Millis(0) });
+            self.upgrade = Some(Announced {
+                queued,
+                left: Millis(0),
+                counted_to: Millis(0),
+                is_waived: false,
+            });
         } else {
             let upgrade = self.upgrade.as_mut().expect("its record came first");
             match value.next::<u8>() {
@@ -207,14 +213,34 @@ impl Lanes {
 }
 
 impl SlowLane {
+    fn is_kept_in(&self, user: AccountId, id: AccountId, now: &Lanes) -> bool {
+        let storage = &now.programs[&id].storage;
+        let [free, aside] = [242, 245].map(|tag| {
+            let row = storage.get(&[&[tag][..], &user.0.to_le_bytes()].concat()[..]);
+            row.and_then(|it| it[..].try_into().ok()).map_or(0, i128::from_le_bytes)
+        });
+        let is_fund = storage.contains_key(&[240][..]);
+        if now.exchange.check_status(user, AccountStatus::NoWithdrawals).is_err() {
+            return !is_fund || free.saturating_add(aside) > 0;
+        }
+        is_fund && aside > 0 && now.paused.iter().any(|it| self.called.contains(&(user, *it)))
+    }
+
     pub fn queue_upgrades(&mut self, now: &mut Lanes) {
         for id in now.program_ids() {
             let was_paused = now.paused.contains(&id) || self.snapshot.paused.contains(&id);
             let is_active =
                 |it| now.exchange.check_status(it, AccountStatus::NoWithdrawals).is_ok();
             let may_upgrade = now.programs[&id].title.owner.is_some_and(is_active);
+            let is_waived = now.title(id).upgrade.as_ref().is_some_and(|it| it.is_waived);
+            let users = self.called.iter().filter(|it| it.1 == id);
+            let all_can_leave = now.exchange.can_hand_all_over(id)
+                && !users.into_iter().any(|it| self.is_kept_in(it.0, id, now));
             let (counts, time) = (
-                may_upgrade && !was_paused && now.exchange.can_close_all(id),
+                may_upgrade
+                    && !was_paused
+                    && (all_can_leave || is_waived)
+                    && now.exchange.can_close_all(id),
                 now.exchange.program_time(),
             );
             let Some(upgrade) = now.title(id).upgrade.as_mut().filter(|it| it.left.0 > 0) else {
@@ -294,6 +320,7 @@ impl Model {
         need(own < 4 || (own < OWNERS_UPGRADES_MAX && all().count() < 4_096), Reject::TableFull)?;
         let queued = Queued::new(who, call, self.slow.price(who, &now.exchange));
         let upgrade = Announced {
+            is_waived: false,
             queued,
             left: program.title.delay,
             counted_to: now.exchange.program_time(),

@@ -323,10 +323,11 @@ impl SlowLane {
         let Host { meter, mut program, mut fills, wrote, .. } = host;
         let has_expired = now.expiries.get(&queued.id).is_some_and(|at| *at < now.exchange.now);
         let outcome = if has_expired { Err(Revert::Expired) } else { outcome };
-        let is_paid = now.exchange.events[before.exchange.events.len()..].iter().any(|it| {
-            matches!(it, (who, Event::Transfer { amount, reason: TransferReason::Program(_) }) if *who == queued.sender && amount.0 > 0)
-        });
-        let stands = is_paid || now.exchange.withdrawals.owed_by(queued.sender) == 0;
+        let stands = now.exchange.withdrawals.owed_by(queued.sender) == 0 || {
+            let events = &now.exchange.events[before.exchange.events.len()..];
+            let mut all = now.exchange.account_ids().into_iter();
+            all.all(|who| (gain_from_programs(events, who) > 0) == (who == queued.sender))
+        };
         let outcome = outcome.and_then(|it| {
             need(stands, Reject::OwesWithdrawal).map(|()| it).map_err(Revert::Refused)
         });
@@ -387,4 +388,15 @@ impl SlowLane {
         self.snapshot = now.clone();
         self.ready = self.queue.len() as u32;
     }
+}
+
+/// What programs paid an account, less what they took, and the opposite for what it did as a program.
+fn gain_from_programs(events: &[(AccountId, Event)], who: AccountId) -> i128 {
+    let gain = |(account, event): &(AccountId, Event)| match event {
+        Event::Transfer { amount, reason: TransferReason::Program(by) } => {
+            amount.0 * (i128::from(*account == who) - i128::from(*by == who))
+        }
+        _ => 0,
+    };
+    events.iter().map(gain).sum()
 }

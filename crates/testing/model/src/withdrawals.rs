@@ -171,8 +171,7 @@ impl Model {
             return;
         }
         let funds = if account == AccountId::VENUE {
-            exchange.fees -= amount.0;
-            exchange.net_deposits -= amount.0;
+            exchange.take_fees_again(amount.0, self.slow.gas_fees);
             exchange.withdrawals.taken_again += amount.0;
             Funds::WithdrawFees(amount)
         } else {

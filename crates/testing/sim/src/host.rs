@@ -208,6 +208,9 @@ impl Host {
         config.keeps_candles = true;
         config.backup = crate::continuous::config(env);
         weather::shrink(&mut config, &env.weather, &mut env.random);
+        if weather::has_narrowest_log(&config) {
+            env.count("starts with the narrowest log");
+        }
         let options =
             Options { segment_bytes: env.pick(&[1_000, 8_000]), ..Options::new(id, seed) };
         self.disk.set_capacity(self.capacity);

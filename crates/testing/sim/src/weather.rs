@@ -324,6 +324,11 @@ impl Weather {
     }
 }
 
+/// Whether clients can outrun it.
+pub(crate) fn has_narrowest_log(config: &Config) -> bool {
+    matches!(config.consensus.limits, Limits { piece_bytes: 200, appends_in_flight: 8, .. })
+}
+
 /// Shrinks a replica's sizes, so that a few seconds of light traffic cross all of them. None may
 /// change a result, so each start of each replica draws its own.
 pub(crate) fn shrink(config: &mut Config, weather: &Weather, random: &mut impl Rng) {

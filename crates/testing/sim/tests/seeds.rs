@@ -229,7 +229,9 @@ fn a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it() {
     let moves = (0..24).filter_map(|seed| {
         let Outcome { violations, tally } = kestrel_sim::run_script(seed, Script::SlowLeader);
         assert_eq!((violations, excused(&tally)), (vec![], 0), "seed {seed}");
-        tally.contains_key("done: handed over").then(|| tally.get(MOVED_NEARER).copied())
+        let has_led = tally.contains_key("done: handed over");
+        assert!(has_led || tally.contains_key("starts with the narrowest log"), "seed {seed}");
+        has_led.then(|| tally.get(MOVED_NEARER).copied())
     });
     assert_eq!(Vec::from_iter(moves.take(16)), [Some(1); 16]);
 }

@@ -109,6 +109,11 @@ impl Amends {
     /// With its number, the name of a market that is listed and settled only to use that up.
     pub const PLACEHOLDER: &str = "ABANDONED-";
 
+    /// Those that only say how far a history is known.
+    pub fn mark(known_to: Moment) -> Self {
+        Self { known_to, ..Self::default() }
+    }
+
     /// Adds what another source knows.
     pub fn merge(&mut self, other: Self) {
         self.known_to = self.known_to.max(other.known_to);

@@ -10,6 +10,32 @@ pub type PastMovement = ((Moment, UpdateSeq), AccountId, Movement);
 /// A deposit of some history: its block, its account, its amount and its reference.
 pub type PastDeposit = (Moment, AccountId, Atoms, Option<Reference>);
 
+/// The blocks of a history from `first` to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "its text covers its fields")]
+pub struct PastBlocks {
+    pub history: HistoryId,
+    pub first: BlockId,
+    pub last: BlockId,
+}
+
+impl PastBlocks {
+    /// Whether a block is one of them.
+    pub fn has(&self, (history, block): Moment) -> bool {
+        history == self.history && (self.first..=self.last).contains(&block)
+    }
+}
+
+/// What an account got that is neither a [`Right`] nor a setting. A restore undoes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gain {
+    /// A key.
+    Key(AccountId, KeyId),
+    /// A program's new code.
+    Code(AccountId, CodeHash),
+}
+
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
 /// arrival, and the restored state then decides what follows from the sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +75,14 @@ pub struct Findings {
     pub folders: BTreeSet<(Moment, NodeId, BTreeSet<NodeId>)>,
     /// Whether the operator wants the restored rules kept, although they carry less over.
     pub keeps_rules: bool,
+    /// The keys and the code that accounts got.
+    pub gains: BTreeSet<(Moment, Gain)>,
+    /// The blocks that some source has had as they were committed, and has told all of.
+    pub read: BTreeSet<PastBlocks>,
+    /// The deposits, which are only listed, in order. A block can have several that are alike.
+    pub deposits: Vec<PastDeposit>,
+    /// Those of the restored state that have the account and the amount of any of them.
+    pub kept_deposits: BTreeSet<PastDeposit>,
 }
 
 impl Findings {
@@ -66,6 +100,10 @@ impl Findings {
             self.masters.entry(sub_account).or_insert(master);
         }
         self.folders.extend(other.folders);
+        self.gains.extend(other.gains);
+        self.read.extend(other.read);
+        self.note_deposits(other.deposits);
+        self.kept_deposits.extend(other.kept_deposits);
         self.keeps_rules |= other.keeps_rules;
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
@@ -77,12 +115,23 @@ impl Findings {
     /// Takes the unsure money as moved, since it may have been acknowledged. A source that had a block as committed
     /// has told all of it, so the rest was discarded.
     pub fn settled(mut self) -> Self {
-        let known_to = self.amends.known_to;
-        let moved = std::mem::take(&mut self.unsure_movements).into_iter();
-        self.movements.extend(moved.filter(|it| !is_within(it.0.0, known_to)));
-        let paid = std::mem::take(&mut self.unsure_paid).into_iter();
-        paid.filter(|it| !is_within(it.0, known_to)).for_each(|it| self.note_paid(it.1));
+        let mut moved = std::mem::take(&mut self.unsure_movements);
+        moved.retain(|it| !self.has_read(it.0.0));
+        self.movements.extend(moved);
+        let mut paid = std::mem::take(&mut self.unsure_paid);
+        paid.retain(|it| !self.has_read(it.0));
+        paid.into_iter().for_each(|it| self.note_paid(it.1));
         self
+    }
+
+    /// Whether a block is among [`Self::read`].
+    pub fn has_read(&self, at: Moment) -> bool {
+        self.read.iter().any(|it| it.has(at))
+    }
+
+    /// The last of those in each history.
+    pub fn read_to(&self) -> BTreeMap<HistoryId, BlockId> {
+        BTreeSet::from_iter(self.read.iter().map(|it| (it.history, it.last))).into_iter().collect()
     }
 
     /// Notes where a replica's old folder ends, and who the voters were there.
@@ -161,7 +210,13 @@ impl Findings {
     pub fn note_event(&mut self, (account, at): (AccountId, Moment), event: &Event, now: Millis) {
         self.amends.note_event((account, at), event, now);
         match event {
-            Event::KeyAdded(key) => self.note_slots(key.generation().min(Generation::LAST), 0),
+            Event::KeyAdded(key) => {
+                self.note_slots(key.generation().min(Generation::LAST), 0);
+                self.gains.insert((at, Gain::Key(account, *key)));
+            }
+            Event::ProgramChanged(it) if let ProgramChange::Upgraded(code) = it.change => {
+                self.gains.insert((at, Gain::Code(it.program, code)));
+            }
             Event::Receipt(it) if it.outcome.is_ok() => {
                 it.program.into_iter().for_each(|it| self.note_account(it));
             }
@@ -179,6 +234,14 @@ impl Findings {
             self.namesakes.insert(PaidOut { account, reference, amount: amount.min(*known) });
         }
         *known = amount.max(*known);
+    }
+
+    /// Notes the deposits that one source tells of. Each then counts as often as any source has it.
+    pub fn note_deposits(&mut self, mut told: Vec<PastDeposit>) {
+        told.sort();
+        let runs = [&self.deposits, &told].into_iter().flat_map(|it| it.chunk_by(|a, b| a == b));
+        let all = BTreeSet::from_iter(runs.flat_map(|alike| alike.iter().cloned().zip(0..)));
+        self.deposits = all.into_iter().map(|it| it.0).collect();
     }
 
     /// The withdrawals.

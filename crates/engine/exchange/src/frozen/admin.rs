@@ -49,6 +49,7 @@ impl Frozen {
             | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
+            | Admin::WaiveExits { .. }
             | Admin::HoldWithdrawals { .. }
             | Admin::Amend(_)
             | Admin::SetAccountLimits { .. } => return Err(Reject::NotPermitted),

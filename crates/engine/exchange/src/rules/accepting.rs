@@ -163,6 +163,7 @@ impl<B: BookSide> Acceptor<'_, B> {
         self.shard.check_replace(account, order)?;
         let replaced = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
         if !keeps_place(old, price, lots) {
+            decided(!self.shard.common.keeps_turn(old, price, lots))?;
             let extras = &if old.flags.has_extras() {
                 self.shard.extras_of(slot)
             } else {

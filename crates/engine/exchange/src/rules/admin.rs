@@ -48,6 +48,7 @@ impl Engine {
             | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
+            | Admin::WaiveExits { .. }
             | Admin::HoldWithdrawals { .. } => {
                 return Err(Reject::NotPermitted);
             }
@@ -117,6 +118,11 @@ impl Engine {
             }
             Amendment::Limits(limits) => Admin::SetLimits(limits.over(self.venue.limits)),
             Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
+            Amendment::Ceilings { account, limits } => {
+                let old = self.controls.own(account).ceilings;
+                let ceilings = limits.as_ceilings(old, &self.venue.limits);
+                Admin::SetAccountCeilings { account, ceilings }
+            }
             Amendment::AccountLimits { account, limits } => {
                 self.check_account(account)?;
                 self.check_raised(limits)?;

@@ -49,8 +49,19 @@ impl Engine {
         out.transfer(account, amount, TransferReason::WithdrawalVoided);
     }
 
-    /// Takes fees that have been paid out already. Later fees make up for any that are lacking.
-    pub fn take_fees_again(&mut self, amount: Atoms) {
+    /// How much of a sum the fees lack, of which the slow lane has earned `gas_fees`.
+    pub fn fees_lacking(&self, amount: Atoms, gas_fees: Atoms) -> Atoms {
+        let held = self.collateral(Pool::Cross(AccountId::VENUE)) + self.venue.fees + gas_fees;
+        (amount - held.max(Atoms::ZERO)).max(Atoms::ZERO)
+    }
+
+    /// Takes fees that have been paid out already.
+    pub fn take_fees_again(&mut self, amount: Atoms, gas_fees: Atoms) {
+        if self.rules.insures_lacking_fees() {
+            let lacking = self.fees_lacking(amount, gas_fees);
+            self.venue.insurance -= lacking;
+            self.venue.fees += lacking;
+        }
         self.venue.fees -= amount;
         self.venue.net_deposits -= amount;
     }

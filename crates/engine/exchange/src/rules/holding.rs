@@ -74,7 +74,7 @@ impl Engine {
         self.first_held_entry((exit.account, exit.order.market), exit.order.side).is_some()
     }
 
-    /// A stake's oldest order that waits for its turn, and would open what exits on this side close.
+    /// The first turn of a stake's orders that wait for one, and would open what exits on this side close.
     pub(super) fn first_held_entry(
         &mut self,
         (account, market): StakeKey,
@@ -98,6 +98,16 @@ impl Engine {
             self.check_entry_but_position(incoming)?;
             check(self.order_count < ORDERS_MAX, Reject::TableFull)?;
         }
+        self.hold_unchecked(incoming, result, out);
+        Ok(())
+    }
+
+    pub(super) fn hold_unchecked(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) {
         let id = self.accept(incoming, result, out);
         let extras = incoming.extras_while_held();
         let held = incoming.resting(id, Flags::new(incoming.order, extras).held());
@@ -106,7 +116,6 @@ impl Engine {
         if self.is_isolated(incoming.stake) {
             self.borrow_for(&held);
         }
-        Ok(())
     }
 
     /// Removes the order whose turn is so many after the next, if it is still live.

@@ -71,7 +71,8 @@ impl Engine {
     /// An exit that was sent behind a held `entry`, or a bracket's live one, is meant for that entry's position, and stays.
     /// One in the book goes all the same, as it could else be left there with nothing to reduce.
     fn is_spared(&self, exit: &Resting, entry: Option<OrderId>) -> bool {
-        entry.is_some_and(|entry| exit.id > entry) && (exit.flags.waiting() || exit.flags.is_held())
+        entry.is_some_and(|entry| self.held.turn_of(exit.id) > entry)
+            && (exit.flags.waiting() || exit.flags.is_held())
             || exit.flags.waiting() && self.entry_of(exit).is_some()
     }
 

@@ -101,7 +101,7 @@ impl Engine {
             }
             Op::Replace { order, price, lots } => {
                 self.count_op(account)?;
-                self.replace(account, order, *price, *lots, out)
+                self.replace(account, order, (*price, *lots), false, out)
             }
             Op::Modify(modify) => {
                 self.count_op(account)?;

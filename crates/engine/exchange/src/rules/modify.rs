@@ -21,7 +21,7 @@ impl Engine {
             check(modify.fits(&live.order(), &extras), Reject::SettingOutOfRange)?;
             self.check_only_adds(modify, keeps_place(&live, price, lots))?;
         }
-        self.replace(account, &modify.name, price, lots, out)
+        self.replace(account, &modify.name, (price, lots), true, out)
     }
 
     fn check_only_adds(&mut self, modify: &Modify, keeps_place: bool) -> Result<(), Reject> {

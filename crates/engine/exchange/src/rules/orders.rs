@@ -43,8 +43,8 @@ impl Engine {
         &mut self,
         account: AccountId,
         order: &OrderRef,
-        price: Ticks,
-        lots: Lots,
+        (price, lots): (Ticks, Lots),
+        is_modify: bool,
         out: &mut Output,
     ) -> Result<(), Reject> {
         let Some(slot) = self.find_order(account, order) else {
@@ -65,16 +65,32 @@ impl Engine {
             return Ok(());
         }
         let extras = &self.extras_of(slot);
-        self.enter(&Incoming::replacing(slot, &old, order, extras), replaced, out)
+        let incoming = &Incoming::replacing(slot, &old, order, extras);
+        if !is_modify && self.keeps_turn(&old, price, lots) {
+            self.hold_unchecked(incoming, replaced, out);
+            self.held.pass_turn_on(old.id);
+            return Ok(());
+        }
+        self.enter(incoming, replaced, out)
     }
 }
 
 /// Whether a replace leaves an order its id and its place.
 pub(super) fn keeps_place(old: &Resting, price: Ticks, lots: Lots) -> bool {
-    price == old.price && lots <= old.lots && !old.flags.is_held()
+    only_shrinks(old, price, lots) && !old.flags.is_held()
+}
+
+fn only_shrinks(old: &Resting, price: Ticks, lots: Lots) -> bool {
+    price == old.price && lots <= old.lots
 }
 
 impl Common {
+    /// Whether a replace leaves a held order its turn.
+    #[inline(always)]
+    pub(super) fn keeps_turn(&self, old: &Resting, price: Ticks, lots: Lots) -> bool {
+        old.flags.is_held() && only_shrinks(old, price, lots) && self.rules.keeps_turns()
+    }
+
     #[inline(always)]
     pub(super) fn is_dust(&self, market: MarketId, lots: Lots, price: Ticks) -> bool {
         let market = self.market_row(market);

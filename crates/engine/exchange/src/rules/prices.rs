@@ -52,9 +52,16 @@ impl Engine {
     /// Makes marks of the jumps that have stood, now that this much more time has passed.
     pub(super) fn let_jumps_stand(&mut self, passed: Millis) {
         let (now, wait) = (self.venue.time, self.guards.jump_wait);
-        let confirmed_since = Some(self.trust_rule().since);
+        let (since, counts_expiring) =
+            (self.trust_rule().since, self.rules.counts_expiring_votes());
+        let age_max = self.venue.limits.price_age_max;
         let stand = |(id, market): (MarketId, &mut Market)| {
-            Some((id, market.feed.stand(market.mark, now, passed, wait, confirmed_since)?))
+            let newest = market.feed.votes.iter().map(|vote| vote.time).max();
+            let live = match newest.filter(|it| counts_expiring && *it >= since) {
+                Some(newest) => Millis(newest.0.saturating_sub(age_max.0)),
+                None => since,
+            };
+            Some((id, market.feed.stand(market.mark, now, passed, wait, Some(live))?))
         };
         let stood: Vec<_> = self.market_ids().zip(&mut self.markets).filter_map(stand).collect();
         self.reprice(stood.into_iter(), Market::take_mark);

@@ -41,7 +41,9 @@ impl Engine {
     ) -> Result<(), Reject> {
         match op {
             Op::Place { order, extras } => self.place(account, order, extras, out),
-            Op::Replace { order, price, lots } => self.replace(account, order, *price, *lots, out),
+            Op::Replace { order, price, lots } => {
+                self.replace(account, order, (*price, *lots), false, out)
+            }
             Op::Cancel(order) => {
                 self.cancel(account, order, out);
                 Ok(())

@@ -154,6 +154,11 @@ impl<'a> Accepting<'a> {
         self.0.shard.common.owes(account)
     }
 
+    /// An account's master, or else itself.
+    pub fn head_of(&self, account: AccountId) -> AccountId {
+        self.0.shard.common.controls.head_of(account)
+    }
+
     /// Whether an account has a bracket in any market.
     #[inline(always)]
     pub fn has_brackets(&self, account: AccountId) -> bool {

@@ -35,6 +35,8 @@ pub struct Turns {
 
 struct Turn {
     held_as: OrderId,
+    /// The replacement that matched in its place.
+    heir: Option<OrderId>,
     stake: StakeKey,
     /// Its new id, or why its place is rejected.
     result: Result<OrderId, Reject>,
@@ -67,6 +69,11 @@ impl Turns {
     /// The market of the next turn, and so of all its fills.
     pub fn next_market(&self) -> MarketId {
         self.turns[0].stake.1
+    }
+
+    /// The replacement that has had the next turn: its id in its own result, and its new one.
+    pub fn next_heir(&self) -> Option<[OrderId; 2]> {
+        Some([self.turns[0].heir?, self.turns[0].result.expect("only a place is rejected")])
     }
 
     /// Call it before each turn is taken. Now and then it loads a batch of later ones, and names their makers.
@@ -121,6 +128,7 @@ impl Turns {
         }
         let own_end = turn.after_own_end.map(|after| out.events.len() - 1 - after);
         match (&mut out.events[result_at].1, turn.result) {
+            _ if turn.heir.is_some() => {}
             (Event::Placed { order_id, .. } | Event::Replaced { order_id, .. }, Ok(id)) => {
                 *order_id = id
             }
@@ -156,7 +164,7 @@ impl Engine {
             );
         }
         assert!(slice.turns.is_empty(), "every turn is taken");
-        while let Some(held) = self.held.pop() {
+        while let Some((held, matched)) = self.held.pop() {
             if self.turns_left().is_multiple_of(BATCH) {
                 self.expect_turns();
             }
@@ -167,7 +175,8 @@ impl Engine {
             if !self.unbooked.is_lazy {
                 self.book_turns(slice, false);
             }
-            let turn = self.give_turn(&held, slice.turns.len() as u32, &mut slice.out);
+            let turn =
+                self.give_turn(&held, matched.as_ref(), slice.turns.len() as u32, &mut slice.out);
             enqueue(&mut slice.turns, turn);
             let is_late = slice.turns.len() >= 2 * self.turns_left();
             let is_full = slice.turns.len() + slice.out.events.len()
@@ -241,11 +250,18 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn give_turn(&mut self, held: &HeldOrder, number: u32, out: &mut Output) -> Turn {
+    fn give_turn(
+        &mut self,
+        arrived: &HeldOrder,
+        matched: Option<&HeldOrder>,
+        number: u32,
+        out: &mut Output,
+    ) -> Turn {
+        let held = matched.unwrap_or(arrived);
         let HeldOrder { id, slot, account, ref order, tag } = *held;
         let (mut result, mut found) = (Ok(id), (0, Atoms::ZERO));
         let end;
-        if self.books.is_at(slot, id) {
+        if matched.is_some() && self.books.is_at(slot, id) {
             let live = &self.books.get(slot);
             let tag = if live.flags.has_extras() { self.extras_of(slot).tag } else { tag };
             let (stake, mut doom, mut release) = (StakeId(live.group), None, None);
@@ -275,7 +291,8 @@ impl Engine {
             end.as_ref().map(|end| out.emit(account, || end.clone())).map(|()| out.events.len());
         self.clear_leftovers(out);
         Turn {
-            held_as: id,
+            held_as: arrived.id,
+            heir: (id != arrived.id).then_some(id),
             stake: (account, order.market),
             result,
             ends: [out.events.len(), out.trades.len()],

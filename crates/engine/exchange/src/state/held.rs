@@ -39,6 +39,10 @@ pub struct HeldOrders {
     /// The places of the first `indexed` that are not reduce-only. Most blocks never need them.
     entries: BTreeSet<((AccountId, MarketId, Side), usize)>,
     indexed: usize,
+    /// For each order that has passed its turn on, the last replacement to keep that turn.
+    heirs: HashMap<OrderId, HeldOrder>,
+    /// For each such replacement, the order whose turn it kept.
+    kept: HashMap<OrderId, OrderId>,
 }
 
 impl HeldOrders {
@@ -65,18 +69,41 @@ impl HeldOrders {
         self.orders.append(orders);
     }
 
-    pub fn pop(&mut self) -> Option<HeldOrder> {
-        let next = *self.orders.get(self.done)?;
+    /// Gives the turn of the order that it replaces to the one that has just been pushed.
+    pub fn pass_turn_on(&mut self, replaced: OrderId) {
+        let (first, heir) = (self.turn_of(replaced), *self.orders.last().expect("it was pushed"));
+        self.kept.insert(heir.id, first);
+        self.heirs.insert(first, heir);
+    }
+
+    /// The id by which an order's turn goes.
+    pub fn turn_of(&self, id: OrderId) -> OrderId {
+        self.kept.get(&id).copied().unwrap_or(id)
+    }
+
+    /// The order that matches at a place, unless that has an earlier turn.
+    #[inline(always)]
+    fn matched_at(&self, at: usize) -> Option<&HeldOrder> {
+        let order = &self.orders[at];
+        (!self.kept.contains_key(&order.id)).then(|| self.heirs.get(&order.id).unwrap_or(order))
+    }
+
+    /// The next order as it arrived, and the one that matches in its turn.
+    #[inline(always)]
+    pub fn pop(&mut self) -> Option<(HeldOrder, Option<HeldOrder>)> {
+        let next = (*self.orders.get(self.done)?, self.matched_at(self.done).copied());
         self.done += 1;
         if self.done == self.orders.len() {
             self.orders.clear();
             self.entries.clear();
+            self.heirs.clear();
+            self.kept.clear();
             (self.done, self.indexed) = (0, 0);
         }
         Some(next)
     }
 
-    /// The oldest live one on a side of a stake that is not reduce-only, and has yet to have its turn.
+    /// The first turn that is left to a live one on a side of a stake that is not reduce-only.
     pub fn first_entry(
         &mut self,
         key: (AccountId, MarketId, Side),
@@ -87,7 +114,7 @@ impl HeldOrders {
         self.entries.extend(new.map(|(it, at)| ((it.account, it.order.market, it.order.side), at)));
         self.indexed = self.orders.len();
         while let Some(&(_, at)) = self.entries.range((key, self.done)..(key, usize::MAX)).next() {
-            if is_live(&self.orders[at]) {
+            if self.matched_at(at).is_some_and(&is_live) {
                 return Some(self.orders[at].id);
             }
             self.entries.remove(&(key, at));

@@ -182,3 +182,31 @@ fn known_credit_for_lost_money_raises_the_others_shares() {
     // It has 1,000,000 of claims of 2,150,000 on 1,850,000.
     assert_eq!(withdraw_all(&mut desk, late), 860_465, "a credit for lost money raised the share");
 }
+
+#[test]
+#[should_panic(expected = "the share was too high")]
+fn known_late_deposits_at_different_rates_raise_the_others_shares() {
+    let mut desk = in_debt(Rules::NEWEST);
+    newcomer(&mut desk, 900_000);
+    desk.admin(Admin::FundInsurance(Atoms(90_000)));
+    newcomer(&mut desk, 9_900_000);
+    let all = desk.account(4).withdrawable - Atoms(50_000);
+    desk.step(|exchange, _| {
+        exchange.send_transfer(AccountId(4), all).unwrap();
+        exchange.receive_transfer(AccountId(5), all);
+    });
+    lose(&mut desk, 4, [2, 3]);
+    assert_eq!(desk.exchange.venue().debt(), Atoms(110_000));
+    // The first deposit is spared all, and the second 100,000. So the rate is 210,000 / 10,890,000.
+    let paid = withdraw_all(&mut desk, 3);
+    assert!(paid >= 98_108, "the share was too high: {paid}");
+}
+
+#[test]
+fn known_covering_part_of_the_debt_returns_nothing_to_earlier_leavers() {
+    let mut desk = in_debt(Rules::NEWEST);
+    let early = withdraw_all(&mut desk, 3);
+    desk.admin(Admin::FundInsurance(Atoms(50_000)));
+    desk.script("close");
+    assert_eq!([early + withdraw_all(&mut desk, 3), withdraw_all(&mut desk, 4)], [90_000, 95_555]);
+}

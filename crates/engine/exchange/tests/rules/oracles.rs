@@ -141,6 +141,19 @@ fn a_real_jump_counts_within_two_seconds_if_it_is_sent_again_by_then() {
 }
 
 #[test]
+fn the_expiry_of_other_votes_confirms_no_jump() {
+    let marks = [Rules(5), Rules::NEWEST].map(|rules| {
+        let mut feeds = Feeds::under(rules, 3);
+        for key in 0..3 {
+            feeds.send(key, 100);
+            feeds.wait(100);
+        }
+        feeds.wait(7_000).0
+    });
+    assert_eq!(marks, [100, 1_000]);
+}
+
+#[test]
 fn only_a_later_price_confirms_a_jump() {
     for keys in 1..=5 {
         let [second, newest] = since_2(|rules| {

@@ -20,6 +20,12 @@ pub(crate) fn is_about_operators(admin: &Admin) -> bool {
     matches!(admin, Admin::SetOperator { .. } | Admin::SetSafeguards(_) | Admin::Retract(_))
 }
 
+fn reversed_by(op: &Op) -> Option<&Reference> {
+    let Op::Move(movement) = op else { return None };
+    let Funds::ReverseDeposit(deposit) = &movement.funds else { return None };
+    Some(deposit)
+}
+
 fn makes_a_full_key(op: &Op) -> bool {
     match op {
         Op::AddKey(grant) => grant.role == Role::Operator,
@@ -69,9 +75,7 @@ impl Machine {
 
     /// For a reversal, what is unrecovered of its deposit.
     fn left_to_reverse(&self, op: &Op) -> Option<Atoms> {
-        let Op::Move(movement) = op else { return None };
-        let Funds::ReverseDeposit(deposit) = &movement.funds else { return None };
-        Some(self.unrecovered(deposit).ok()?.1)
+        Some(self.unrecovered(reversed_by(op)?).ok()?.1)
     }
 
     /// Runs or proposes an operation of a live operator's key.
@@ -86,7 +90,8 @@ impl Machine {
         let may_run_alone = match gravity {
             Gravity::Routine => true,
             Gravity::Moves(amount) => {
-                safeguards.allow(amount, self.operators.moved_today(key, now))
+                let pursued = self.pursued_today(key, reversed_by(op));
+                safeguards.allow(amount, self.operators.moved_today(key, now) + pursued)
             }
             // Only a restore leaves so few, and nobody could approve.
             Gravity::ChangesKeys => makes_a_full_key(op) && self.full_keys().count() < 2,
@@ -100,6 +105,9 @@ impl Machine {
         {
             let left = self.left_to_reverse(op).filter(|_| self.rules().counts_what_is_recovered());
             self.operators.count_moved(key, amount - left.unwrap_or_default(), now);
+            if let Some(deposit) = reversed_by(op) {
+                self.note_pursuer(key, deposit);
+            }
         }
         Ok(())
     }

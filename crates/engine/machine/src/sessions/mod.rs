@@ -147,12 +147,13 @@ impl Sessions {
         due: UpdateSeq,
         leases: &Leases,
         admitting: &Admitting,
+        has_memo_left: impl FnOnce() -> bool,
     ) -> Admission {
         let Request { account, id, .. } = *request;
         let Some(key) = self.place_of((account, id.key)) else { return Admission::Skip };
         self.hints[place_in_shard(account)] = key as u32;
         let Ok(session) = self.keys[key].find(id.session) else {
-            return self.open(key, request, due, leases, admitting);
+            return self.open(key, request, due, leases, admitting, has_memo_left);
         };
         self.keys[key].recent = session as u32;
         let (slot, row) = (Slot { key, session }, self.keys[key].sessions[session].row);
@@ -172,12 +173,14 @@ impl Sessions {
         due: UpdateSeq,
         leases: &Leases,
         admitting: &Admitting,
+        has_memo_left: impl FnOnce() -> bool,
     ) -> Admission {
         let (&Request { account, id, .. }, key) = (request, &self.keys[at]);
-        if let Err(first) = key.may_open(request, due, admitting) {
+        let ahead = key.newly_ahead(id.session, admitting);
+        let recorded = |()| if ahead.is_none() || has_memo_left() { Ok(()) } else { Err(due) };
+        if let Err(first) = key.may_open(request, due, admitting).and_then(recorded) {
             return Admission::NotRun(NotRun { account, id, first, last: UpdateSeq(due.0 - 1) });
         }
-        let ahead = key.newly_ahead(id.session, admitting);
         self.heap_bytes -= key.bytes();
         if let Some(session) = key.to_forget(leases, admitting) {
             self.forget(Slot { key: at, session }, admitting.rules);

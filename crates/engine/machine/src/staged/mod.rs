@@ -14,6 +14,7 @@
 mod parked;
 mod shard;
 
+use crate::allowance::Allowances;
 use crate::decoding::{Sorted, Start};
 use crate::sessions::Admitting;
 use crate::{Machine, keys::Keys};
@@ -129,7 +130,8 @@ impl Machine {
         let (rules, markets) = (self.rules(), self.exchange.market_count());
         let Keys { sessions, cutoff, permissions, .. } = &mut self.keys;
         let admitting = Admitting { rules, now: self.head.time, cutoff, permissions };
-        let shared = &Shared { requests, admitting, markets, last_id };
+        let allowances = Allowances(&self.customers.allowances, self.exchange.program_time());
+        let shared = &Shared { requests, admitting, allowances, markets, last_id };
         let state = sessions.iter_mut().zip(self.streams.iter_mut()).zip(self.leases.iter_mut());
         let outputs = to.events.iter_mut().zip(to.answers.iter_mut());
         let runs = self.exchange.acceptors().zip(state).zip(outputs).map(

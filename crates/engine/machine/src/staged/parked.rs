@@ -3,6 +3,7 @@
 
 use super::shard::{ShardRun, Shared};
 use super::{Staging, accepted, after, with_ordinal};
+use crate::allowance::Allowances;
 use crate::queue::UpdateQueue;
 use crate::requests::Preparing;
 use crate::sessions::Admitting;
@@ -70,8 +71,10 @@ impl Machine {
             let resume = || {
                 let Keys { sessions, cutoff, permissions, .. } = &mut self.keys;
                 let admitting = Admitting { rules, now: self.head.time, cutoff, permissions };
+                let allowances =
+                    Allowances(&self.customers.allowances, self.exchange.program_time());
                 let run = ShardRun {
-                    shared: &Shared { requests, admitting, markets, last_id },
+                    shared: &Shared { requests, admitting, allowances, markets, last_id },
                     exchange: self.exchange.resume(account),
                     sessions: &mut sessions[account],
                     streams: &mut self.streams[account],

@@ -1,6 +1,7 @@
 //! One shard's part of the stages: admitting and accepting its requests, and encoding their answers.
 
 use super::{Ordinals, accepted, after};
+use crate::allowance::Allowances;
 use crate::decoding::{ShardList, Start};
 use crate::queue::{Part, UpdateQueue};
 use crate::requests::{Admitted, echo_if_rejected, is_live, prefetch_boxes, prefetch_ops};
@@ -55,6 +56,7 @@ pub(super) struct Answers {
 pub(super) struct Shared<'a> {
     pub requests: &'a [Request],
     pub admitting: Admitting<'a>,
+    pub allowances: Allowances<'a>,
     pub markets: usize,
     /// The last order id before the section.
     pub last_id: OrderId,
@@ -137,10 +139,12 @@ impl ShardRun<'_> {
 
     #[inline(always)]
     fn run_request(&mut self, account: AccountId, start: Start, ahead: &mut LookAhead) -> Outcome {
-        let Shared { requests, admitting, last_id, .. } = self.shared;
+        let Shared { requests, admitting, allowances, last_id, .. } = self.shared;
         let request = &requests[start.requests as usize];
         let due = self.streams.next(account);
-        let mut admitted = match self.sessions.admit(request, due, self.leases, admitting) {
+        let has_memo_left = || allowances.has_memo_left(self.exchange.head_of(account));
+        let admission = self.sessions.admit(request, due, self.leases, admitting, has_memo_left);
+        let mut admitted = match admission {
             Admission::Run(slot, ahead_until) => Admitted { slot, ahead_until, due, ops_done: 0 },
             refusal => {
                 ahead.skip(request.ops.len());

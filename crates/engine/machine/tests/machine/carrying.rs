@@ -32,6 +32,44 @@ fn a_restore_tells_custody_of_no_step_again() {
     venue.assert_feed_balances();
 }
 
+/// It recovered 700 of 1,000.
+fn restored_after_a_short_reversal() -> Venue {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps(), wire(Atoms(1_000))]);
+        venue.send(ALICE, [request("a", FUNDS.0 + 200), request("b", 100)]);
+        venue
+    };
+    restored_after(backup, |it| it.accepts(OPERATOR, reversal()))
+}
+
+#[test]
+#[should_panic(expected = "the feed has the rest")]
+fn known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over() {
+    let mut venue = restored_after_a_short_reversal();
+    venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 200));
+    venue.accepts(OPERATOR, under("2", Funds::ReverseDeposit("wire".parse().unwrap())));
+    let is_rest = |it: &Event| matches!(it, Event::CustodyStep(it) if it.amount == Atoms(300));
+    assert!(venue.events().any(is_rest), "the feed has the rest");
+}
+
+#[test]
+fn a_short_reversal_is_still_called_short_after_a_restore() {
+    let mut venue = restored_after_a_short_reversal();
+    let again = |name| under(name, Funds::ReverseDeposit("wire".parse().unwrap()));
+    for (ops, left) in [
+        (vec![reversal()], 300),
+        (vec![again("2")], 300),
+        (vec![void("v", "b", 100), again("3")], 200),
+        (vec![void("w", "a", FUNDS.0 + 200), again("4")], 0),
+    ] {
+        ops.into_iter().for_each(|op| venue.accepts(OPERATOR, op));
+        assert_eq!(venue.unrecovered(), Some(left));
+        venue.assert_feed_balances();
+    }
+    assert_eq!(venue.gain(ALICE), 0);
+}
+
 #[test]
 fn a_masters_debt_binds_its_sub_account_which_pays_it() {
     let desk = AccountId(3);
@@ -175,9 +213,13 @@ fn one_atom_does_not_circle_without_end_between_customers_who_owe_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "they cancel out")]
-fn known_debts_that_circle_through_a_sub_account_stay() {
-    assert_eq!(withdrawals(&mut customers_who_owe_each_other()).owed, [], "they cancel out");
+fn debts_that_circle_through_a_sub_account_cancel_out() {
+    let mut venue = reloaded(customers_who_owe_each_other());
+    assert_eq!(withdrawals(&mut venue).debts, [(BOB, AccountId(3), FUNDS)]);
+    release(&mut venue);
+    venue.close();
+    assert_eq!(withdrawals(&mut venue).owed, []);
+    venue.accepts(ALICE, Op::Withdraw(Atoms(1).into()));
 }
 
 #[test]
@@ -367,15 +409,31 @@ fn known_an_account_that_owes_cannot_repay_a_loan() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the friend was paid")]
-fn known_a_debtors_call_that_pays_it_one_atom_can_pay_a_friend_the_rest() {
+/// Alice owes, and her program holds so much cash.
+fn debtor_with_a_stake() -> (Venue, AccountId, Atoms) {
     let ((mut venue, program), stake) = (with_probe(), Atoms(FUNDS.0 / 2));
     venue.script(program, &[probe::take(BOB, stake)]).outcome.unwrap();
     let amount = FUNDS + Atoms(1_000);
     let paid = vec![PaidOut { account: ALICE, reference: "all".parse().unwrap(), amount }];
-    let mut venue = restored(venue, Restore { paid, ..Restore::default() });
-    let pays = [probe::pay(ALICE, Atoms(1)), probe::pay(CAROL, stake - Atoms(1))];
-    venue.accepts(ALICE, Op::Call(probe::call(program, &pays, Grant::default()).into()));
+    (restored(venue, Restore { paid, ..Restore::default() }), program, stake)
+}
+
+#[test]
+fn a_debtors_call_reverts_if_anybody_else_gains_money_by_it() {
+    let (mut venue, program, stake) = debtor_with_a_stake();
+    // The program's own account and its cash count as one.
+    for (to, revert) in [(CAROL, Some(Revert::Refused(Reject::OwesWithdrawal))), (program, None)] {
+        let pays = [probe::pay(ALICE, Atoms(1)), probe::pay(to, stake - Atoms(1))];
+        venue.accepts(ALICE, Op::Call(probe::call(program, &pays, Grant::default()).into()));
+        assert_eq!(venue.settle().pop().unwrap().outcome.err(), revert);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the friend was paid")]
+fn known_a_program_can_pay_a_debtors_friend_in_the_friends_own_call() {
+    let (mut venue, program, stake) = debtor_with_a_stake();
+    let call = probe::call(program, &[probe::pay(CAROL, stake)], Grant::default());
+    venue.accepts(CAROL, Op::Call(call.into()));
     assert!(venue.settle().pop().unwrap().outcome.is_err(), "the friend was paid");
 }

@@ -68,7 +68,7 @@ impl Venue {
         assert_eq!(self.events().map(inflow).sum::<Atoms>(), held);
     }
 
-    fn unrecovered(&self) -> Option<i128> {
+    pub fn unrecovered(&self) -> Option<i128> {
         self.events()
             .rev()
             .find_map(|it| if let Event::Unrecovered(left) = it { Some(left.0) } else { None })

@@ -5,7 +5,7 @@ use kestrel_types::*;
 
 const AHEAD: Millis = Millis(START.0 + 2 * DAY_MS);
 
-fn close_at(venue: &mut Venue, time: Millis) {
+pub fn close_at(venue: &mut Venue, time: Millis) {
     let block = venue.machine.head().id.next().number;
     venue.apply(Entry::Close { block, time });
 }

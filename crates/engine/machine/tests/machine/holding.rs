@@ -114,6 +114,30 @@ fn positions_follow_the_order_of_the_updates() {
 }
 
 #[test]
+#[should_panic(expected = "the later trade was told first")]
+fn known_a_held_orders_fill_is_told_before_an_earlier_one_of_its_block() {
+    let mut venue = venue();
+    venue.send(BOB, [limit(1, Side::Buy, 999, 3)]);
+    let [sale, purchase] = [[immediate(Side::Sell, 999, 3)], [immediate(Side::Buy, 1_001, 1)]];
+    let told = told_bob(&mut venue, &[(CAROL, &sale), (BOB, &purchase)]).concat();
+    assert!(
+        told.find("Buy 3").unwrap() < told.find("Buy 1").unwrap(),
+        "the later trade was told first"
+    );
+}
+
+#[test]
+fn known_a_request_behind_a_held_order_runs_before_that_trades() {
+    let mut venue = venue();
+    told_bob(&mut venue, &[(BOB, &[immediate(Side::Buy, 1_001, 10)])]);
+    venue.send(CAROL, [limit(1, Side::Buy, 1_000, 10)]);
+    let freed = [Op::Withdraw((venue.account(BOB).withdrawable + Atoms(10_000)).into())];
+    let told = told_bob(&mut venue, &[(BOB, &[immediate(Side::Sell, 1_000, 10)]), (BOB, &freed)]);
+    assert_eq!(told, ["Placed, Sell 10 to 0", "MarginShort"]);
+    assert_eq!(rejection(&venue.send(BOB, freed)), None);
+}
+
+#[test]
 fn a_later_order_that_a_taker_removes_is_placed_before_it_goes() {
     let (taker, own) = ([immediate(Side::Buy, 1_001, 1)], [limit(7, Side::Sell, 1_000, 1)]);
     let told = told_bob(&mut venue(), &[(BOB, &taker), (BOB, &own)]);
@@ -523,14 +547,28 @@ fn a_taker_that_meets_an_ended_positions_exit_leaves_the_one_behind_a_held_entry
 }
 
 #[test]
-#[should_panic(expected = "the smaller order lost its turn")]
-fn known_a_held_order_that_is_made_smaller_loses_its_turn() {
-    let mut venue = Venue::new(3);
-    venue.send(ALICE, [limit(1, Side::Sell, MARK, 10)]);
-    venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
-    log(&mut venue, BOB, &[limit(1, Side::Buy, MARK, 10)]);
-    log(&mut venue, CAROL, &[limit(1, Side::Buy, MARK, 6)]);
-    let order = OrderRef::Id(ClientOrderId(1));
-    log(&mut venue, BOB, &[Op::Replace { order, price: Ticks(MARK), lots: Lots(8) }]);
-    assert_eq!(venue.position(BOB), 8, "the smaller order lost its turn");
+fn a_held_order_that_is_made_smaller_keeps_its_turn() {
+    let (venue, exit) = (&mut venue(), reducing(limit(2, Side::Sell, 1_009, 10)));
+    let told = told_bob(
+        venue,
+        &[
+            (BOB, &[limit(1, Side::Buy, 1_001, 10), exit]),
+            (CAROL, &[limit(1, Side::Buy, 1_001, 6)]),
+            (BOB, &[replace(1, 1_001, 9)]),
+            (BOB, &[replace(2, 1_009, 8), replace(1, 1_001, 8)]),
+        ],
+    );
+    assert_eq!(told, ["Placed, Placed", "Replaced", "Replaced, Replaced, Buy 8 to 8"]);
+    assert_eq!((venue.position(CAROL), venue.account(BOB).open_orders), (2, 1));
+}
+
+#[test]
+fn a_held_order_that_grows_or_moves_loses_its_turn() {
+    for change in [replace(1, 1_001, 11), replace(1, 1_002, 8)] {
+        let mut venue = venue();
+        log(&mut venue, BOB, &[limit(1, Side::Buy, 1_001, 10)]);
+        log(&mut venue, CAROL, &[limit(1, Side::Buy, 1_001, 6)]);
+        log(&mut venue, BOB, &[replace(1, 1_001, 9), change]);
+        assert_eq!((venue.position(BOB), venue.position(CAROL)), (4, 6));
+    }
 }

@@ -1,9 +1,10 @@
 //! What a replica that was no founder carries over, or lists.
 
-use crate::custody::findings_since;
+use crate::custody::*;
 use crate::operators::under;
-use crate::restores::{OPERATOR, restored};
+use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored};
 use crate::venue::*;
+use kestrel_machine::{LateChanges, LateMoney};
 use kestrel_types::*;
 
 /// What a folder's state alone tells, after these steps.
@@ -29,16 +30,88 @@ fn a_late_folders_state_tells_of_revoked_keys_and_restricted_accounts() {
     assert_eq!([ALICE, BOB].map(is_free), [None, Some(false)]);
 }
 
+fn view(viewer: AccountId, sees: bool) -> Op {
+    Op::SetViewer { viewer, sees }
+}
+
+/// Lets a venue take what an old folder's state alone tells, and gives what is left to the operator.
+fn weigh(venue: &mut Venue, folder: &Venue) -> String {
+    let state = codec::decode(&codec::encode(&folder.machine.roster())).unwrap();
+    let states = vec![((HistoryId::ORIGINAL, folder.machine.head().id), state)];
+    let (amends, left) = LateChanges { states, ..<_>::default() }.weigh(&venue.machine);
+    venue.apply(Entry::Addendum(amends.clone().into()));
+    venue.close();
+    assert_eq!(venue.machine.is_news(&amends), Some(false));
+    left.join("\n")
+}
+
 #[test]
-#[should_panic(expected = "the viewer stays removed")]
-fn known_a_late_folders_state_tells_of_no_removed_viewer() {
-    let told = told_by_state(|it| {
-        [true, false]
-            .into_iter()
-            .for_each(|sees| it.accepts(ALICE, Op::SetViewer { viewer: BOB, sees }))
+fn a_late_folders_state_takes_lost_rights_away_but_none_that_was_given_since() {
+    for rules in [Rules(5), Rules::NEWEST] {
+        let backup = || {
+            let mut venue = Venue::under(rules, 3);
+            venue.send(ALICE, [view(BOB, true)]);
+            venue
+        };
+        let (mut folder, mut venue) = (backup(), restored(backup(), Restore::default()));
+        folder.accepts(ALICE, view(BOB, false));
+        folder.accepts(BOB, view(ALICE, true));
+        folder.accepts(OPERATOR, admin(Admin::SetUpgradeDelay(Millis(7_000))));
+        folder.close();
+        venue.accepts(ALICE, view(CAROL, true));
+
+        let left = weigh(&mut venue, &folder);
+        assert!(left.contains("account 2 got the viewer 1") && left.contains("7000"), "{left}");
+        let removed = venue.events().filter_map(|it| match it {
+            Event::Memo(it) if let Memo::Viewer { viewer, sees: false, .. } = **it => Some(viewer),
+            _ => None,
+        });
+        // Rules 5 cannot tell the two viewers apart, so they list both.
+        let expected = if rules == Rules(5) { (vec![], 4) } else { (vec![BOB], 2) };
+        assert_eq!((removed.collect(), left.lines().count()), expected, "{left}");
+    }
+}
+
+#[test]
+fn a_late_payment_to_another_destination_counts_beside_its_namesake() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps()]);
+        venue
+    };
+    let known = findings_since(backup(), |it| {
+        it.accepts(ALICE, request("w", 300));
+        it.accepts(OPERATOR, confirm("1", "w", 300));
     });
-    let sees = told.last_of(Right::View { account: ALICE, viewer: BOB });
-    assert_eq!(sees, Some(false), "the viewer stays removed");
+    let mut venue = restored(backup(), Restore::default());
+    release(&mut venue);
+    let (amount, destination) = (Atoms(300), "GARAGE".parse().unwrap());
+    venue.accepts(ALICE, under("w", Funds::RequestWithdrawal { amount, destination }));
+    let at = known.movements.last().unwrap().0.0;
+    let paid = vec![(at, PaidOut { account: ALICE, reference: "w".parse().unwrap(), amount })];
+    let mut late = LateMoney { paid, movements: known.movements, ..<_>::default() };
+    let entry = late.next_entry(&venue.machine).unwrap();
+    venue.apply(Entry::Retake(entry));
+    assert_eq!(late.next_entry(&venue.machine), None);
+    assert_eq!((venue.gain(ALICE), late.refused(&venue.machine)), (-600, vec![]));
+    venue.accepts(OPERATOR, void("2", "w", 300));
+}
+
+#[test]
+fn a_latecomer_lists_a_movement_that_the_state_refuses() {
+    let backup = || {
+        let mut venue = Venue::new(1);
+        venue.send(OPERATOR, [two_steps()]);
+        venue.send(ALICE, [request("w", 300)]);
+        venue
+    };
+    let known = findings_since(backup(), |it| it.accepts(OPERATOR, void("late", "w", 300)));
+    let mut venue = restored(backup(), Restore::default());
+    release(&mut venue);
+    venue.accepts(OPERATOR, confirm("1", "w", 300));
+    let mut late = LateMoney { movements: known.movements, ..<_>::default() };
+    assert_eq!(late.next_entry(&venue.machine), None);
+    assert!(late.refused(&venue.machine).concat().contains("reference late"));
 }
 
 #[test]
@@ -51,21 +124,41 @@ fn a_latecomer_lists_a_transfer_out_of_a_lost_sub_account() {
             under("up", Funds::SubAccountTransfer { sub_account: BOB, amount: Atoms(-7) }),
         );
     });
-    let mut late = kestrel_machine::LateMoney { movements: known.movements, ..<_>::default() };
+    let mut late = LateMoney { movements: known.movements, ..<_>::default() };
     let left = late.take_out_of_reach(&restored(Venue::new(1), Restore::default()).machine);
     assert!(left.concat().contains("reference up"), "{left:?}");
 }
 
 #[test]
-#[should_panic(expected = "it was discarded")]
-fn known_a_later_timeline_hides_that_a_movement_was_discarded() {
-    let [first, second] = [HistoryId::ORIGINAL, HistoryId(1)].map(|it| (it, BlockId::FIRST));
-    let paid = PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(1) };
-    let mut sum = Findings { unsure_paid: [(first, paid)].into(), ..Findings::default() };
-    for known_to in [first, second] {
-        sum.amends.merge(Amends { known_to, ..Amends::default() });
+fn a_second_restore_books_nothing_that_the_first_timeline_discarded() {
+    let [(discarded, paid), unknown] = [5, 9].map(|number| {
+        let block = BlockId { number: BlockNumber(number), lane: Lane::Fast };
+        let (reference, amount) = (number.to_string().parse().unwrap(), Atoms(number.into()));
+        ((HistoryId::ORIGINAL, block), PaidOut { account: ALICE, reference, amount })
+    });
+    let unsure_paid = [(discarded, paid.clone()), unknown].into();
+    let mut sum = Findings { unsure_paid, ..Findings::default() };
+    for history in [HistoryId::ORIGINAL, HistoryId(1)] {
+        let read = [PastBlocks { history, first: BlockId::FIRST, last: discarded.1 }].into();
+        sum.merge(Findings {
+            amends: Amends::mark((history, discarded.1)),
+            read,
+            ..<_>::default()
+        });
     }
-    assert_eq!(sum.settled().paid().count(), 0, "it was discarded");
+    let (sum, mut venue) = (sum.settled(), Venue::new(1));
+    let entries = Venue::new(1).machine.end_restore(None, &sum, HISTORY).entries;
+    assert_eq!(entries.len() as u64, kestrel_machine::Ending::length(Rules::NEWEST, &sum));
+    for entry in [Entry::Branch(HISTORY)].into_iter().chain(entries) {
+        venue.apply(entry);
+    }
+    let mut venue = reloaded(venue);
+    assert_eq!(venue.gain(ALICE), -9);
+
+    let unsure = [(discarded, ALICE, paid.reference.clone())].into();
+    let mut late = LateMoney { paid: vec![(discarded, paid)], unsure, ..<_>::default() };
+    late.take_out_of_reach(&venue.machine);
+    assert_eq!(late.next_entry(&venue.machine), None);
 }
 
 #[test]
@@ -74,7 +167,7 @@ fn a_deposit_from_before_two_restores_is_listed_until_it_is_sent_again() {
     let amends = Amends { known_to: (HistoryId(1 << 36), BlockId::FIRST), ..Amends::default() };
     let mut venue = restored(Venue::new(1), Restore { amends, ..Restore::default() });
     let deposits = [(first, account, amount, "wire".parse().ok())].into();
-    let mut late = kestrel_machine::LateMoney { deposits, ..<_>::default() };
+    let mut late = LateMoney { deposits, ..<_>::default() };
     assert_eq!(late.unsent_deposits(&venue.machine).len(), 1);
     venue.accepts(OPERATOR, under("wire", Funds::Deposit { account, amount }));
     assert_eq!(late.unsent_deposits(&venue.machine).len(), 0);

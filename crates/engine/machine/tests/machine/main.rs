@@ -14,6 +14,7 @@ mod grants;
 mod history;
 mod holding;
 mod latecomers;
+mod listing;
 mod makers;
 mod memory;
 mod modifies;

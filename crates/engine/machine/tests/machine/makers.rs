@@ -475,6 +475,41 @@ fn an_action_that_is_sent_under_a_lease_runs_only_while_that_does() {
     assert_eq!([quote(&mut venue, 19), quote(&mut venue, 21)], [1, 2], "the wallet has moved");
 }
 
+/// Whether an action that a key sends under the lease of session 10 expires.
+fn expires_under_lease(venue: &mut Venue, (key, nonce): (u32, u64), items: &[Op]) -> bool {
+    let ops = items.iter().cloned().chain([Op::under_lease(SessionId(10)), cancel(9_999)]);
+    let mut request = venue.request(ALICE, KeyId(key), ops);
+    request.id.session = SessionId(nonce);
+    rejection(&venue.run(&request).expect("it is answered").events) == Some(Reject::Expired)
+}
+
+#[test]
+fn nothing_from_a_socket_that_its_maker_has_left_changes_the_new_quotes() {
+    let (market, first_id, bids, asks) = Default::default();
+    let pulls = [
+        Op::Quote(Ladder { market, first_id, bids, asks }.into()),
+        Op::CancelAll { market: None },
+        Op::CancelAll { market: Some(market) },
+        Op::Cancel(OrderRef::Tag(OrderTag(7).into())),
+        Op::SetDeadMan { at: None },
+    ];
+    let batch = Vec::from_iter((100..1_099).map(|id| limit(id, Side::Sell, 1_002, 1)));
+    for items in pulls.chunks(1).chain([&batch[..]]) {
+        for key in [1, 2] {
+            let mut venue = with_wallets(Rules::NEWEST);
+            run_in(&mut venue, (1, 10), lease(500));
+            assert!(!expires_under_lease(&mut venue, (key, 11), items));
+            venue.seal(0);
+            let has_orders = items.len() > 1;
+            assert_eq!(expires_under_lease(&mut venue, (key, 12), items), has_orders);
+            run_in(&mut venue, (1, 10), lease(500));
+            run_in(&mut venue, (1, 20), lease(500));
+            assert!(expires_under_lease(&mut venue, (key, 19), items), "{key} {:?}", items[0]);
+            assert!(!expires_under_lease(&mut venue, (key, 21), items));
+        }
+    }
+}
+
 #[test]
 fn a_lease_after_a_disconnect_with_a_high_number_holds_or_is_rejected() {
     for is_own in [true, false] {

@@ -57,6 +57,7 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         SetAccountCeilings { account, ceilings: <_>::default() } => [Risk],
         SetPositionCap { market, value: amount } => [Risk],
         SetUpgradeDelay(UPGRADE_DELAY) => [Risk],
+        WaiveExits { program: ALICE } => [Risk],
         PauseProgram { program: account, paused: true } => [Risk],
         Amend(Amendment::Guards(<_>::default())) => [Risk],
         SetOperator { key: key(9), roles: [Risk].into() } => FULL,
@@ -69,6 +70,7 @@ fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
         Limits(<_>::default()) => [Risk],
         Guards(<_>::default()) => [Risk],
         AccountLimits { account, limits: <_>::default() } => [Risk],
+        Ceilings { account, limits: <_>::default() } => [Risk],
     };
     let request = RequestedWithdrawal { account, reference: "rent".parse().unwrap(), amount };
     let movements = table! { |it| under("wire", it),

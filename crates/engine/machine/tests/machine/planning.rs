@@ -252,6 +252,33 @@ fn planning_ends_where_receipts_will_end_the_block() {
     assert_eq!(planned, try_all(&mut venue) as usize);
 }
 
+/// The calls that blocks settle of two batches of 303. In each, 300 have large receipts only in their plans, and
+/// the last is a bystander's heavy one.
+fn settled_behind_receipts_planned_in_vain() -> [u32; 2] {
+    let mut venue = Venue::new(3);
+    let program = venue.deploy(deploy(&[]));
+    venue.script(program, &[set(b"k", &[7; 15_000])]).outcome.unwrap();
+    [(); 2].map(|()| {
+        for sender in [BOB, CAROL] {
+            venue.queue_script(sender, program, &[take(sender, Atoms(1))]);
+            let script = [account(sender), get(b"k"), get(b"k"), get(b"k"), get(b"k")];
+            let large = call(program, &script, Grant::default());
+            let large = Call { gas_limit: Gas(3_000_000), late_gas_limit: Gas::ZERO, ..large };
+            (0..150).for_each(|_| venue.queue(sender, large.clone()));
+        }
+        venue.queue_script(ALICE, program, &[spin(HEAVY)]);
+        plan_next_block_then(&mut venue, |_| ());
+        let settled = try_all(&mut venue);
+        venue.seal_all();
+        settled
+    })
+}
+
+#[test]
+fn known_receipts_that_are_large_only_in_their_plans_cost_a_boundary() {
+    assert_eq!(settled_behind_receipts_planned_in_vain(), [302, 303]);
+}
+
 #[test]
 fn large_receipts_leave_in_small_parts() {
     let mut venue = flooded_with_receipts();

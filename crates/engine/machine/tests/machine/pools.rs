@@ -137,3 +137,22 @@ fn a_reversal_adds_only_what_it_recovered_to_its_keys_total() {
     });
     assert_eq!(totals, [135, 5]);
 }
+
+#[test]
+fn what_a_reversal_leaves_owed_takes_room_under_its_keys_cap_until_the_day_ends() {
+    let proposed = since_5(|mut venue| {
+        let deposit = |name| under(name, Funds::Deposit { account: ALICE, amount: Atoms(70) });
+        let safeguards = Safeguards { approval_above: None, daily_cap: Some(Atoms(100)) };
+        venue.send(OPERATOR, [deposit("wire"), add(2, Role::Operator)]);
+        venue.accepts(OPERATOR, admin(Admin::SetSafeguards(Some(safeguards))));
+        venue.accepts(ALICE, Op::Withdraw((FUNDS + Atoms(65)).into()));
+        let is_proposed = |venue: &mut Venue, op| {
+            venue.send(OPERATOR, [op]).iter().any(|it| matches!(it, Event::Proposed(_)))
+        };
+        let today =
+            [reverse("a"), reverse("b"), deposit("c")].map(|it| is_proposed(&mut venue, it));
+        crate::deadlines::close_at(&mut venue, START + Millis(DAY_MS));
+        (today, is_proposed(&mut venue, deposit("d")))
+    });
+    assert_eq!(proposed, [([false, true, true], false), ([false, false, true], false)]);
+}

@@ -212,17 +212,26 @@ fn a_sub_accounts_dry_run_counts_for_its_master() {
 }
 
 #[test]
-#[should_panic(expected = "free records without a bound")]
-fn known_sessions_from_the_future_leave_records_past_the_allowance() {
-    let mut venue = Venue::new(1);
-    for step in 2..12_000 {
-        let mut request = venue.request(ALICE, KeyId(0), [Op::CancelAll { market: None }]);
-        request.id.session = SessionId::at(START + Millis(step * NONCE_LEAD.0), 0);
-        venue.run(&request);
-    }
-    let events = venue.feed.updates.iter().flat_map(|it| &it.1.events);
-    let memos = events.filter(|it| matches!(it, Event::Memo(_))).count();
-    assert!(memos <= 10_000, "free records without a bound: {memos}");
+fn a_family_opens_only_so_many_sessions_ahead_of_the_time_and_any_number_of_others() {
+    let mut venue = family();
+    // Each step is a session that lies another 10 s ahead. Gives how many ran in a block, and their records.
+    let mut run = |account, steps: std::ops::Range<u64>| {
+        let seen = venue.feed.updates.len();
+        for step in steps {
+            let mut request = venue.request(account, KeyId(0), [Op::CancelAll { market: None }]);
+            request.id.session = SessionId::at(START + Millis(step * NONCE_LEAD.0), 0);
+            venue.run(&request);
+        }
+        venue.close();
+        let updates = || venue.feed.updates[seen..].iter().map(|it| &it.1);
+        let memos = updates().filter(|it| matches!(it.events[..], [Event::Memo(_)])).count();
+        (updates().filter(|it| it.head.answer.is_some()).count(), memos)
+    };
+    assert_eq!(run(ALICE, 9..10_012), (10_003, 10_003));
+    assert_eq!(run(ALICE, 20_000..21_000), (0, 0));
+    assert_eq!(run(SUB, 9..10), (0, 0));
+    assert_eq!(run(SUB, 0..1), (1, 0));
+    assert_eq!(run(SUB, 9..10), (1, 1));
 }
 
 #[test]

@@ -303,3 +303,11 @@ fn one_role_cannot_use_up_the_venues_keys() {
     office.expect(LISTER, add(9_000, Role::Oracle), "TableFull");
     office.expect(FOUNDER, add(9_000, Role::Oracle), "KeyAdded");
 }
+
+/// A known issue. A request only names its key, as the gateway that forwards it has checked the signature.
+#[test]
+fn known_whoever_forwards_requests_can_be_both_keys_of_a_proposal() {
+    let mut office = Office::guarded();
+    office.expect(FOUNDER, admin(Admin::SetSafeguards(None)), "proposal 1");
+    office.expect(SECOND, approve(1), "Done");
+}

@@ -87,19 +87,48 @@ fn a_restricted_owners_upgrade_waits_until_the_restriction_ends() {
     assert_eq!(upgrades, [0, 1]);
 }
 
-#[test]
-#[should_panic(expected = "the code changed under a user who could not leave")]
-fn known_an_upgrades_delay_runs_on_for_a_restricted_user() {
+/// Bob has called the probe and is restricted, and its upgrade is overdue.
+fn with_a_restricted_user() -> (Venue, AccountId) {
     let (mut venue, program) = sandbox();
-    venue.script(program, &[take(BOB, Atoms(100))]).outcome.unwrap();
-    let status = AccountStatus::NoWithdrawals;
-    venue.accepts(AccountId::VENUE, admin(Admin::SetAccountStatus { account: BOB, status }));
+    venue.accepts(BOB, Op::Call(call(program, &[], Grant::default()).into()));
+    venue.seconds(2);
+    venue.accepts(AccountId::VENUE, set_status(BOB, AccountStatus::NoWithdrawals));
     venue.announce(program, idle_code(MIGRATE));
-    let leaving = call(program, &[pay(BOB, Atoms(100))], Grant::default());
-    let could_leave = rejection(&venue.send(BOB, [Op::Call(leaving.into())])).is_none();
     venue.seconds(7);
-    let has_waited = venue.ownership(program).upgrades == 0;
-    assert!(could_leave || has_waited, "the code changed under a user who could not leave");
+    assert_eq!(venue.ownership(program).upgrades, 0, "the code changed under Bob");
+    (venue, program)
+}
+
+fn set_status(account: AccountId, status: AccountStatus) -> Op {
+    admin(Admin::SetAccountStatus { account, status })
+}
+
+#[test]
+fn an_upgrades_delay_stands_still_for_a_restricted_user_but_for_no_stranger() {
+    let (mut venue, program) = with_a_restricted_user();
+    assert_eq!(venue.left(program), DELAY.0);
+    venue.accepts(AccountId::VENUE, set_status(CAROL, AccountStatus::Frozen));
+    venue.accepts(AccountId::VENUE, set_status(BOB, AccountStatus::Active));
+    venue.seconds(7);
+    assert_eq!(venue.ownership(program).upgrades, 1);
+}
+
+#[test]
+fn the_operator_can_waive_that_wait_for_one_announcement() {
+    for (is_announced_again, upgrades) in [(false, 1), (true, 0)] {
+        let (mut venue, program) = with_a_restricted_user();
+        let waiver = admin(Admin::WaiveExits { program });
+        venue.accepts(AccountId::VENUE, waiver.clone());
+        let mut venue = reloaded(venue);
+        if is_announced_again {
+            venue.manage(ALICE, program, Manage::CallOff);
+            let refusal = rejection(&venue.send(AccountId::VENUE, [waiver]));
+            assert_eq!(refusal, Some(Reject::NotPermitted));
+            venue.announce(program, idle_code(MIGRATE));
+        }
+        venue.seconds(7);
+        assert_eq!(venue.ownership(program).upgrades, upgrades);
+    }
 }
 
 #[test]

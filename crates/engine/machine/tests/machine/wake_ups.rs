@@ -109,3 +109,25 @@ fn a_pause_only_delays_wake_ups_whether_or_not_they_are_queued() {
         assert_eq!(venue.account(program).collateral, FUNDS - ran.iter().map(|it| it.fee).sum());
     }
 }
+
+#[test]
+fn each_slice_of_a_twap_has_an_id_of_its_own_that_javascript_can_read() {
+    use kestrel_examples::twap;
+    let mut venue = Venue::new(2);
+    let (target, input) = (Target::Deploy(twap::WASM.into()), <_>::default());
+    let program = venue.deploy(Call { target, input, ..deploy(&[]) });
+    let markets = vec![GrantedLots { market: MARKET, buy: Lots(10), sell: Lots(0) }];
+    let (until, spend, band) = (START + Millis(DAY_MS), Atoms::ZERO, Ppm(10_000));
+    let grant = Some(LastingGrant { until, spend, band, markets }.into());
+    let start =
+        twap::Command::Start { market: 0, lots: 3, slices: 3, interval_ms: 3_000, limit: None };
+    venue.send(ALICE, [limit(1, Side::Sell, MARK, 10)]);
+    venue.send(BOB, [Op::Grant { program, grant }, Op::Call(twap::call(program, start).into())]);
+    venue.seconds(12);
+    let events = venue.feed.updates.iter().flat_map(|it| &it.1.events);
+    let ids = std::collections::BTreeSet::from_iter(events.filter_map(|event| match event {
+        Event::Filled(fill) if fill.kind == FillKind::Taker => fill.client_id,
+        _ => None,
+    }));
+    assert!(ids.len() == 3 && ids.iter().all(|id| id.0 < 1 << 52), "{ids:?}");
+}

@@ -38,3 +38,8 @@ fn logs_of_943f646c_replay_as_they_did() {
     replay(include_bytes!("5.zst"), include_str!("5.txt"));
     replay(include_bytes!("5-more.zst"), include_str!("5-more.txt"));
 }
+
+#[test]
+fn logs_of_rules_6_replay_as_they_did() {
+    replay(include_bytes!("6.zst"), include_str!("6.txt"));
+}

@@ -26,18 +26,29 @@ impl SlowLane {
             || !self.snapshot.owners.read().rows.contains_key(&program)
     }
 
+    pub(super) fn is_fund(&self, program: AccountId) -> bool {
+        self.storage(program, &[CHARTER_TAG]).is_some()
+    }
+
+    /// Those in one of a holder's rows.
+    pub(super) fn shares(&self, holder: AccountId, fund: AccountId, tag: u8) -> i128 {
+        let [a, b, c, d] = holder.0.to_le_bytes();
+        let row = self.storage(fund, &[tag, a, b, c, d]).and_then(|it| it[..].try_into().ok());
+        row.map_or(0, i128::from_le_bytes)
+    }
+
+    pub(super) fn all_shares(&self, holder: AccountId, fund: AccountId) -> i128 {
+        self.shares(holder, fund, BALANCES_TAG).saturating_add(self.shares(holder, fund, ASIDE_TAG))
+    }
+
     /// An account's shares in the first [`PAGE_MAX`] programs from this one on.
     pub fn holdings(&self, holder: AccountId, from: AccountId) -> HoldingsPage {
-        let [a, b, c, d] = holder.0.to_le_bytes();
         let mut ids = Vec::from_iter(
             self.snapshot.programs.read().ids_from(from).take(PAGE_MAX as usize + 1),
         )
         .into_iter();
         let shares_in = |fund| {
-            let row = |tag| self.storage(fund, &[tag, a, b, c, d])?[..].try_into().ok();
-            let count = |tag| row(tag).map_or(0, i128::from_le_bytes);
-            self.storage(fund, &[CHARTER_TAG])?;
-            let shares = count(BALANCES_TAG).saturating_add(count(ASIDE_TAG));
+            let shares = if self.is_fund(fund) { self.all_shares(holder, fund) } else { 0 };
             (shares > 0 && self.may_have_chosen(holder, fund)).then(|| Held {
                 fund,
                 shares,

@@ -3,6 +3,7 @@
 mod call_notes;
 mod credit;
 mod dry_run;
+mod exits;
 mod holdings;
 mod managing;
 mod overrun;
@@ -40,6 +41,7 @@ pub struct SlowLane {
     called: holdings::Called,
     givers: Tracked<signers::GiverRow>,
     announcers: Tracked<signers::AnnouncerRow>,
+    waivers: Tracked<exits::WaiverRow>,
     credits: Tracked<credit::CreditRow>,
     unpaid: Tracked<credit::UnpaidRow>,
     put_off: Tracked<waking::PutOffRow>,
@@ -95,6 +97,7 @@ impl SlowLane {
             called: <_>::default(),
             givers: <_>::default(),
             announcers: <_>::default(),
+            waivers: <_>::default(),
             credits: <_>::default(),
             unpaid: <_>::default(),
             put_off: <_>::default(),

@@ -3,6 +3,7 @@
 use super::{SlowLane, holdings::CalledRow, overrun::OverrunRow, stays::*, traders::TraderRow};
 use super::{
     credit::*,
+    exits::WaiverRow,
     signers::*,
     waking::{LeadRow, PutOffRow},
 };
@@ -55,6 +56,7 @@ pub struct Changes {
     called: Edits<CalledRow>,
     givers: Edits<GiverRow>,
     announcers: Edits<AnnouncerRow>,
+    waivers: Edits<WaiverRow>,
     credits: Edits<CreditRow>,
     unpaid: Edits<UnpaidRow>,
     put_off: Edits<PutOffRow>,
@@ -89,6 +91,7 @@ impl Changes {
         self.put_off.net(sink);
         self.leads.net(sink);
         self.callers.net(sink);
+        self.waivers.net(sink);
     }
 }
 
@@ -111,6 +114,7 @@ impl SlowLane {
             called: self.called.take_edits(),
             givers: self.givers.take_edits(),
             announcers: self.announcers.take_edits(),
+            waivers: self.waivers.take_edits(),
             credits: self.credits.take_edits(),
             unpaid: self.unpaid.take_edits(),
             put_off: self.put_off.take_edits(),
@@ -141,6 +145,7 @@ impl SlowLane {
             called: self.called.all(),
             givers: self.givers.all(),
             announcers: self.announcers.all(),
+            waivers: self.waivers.all(),
             credits: self.credits.all(),
             unpaid: self.unpaid.all(),
             put_off: self.put_off.all(),
@@ -193,6 +198,7 @@ impl SlowLane {
             GrantRow::TABLE => self.snapshot.grants.write().load(key, value)?,
             GiverRow::TABLE => self.givers.load(key, value)?,
             AnnouncerRow::TABLE => self.announcers.load(key, value)?,
+            WaiverRow::TABLE => self.waivers.load(key, value)?,
             CreditRow::TABLE => self.credits.load(key, value)?,
             UnpaidRow::TABLE => self.unpaid.load(key, value)?,
             PutOffRow::TABLE => self.put_off.load(key, value)?,

@@ -119,6 +119,7 @@ impl SlowLane {
         let row = self.snapshot.owners.write().upgrades.set(program, None)?;
         self.snapshot.owners.write().stages.set(program, None);
         self.announcers.set((row.call.sender, program), None);
+        self.waivers.set(program, None);
         let [code, input] = bytes_of(&row.call.call);
         let [customer, deployer] =
             [row.call.sender, self.deployer(program)].map(|it| self.customer(it, exchange));
@@ -156,9 +157,12 @@ impl SlowLane {
     /// Counts the time up to this boundary, and queues the upgrades whose delay has run out.
     pub(super) fn queue_upgrades(&mut self, exchange: &Exchange, out: &mut Output) {
         let (stages, now) = (self.snapshot.owners.read().stages.clone(), exchange.program_time());
+        let keeping_in = self.programs_keeping_users_in(exchange);
         for (program, stage) in stages {
             let Stage::Waiting { mut left, at } = stage else { continue };
-            if self.exits_are_open(program, exchange) && self.owner_may_upgrade(program, exchange) {
+            if self.exits_are_open(program, &keeping_in, exchange)
+                && self.owner_may_upgrade(program, exchange)
+            {
                 left.0 = left.0.saturating_sub(now.0.saturating_sub(at.0));
             }
             let stage = if left > Millis::ZERO {
@@ -178,11 +182,5 @@ impl SlowLane {
         let owner = self.snapshot.owners.read().upgrades[&program].call.sender;
         exchange.controls().status(owner) == AccountStatus::Active
             || !self.row.rules.ends_lapsed_rights()
-    }
-
-    fn exits_are_open(&self, program: AccountId, exchange: &Exchange) -> bool {
-        !self.snapshot.paused.contains(&program)
-            && !self.stays.paused.contains(&program)
-            && exchange.can_close_positions(program)
     }
 }

@@ -118,7 +118,7 @@ impl Input {
         }
     }
 
-    fn json<T: DeserializeOwned>(&self) -> Result<T> {
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
         serde_json::from_str(&self.text()).context(
             "the input is not what this example takes, which is JSON with whole numbers, money in \
              millionths, and no quotes around either",

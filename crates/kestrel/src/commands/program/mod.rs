@@ -179,8 +179,18 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             )?;
             Ok(())
         }
-        ProgramCommand::Deploy(args) => submit(args.call().await?, &args.terms).await,
-        ProgramCommand::Call(args) => submit(args.call().await?, &args.terms).await,
+        ProgramCommand::Deploy(args) => {
+            // A build can take minutes, and its errors need no venue.
+            let call = args.call().await?;
+            submit(args.name(), async { Ok(call) }, receipt::Of::Deployment, &args.terms).await
+        }
+        ProgramCommand::Call(args) => {
+            // Such an input's mistakes need no venue.
+            if !args.terms.input.needs_schema() {
+                args.call().await?;
+            }
+            submit(args.name(), args.call(), receipt::Of::Call, &args.terms).await
+        }
         ProgramCommand::DryRun(args) => dry_run(&args).await,
         ProgramCommand::Schema { program, common } => {
             let text = common.connect.connect().await?.schema(program).await?;
@@ -256,28 +266,31 @@ async fn dry_run(args: &DryRunArgs) -> Result<()> {
     receipt::report(&receipt, &more, terms, of)
 }
 
-async fn submit(call: Call, terms: &Terms) -> Result<()> {
-    let of = if matches!(call.target, Target::Program(_)) {
-        receipt::Of::Call
-    } else {
-        receipt::Of::Deployment
-    };
+async fn submit(
+    name: Option<String>,
+    call: impl Future<Output = Result<Call>>,
+    of: receipt::Of,
+    terms: &Terms,
+) -> Result<()> {
     let fetch = async |client: &Client, receipt: &Receipt| {
         receipt::More::fetch(client, receipt, terms, of).await
     };
-    settle(call, &terms.common, fetch, |receipt, more| receipt::report(receipt, more, terms, of))
-        .await
+    settle(name, call, &terms.common, fetch, |receipt, more| {
+        receipt::report(receipt, more, terms, of)
+    })
+    .await
 }
 
-/// Sends a call, and has its receipt reported with what `fetch` adds.
+/// Sends a call as [`Sender::call`] does, and has its receipt reported with what `fetch` adds.
 pub async fn settle<M: Default>(
-    call: Call,
+    name: Option<String>,
+    call: impl Future<Output = Result<Call>>,
     common: &Plain,
     fetch: impl AsyncFnOnce(&Client, &Receipt) -> M,
     report: impl FnOnce(&Receipt, &M) -> Result<()>,
 ) -> Result<()> {
     let sender = Sender::trader(&common.connect).await?;
-    let answered = sender.call(call).await?;
+    let answered = sender.call(name, call).await?;
     let call = match answered.ack.update.events.first() {
         Some(&Event::Queued { call, ahead }) => {
             remark!("call {call} is queued behind {ahead} others");
@@ -346,6 +359,10 @@ fn code_of(path: Option<&Path>, example: Option<Example>, gas: Gas) -> Result<Co
 }
 
 impl DeployArgs {
+    fn name(&self) -> Option<String> {
+        self.terms.name(Target::DeployCopy(self.copy?).with_delay(self.upgrade_delay))
+    }
+
     async fn call(&self) -> Result<Call> {
         let (target, schema) = match self.copy {
             Some(program) => (Target::DeployCopy(program), self.terms.schema_of(program).await?),
@@ -361,6 +378,10 @@ impl DeployArgs {
 }
 
 impl CallArgs {
+    fn name(&self) -> Option<String> {
+        self.terms.name(Target::Program(self.program))
+    }
+
     async fn call(&self) -> Result<Call> {
         let schema = self.terms.schema_of(self.program).await?;
         let input = self.terms.input.for_call(schema.as_deref())?;
@@ -369,6 +390,14 @@ impl CallArgs {
 }
 
 impl Terms {
+    /// The call with its input as JSON, if its bytes depend on the program's schema.
+    fn name(&self, target: Target) -> Option<String> {
+        let mut input =
+            self.input.json::<serde_json::Value>().ok().filter(|_| self.input.needs_schema())?;
+        input.sort_all_objects();
+        Some(serde_json::json!([self.call(target, Vec::new()), input]).to_string())
+    }
+
     /// A program's schema, if the input needs it.
     async fn schema_of(&self, program: AccountId) -> Result<Option<Vec<u8>>> {
         if !self.input.needs_schema() {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 const CERTIFICATE: &str = "source.pem";
 
 #[track_caller]
-fn until(what: &str, mut is_so: impl FnMut() -> bool) {
+pub fn until(what: &str, mut is_so: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(30);
     while !is_so() {
         assert!(Instant::now() < deadline, "waited in vain for {what}");
@@ -146,9 +146,10 @@ fn a_polled_source_sets_marks_only_while_it_answers_with_new_and_whole_quotes() 
 fn a_source_that_asks_for_fewer_requests_gets_them() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
-    for (scheme, head, pauses) in [
-        ("http", "429 Too Many Requests", &[1, 2][..]),
-        ("ws", "429 Too Many Requests\r\nretry-after: 2", &[2]),
+    // A second feeder would take the first one's price for a stuck source's.
+    for (scheme, head, pauses, price) in [
+        ("http", "429 Too Many Requests", &[1, 2][..], "65100"),
+        ("ws", "429 Too Many Requests\r\nretry-after: 2", &[2], "65101"),
     ] {
         let mock = Mock::start(None);
         mock.script().head = Some(head);
@@ -156,9 +157,9 @@ fn a_source_that_asks_for_fewer_requests_gets_them() {
         for (visits, pause) in mock.next_visits(pauses.len() + 1).windows(2).zip(pauses) {
             assert!(visits[1] - visits[0] >= Duration::from_secs(*pause), "{scheme}");
         }
-        mock.say(&["BTC 65100\n"]);
+        mock.say(&[&format!("BTC {price}\n")]);
         mock.script().head = None;
-        assert_eq!(feeder.first_price(), "65100");
+        assert_eq!(feeder.first_price(), price);
     }
 }
 
@@ -277,13 +278,15 @@ fn a_restarted_feeder_does_not_confirm_its_own_wild_quote() {
     let (before, time) = (mark(&up), number(&up.json("markets")[0]["mark_time"]));
     let (timed, untimed) = (format!("BTC 130000 {time}\n"), "{\"p\":130000}\n");
     assert!(pipe(&up, "", &timed).0);
-    for (flags, text) in [("", &*timed), ("--fixed-symbol BTC --price @.p", untimed)] {
+    for (flags, text) in
+        [("", &*timed), ("", "BTC 130000\n"), ("--fixed-symbol BTC --price @.p", untimed)]
+    {
         let (succeeded, said) = pipe(&up, flags, text);
         assert!(!succeeded && said.contains("may have sent that wild quote"), "{said}");
     }
     assert_eq!(mark(&up), before);
-    assert!(pipe(&up, "", "BTC 130000\n").0, "a line without a time is the operator's word");
-    until("the jump", || mark(&up) == 130_000);
+    assert!(pipe(&up, "", "BTC 130001\n").0);
+    until("the jump", || mark(&up) == 130_001);
 }
 
 #[test]

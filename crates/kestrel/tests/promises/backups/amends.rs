@@ -9,7 +9,15 @@ impl Site {
     pub(super) async fn attempt(&self, key: &KeyFile, op: Op) -> Option<Event> {
         let options = kestrel_client::Options { timeout: PATIENCE, ..Default::default() };
         let client = Client::connect_with(self.venue.cluster.config(), Some(key), options).await;
-        Some(client.ok()?.request(vec![op]).await.ok()?.update.events[0].clone())
+        let answer = match client {
+            Ok(client) => insist(&client, vec![op]).await,
+            Err(error) => Err(error.downcast().unwrap()),
+        };
+        match answer {
+            Ok(ack) => Some(ack.update.events[0].clone()),
+            Err(ClientError::Ended(_) | ClientError::Refused(Refusal::NoKey)) => None,
+            Err(error) => panic!("that says nothing about the key: {error}"),
+        }
     }
 
     /// Only a key that may withdraw gets as far as the hold.

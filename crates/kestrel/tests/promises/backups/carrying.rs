@@ -45,6 +45,17 @@ async fn a_release_needs_no_flag_after_a_restore_that_knows_all() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn founders_log_the_abandoned_deposits() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.admin(&["deposit", "1", "500", "--reference", "wire"]).await.unwrap();
+    site.restore_knowing_all("backup", "old").await;
+    let is_logged =
+        async || site.venue.log_of(NodeId(1)).contains("wire, is abandoned").then_some(());
+    until("the deposit to be logged", is_logged).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
@@ -61,11 +72,33 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
 
     site.start(&[5]);
     site.venue.status_when(NodeId(5), "an answer", |_| true).await;
-    let said = site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    // On a busy host it can be silent for seconds while it starts.
+    let refusal = async || site.admin(&["withdrawals", "release"]).await.unwrap_err();
+    let has_heard = async || Some(refusal().await).filter(|it| !it.contains("does not answer"));
+    let said = until("replica 5 to be heard", has_heard).await;
     assert_says(&said, "to account 3, with no reference, which is abandoned");
     site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
     assert_says(said, "1000 from account 3, with reference lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_turns_up_after_the_release_raises_an_alarm_for_what_is_left() {
+    let mut site = Site::open().await;
+    site.back_up_running(1, "backup").await;
+    site.admin(&["deposit", "1", "500", "--reference", "wire"]).await.unwrap();
+    site.next_boundary(5).await;
+    site.shelve(&ALL, "old");
+    site.lose_records();
+    site.restore_without(&[1, 2, 3, 4], ("backup", &[]), Some("5")).await;
+    site.serving(&[1, 2, 3, 4]).await;
+    site.admin(&["withdrawals", "release", "--accept-unknown", "--without=5"]).await.unwrap();
+
+    let old = site.path("old-5");
+    site.start_with(&[5], &["--abandoned", text(&old)]);
+    let names_it =
+        |it: &node_wire::ReplicaStatus| format!("{:?}", it.alarms).contains("reference wire");
+    site.venue.status_when(NodeId(5), "an alarm", names_it).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -172,7 +205,7 @@ async fn founders_begin_although_their_findings_fill_every_buffer_between_them()
     for request in 0..160 {
         let name = |it| format!("{request:064}{it:064}");
         let ops = (0..400).map(|it| movement(Funds::Withdraw(amount), &name(it)));
-        owner.request(ops.collect::<Vec<_>>()).await.unwrap();
+        insist(&owner, ops.collect()).await.unwrap();
     }
     drop(owner);
     site.restore_knowing_all("backup", "old").await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 impl Site {
     /// A time after all that has been acknowledged and before all that follows, which the backup covers.
-    async fn shipped_moment(&mut self, place: &str) -> String {
+    pub(super) async fn shipped_moment(&mut self, place: &str) -> String {
         let verify = async |flags: &[&str]| run(&[&["verify", place], flags].concat()).await.ok();
         self.next_boundary(1).await;
         let guest = self.guest().await;
@@ -105,7 +105,7 @@ async fn a_restore_to_a_time_undoes_later_trades_but_no_paid_withdrawal() {
     assert_eq!(site.recorded_fills().await, 3);
 }
 
-async fn shipping_to(place: &str, checkpoint_every: &str) -> Site {
+pub(super) async fn shipping_to(place: &str, checkpoint_every: &str) -> Site {
     let flags = [
         "--backup-to",
         place,
@@ -151,7 +151,8 @@ async fn a_store_that_cannot_delete_gets_checkpoints_and_a_slow_one_does_not_pas
         let present = std::fs::read(history.join("head")).unwrap();
         for head in heads.iter().filter(|it| **it != present).cycle() {
             tokio::time::sleep(Duration::from_secs(3)).await;
-            std::fs::write(history.join("head"), head).unwrap();
+            std::fs::write(site.path("head"), head).unwrap();
+            std::fs::rename(site.path("head"), history.join("head")).unwrap();
         }
     };
     let data = site.data(1);
@@ -172,4 +173,23 @@ async fn a_backup_that_stands_still_does_not_pass_for_ended_while_its_replicas_a
     site.serving(&ALL).await;
     let refusal = site.restore_to(1, &site.path("standby"), "stalled", &[]).await.unwrap_err();
     assert_says(refusal, "its venue still runs: replica");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    let mut site = shipping_to(place, "1").await;
+    site.shipped_moment(place).await;
+    site.kill(&ALL);
+    // With more, the restore would watch the backup for 35 s.
+    site.move_to(&[1, 2], "127.0.0.2");
+    site.restore_to(1, &site.path("standby"), place, &[]).await.unwrap();
+    site.move_to(&[1, 2], "127.0.0.1");
+    site.start(&[2]);
+    site.assert_stops_with("restored on other hosts").await;
+
+    std::fs::remove_file(folder.path().join("history-0/fence")).unwrap();
+    site.start(&ALL);
+    site.serving(&ALL).await;
 }

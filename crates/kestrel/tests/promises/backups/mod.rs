@@ -21,7 +21,7 @@ mod whole;
 
 use crate::user::*;
 use crate::venue::*;
-use kestrel_client::{Client, ClientError, ReadError};
+use kestrel_client::{Client, ClientError, ReadError, Refusal};
 use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 use std::path::{Path, PathBuf};
@@ -105,7 +105,7 @@ impl Site {
     /// One whose queries see all that any client has been told. A new one may be at a gateway that lags.
     async fn current_client(&self, key: &KeyFile) -> Client {
         let client = self.user(key).await.client;
-        client.request(vec![Op::cancel(ClientOrderId(u64::MAX))]).await.unwrap();
+        insist(&client, vec![Op::cancel(ClientOrderId(u64::MAX))]).await.unwrap();
         client
     }
 

@@ -7,12 +7,17 @@ impl Site {
     /// Waits until each of these replicas has stopped and named the reason.
     pub(super) async fn assert_abandoned(&mut self, ids: &[u64]) {
         for _ in ids {
-            let last_words =
-                until("it to stop", async || self.venue.cluster.check_alive().err()).await;
-            assert_says(last_words, "its data is of an abandoned history");
+            self.assert_stops_with("its data is of an abandoned history").await;
         }
         let is_up = |id: &&u64| self.venue.cluster.pid(NodeName::Replica(NodeId(**id))).is_some();
         assert_eq!(ids.iter().find(is_up), None);
+    }
+
+    pub(super) async fn assert_stops_with(&mut self, words: &str) {
+        assert_says(
+            until("it to stop", async || self.venue.cluster.check_alive().err()).await,
+            words,
+        );
     }
 
     pub(super) async fn assert_waits(&mut self, id: u64, words: &str) {
@@ -247,10 +252,10 @@ async fn a_majority_of_an_earlier_restores_folders_gives_way_to_a_restore_that_k
 
 impl Site {
     /// Gives every replica another address.
-    fn readdress(&mut self) {
+    pub(super) fn move_to(&mut self, ids: &[u64], host: &str) {
         let mut config = self.venue.cluster.config().clone();
-        for replica in &mut config.replicas {
-            replica.address = format!("127.0.0.2:{}", replica.address.port).parse().unwrap();
+        for replica in config.replicas.iter_mut().filter(|it| ids.contains(&it.id.0)) {
+            replica.address = format!("{host}:{}", replica.address.port).parse().unwrap();
         }
         config.save().unwrap();
         self.venue.cluster.reload().unwrap();
@@ -274,10 +279,12 @@ async fn a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_w
     site.shelve(&ALL, "live");
     let live = site.path("live-1.records");
     std::fs::rename(site.venue.cluster.records_dir(NodeId(1)), &live).unwrap();
-    site.readdress();
+    site.move_to(&ALL, "127.0.0.2");
 
     let flags = ["--records", text(&live)];
-    site.restore_to(1, &site.data(1), "backup", &flags).await.unwrap();
+    let refusal = site.restore_to(1, &site.path("refused"), "backup", &flags).await.unwrap_err();
+    assert_says(refusal, "replicas at other addresses");
+    site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
     site.start_with(&[1], &flags);
     site.restore(&ALL[1..], "backup", &[]).await;
     let is_refused = |it: &node_wire::ReplicaStatus| {
@@ -288,6 +295,13 @@ async fn a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_w
     assert!(!shows_a_restore(&store));
     std::fs::remove_file(store.join("_hosts")).unwrap();
     until("the store to change hands", async || shows_a_restore(&store).then_some(())).await;
+
+    // An old replica reaches none of the new ones, but it reaches the store.
+    site.shelve(&ALL, "new");
+    site.move_to(&ALL, "127.0.0.1");
+    std::fs::rename(site.path("live-1"), site.data(1)).unwrap();
+    site.start_with(&[1], &flags);
+    site.assert_stops_with("restored on other hosts").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -298,7 +312,7 @@ async fn a_venue_that_moves_goes_on_recording_beside_its_data_and_in_copies_of_i
     site.kill(&ALL);
     let copy = site.path("copy");
     crate::disks::copy_folder(&site.venue.cluster.records_dir(NodeId(2)), &copy);
-    site.readdress();
+    site.move_to(&ALL, "127.0.0.2");
 
     site.start_with(&[2], &["--trust-disk", "--records", text(&copy)]);
     site.start_with(&[1, 3, 4, 5], &["--trust-disk"]);

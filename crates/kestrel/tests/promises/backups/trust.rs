@@ -227,6 +227,8 @@ async fn a_gateway_that_stayed_up_forgets_the_blocks_of_folders_that_were_all_pu
         kestrel_log::Witness::for_folder(&site.data(id)).unwrap().forget().unwrap();
     }
     site.shelve(&ALL, "later");
+    // They would give the images away.
+    site.lose_records();
     site.bring_back(&ALL, "copy");
     for gateway in [1, 2].map(|id| site.venue.cluster.log_path(NodeName::Gateway(id))) {
         let says = || std::fs::read_to_string(&gateway).unwrap().contains("starts afresh");

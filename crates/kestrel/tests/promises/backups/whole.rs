@@ -360,38 +360,58 @@ async fn a_backup_of_the_fourth_release_restores_whole_with_its_records() {
     assert_records_as_said(&site, site.path("backup/records"), 4, &[0, 1, 2]);
 }
 
-const ACCOUNTS_OF_5: [u32; 8] = [0, 1, 2, 5, 6, 7, 9, 10];
+const SAVED_ACCOUNTS: [u32; 8] = [0, 1, 2, 5, 6, 7, 9, 10];
 
-/// `save.sh` made `saved-5`. Replica 1 still has its records, with their notes of the first restore.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_and_records_of_version_5_restore_whole() {
-    let site = adopting("saved-5/backup", &said(5, "backup.txt")).await;
-    let records = site.venue.cluster.records_dir(NodeId(1));
-    copy_folder(&saved("saved-5/records"), &records);
-    let own = records.join(hex::encode(site.venue.cluster.config().id));
-    fs::rename(&files(&records)[0], own).unwrap();
-    assert_records_as_said(&site, records, 5, &ACCOUNTS_OF_5);
-    assert_restores_version_5(site, "--partial").await;
+    assert_backup_and_records_restore(5).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_continuous_backup_of_version_5_restores_whole() {
-    let (mut site, saved) = (Site::open().await, saved("saved-5/continuous"));
-    copy_folder(&saved, &site.path("backup"));
-    assert_says(verify(&site.path("backup")).await.unwrap(), &said(5, "continuous.txt"));
-    wipe(&mut site);
-    assert_restores_version_5(site, "--drill").await;
+    assert_continuous_backup_restores(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_and_records_of_version_6_restore_whole() {
+    assert_backup_and_records_restore(6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_continuous_backup_of_version_6_restores_whole() {
+    assert_continuous_backup_restores(6).await;
 }
 
 #[tokio::test]
-async fn a_killed_replicas_folder_of_version_5_verifies() {
-    let copy = tempfile::tempdir().unwrap();
-    let folder = copy.path().join("folder");
-    copy_folder(&saved("saved-5/folder"), &folder);
-    assert_says(verify(&folder).await.unwrap(), &said(5, "folder.txt"));
+async fn a_killed_replicas_folder_of_version_5_or_6_verifies() {
+    for version in [5, 6] {
+        let copy = tempfile::tempdir().unwrap();
+        let folder = copy.path().join("folder");
+        copy_folder(&saved(&format!("saved-{version}/folder")), &folder);
+        assert_says(verify(&folder).await.unwrap(), &said(version, "folder.txt"));
+    }
 }
 
-async fn assert_restores_version_5(mut site: Site, flag: &str) {
+/// `save.sh` made these. Replica 1 still has its records, with their notes of the first restore.
+async fn assert_backup_and_records_restore(version: u32) {
+    let site = adopting(&format!("saved-{version}/backup"), &said(version, "backup.txt")).await;
+    let records = site.venue.cluster.records_dir(NodeId(1));
+    copy_folder(&saved(&format!("saved-{version}/records")), &records);
+    let own = records.join(hex::encode(site.venue.cluster.config().id));
+    fs::rename(&files(&records)[0], own).unwrap();
+    assert_records_as_said(&site, records, version, &SAVED_ACCOUNTS);
+    assert_restores_as_said(site, version, "--partial").await;
+}
+
+async fn assert_continuous_backup_restores(version: u32) {
+    let (mut site, saved) = (Site::open().await, saved(&format!("saved-{version}/continuous")));
+    copy_folder(&saved, &site.path("backup"));
+    assert_says(verify(&site.path("backup")).await.unwrap(), &said(version, "continuous.txt"));
+    wipe(&mut site);
+    assert_restores_as_said(site, version, "--drill").await;
+}
+
+async fn assert_restores_as_said(mut site: Site, version: u32, flag: &str) {
     site.restore(&ALL, "backup", &[flag]).await;
     site.serving(&ALL).await;
     let config = site.venue.cluster.config();
@@ -402,15 +422,15 @@ async fn assert_restores_version_5(mut site: Site, flag: &str) {
         json_values(&until(line, async || run(&words).await.ok()).await)
     };
     // This restore holds withdrawals afresh, and adds records of its own.
-    for pair in Vec::from_iter(said(5, "commands.txt").lines()).chunks(2) {
+    for pair in Vec::from_iter(said(version, "commands.txt").lines()).chunks(2) {
         let [found, then] = [ask(pair[0]).await, json_values(pair[1])].map(|mut it| {
             it[0].get_mut("hold").map(Value::take);
             it
         });
         assert_eq!(found, then, "{}", pair[0]);
     }
-    for account in ACCOUNTS_OF_5 {
-        let then = json_values(&said(5, &format!("account-{account}.jsonl")));
+    for account in SAVED_ACCOUNTS {
+        let then = json_values(&said(version, &format!("account-{account}.jsonl")));
         assert_eq!(ask(&format!("records show {account}")).await[..then.len()], then);
     }
 }

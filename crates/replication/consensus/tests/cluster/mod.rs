@@ -20,6 +20,8 @@ pub struct Process {
     sync_ends: u64,
     pub executed: Position,
     pub trials: Vec<Effect>,
+    /// How often it has read its disk for a follower.
+    pub reads: u64,
 }
 
 pub struct Node {
@@ -113,8 +115,9 @@ impl Cluster {
         let (log, recovered) = Log::open(Arc::new(node.disk.clone()), witness, options).unwrap();
         let executed = Position::default();
         let consensus = Consensus::new(config, recovered, &executed, now);
-        let (unsynced, trials) = Default::default();
-        node.process = Some(Process { consensus, log, unsynced, sync_ends: 0, executed, trials });
+        let (unsynced, trials, reads) = Default::default();
+        node.process =
+            Some(Process { consensus, log, unsynced, sync_ends: 0, executed, trials, reads });
     }
 
     /// Stops a replica, and has its log say that it is current.
@@ -294,7 +297,8 @@ impl Cluster {
 impl Node {
     fn step(&mut self, now: Now, mut send: impl FnMut(NodeId, PeerMessage)) {
         let (inbox, ms) = (std::mem::take(&mut self.inbox), now.elapsed.as_millis() as u64);
-        let Some(Process { consensus, log, unsynced, sync_ends, trials, .. }) = &mut self.process
+        let Some(Process { consensus, log, unsynced, sync_ends, trials, reads, .. }) =
+            &mut self.process
         else {
             return;
         };
@@ -317,6 +321,7 @@ impl Node {
                 }
                 Effect::Read { peer, from, through, max_bytes } => {
                     let entries = log.reader().read(from, through, max_bytes).unwrap();
+                    *reads += 1;
                     consensus.fetched(now, peer, entries);
                 }
                 Effect::Trial { .. } => trials.push(effect),

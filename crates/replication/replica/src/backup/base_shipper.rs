@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::{Manifest, Progress, Request, Transfer, answer};
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_records::{PART_BLOCKS, REGISTER_FILE, Records, Store};
+use kestrel_records::{PART_BLOCKS, REGISTER_FILE, Records, Shipper, Store};
 use kestrel_types::{BlockId, BlockNumber, Lineage, Millis, NodeId};
 use std::{sync::Arc, time::Duration};
 
@@ -41,12 +41,10 @@ pub(crate) struct BaseShipper {
     facts: Pen<Basing>,
     disk: Arc<dyn Disk>,
     archive: ArchiveReader,
-    records: Arc<Records>,
+    records: Shipper,
     /// The first two committed blocks that it saw while serving. A restore's entries come before the
     /// second, so a base after that has them all.
     first_blocks: Vec<BlockNumber>,
-    /// The blocks whose records the backup has. Known only while this replica ships them.
-    recorded: Option<Blocks>,
     newest: Option<BaseName>,
     /// What was the newest when old files were last removed.
     expired_at: Option<BaseName>,
@@ -100,9 +98,8 @@ impl BaseShipper {
             facts: board.basing.take_pen(),
             disk,
             archive,
-            records,
+            records: Shipper::new(records, config.records.clone()),
             first_blocks: Vec::new(),
-            recorded: None,
             newest: None,
             expired_at: None,
             expire_from: Duration::ZERO,
@@ -123,6 +120,8 @@ impl BaseShipper {
     fn step(&mut self, now: Duration, wall: Millis) -> Result<bool> {
         let head = self.board.shipping.get().head.filter(|_| self.board.serves());
         let Some((shipper, since)) = head else { return Ok(false) };
+        let since =
+            self.board.mending.get().missing.last().map_or(since, |it| since.max(it.end - 1));
         let block = self.board.ordering.get().committed;
         if self.first_blocks.len() < 2 && self.first_blocks.last() < Some(&block) {
             self.first_blocks.push(block);
@@ -142,12 +141,12 @@ impl BaseShipper {
             Some(_) => {}
         }
         if shipper != self.id && !is_overdue && self.relief != Relief::Taken && self.job.is_none() {
-            self.recorded = None;
+            self.records.forget();
             return Ok(false);
         }
         self.expire(now, wall);
         self.config.place.check_may_write()?;
-        if self.records.ship(&self.config.records, &mut self.recorded)? {
+        if self.records.step(now)? {
             self.hindered("it is still copying the records", now + LATE_MAX);
             return Ok(true);
         }
@@ -231,7 +230,9 @@ impl BaseShipper {
         if !self.newest.is_some_and(suffices) {
             let listed = self.config.place.bases_of(self.lineage.history())?.pop();
             // If the place has been emptied, its records are gone too.
-            self.recorded.take_if(|_| listed < self.newest);
+            if listed < self.newest {
+                self.records.forget();
+            }
             self.newest = listed;
         }
         if self.newest.is_some_and(suffices) {
@@ -284,7 +285,7 @@ impl BaseShipper {
 
     /// The block from which a base takes the archive, and those before it that it needs records of.
     fn split_past(&self, last: BlockId, keeps_records: bool) -> Result<(BlockId, Blocks)> {
-        let has = self.recorded.clone().unwrap_or_default();
+        let has = self.records.shipped();
         // A restore makes the last two files of the records again.
         let spans = (last.number.0.saturating_sub(1) / PART_BLOCKS).saturating_sub(1);
         let recent = BlockId { number: BlockNumber(spans * PART_BLOCKS + 1), ..BlockId::FIRST };

@@ -3,7 +3,7 @@
 //! Only the names in the store count, so it does not matter who left a gap, or who saw that happen.
 //! It lists one folder at a time: at once where a shipper has skipped ahead, and otherwise each in turn.
 
-use super::{LAG_AIM, log_lag, log_shipper::read_pieces, place::*, rank};
+use super::{LAG_AIM, log_lag, log_shipper::read_pieces, place::*, rank, scrub::Scrub};
 use crate::{board::*, checkpointer::position_at};
 use anyhow::Result;
 use kestrel_log::{LogReader, Position};
@@ -42,6 +42,9 @@ pub(super) struct Gaps {
     changed_at: Duration,
     /// The first entries of gaps that it cannot fill, since what comes before them is damaged.
     unfillable: BTreeSet<u64>,
+    /// The indexes of the oldest base and the newest, when it last planned.
+    bases: [u64; 2],
+    scrub: Scrub,
 }
 
 fn folder(index: u64) -> u64 {
@@ -56,8 +59,10 @@ impl Gaps {
         log: LogReader,
     ) -> Self {
         let (place, board, facts) = (place.clone(), board.clone(), board.mending.take_pen());
-        let (since, due, sweep, missing, changed_at, unfillable) = Default::default();
+        let (since, due, sweep, missing, changed_at, unfillable, bases) = Default::default();
         Self {
+            scrub: Scrub::new(history, &place),
+            bases,
             id,
             history,
             place,
@@ -76,7 +81,7 @@ impl Gaps {
     /// Says whether there is more to do at once.
     pub fn step(&mut self, now: Duration) -> Result<bool> {
         let shipping = self.board.shipping.get();
-        let (Some((_, since)), Some(end), None) =
+        let (Some((shipper, since)), Some(end), None) =
             (shipping.head, shipping.shipped, &shipping.failure)
         else {
             return Ok(false);
@@ -97,12 +102,19 @@ impl Gaps {
             facts.needless = self.due.is_empty().then_some((needless, since));
             facts.missing.clone_from(&self.missing);
         });
+        if shipper == self.id && log_lag(&self.board, now) <= Some(LAG_AIM) {
+            let [oldest, newest] = self.bases.map(|index| index + 1);
+            let damaged = self.scrub.step([newest..end + 1, oldest..newest], now)?;
+            self.due.extend(damaged.iter().map(|[first, _]| folder(*first)));
+        }
         Ok(has_more || !self.due.is_empty())
     }
 
     fn plan(&mut self, since: u64, end: u64, now: Duration) -> Result<()> {
-        let oldest = self.oldest_base()?.unwrap_or(end);
+        self.bases = self.outer_bases(end)?;
+        let [oldest, _] = self.bases;
         self.missing.remove(0..oldest + 1);
+        self.unfillable.retain(|first| self.missing.contains(first));
         if self.since.replace(since) != Some(since) && oldest < since {
             self.due.extend(folder(self.log.base().clamp(oldest, since))..=folder(since));
         }
@@ -112,21 +124,23 @@ impl Gaps {
         Ok(())
     }
 
-    /// No restore needs the entries up to its index.
-    fn oldest_base(&self) -> Result<Option<u64>> {
-        let oldest = self.place.bases_of(self.history)?.first().map(|base| base.index);
-        self.place.check_is_mounted().map(|()| oldest)
+    /// The oldest base's index, up to which no restore needs the entries, and the newest's.
+    fn outer_bases(&self, end: u64) -> Result<[u64; 2]> {
+        let bases = self.place.bases_of(self.history)?;
+        self.place.check_is_mounted()?;
+        Ok([bases.first(), bases.last()].map(|base| base.map_or(end, |it| it.index)))
     }
 
     /// Finds what a folder lacks of the entries up to `end`.
     fn survey(&mut self, number: u64, end: u64, now: Duration) -> Result<()> {
         let all = number * FOLDER_ENTRIES..(number + 1) * FOLDER_ENTRIES;
         let pieces = self.place.numbers_in(&log_folder(self.history, all.start))?.into_iter();
+        let pieces = pieces.filter(|piece| !self.scrub.in_sight.contains(piece));
         let pieces = pieces.map(|[first, last]| first..last.saturating_add(1));
         let mut present = RangeSet::from_iter(pieces.filter(|it| !it.is_empty()));
         present.insert(end + 1..u64::MAX);
         // In this order, since retention removes a base before its log.
-        present.insert(0..self.oldest_base()?.unwrap_or(end) + 1);
+        present.insert(0..self.outer_bases(end)?[0] + 1);
 
         let before = self.missing.clone();
         self.missing.remove(all.clone());
@@ -163,6 +177,7 @@ impl Gaps {
         let last = (gap.end - 1).min(self.board.ordering.get().stored_commit);
         let (pieces, end) = read_pieces(&self.log, after, last)?;
         self.place.0.at_once(&pieces, |piece| self.place.put(&piece.name(self.history), piece))?;
+        pieces.iter().for_each(|piece| _ = self.scrub.in_sight.remove(&piece.bounds()));
         if !pieces.is_empty() {
             self.missing.remove(gap.start..end.index + 1);
         }

@@ -8,6 +8,7 @@
 //! is [kept](holding) only within a budget. Past that, the backup has a [gap](gaps) until its next base.
 
 mod base_shipper;
+mod fence;
 mod fetch;
 mod gaps;
 mod holding;
@@ -15,6 +16,7 @@ mod log_shipper;
 mod moment;
 mod place;
 mod retention;
+mod scrub;
 mod sighting;
 #[cfg(test)]
 mod tests;

@@ -51,8 +51,13 @@ pub(super) struct Piece {
 }
 
 impl Piece {
+    /// Its first entry and its last.
+    pub fn bounds(&self) -> [u64; 2] {
+        [1, self.entries.len() as u64].map(|it| self.after.index + it)
+    }
+
     pub fn name(&self, history: HistoryId) -> String {
-        piece_name(history, [1, self.entries.len() as u64].map(|it| self.after.index + it))
+        piece_name(history, self.bounds())
     }
 }
 
@@ -214,11 +219,12 @@ impl BackupPlace {
 
     /// Where each history's shipped log ends.
     pub fn ends(&self) -> Result<Vec<Position>> {
-        let mut ends = Vec::new();
-        for history in self.histories()? {
-            ends.extend(self.get_unless_lost(&head_name(history))?.map(|head: Head| head.end));
-        }
-        Ok(ends)
+        self.histories()?.into_iter().filter_map(|it| self.end_of(it).transpose()).collect()
+    }
+
+    /// The same for one history.
+    pub fn end_of(&self, history: HistoryId) -> Result<Option<Position>> {
+        Ok(self.get_unless_lost(&head_name(history))?.map(|head: Head| head.end))
     }
 
     /// What changes with every write of the log: each history's last entry, and the pieces around it.
@@ -254,9 +260,8 @@ impl BackupPlace {
     }
 
     pub(super) fn get_unless_lost<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let bytes = kestrel_records::unless_lost(self.0.download(name))?.unwrap_or_default();
-        let intact = bytes.split_last_chunk().filter(|(body, sum)| checksum(name, body) == **sum);
-        let Some((version, packed)) = intact.and_then(|(body, _)| body.split_first_chunk()) else {
+        let body = self.intact_body(name)?;
+        let Some((version, packed)) = body.as_ref().and_then(|it| it.split_first_chunk()) else {
             return Ok(None);
         };
         let unknown = || format!("this build cannot read {name}; run a newer one");
@@ -265,7 +270,17 @@ impl BackupPlace {
         codec::decode(&plain).map(Some).with_context(unknown)
     }
 
-    fn claim_of(&self, history: HistoryId) -> Result<Option<Claim>> {
+    pub(super) fn size_if_intact(&self, name: &str) -> Result<Option<u64>> {
+        Ok(self.intact_body(name)?.map(|body| body.len() as u64))
+    }
+
+    fn intact_body(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let mut body = kestrel_records::unless_lost(self.0.download(name))?.unwrap_or_default();
+        let sum = body.split_off(body.len().saturating_sub(size_of::<u64>()));
+        Ok((sum == checksum(name, &body)).then_some(body))
+    }
+
+    pub(super) fn claim_of(&self, history: HistoryId) -> Result<Option<Claim>> {
         self.get_unless_lost(&format!("{CLAIMS}/{}", history.0))
     }
 

@@ -324,6 +324,24 @@ fn a_piece_that_goes_missing_is_sent_again_or_named_until_it_has_aged_out() {
 }
 
 #[test]
+fn a_damaged_piece_is_sent_again_or_named_by_every_replica() {
+    let bucket = SimDisk::new(0);
+    let mut venue = Venue::new(&bucket);
+    let damage = |at| bucket.flip_bit(&format!("backup/{}", piece_name(HISTORY, [at; 2]))).unwrap();
+    venue.run(20, 1, &[1, 2, 3]);
+    [14, 15].into_iter().for_each(|at| _ = damage(at));
+    venue.run(40, 1, &[1, 2, 3]);
+    assert_eq!((venue.alarm(), venue.reach(None)), (None, 30_000));
+
+    name_base(&venue.place, &venue.end);
+    venue.run(60, 1_000, &[1, 2, 3]);
+    venue.trim(0);
+    damage(18);
+    venue.run(120, 1, &[1, 2, 3]);
+    assert!(venue.alarm().unwrap().contains("1 gap(s) from entry 18 to 18"));
+}
+
+#[test]
 fn a_bare_mount_point_gets_nothing_and_the_log_is_kept_for_the_volume() {
     let mut venue = Venue::new(&SimDisk::new(0));
     venue.run(10, 1, &[1, 2, 3]);

@@ -39,6 +39,8 @@ pub(crate) struct Placing {
 #[derive(Clone, Default)]
 pub(crate) struct Executing {
     pub has_machine: bool,
+    /// What fetching has to beat, since it last gave its machine up for that.
+    pub rival: crate::chase::Rival,
     pub state_bytes: u64,
     pub calls: CallQueue,
     pub vitals: Vitals,

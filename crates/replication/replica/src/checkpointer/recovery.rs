@@ -205,7 +205,8 @@ impl Checkpointer {
         if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
             state.archive_wait.take_if(|(end, _)| *end != archived_before);
             let (_, since) = *state.archive_wait.get_or_insert((archived_before, now));
-            let pays = !state.ground.is_lost(tip, now) && now < since + ARCHIVE_PATIENCE;
+            let rival = self.board.executing.get().rival;
+            let pays = !state.ground.is_lost(tip, rival, now) && now < since + ARCHIVE_PATIENCE;
             if let Some(boundary) = runs_to.filter(|_| pays) {
                 return Move::Prefetch(boundary);
             }

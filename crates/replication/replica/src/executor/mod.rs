@@ -54,7 +54,7 @@ pub(crate) enum ToExecutor {
     Computed(Caller, Box<DryRun>, BlockId),
     Fault(Caller, Fault),
     /// What the replica's records tell of abandoned blocks.
-    Addendum(Box<Amends>),
+    Addendum(Box<crate::LateChanges>),
     /// The money of those blocks.
     Evidence(Box<Evidence>),
     Diverged,
@@ -277,6 +277,10 @@ impl Executor {
         vitals::raise_alarms(machine, &self.board);
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         self.payouts.offer(machine, world);
+        if let Some(amends) = self.payouts.weigh_changes(machine) {
+            world.send(crate::orderer::ToOrderer::OwnAddendum(amends.clone()));
+            self.addendum = Some(amends);
+        }
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
         let done = self.addendum.take_if(|_| lacks_addendum == Some(false));
         if done.is_some_and(|it| machine.sparing_last_operator(&it).is_some()) {
@@ -301,6 +305,7 @@ impl Executor {
         let closed_at = (committed.0 <= boundary.block().0 + 1).then_some(*closed_at);
         if self.chase.takes_changes(boundary, [peer_is_ahead, committed >= far_ahead.block()], now)
         {
+            self.facts.post(|facts| facts.rival = self.chase.rival);
             return self.hand_back(world);
         }
         let head_alone = machine.last_slow_block().calls == 0;
@@ -382,10 +387,7 @@ impl Logic for Executor {
                 }
             }
             ToExecutor::Evidence(more) => self.payouts.add(*more),
-            ToExecutor::Addendum(amends) => {
-                world.send(crate::orderer::ToOrderer::OwnAddendum(amends.clone()));
-                self.addendum = Some(amends);
-            }
+            ToExecutor::Addendum(late) => self.payouts.changes = Some(late),
             ToExecutor::Diverged => {
                 world.send(ToPublisher::Suspend);
                 self.stop(world);

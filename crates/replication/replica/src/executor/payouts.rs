@@ -3,9 +3,9 @@
 //! Its two alarms keep `kestrel admin withdrawals release` from going ahead.
 
 use crate::{board::Board, orderer::ToOrderer, stage::World};
-use kestrel_machine::{LateMoney, Machine};
+use kestrel_machine::{LateChanges, LateMoney, Machine};
 use kestrel_types::node_wire::{CARRYING_OVER, NOT_CARRIED_OVER};
-use kestrel_types::{HistoryId, PaidOut};
+use kestrel_types::{Amends, HistoryId, Millis, PaidOut};
 use std::{collections::BTreeSet, time::Duration};
 
 const PAUSE: Duration = Duration::from_millis(1_500);
@@ -25,6 +25,8 @@ pub struct Evidence {
     pub doubtful: Vec<PaidOut>,
     /// What it could not read.
     pub damage: Vec<String>,
+    /// When it read a source that no earlier start had, if it did.
+    pub new_at: Option<Millis>,
 }
 
 #[derive(Default)]
@@ -32,8 +34,12 @@ pub(super) struct Payouts {
     known: Evidence,
     /// What is left to the operator.
     left: BTreeSet<String>,
-    /// The deposits among that, which go once they are sent again.
-    deposits: BTreeSet<String>,
+    /// The deposits and the refused movements among that, which go once the state has them.
+    lacking: BTreeSet<String>,
+    /// Whether withdrawals were still held once that was known, so that their release had to accept it.
+    was_shown: bool,
+    /// What waits for the state to end its restore.
+    pub changes: Option<Box<LateChanges>>,
     /// Whether its state may lack some of the money.
     is_offering: bool,
     due: Duration,
@@ -65,18 +71,35 @@ impl Payouts {
         }
         self.due = world.elapsed() + PAUSE;
         self.known.money.take_out_of_reach(machine).into_iter().for_each(|it| self.leave(it));
-        let deposits = BTreeSet::from_iter(self.known.money.unsent_deposits(machine));
-        self.deposits.difference(&deposits).for_each(|it| _ = self.left.remove(it));
-        (&deposits - &self.deposits).into_iter().for_each(|it| self.leave(it));
-        self.deposits = deposits;
-        if !machine.awaits_release() {
-            self.known.money.deposits.clear();
-        }
         let doubtful = &mut self.known.doubtful;
         while doubtful.pop_if(|it| machine.has_taken(it)).is_some() {}
         let offer = self.known.money.next_entry(machine);
         self.is_offering = offer.is_some();
         offer.into_iter().for_each(|it| world.send(ToOrderer::OwnRetake(it)));
+
+        let mut lacking = BTreeSet::from_iter(self.known.money.unsent_deposits(machine));
+        if !self.is_offering {
+            lacking.extend(self.known.money.refused(machine));
+        }
+        self.lacking.difference(&lacking).for_each(|it| _ = self.left.remove(it));
+        (&lacking - &self.lacking).into_iter().for_each(|it| self.leave(it));
+        self.lacking = lacking;
+        if !self.awaits_operator(machine) {
+            self.known.money.deposits.clear();
+        }
+    }
+
+    /// The amends to offer, once the state can tell which those are.
+    pub fn weigh_changes(&mut self, machine: &Machine) -> Option<Box<Amends>> {
+        let changes = self.changes.take_if(|it| machine.has_ended_restore(it.history))?;
+        let (amends, left) = changes.weigh(machine);
+        left.into_iter().for_each(|it| self.leave(it));
+        Some(amends.into())
+    }
+
+    /// Whether no release has accepted what is left.
+    fn awaits_operator(&self, machine: &Machine) -> bool {
+        machine.awaits_release() || (self.known.new_at.is_some() && !self.was_shown)
     }
 
     /// Says what the replica has yet to carry over, and what it cannot.
@@ -95,9 +118,11 @@ impl Payouts {
         };
         board.alarm(CARRYING_OVER, work);
 
-        let left = &self.left;
+        // A replica that catches up passes through a hold that has long ended.
+        self.was_shown |= is_held && self.known.new_at.is_some_and(|it| it <= machine.head().time);
+        let (left, is_open) = (&self.left, self.awaits_operator(machine));
         let named = Vec::from_iter(left.iter().take(NAMED_MAX).cloned()).join("; ");
         let detail = || format!("{} left to the operator, as its log lists: {named}", left.len());
-        board.alarm(NOT_CARRIED_OVER, (is_held && !left.is_empty()).then(detail));
+        board.alarm(NOT_CARRIED_OVER, (is_open && !left.is_empty()).then(detail));
     }
 }

@@ -6,12 +6,14 @@ mod execute;
 mod overlay;
 mod replay;
 mod tail;
+mod twofold;
 mod verify;
 
 pub use copy::{Copied, Copying};
 pub(crate) use copy::{hard_state, starting_at};
 pub(crate) use replay::rehearse;
 pub use tail::{checkpoint_position, goes_beyond, log_ends};
+pub(crate) use twofold::keep_if_twofold;
 pub use verify::{Verified, replay_to_end, verify, verify_reading};
 
 /// A running replica's files can look damaged while they change, but not this often in a row.

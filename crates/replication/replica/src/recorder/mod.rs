@@ -15,7 +15,7 @@ pub(crate) use charter::{Charter, ToCharter};
 pub(crate) use copier::{Copier, ToCopier};
 pub use due_file::DUE_FILE;
 pub(crate) use due_file::DueFile;
-pub(crate) use noter::{Noter, ToNoter};
+pub(crate) use noter::{Noter, Sifter, ToNoter, ToSifter};
 pub(crate) use reader::{PEERS_READER, READERS, RecordsReader, ToRecordsReader};
 
 use crate::{
@@ -137,14 +137,14 @@ pub(crate) fn stages(
     });
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
-    let noter = config.notes_recent.then(|| Noter::new(Recent::new(records.clone())).into());
+    let noter = config.notes_recent.then(|| noter::stages(Recent::new(records.clone())));
     (0..=PEERS_READER)
         .map(reader)
         .chain([recorder.into(), copier.into()])
         .chain(mover)
         .chain(charter)
         .chain(shipper)
-        .chain(noter)
+        .chain(noter.into_iter().flatten())
         .collect()
 }
 

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 const OUTPUT_BYTES_KEPT: usize = 512;
 /// A write costs several times what a request does. So only this many refusals get one of their own
 /// between two calls of [`Connections::list_put_off`].
-const PROMPT_REFUSALS_MAX: usize = 64;
+const PROMPT_REFUSALS_MAX: usize = 32;
 /// The others wait this long for a write to share.
 const PUT_OFF: Duration = Duration::from_millis(250);
 /// Thousands of receipts would be written just when a block's orders need the cores. So only this many of
@@ -45,6 +45,13 @@ pub(super) struct Caller {
     pub key: KeyId,
     pub role: Role,
     pub session: SessionId,
+}
+
+impl Caller {
+    /// Whether an account's request is of its session.
+    pub fn sent(self, account: AccountId, id: RequestId) -> bool {
+        (self.account, self.key, self.session) == (account, id.key, id.session)
+    }
 }
 
 #[derive(Debug)]
@@ -84,7 +91,7 @@ pub(super) struct Connection {
     pub input: PartialFrame,
     pub last_seq: u64,
     /// Set while it counts among the [senders](super::senders).
-    pub usage: Option<super::senders::Usage>,
+    pub usage: Option<(super::senders::Name, super::senders::Usage)>,
     /// Whether it is there for [one request](super::singles).
     pub is_single: bool,
     /// Whether its session had a lease at its logon, or it has asked for one since.
@@ -151,8 +158,7 @@ impl Connection {
 
     /// Whether an account's request is of this connection's session.
     pub fn is_own(&self, account: AccountId, id: RequestId) -> bool {
-        self.caller()
-            .is_some_and(|it| (it.account, it.key, it.session) == (account, id.key, id.session))
+        self.caller().is_some_and(|it| it.sent(account, id))
     }
 
     /// Where an account's request stands among this connection's unanswered ones.
@@ -176,7 +182,8 @@ impl Connection {
         let start = self.output.len();
         write(&mut self.output);
         if self.protocol < CLIENT_PROTOCOL_NEWEST {
-            super::older::rewrite(&mut self.output, start);
+            let caller = self.caller();
+            super::older::rewrite(&mut self.output, start, caller);
         }
     }
 

@@ -26,13 +26,6 @@ pub(super) struct Farewell {
 }
 
 impl Shard {
-    /// Takes what a logon's look-up says of the session's lease, and leaves what it says of the key.
-    pub(super) fn note_lease(&mut self, conn: ConnId, reply: Reply) -> Reply {
-        let Reply::Logon { key, has_lease } = reply else { return reply };
-        self.connections.all[conn].has_lease = has_lease;
-        Reply::Key(key)
-    }
-
     /// Call it before a connection is detached through its client's doing.
     pub(super) fn say_farewell(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.all.get(conn).filter(|it| !it.is_single) else {

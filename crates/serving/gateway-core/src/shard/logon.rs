@@ -52,6 +52,14 @@ impl Shard {
         self.read(conn, Purpose::Key { account, key, session });
     }
 
+    /// Takes what a logon's look-up says of the session and its customer, and leaves what it says of the key.
+    pub(super) fn note_logon(&mut self, conn: ConnId, reply: Reply) -> Reply {
+        let Reply::Logon { key, has_lease, customer } = reply else { return reply };
+        self.connections.all[conn].has_lease = has_lease;
+        self.note_customer(key.account, customer);
+        Reply::Key(key)
+    }
+
     pub(super) fn key_found(&mut self, conn: ConnId, result: QueryResult) -> Result<(), Goodbye> {
         let floor = self.floor();
         // It may have ended while it waited for its welcome.

@@ -364,7 +364,7 @@ impl Shard {
             Purpose::Owner(program) => self.owner_found(conn, program, result),
             Purpose::Resume { .. } => unreachable!("it puts no query"),
             Purpose::Key { .. } => {
-                let result = result.map(|(head, reply)| (head, self.note_lease(conn, reply)));
+                let result = result.map(|(head, reply)| (head, self.note_logon(conn, reply)));
                 self.welcome_in_turn(conn, result)
             }
             Purpose::Start { stream, round } => self.stream_found(conn, stream, round, result),

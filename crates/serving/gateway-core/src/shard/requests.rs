@@ -56,7 +56,7 @@ impl Shard {
         let admitted = match caller {
             Some(caller) if is_farewell => Ok(caller),
             // No gateway takes such a request, so even its resend cannot have run.
-            _ if !(1..=REQUEST_OPS_MAX).contains(&ops.len()) => Err(Refusal::OpCount),
+            _ if ops.is_empty() || Request::is_too_long(ops) => Err(Refusal::OpCount),
             None => Err(Refusal::NoKey),
             Some(_) if is_too_new && resend => {
                 self.doubt(conn, seq, Doubt::RulesNotActive);

@@ -1,6 +1,7 @@
-//! Who shares a shard's room for requests. An account has one share, however many connections it has.
+//! Who shares a shard's room for requests. A customer has one share, however many sub-accounts and
+//! connections it has.
 
-use super::connection::{Caller, Connection};
+use super::{ConnId, Shard, connection::Connection};
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
 
@@ -12,43 +13,67 @@ pub(super) struct Usage {
 }
 
 /// Each of the venue's keys has a share of its own, so that no operator's work gets prices refused.
-type Name = (AccountId, Option<KeyId>);
+pub(super) type Name = (AccountId, Option<KeyId>);
 
-fn name_of(caller: Caller) -> Name {
-    (caller.account, (caller.account == AccountId::VENUE).then_some(caller.key))
-}
-
-/// Those that have sent a request under a key that may, each with its number of such connections.
 #[derive(Debug, Default)]
-pub(super) struct Senders(FxHashMap<Name, (usize, Usage)>);
+pub(super) struct Senders {
+    /// Those that have sent a request under a key that may, each with its number of such connections.
+    all: FxHashMap<Name, (usize, Usage)>,
+    /// Those of the sub-accounts that have come here. A sub-account never gets another.
+    masters: FxHashMap<AccountId, AccountId>,
+}
 
 impl Senders {
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.all.len()
+    }
+
+    fn customer_of(&self, account: AccountId) -> AccountId {
+        *self.masters.get(&account).unwrap_or(&account)
     }
 
     /// Counts a connection until it [leaves](Self::leave), and gives its sender's usage.
     pub fn join(&mut self, connection: &mut Connection) -> Usage {
+        if let Some((name, _)) = &connection.usage {
+            return self.all[name].1;
+        }
         let Some(caller) = connection.caller().filter(|it| it.role != Role::Reader) else {
             return Usage::default();
         };
-        let (connections, usage) = self.0.entry(name_of(caller)).or_default();
-        *connections += usize::from(connection.usage.is_none());
-        connection.usage.get_or_insert_default();
+        let key = (caller.account == AccountId::VENUE).then_some(caller.key);
+        let name = (self.customer_of(caller.account), key);
+        connection.usage = Some((name, Usage::default()));
+        let (connections, usage) = self.all.entry(name).or_default();
+        *connections += 1;
         *usage
     }
 
     /// Changes the usage of a connection that has joined, and so its sender's.
     pub fn change(&mut self, connection: &mut Connection, change: impl Fn(&mut Usage)) {
-        let sender = connection.caller().and_then(|it| self.0.get_mut(&name_of(it)));
-        connection.usage.iter_mut().chain(sender.map(|it| &mut it.1)).for_each(change);
+        let Some((name, own)) = &mut connection.usage else { return };
+        change(own);
+        change(&mut self.all.get_mut(name).expect("it has joined").1);
     }
 
     pub fn leave(&mut self, connection: &mut Connection) {
-        let Some((own, caller)) = connection.usage.take().zip(connection.caller()) else { return };
-        if let Some((connections @ 2.., Usage { ops, bytes })) = self.0.remove(&name_of(caller)) {
+        let Some((name, own)) = connection.usage.take() else { return };
+        if let Some((connections @ 2.., Usage { ops, bytes })) = self.all.remove(&name) {
             let rest = Usage { ops: ops - own.ops, bytes: bytes - own.bytes };
-            self.0.insert(name_of(caller), (connections - 1, rest));
+            self.all.insert(name, (connections - 1, rest));
         }
+    }
+}
+
+impl Shard {
+    /// Says on whose share an account's further connections draw. A logon finds that out by itself.
+    pub fn note_customer(&mut self, account: AccountId, customer: AccountId) {
+        if account != customer {
+            self.senders.masters.insert(account, customer);
+        }
+    }
+
+    /// The customer that a connection has logged on for, if any.
+    pub fn customer_of(&self, conn: ConnId) -> Option<AccountId> {
+        Some(self.senders.customer_of(self.connections.all.get(conn)?.caller()?.account))
     }
 }

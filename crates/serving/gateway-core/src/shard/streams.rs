@@ -92,7 +92,12 @@ impl Streams {
     }
 
     pub fn is_catching_up(&mut self, stream: Stream, conn: ConnId) -> bool {
-        self.follower(stream, conn).is_some_and(|follower| follower.lag().is_some())
+        self.lag(stream, conn).is_some()
+    }
+
+    /// A follower's cursor, if it is catching up.
+    pub fn lag(&mut self, stream: Stream, conn: ConnId) -> Option<u64> {
+        self.follower(stream, conn)?.lag()
     }
 
     /// The connection, round and cursor of each follower that is catching up.

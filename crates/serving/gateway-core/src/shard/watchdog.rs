@@ -3,10 +3,11 @@
 //! It looks only at outcomes, so it covers a replica that never answers as well as a fault here.
 //! Its time is counted in blocks, which stand still whenever the whole cluster does. Those that
 //! come in a burst count once, as nobody could have been served between them.
-//! One that queues for archives which do answer would only lose its place, and so stays.
+//! One that queues for archives which do answer would only lose its place, and so stays. It is told
+//! which of its streams are behind.
 
 use super::{ConnId, Shard};
-use kestrel_types::{BLOCK_MS, client_wire::Goodbye};
+use kestrel_types::{BLOCK_MS, client_wire::FromGateway, client_wire::Goodbye};
 use std::time::Duration;
 
 /// The blocks between rounds. A connection goes if it has not moved for a whole such period.
@@ -38,7 +39,12 @@ impl Shard {
             return;
         }
         let (mut stuck, hopeful) = (Vec::<ConnId>::new(), self.reads.lookups.take_hopeful());
+        let mut behind = Vec::new();
         for (conn, connection) in &mut self.connections.all {
+            for &stream in connection.streams.iter().filter(|_| !connection.trusted) {
+                let notice = |after| (conn, FromGateway::Subscribed { stream, after });
+                behind.extend(self.streams.lag(stream, conn).map(notice));
+            }
             connection.overtaken.age(&mut self.overtaken_bytes);
             let lags =
                 connection.streams.iter().filter_map(|it| self.streams.lagging_at(*it, conn));
@@ -54,5 +60,6 @@ impl Shard {
             }
         }
         stuck.into_iter().for_each(|conn| self.shut(conn, Goodbye::Stuck));
+        behind.iter().for_each(|(conn, notice)| self.connections.send(*conn, notice));
     }
 }

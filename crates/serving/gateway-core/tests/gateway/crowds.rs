@@ -99,10 +99,9 @@ fn stampede(accounts: u32) -> ([usize; 3], usize) {
 
 #[test]
 fn a_stampede_queues_for_what_the_venue_can_do_and_its_refusals_share_writes() {
-    // Sessions that share an account share its part of the window, which costs a few more writes.
-    for (accounts, writes_max) in [(1_000, 6_500), (100, 6_800)] {
+    for accounts in [1_000, 100] {
         let ([first, _, last], writes) = stampede(accounts);
-        assert!(first <= 700 && last <= 350 && writes <= writes_max);
+        assert!(first <= 700 && last <= 350 && writes <= 6_500);
     }
 }
 

@@ -73,8 +73,21 @@ fn a_leader_that_makes_way_under_overload_does_not_widen_the_window() {
 
 #[test]
 fn an_account_has_one_share_however_many_connections_it_has() {
+    quiet_client_passes_a_flood_from(&[1; 40]);
+}
+
+#[test]
+fn a_customer_has_one_share_however_many_sub_accounts_it_has() {
+    quiet_client_passes_a_flood_from(&Vec::from_iter(10..50));
+}
+
+/// Each is account 1, or a sub-account of it.
+fn quiet_client_passes_a_flood_from(accounts: &[u32]) {
     let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
-    let crowd = Vec::from_iter((0..40).map(|_| rig.add(session(1, 0, Updates::AnswersOnly))));
+    rig.activate(Rules::NEWEST);
+    rig.venue.masters.extend(accounts.iter().map(|it| (AccountId(*it), AccountId(1))));
+    let crowd =
+        Vec::from_iter(accounts.iter().map(|it| rig.add(session(*it, 0, Updates::AnswersOnly))));
     let quiet = rig.log_on(2, 0, Updates::AnswersOnly);
     rig.capacity = 0;
     crowd

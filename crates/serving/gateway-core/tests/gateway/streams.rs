@@ -253,17 +253,18 @@ fn blocks_that_come_in_a_burst_make_nobody_stuck() {
     assert!(matches!(rig.users[user].fates()[&seq], Fate::Acknowledged(..)));
 }
 
-/// A known issue. The native protocol has no message for it.
 #[test]
-#[should_panic(expected = "it was told nothing")]
-fn known_a_stream_that_waits_for_the_archives_is_not_told_that_it_is_behind() {
+fn a_stream_that_waits_for_the_archives_is_told_that_it_is_behind() {
     let mut rig = Rig::new(1, Settings { recent_bytes_max: 0, ..Settings::default() });
     emit_for_ms(&mut rig, 300);
     rig.replicas.values_mut().for_each(|it| it.lookup_steps = Some(u64::MAX));
     let user = rig.log_on(1, 0, Updates::After(UpdateSeq(0)));
     assert!(rig.users[user].session.is_ready());
-    rig.users[user].notices.clear();
+    let (level, stream) = (rig.log_on(1, 1, Updates::FromNow), Stream::Account(AccountId(1)));
+    let operator = rig.log_on(0, 0, Updates::AnswersOnly);
+    rig.users[operator].session.subscribe(stream, Some(0));
     emit_for_ms(&mut rig, 12_000);
-    let User { notices, error, .. } = &rig.users[user];
-    assert!(!notices.is_empty() || error.is_some(), "it was told nothing");
+    let behind = kestrel_client::Notice::Behind(stream);
+    let told = |user: usize| rig.users[user].notices.iter().filter(|it| **it == behind).count();
+    assert_eq!([user, operator, level].map(told), [1, 1, 0]);
 }

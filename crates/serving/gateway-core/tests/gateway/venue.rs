@@ -69,6 +69,8 @@ pub struct Venue {
     streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
     revoked: BTreeSet<(AccountId, KeyId)>,
     leased: BTreeSet<(AccountId, SessionId)>,
+    /// By sub-account.
+    pub masters: BTreeMap<AccountId, AccountId>,
     /// By program. Any action of an owner gives its program up.
     pub owners: BTreeMap<AccountId, AccountId>,
     /// Blocks before this one are in no feed any more.
@@ -97,6 +99,7 @@ impl Venue {
             streams: BTreeMap::new(),
             revoked: BTreeSet::new(),
             leased: BTreeSet::new(),
+            masters: BTreeMap::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
             session_floor: SessionId(0),
@@ -214,7 +217,8 @@ impl Venue {
                 let found = self.answer(Query::Key { account: Some(account), key })?;
                 let Reply::Key(key) = found else { unreachable!() };
                 let has_lease = self.leased.contains(&(account, session));
-                Reply::Logon { key, has_lease }
+                let customer = *self.masters.get(&account).unwrap_or(&account);
+                Reply::Logon { key, has_lease, customer }
             }
             Query::Ownership(program) => Reply::Ownership(Ownership {
                 reader: self.owners.get(&program).copied(),

@@ -71,6 +71,17 @@ fn nothing_is_released_until_a_second_replica_agrees() {
 }
 
 #[test]
+#[should_panic(expected = "a wrong update reached a client")]
+fn known_two_replicas_with_the_same_fault_are_believed() {
+    let mut rig = Rig::new(1, Settings::default());
+    let user = rig.log_on(1, 0, FROM_START);
+    NODES[..2].iter().for_each(|node| replica(&mut rig, *node).wrong = Some(Wrong::Output));
+    trade_for_ms(&mut rig, user, 1, 500);
+    let (told, right) = (rig.users[user].updates(), rig.venue.history(ACCOUNT));
+    assert!(right.starts_with(&told), "a wrong update reached a client");
+}
+
+#[test]
 fn one_replica_is_enough_only_if_it_is_the_only_voter() {
     for is_sole_voter in [false, true] {
         let mut rig = Rig::new(1, Settings::default());

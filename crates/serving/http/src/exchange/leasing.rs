@@ -35,20 +35,27 @@ impl Leased {
         self.lease.as_ref().map_or(Millis::ZERO, |it| it.within)
     }
 
-    /// Has a key's action with orders run only while this lease does, given the expiry that it returns.
-    fn bind(&self, (key, nonce): (KeyId, u64), ops: &mut Arc<[Op]>, rules: Rules) -> Millis {
-        let last = Millis(self.until.load(Relaxed).saturating_sub(1));
-        if key != self.key.id {
-            return last;
+    /// Names this lease in a key's action. Gives the expiry of one that may run only while the lease does.
+    fn bind(
+        &self,
+        (key, nonce): (KeyId, u64),
+        ops: &mut Arc<[Op]>,
+        rules: Rules,
+    ) -> Option<Millis> {
+        let (is_own, needs_lease) = (key == self.key.id, ops.iter().any(Op::needs_running_lease));
+        if is_own && needs_lease {
+            self.last_order.fetch_max(nonce, Relaxed);
         }
-        self.last_order.fetch_max(nonce, Relaxed);
-        let slack = Millis(NAMING_LIFE.0.saturating_sub(self.within().0));
-        if ops.len() >= REQUEST_OPS_MAX || !rules.ties_actions_to_leases() {
-            return last;
+        let mut last = self.until.load(Relaxed).saturating_sub(1);
+        if let [items @ .., mark @ Op::Cancel(_)] = &**ops
+            && rules.ties_actions_to_leases()
+        {
+            let end = [Op::under_lease(self.session), mark.clone()];
+            *ops = items.iter().cloned().chain(end).collect();
+            // Another key may have a lease of the same nonce, which the venue would take for this one.
+            last += if is_own { NAMING_LIFE.0.saturating_sub(self.within().0) } else { 0 };
         }
-        let [items @ .., mark @ Op::Cancel(_)] = &**ops else { return last };
-        *ops = items.iter().cloned().chain([Op::under_lease(self.session), mark.clone()]).collect();
-        last + slack
+        needs_lease.then_some(Millis(last))
     }
 
     pub fn until(&self) -> Option<Millis> {
@@ -85,7 +92,6 @@ impl Cover {
     pub(super) fn apply(&self, action: &mut Checked, rules: Rules) {
         let (Sessions { known, asked }, key) = (&mut *self.0.lock(), action.signer.key);
         let mut own = known.iter().filter(|it| it.key.account == key.account);
-        let may_quote = |op: &Op| op.order_ids() > 0 && op.class().purpose == Purpose::AddsRisk;
         if let [first @ Op::CancelOnDisconnect(lease), ..] = &*action.batch.ops {
             let (session, ops) = (SessionId(action.nonce), action.batch.ops.clone());
             let same = own.find(|it| {
@@ -97,12 +103,19 @@ impl Cover {
             action.batch.ops = asked.insert(same.cloned().unwrap_or_else(new)).ops.clone();
         } else if let Some(leased) = own.find(|it| it.until().is_some())
             && action.expires != Some(EXPIRES_AT_RULES_4)
-            && action.batch.ops.iter().any(may_quote)
+            && action.batch.ops.iter().any(can_change_later_quotes)
+            && let Some(last) = leased.bind((key.id, action.nonce), &mut action.batch.ops, rules)
         {
-            let last = leased.bind((key.id, action.nonce), &mut action.batch.ops, rules);
             action.expires = Some(action.expires.map_or(last, |own| own.min(last)));
         }
     }
+}
+
+/// A cancel by id cannot, since no later order gets that id.
+fn can_change_later_quotes(op: &Op) -> bool {
+    use Op::*;
+    op.order_ids() > 0
+        || matches!(op, Quote(_) | CancelAll { .. } | Cancel(OrderRef::Tag(_)) | SetDeadMan { .. })
 }
 
 #[cfg(test)]
@@ -118,16 +131,15 @@ mod tests {
             let lease = Some(Lease { within: Millis(within), markets: Vec::new() });
             let leased = Leased { key: own, session, lease, ops: [].into(), until, last_order };
             leased.confirm(Some(Millis(10_000)));
-            let mut ops = Arc::from(vec![mark; orders + 1]);
+            let (order, price, lots) = (OrderRef::Id(ClientOrderId(2)), Ticks(1), Lots(1));
+            let items = vec![Op::Replace { order, price, lots }; orders];
+            let mut ops = items.into_iter().chain([mark]).collect();
             let last = leased.bind((KeyId(key), 9), &mut ops, rules);
-            let id = RequestId { key: KeyId(key), session: SessionId(9), seq: 1 };
-            let sent = Request { account, id, expires: None, ops: ops.iter().cloned().collect() };
-            (last.0, sent.needed_lease())
+            (last.expect("it has orders").0, Request::lease_named_by(&ops))
         };
-        assert_eq!(bound(500, 0, 998, Rules::NEWEST), (11_999, Some(SessionId(7))));
+        assert_eq!(bound(500, 0, 999, Rules::NEWEST), (11_999, Some(SessionId(7))));
         assert_eq!(bound(3_000, 0, 1, Rules::NEWEST), (12_999, Some(SessionId(7))));
-        for (key, orders, rules) in [(0, 1, Rules(5)), (1, 1, Rules(6)), (0, 999, Rules(6))] {
-            assert_eq!(bound(500, key, orders, rules), (10_499, None));
-        }
+        assert_eq!(bound(500, 1, 1, Rules::NEWEST), (10_499, Some(SessionId(7))));
+        assert_eq!(bound(500, 0, 1, Rules(5)), (10_499, None));
     }
 }

@@ -108,6 +108,12 @@ impl Unnamed {
     }
 }
 
+/// Whether a nonce may have been signed before the venue was restored.
+fn may_predate(venue: &Venue, nonce: u64) -> bool {
+    let restored = venue.handle.history();
+    restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS
+}
+
 /// An action that is ready to be sent.
 struct Checked {
     signer: Signer,
@@ -193,8 +199,7 @@ impl Checked {
     ) -> Result<Self> {
         let action = Action::of(signed)?;
         let (mut now, nonce) = (venue.head().await?.time.0, signed.nonce);
-        let restored = venue.handle.history();
-        let may_predate = restored != HistoryId::ORIGINAL && nonce < restored.time().0 + DAY_MS;
+        let may_predate = may_predate(venue, nonce);
         let bar_at =
             |now: u64| match (now.saturating_sub(2 * DAY_MS)..now + DAY_MS).contains(&nonce) {
                 true => (may_predate && nonce > now + LEAD_AFTER_RESTORE_MS)
@@ -210,6 +215,10 @@ impl Checked {
         }
         let bar = bar_at(now);
         let signer = Signer::of(venue, (scope, rules), signed).await?;
+        if scope != Scope::Account(signer.key.account) {
+            // So that it draws on its master's share. While nobody can say whose it is, it has its own.
+            _ = venue.master_of(signer.key.account).await;
+        }
         let ids = Ids::of(&signer.hash, signed.vault_address.is_some(), rules);
         let batch = Batch::of(venue, (&signer, nonce), action, ids).await?;
         // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
@@ -229,6 +238,27 @@ impl Checked {
         venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
     }
 
+    /// After a step back, a wallet's floor can lie in the future. Its new cancels then run under their nonce
+    /// plus a day, which is the same at every gateway, so a resend finds the first answer there.
+    /// Gives the expiry of such a cancel, after which no gateway would pass it on.
+    async fn expiry_below_the_floor(&self, venue: &Venue) -> Result<Option<Millis>> {
+        let (now, nonce) = (venue.head().await?.time.0, self.nonce);
+        let is_cancel =
+            self.batch.kind == "cancel" || matches!(self.batch.ops[0], Op::CancelAll { .. });
+        let is_recent = (nonce.saturating_sub(NONCE_LEAD.0)..nonce + DAY_MS).contains(&now);
+        if !is_cancel || !is_recent || may_predate(venue, nonce) {
+            return Ok(None);
+        }
+        let last = match self.signer.floor(venue).await {
+            Err(error) if error.rejection() == Some(Reject::UnknownKey) => Millis::ZERO,
+            // Only its own nonce shows whether its maker has moved on.
+            _ if Request::lease_named_by(&self.batch.ops).is_some() => Millis::ZERO,
+            floor => Millis(floor?.0.min(nonce + NONCE_LEAD.0)),
+        };
+        let passes = now <= last.0 || self.signer.has_spent(venue, nonce + DAY_MS).await?;
+        Ok(passes.then(|| self.expires.map_or(last, |own| own.min(last))))
+    }
+
     async fn response(mut self, venue: &Venue, mut submitted: Submitted) -> Result<Outcome> {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
@@ -241,6 +271,12 @@ impl Checked {
             && (never_ran(&submitted) || is_another || submitted.as_ref().is_ok_and(had_name))
         {
             return unnamed.refuse();
+        }
+        if never_ran(&submitted)
+            && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
+        {
+            let (session, ops) = (SessionId(self.nonce + DAY_MS), self.batch.ops.clone());
+            submitted = venue.handle.submit(self.signer.key, session, 1, expires, ops).await;
         }
         if never_ran(&submitted) && self.signer.is_revoked(venue).await {
             if !self.signer.find_new_home(venue, self.nonce).await? {

@@ -144,9 +144,14 @@ impl Signer {
         Ok(!ask!(venue, query, Reply::Permissions(it) => it)?.1.allow(Permission::UnboundActions))
     }
 
-    pub async fn is_revoked(&self, venue: &Venue) -> bool {
+    /// The highest nonce that its key has forgotten by now.
+    pub async fn floor(&self, venue: &Venue) -> Result<SessionId> {
         let live = Query::Key { account: Some(self.key.account), key: self.address.into() };
-        venue.query(live).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey))
+        Ok(ask!(venue, live, Reply::Key(it) => it.session_floor)?.1)
+    }
+
+    pub async fn is_revoked(&self, venue: &Venue) -> bool {
+        self.floor(venue).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey))
     }
 
     /// Moves it to the best claim to its address, if it named no account and that is now another's.

@@ -6,7 +6,7 @@ use crate::error::{Result, invalid};
 use crate::{Caller, Hex, coins, info::Grouping, json::object, past::Past, shapes};
 use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_types::*;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::sync::{Arc, Weak};
 use std::{collections::HashMap, convert::Infallible};
@@ -89,11 +89,12 @@ pub struct Subscriber {
     pub caller: Caller,
     pub outbox: Outbox,
     /// As its client wrote it.
-    pub subscription: Value,
+    pub subscription: Arc<Value>,
     pub asked: Asked,
     pub place: Place,
     pub fills_first: super::FillsFirst,
-    pub is_confirmed: bool,
+    /// The subscription, until it is confirmed.
+    pub unconfirmed: Arc<parking_lot::Mutex<Option<Arc<Value>>>>,
 }
 
 impl Subscriber {
@@ -156,10 +157,24 @@ impl Subscriber {
     /// What confirms it, given the time from which its first messages are whole, unless they are.
     fn confirmation(&mut self) -> impl FnOnce(Option<Millis>) {
         |since| {
-            self.is_confirmed = true;
-            let echo = object! {"method": "subscribe", "subscription": &self.subscription};
-            self.outbox
-                .push(message("subscriptionResponse", &echo.and("kestrelSince", since)).into());
+            let mut unconfirmed = self.unconfirmed.lock();
+            if let Some(subscription) = unconfirmed.take() {
+                respond(&self.outbox, &subscription, "kestrelSince", since);
+            }
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.unconfirmed.lock().is_none()
+    }
+
+    /// What says that it is pending, unless it has been confirmed by then.
+    pub fn notice_of_waiting(&self) -> impl FnOnce() + use<> {
+        let (outbox, unconfirmed) = (self.outbox.clone(), self.unconfirmed.clone());
+        move || {
+            if let Some(subscription) = &*unconfirmed.lock() {
+                respond(&outbox, subscription, "kestrelPending", Some(true));
+            }
         }
     }
 
@@ -253,4 +268,14 @@ impl Subscriber {
             self.outbox.send_any_size("kestrelStream", || shapes::stream_item(head, &item)).await;
         }
     }
+}
+
+fn respond(
+    outbox: &Outbox,
+    subscription: &Value,
+    field: &'static str,
+    value: Option<impl Serialize>,
+) {
+    let echo = object! {"method": "subscribe", "subscription": subscription};
+    outbox.push(message("subscriptionResponse", &echo.and(field, value)).into());
 }

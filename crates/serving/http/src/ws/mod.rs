@@ -48,6 +48,8 @@ const FEEDS_MAX: usize = 1_000;
 const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
 /// A subscription waits for a venue that is busy or away, since clients do not ask again.
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// One that has waited so long is said to be pending, since nktkas gives it up for good after 10 s.
+const PENDING_AFTER: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A client that only listens still answers the pings that it is sent.
 const LOOKS_PER_PING: u64 = 4;
@@ -116,8 +118,7 @@ impl Watch {
     }
 }
 
-/// Fails while no subscription could be confirmed. nktkas gives one up for good after 10 s on an open
-/// socket, but connects again if it is turned away.
+/// Fails while no subscription could be confirmed, so that a new socket's client tries another gateway.
 pub fn check_can_serve(venue: &crate::Venue) -> Result<()> {
     let is_stuck = Duration::from_millis(venue.handle.status().head_age_ms) >= LOOK_EVERY;
     let away = kestrel_gateway::ClientError::Read(kestrel_types::QueryError::Unavailable.into());
@@ -258,36 +259,32 @@ impl Socket {
         }
         let place = Place { all: self.places.clone(), life: Arc::downgrade(&life) };
         let asked = Asked::now(&caller.api.venue);
-        let fills_first = self.fills_first.clone();
-        let subscriber = Subscriber {
-            caller,
-            outbox,
-            subscription,
-            asked,
-            place,
-            fills_first,
-            is_confirmed: false,
-        };
+        let (fills_first, subscription) = (self.fills_first.clone(), Arc::new(subscription));
+        let unconfirmed = Arc::new(Some(subscription.clone()).into());
+        let subscriber =
+            Subscriber { caller, outbox, subscription, asked, place, fills_first, unconfirmed };
         self.feeds.insert(name, (self.tasks.spawn(follow(subscriber, feed, lull)), life));
         Ok(())
     }
 }
 
 async fn follow(mut subscriber: Subscriber, feed: Feed, lull: impl Future<Output = ()>) {
+    let notice = subscriber.notice_of_waiting();
+    let waiting = sleep(PENDING_AFTER).map(|()| notice()).then(|()| std::future::pending());
     let run = async {
         let _permit = subscriber.caller.api.feeds.take(subscriber.caller.sender.party)?;
         loop {
             let Err(error) = subscriber.run(feed.clone()).await;
-            if subscriber.is_confirmed || !error.may_pass() {
+            if subscriber.is_confirmed() || !error.may_pass() {
                 return Err::<Infallible, _>(error);
             }
             sleep(START_AGAIN_AFTER).await;
         }
     };
-    let Err(error) = run.await;
-    let Subscriber { outbox, subscription, is_confirmed, .. } = subscriber;
-    if !is_confirmed {
-        return refuse(&outbox, &subscription, &error, lull).await;
+    let Err(error) = tokio::select!(biased; it = run => it, it = waiting => it);
+    let Subscriber { outbox, subscription, .. } = &subscriber;
+    if !subscriber.is_confirmed() {
+        return refuse(outbox, subscription, &error, lull).await;
     }
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
     // would take an open, silent one for a quiet market.

@@ -6,36 +6,58 @@ use crate::{later, wiring::now};
 use anyhow::{Result, anyhow};
 use kestrel_net::ClusterConfig;
 use kestrel_records::{Abandoned, Notes, Payouts, Store};
-use kestrel_replica::{Evidence, Input, LateMoney, RecordsConfig};
-use kestrel_types::{Amends, Fork, Lineage, Moment};
-use std::time::Duration;
+use kestrel_replica::{Evidence, Input, LateChanges, LateMoney, RecordsConfig};
+use kestrel_restore::Begun;
+use kestrel_types::{Amends, Findings, Fork, Lineage, Moment, NodeId, codec};
+use std::{path::PathBuf, time::Duration};
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 
+/// Why a replica may know more than its restore did.
+#[derive(Clone, Copy)]
+pub(crate) struct Sources {
+    is_founder: bool,
+    /// Whether this start has read an old folder.
+    has_folder: bool,
+}
+
+impl Sources {
+    pub fn new(history: &Begun, replica: NodeId, old_folders: &[PathBuf]) -> Self {
+        Self {
+            is_founder: history.founders.contains(&replica),
+            has_folder: !old_folders.is_empty(),
+        }
+    }
+}
+
 /// Gives the replica each part as soon as it is known, from a thread that waits for as long as the store is away.
 pub(crate) fn tell_addenda(
     RecordsConfig { store, lineage, .. }: RecordsConfig,
-    (file, is_latecomer): (ClusterConfig, bool),
+    (file, sources): (ClusterConfig, Sources),
     tell: impl Fn(Input) + Send + 'static,
 ) -> std::io::Result<()> {
     tell(Input::evidence(Evidence { is_unread: !lineage.0.is_empty(), ..Evidence::default() }));
     let thread = std::thread::Builder::new().name("addendum".into());
-    thread.spawn(move || read_and_tell(&store, &lineage, (&file, is_latecomer), tell)).map(drop)
+    thread.spawn(move || read_and_tell(&store, &lineage, (&file, sources), tell)).map(drop)
 }
 
 fn read_and_tell(
     store: &Store,
     lineage: &Lineage,
-    (file, is_latecomers): (&ClusterConfig, bool),
+    (file, Sources { is_founder, has_folder }): (&ClusterConfig, Sources),
     tell: impl Fn(Input),
 ) {
     let Some((last, earlier)) = lineage.0.split_last() else { return };
     let mut damage = Vec::new();
-    let (mut amends, mut notes) = match Abandoned::summary(store, last.history) {
+    let summary = Abandoned::summary(store, last.history);
+    let (is_first_reading, is_latecomers) = (summary.is_none(), !is_founder || has_folder);
+    let (amends, mut notes) = match summary {
         Some(amends) => (Some(amends), Notes::default()),
         None => read_files(store, (*last, earlier), file, &mut damage),
     };
+    let is_new = has_folder || (!is_founder && is_first_reading && amends.is_some());
+    let new_at = is_new.then(|| now().wall);
     let damaged = patiently("may tell of paid withdrawals", || notes.read(store));
     damage.extend(damaged.iter().map(|it| format!("the note {it} of the records is damaged")));
     let unsure = notes.mix_in_unsure();
@@ -45,14 +67,33 @@ fn read_and_tell(
             last.history,
             LateMoney { paid, movements, deposits, unsure: unsure.clone(), is_latecomers },
         );
-        tell(Input::evidence(Evidence { history, money, is_unread: false, doubtful, damage }));
+        tell(Input::evidence(Evidence {
+            history,
+            money,
+            is_unread: false,
+            doubtful,
+            damage,
+            new_at,
+        }));
     };
-    let Notes { payouts, movements, deposits, rights, barred, .. } = notes.abandoned_by(lineage);
+    let Notes { payouts, movements, deposits, rights, barred, gains, settings, states, .. } =
+        notes.abandoned_by(lineage);
+    let mut told = Findings { amends: amends.unwrap_or_default(), gains, ..Findings::default() };
+    settings.iter().for_each(|(at, action)| told.note_setting(*at, action));
     let noted = Amends { rights, barred, operators: later::operators(file), ..Amends::default() };
     if !noted.is_silent() {
-        amends.get_or_insert_default().merge(noted);
+        told.amends.merge(noted);
     }
-    amends.into_iter().for_each(|it| tell(Input::addendum(it.into())));
+    let mut late = LateChanges { history: last.history, told, states: Vec::new(), is_latecomers };
+    for (theirs, end, state) in states {
+        match codec::decode(&state) {
+            Ok(state) => late.states.push(((theirs.history(), end), state)),
+            Err(why) => {
+                damage.push(format!("the note of an old folder's state is unreadable: {why}"))
+            }
+        }
+    }
+    tell(Input::addendum(late));
     let [named, unnamed] = payouts.without_parts().named_and_unnamed();
     offer(
         named,
@@ -75,13 +116,17 @@ fn read_files(
     damage: &mut Vec<String>,
 ) -> (Option<Amends>, Notes) {
     let mut found = abandoned_by(last, earlier, store, file);
-    let mut notes = found.flows.notes();
+    let notes_of = |it: &Abandoned| {
+        let (gains, settings) = (it.findings.gains.clone(), it.findings.settings.clone());
+        Notes { gains, settings, ..it.notes() }
+    };
+    let mut notes = notes_of(&found);
     damage.extend(found.damage());
     // The replica may have missed earlier restores too.
     for (place, fork) in earlier.iter().enumerate().rev() {
         let missed = abandoned_by(*fork, &earlier[..place], store, file);
         found.findings.amends.merge(missed.findings.amends.lasting());
-        notes.merge(missed.flows.notes());
+        notes.merge(notes_of(&missed));
         damage.extend(missed.damage());
     }
     let amends = &found.findings.amends;

@@ -5,10 +5,12 @@ mod appeal;
 mod lobby;
 pub(crate) mod observer;
 mod settle;
+mod stores;
 
-pub(crate) use addendum::tell_addenda;
+pub(crate) use addendum::{Sources, tell_addenda};
 pub(crate) use appeal::appeal;
 pub(crate) use settle::Settler;
+pub(crate) use stores::Stores;
 
 use crate::folder::{self, Kind, Owner};
 use anyhow::anyhow;

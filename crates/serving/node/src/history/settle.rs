@@ -130,9 +130,6 @@ impl Settler<'_> {
             )
         });
         failures.into_iter().chain(damage).next().map_or(Ok(()), Err)?;
-        describe_deposits(&found.flows.deposits(), None)
-            .iter()
-            .for_each(|what| tracing::warn!(what, "restoring"));
         found.expect_no_hole();
         Ok(found.into_findings())
     }

@@ -2,8 +2,14 @@
 
 use super::Due;
 use crate::skip::{Reason, Skip};
-use kestrel_types::{Limits, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
+use kestrel_types::{Limits, MarkInfo, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
+use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
+
+/// More than a source sends to a new connection.
+const PRICES_KEPT: usize = 1_024;
+/// Those come in a burst. A live source's next quote must pass before the feeder gives up on its connection.
+const REPLAY: Duration = Duration::from_millis(300);
 
 /// A quote that is readable and recent.
 #[derive(Clone, Copy)]
@@ -28,13 +34,19 @@ pub(super) struct Feed {
     /// The newest quote so far, and whether it has yet to be sent.
     newest: Option<Offer>,
     is_waiting: bool,
+    /// Whether it is a line without a time that only repeats what has been sent.
+    is_repeat: bool,
     /// Since when its price has been the same.
     still_since: Option<Instant>,
     /// Those of the last offer. After one more, the next quote may be a copy.
     resumptions: u64,
-    /// Until the first quote: a wild price that this key sent before the feeder started, and the
-    /// latest time that its quote can have had.
-    earlier: Option<(Ticks, Millis)>,
+    /// Until then, the source may be replaying its past to a new connection.
+    replays_until: Option<Instant>,
+    /// The last prices that were kept for sending.
+    past: VecDeque<Ticks>,
+    /// Until the first quote: the last price that this key sent before the feeder started. If a jump
+    /// waits, also the latest time that its quote can have had.
+    earlier: Option<(Ticks, Option<Millis>)>,
     /// The last price that the venue took, when, and since when it has been the same.
     taken: Option<(Ticks, Instant, Instant)>,
     /// The number of the last quote that did not get there, and why, until a later one has.
@@ -54,8 +66,21 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
-        let earlier = None;
-        Self { info, symbol, newest, is_waiting, still_since, resumptions, earlier, taken, failure }
+        let (earlier, is_repeat, replays_until, past) = Default::default();
+        Self {
+            info,
+            symbol,
+            newest,
+            is_waiting,
+            is_repeat,
+            still_since,
+            resumptions,
+            replays_until,
+            past,
+            earlier,
+            taken,
+            failure,
+        }
     }
 
     pub fn spec(&self) -> &MarketSpec {
@@ -71,7 +96,7 @@ impl Feed {
         (self.newest, self.is_waiting) = (None, false);
     }
 
-    pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Millis) {
+    pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Option<Millis>) {
         if market == self.info.id {
             self.earlier = Some((price, latest));
         }
@@ -89,15 +114,23 @@ impl Feed {
             std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
         if let Some((price, latest)) = self.earlier.take()
             && price == offer.price
-            && offer.time.map_or(ages.is_relayed, |time| time <= latest)
+            && offer.time.map_or(ages.is_relayed || latest.is_some(), |time| Some(time) <= latest)
         {
-            self.newest = Some(offer);
-            return Err(Reason::NotNewer.because("this key may have sent that wild quote before"));
+            self.keep(offer);
+            let quote = if latest.is_some() { "wild quote" } else { "quote" };
+            return Err(
+                Reason::NotNewer.because(format!("this key may have sent that {quote} before"))
+            );
         }
+        if may_repeat && self.newest.is_some() {
+            self.replays_until = Some(now + REPLAY);
+        }
+        let may_replay = ages.is_stream && self.replays_until >= Some(now);
         let same = self.newest.filter(|newest| newest.price == offer.price);
         let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {
             // A time may be as coarse as a second, and then the order of arrival decides.
             Some((last, time)) => time > last || (time == last && same.is_none() && !may_repeat),
+            None if may_replay => !self.past.contains(&offer.price),
             None => same.is_none() || !may_repeat,
         };
         if !is_new {
@@ -111,9 +144,30 @@ impl Feed {
             let why = format!("it has no time, and has not changed for {still:.0?}");
             return Err(Reason::Unchanged.because(why));
         }
-        self.newest = Some(offer);
+        let is_sent = self.is_repeat || !self.is_waiting;
+        self.is_repeat = !ages.is_relayed && offer.time.is_none() && same.is_some() && is_sent;
+        self.keep(offer);
         let displaced = std::mem::replace(&mut self.is_waiting, true);
         Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+    }
+
+    fn keep(&mut self, offer: Offer) {
+        self.newest = Some(offer);
+        self.past.truncate(PRICES_KEPT - 1);
+        self.past.push_front(offer.price);
+    }
+
+    /// The number and price of a repeat that waits to be sent.
+    pub fn repeat(&self) -> Option<(u64, Ticks)> {
+        self.newest.filter(|_| self.is_waiting && self.is_repeat).map(|it| (it.number, it.price))
+    }
+
+    /// Drops a repeat that would confirm a jump, and gives its number.
+    pub fn drop_confirming_repeat(&mut self, marks: &[MarkInfo]) -> Option<u64> {
+        let (number, Ticks(price)) = self.repeat()?;
+        let own = marks.iter().find(|it| it.market == self.info.id)?;
+        self.is_waiting = price.abs_diff(own.jump?.0) > price.abs_diff(own.mark.0);
+        (!self.is_waiting).then_some(number)
     }
 
     pub fn skipped(&mut self, number: u64, skip: &Skip) {

@@ -40,8 +40,10 @@ pub(crate) struct Ages {
     /// How long a price without a time may stand still.
     pub quiet_max: Duration,
     /// Whether the quotes are another party's. Lines on standard input are the operator's own word
-    /// that a price holds, so they need no other price to have changed.
+    /// that a price holds, so they need no other price to have changed. But a repeat confirms no jump.
     pub is_relayed: bool,
+    /// Whether the source may replay its past to each new connection.
+    pub is_stream: bool,
 }
 
 /// How things stood when a message came. Its quotes are judged by that, however late.
@@ -152,15 +154,32 @@ impl Ledger {
         }
     }
 
-    /// Takes this key's votes where a jump waits, so that a restart does not confirm it with a copy.
+    /// Takes this key's votes, so that a restart neither confirms a jump nor refreshes a mark with a copy.
     pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
-        for mark in marks.iter().filter(|it| it.jump.is_some()) {
+        for mark in marks {
             for vote in mark.votes.iter().filter(|it| it.key == key) {
                 let latest = vote.time + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
                 for feed in self.feeds.values_mut() {
-                    feed.note_earlier(mark.market, vote.price, latest);
+                    feed.note_earlier(mark.market, vote.price, mark.jump.and(Some(latest)));
                 }
             }
+        }
+    }
+
+    /// Whether [`Self::drop_confirming_repeats`] must come before [`Self::take_due`].
+    pub fn has_repeats(&self) -> bool {
+        self.feeds.values().any(|it| it.repeat().is_some())
+    }
+
+    /// A writer that is stuck on a wild price repeats it too. The marks must show all that was sent.
+    pub fn drop_confirming_repeats(&mut self, marks: &[MarkInfo]) {
+        let drop = |(name, feed): (&String, &mut Feed)| {
+            Some((feed.drop_confirming_repeat(marks)?, name.clone()))
+        };
+        for (number, name) in Vec::from_iter(self.feeds.iter_mut().filter_map(drop)) {
+            let skip =
+                Reason::Repeated.because("a jump needs another price, or a line with a time");
+            self.skip(Some((&name, number)), skip);
         }
     }
 

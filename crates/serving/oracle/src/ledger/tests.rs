@@ -203,6 +203,22 @@ fn without_a_time_a_snapshot_or_a_cached_answer_is_new_only_if_it_differs() {
 }
 
 #[test]
+fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
+    let mut rig = Rig::new("--fixed-symbol BTC --price @");
+    rig.ledger.ages.is_stream = true;
+    let mut connects = |prices: [&str; 3]| {
+        rig.now += Duration::from_secs(7);
+        rig.hear_with(prices[0], |message| message.may_repeat = true);
+        [rig.block(), rig.gives(prices[1]), rig.gives(prices[2])].join(" ")
+    };
+    assert_eq!(connects(["5", "6", "7"]), "BTC=5 BTC=6 BTC=7");
+    assert_eq!(connects(["5", "6", "7"]), "not_newer not_newer not_newer");
+    assert_eq!(connects(["6", "7", "8"]), "not_newer not_newer BTC=8");
+    rig.now += Duration::from_millis(500);
+    assert_eq!(rig.gives("5"), "BTC=5", "a live source's next quote passes");
+}
+
+#[test]
 fn a_quote_ages_while_it_waits_to_be_read_or_sent() {
     let mut rig = Rig::new("");
     let start = rig.now;
@@ -301,12 +317,43 @@ fn a_line_without_a_time_is_believed_only_as_long_as_a_price_may_stand_still() {
 }
 
 #[test]
-fn known_a_repeated_line_is_sent_again_and_so_confirms_its_own_jump() {
+fn a_repeated_line_holds_a_mark_but_confirms_no_jump() {
     let mut rig = Rig::new("");
-    assert_eq!(
-        ["BTC 5", "BTC 50", "BTC 50"].map(|it| rig.gives(it)),
-        ["BTC=5", "BTC=50", "BTC=50"]
-    );
+    let (market, mark_time, low, high, votes) = Default::default();
+    let (trust, mark, jump) = (kestrel_types::Trust::Jumping, Ticks(5), Some(Ticks(50)));
+    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+    let mut gives = |lines| {
+        rig.hear_with(lines, |_| ());
+        rig.ledger.drop_confirming_repeats(&marks);
+        rig.block()
+    };
+    assert_eq!([gives("BTC 5"), gives("BTC 5")], ["BTC=5"; 2]);
+    assert_eq!(gives("BTC 50\nBTC 50"), "superseded BTC=50");
+    assert_eq!([gives("BTC 50"), gives("BTC 50\nBTC 50")], ["repeated", "superseded repeated"]);
+    assert_eq!([gives("BTC 51"), gives("BTC 51 T+0")], ["BTC=51"; 2]);
+}
+
+#[test]
+fn only_a_price_that_changes_shows_that_a_source_is_alive() {
+    for others in [["req-1", "req-2"], ["5.0", "5.00"], ["5", "n/a"], ["NaN", "NaN"]] {
+        let mut rig = Rig::new("--quotes $.* --symbol key --price @");
+        let said = others.map(|it| rig.gives(&format!(r#"{{"BTC":"5","other":"{it}"}}"#)));
+        assert_eq!(said.map(|it| it.contains("BTC=5")), [true, false], "{others:?}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_send_a_stuck_sources_quote_again() {
+    let (market, mark_time, low, high, jump, key) = Default::default();
+    let (trust, mark) = (kestrel_types::Trust::Stale, Ticks(5));
+    let votes = vec![kestrel_types::Vote { key, price: mark, time: mark_time }];
+    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+    let [mut lines, mut rig] = ["", "--quotes $.* --symbol key --price @"].map(Rig::new);
+    [&mut lines, &mut rig].into_iter().for_each(|it| it.ledger.set_votes(key, &marks));
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "not_newer ETH=2");
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "unchanged unchanged");
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":3}"#), "BTC=5 ETH=3");
+    assert_eq!(lines.gives("BTC 5"), "BTC=5");
 }
 
 #[test]

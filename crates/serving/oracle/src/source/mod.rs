@@ -65,6 +65,10 @@ pub(crate) enum Source {
 }
 
 impl SourceArgs {
+    pub fn is_stream(&self) -> bool {
+        self.source.to_lowercase().starts_with("ws")
+    }
+
     pub fn is_pipe(&self) -> bool {
         self.source == "-"
     }

@@ -2,8 +2,8 @@
 
 use super::{Recorder, Source, proof::Proof};
 use crate::store::{Store, unless_lost};
-use crate::tidy::{MARKER, of_version_3, shown, tidy};
-use crate::{Cold, Records, due::gaps, part::Part, part::Span};
+use crate::tidy::{shown, tidy};
+use crate::{Cold, Records, due::gaps, hosts, part::Part, part::Span};
 use anyhow::{Result, bail, ensure};
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, NodeId};
@@ -15,10 +15,6 @@ pub const OWNER: &str = "_owner";
 const OLD_OWNER: &str = "owner";
 /// Marks a bucket or a cheaper store that replicas use.
 const SHARED: &str = "_shared";
-/// Has the addresses of the replicas whose history a store shows, one a line.
-pub const HOSTS: &str = "_hosts";
-/// Begins a further line there, with the time at which their folder was made.
-const BORN: &str = "born ";
 /// Names the cheaper store that a folder's files have moved to.
 const MOVED_TO: &str = "_moved_to";
 
@@ -91,7 +87,7 @@ impl Recorder {
                 && (end <= part.first || held.gaps(&(part.first..end)).next().is_none())
         };
         let mut lacks_cold = false;
-        self.claim_for_hosts(store)?;
+        hosts::claim(store, &store.hosts, lineage)?;
         store.remove_drafts()?;
         if !store.is_folder() {
             self.check_may_change(store, source)?;
@@ -109,7 +105,7 @@ impl Recorder {
             };
             let prepare = || {
                 cold.check_is_alone()?;
-                self.claim_for_hosts(cold)?;
+                hosts::claim(cold, &store.hosts, lineage)?;
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
                 cold.create(SHARED, "replicas\n".into())?;
@@ -163,41 +159,6 @@ impl Recorder {
         let runs = 2 * heard >= source.voters.len() && !source.archive.held().is_empty();
         ensure!(runs, "it shows {}, until a majority of the voters runs this one", other.history());
         Ok(())
-    }
-
-    /// A history that was begun on other hosts may be a drill, beside a venue that still uses the store.
-    /// No venue uses a copy of its store, or the one that goes with this replica's data folder.
-    fn claim_for_hosts(&self, store: &Store) -> Result<()> {
-        let own = &self.records.store.hosts;
-        let birth = store.birth().filter(|_| !own.is_empty());
-        let noted = unless_lost(store.read_own(HOSTS))?.unwrap_or_default();
-        let noted = String::from_utf8_lossy(&noted);
-        let born = noted.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
-        let is_copy = born.zip(birth).is_some_and(|(born, birth)| born != birth);
-        let is_ours = noted.lines().any(|it| own.iter().any(|own| own == it));
-        let lineage = &self.records.lineage;
-        if !is_ours && !store.is_folder() && shown(store)?.is_none() {
-            ensure!(
-                of_version_3(store)?.is_none_or(|it| it == *lineage),
-                "replicas of release 0.3.0 keep another history there, and did not note their \
-                 addresses. Give a drill a copy of it. In a copy, or once those replicas have stopped \
-                 for good, delete the files `history-*/lineage.json`"
-            );
-        }
-        // A marker that is damaged may have named any history.
-        let is_blank = || store.has(MARKER).map(|has| !has);
-        ensure!(
-            is_ours
-                || noted.is_empty()
-                || is_copy
-                || store.goes_with_data
-                || shown(store)?.map_or_else(is_blank, |it| Ok(it == *lineage))?,
-            "replicas at other addresses keep another history there. Give a drill a copy of it. In a \
-             bucket's copy, or once those replicas have stopped for good, delete the file `{HOSTS}`"
-        );
-        let lines = own.iter().cloned().chain(birth.map(|it| format!("{BORN}{it}")));
-        let own = Vec::from_iter(lines).join("\n");
-        if noted == own { Ok(()) } else { store.replace(HOSTS, own.into()) }
     }
 
     /// Replicas that shared a folder would each count its one disk as their own copy. Two may

@@ -4,7 +4,7 @@
 //! Only the folders tell whose a place is, since every release leaves those.
 
 use super::{Home, Store};
-use crate::{recorder::HOSTS, tidy::MARKER};
+use crate::{hosts::HOSTS, tidy::MARKER};
 use anyhow::{Result, ensure};
 use kestrel_disk::RECORDS_FOLDER;
 

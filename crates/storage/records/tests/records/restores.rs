@@ -134,3 +134,28 @@ fn the_records_tell_which_blocks_can_lie_before_a_time() {
         ([fast(101)..fast(301), fast(401)..fast(501)].into(), Some(fast(301)))
     );
 }
+
+#[test]
+fn a_continuous_backup_gets_a_lost_file_again_and_a_damaged_one() {
+    let (venue, [own, backup]) =
+        (Venue::new(2).run_to(350, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let mut replica = Replica::new(1, own.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut replica], 0..1);
+    let to = store_in(backup.path());
+    let mut shipper = kestrel_records::Shipper::new(replica.records.clone(), to.clone());
+    let mut ship = |seconds: std::ops::Range<u64>| {
+        seconds.for_each(|now| while shipper.step(Duration::from_secs(now)).unwrap() {});
+    };
+    let names = [(1, 100), (101, 200)]
+        .map(|(first, last)| format!("history-0/000000/{first:012}-{last:012}.parquet"));
+    let read = || names.each_ref().map(|name| to.download(name).unwrap());
+    ship(0..10);
+    let whole = read();
+
+    let mut damaged = whole[1].clone();
+    damaged[100] ^= 1;
+    to.remove(&names[0]).unwrap();
+    to.replace(&names[1], damaged.into()).unwrap();
+    ship(10..60);
+    assert!(read() == whole);
+}

@@ -31,6 +31,8 @@ pub enum Message {
         market: MarketId,
         time: Millis,
     },
+    /// A subscription has yet to begin.
+    Pending,
     Error(String),
     Pong,
 }
@@ -78,6 +80,9 @@ pub fn read(text: &[u8]) -> Result<Message> {
         "l2Book" => from_str::<Book>(data)?.read(),
         "subscriptionResponse" => {
             let data: serde_json::Value = from_str(data)?;
+            if data["kestrelPending"] == true {
+                return Ok(Message::Pending);
+            }
             let feed = data["subscription"]["type"].as_str().context("it names no feed")?.into();
             Ok(Message::Subscribed { feed, is_whole: data["kestrelSince"].is_null() })
         }

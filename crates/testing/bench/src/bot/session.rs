@@ -222,6 +222,7 @@ impl<T> BotSession<T> {
             // It may have refused a subscription.
             Message::Error(why) if connection.unconfirmed > 0 => return Err(Trouble::Passing(why)),
             Message::Error(why) => notify(BotNotice::Warned(why)),
+            Message::Pending => {}
             Message::Pong => notify(BotNotice::Pong),
         }
         if self.is_following() && !was_following {

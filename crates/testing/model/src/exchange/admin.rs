@@ -157,6 +157,11 @@ impl Exchange {
             }
             Amendment::Limits(limits) => Admin::SetLimits(limits.over(self.limits)),
             Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
+            Amendment::Ceilings { account, limits } => {
+                self.check_account(account)?;
+                let ceilings = limits.as_ceilings(self.account(account).ceilings, &self.limits);
+                Admin::SetAccountCeilings { account, ceilings }
+            }
             Amendment::AccountLimits { account, limits } => {
                 self.check_account(account)?;
                 let valid =
@@ -169,6 +174,15 @@ impl Exchange {
                 Admin::SetAccountLimits { account, limits }
             }
         })
+    }
+
+    /// The insurance fund pays what the fees lack.
+    pub fn take_fees_again(&mut self, amount: i128, gas_fees: i128) {
+        let held = self.account(AccountId::VENUE).wallet.collateral + self.fees + gas_fees;
+        let from_fees = amount.min(held.max(0));
+        self.fees -= from_fees;
+        self.fund.untold -= amount - from_fees;
+        self.net_deposits -= amount;
     }
 
     pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {

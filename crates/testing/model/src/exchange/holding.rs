@@ -17,6 +17,8 @@ pub enum Holding {
 #[derive(Clone, Debug)]
 pub struct Hold {
     order: Live,
+    /// The place among the holds at which it matches.
+    turn: usize,
     /// The result that it got on arrival, which no other operation's equals.
     pub first_result: Event,
     /// What its answer has in place of that.
@@ -60,7 +62,30 @@ impl Exchange {
         let order = Live { holding: Holding::Waits(self.holds.len()), ..new };
         self.insert(order);
         self.borrow_for(order);
-        self.holds.push(Hold { order, first_result: result.clone(), events: vec![result] });
+        let turn = self.holds.len();
+        self.holds.push(Hold { order, turn, first_result: result.clone(), events: vec![result] });
+    }
+
+    pub(super) fn shrink_held(&mut self, old: Live, lots: Lots) -> Result<(), Reject> {
+        let order @ Order { client_id, market, price, .. } = Order { lots, ..old.order };
+        self.check_replacement(old.owner, order)?;
+        self.withdraw(old);
+        let new = Live { id: self.next_order_id(), order, holding: Holding::No, ..old };
+        let result = Event::Replaced { client_id, market, order_id: new.id, price, lots };
+        self.tell(new.owner, result.clone());
+        self.tell_filled(new, None);
+        self.hold(new, result);
+        let Holding::Waits(at) = old.holding else { unreachable!("it is held") };
+        self.holds.last_mut().expect("it is held").turn = self.holds[at].turn;
+        Ok(())
+    }
+
+    /// An order's id, or the one under which it got its turn.
+    pub(super) fn arrival(&self, live: &Live) -> OrderId {
+        match live.holding {
+            Holding::Waits(at) => self.holds[self.holds[at].turn].order.id,
+            _ => live.id,
+        }
     }
 
     /// Tells a party what has happened to its order, if it has one.
@@ -90,11 +115,14 @@ impl Exchange {
     /// Gives each order that is still held its turn. `last_told` has the last event of each account's
     /// last update.
     pub fn take_turns(&mut self, last_told: &BTreeMap<AccountId, Option<Event>>) -> Vec<Hold> {
-        for at in 0..self.holds.len() {
+        let mut in_turn = Vec::from_iter(0..self.holds.len());
+        in_turn.sort_by_key(|at| self.holds[*at].turn);
+        for at in in_turn {
             self.before_turns.get_or_insert(OrderId(self.last_order));
             let held = self.as_it_is(&self.holds[at].order);
             if let Some(held) = held.filter(|it| it.holding == Holding::Waits(at)) {
-                let is_last = last_told[&held.owner].as_ref() == Some(&self.holds[at].first_result)
+                let is_last = self.holds[at].turn == at
+                    && last_told[&held.owner].as_ref() == Some(&self.holds[at].first_result)
                     && self.events.iter().all(|(who, _)| *who != held.owner);
                 self.answered_in_full = is_last.then_some(at);
                 self.take_turn(at, held);

@@ -22,7 +22,7 @@ impl Exchange {
             it.is_held()
                 && !it.order.reduce_only
                 && it.order.side != exit.order.side
-                && it.id < exit.id
+                && self.arrival(it) < self.arrival(exit)
         };
         (exit.is_held() || exit.extras.trigger.is_some())
             && self.orders_in(exit.owner, exit.order.market).iter().any(is_its_entry)

@@ -251,25 +251,41 @@ impl Exchange {
         }
     }
 
+    /// Orders need their lease, and nothing changes orders where the lease's wallet has signed a later one.
+    fn check_under_lease(&self, request: &Request, session: SessionId) -> Result<(), Reject> {
+        let (account, own) = (request.account, request.id.key);
+        let holders = self.leases.keys().filter(|it| (it.0, it.2) == (account, session));
+        let key = holders.map(|it| it.1).min_by_key(|key| (*key != own, *key)).unwrap_or(own);
+        let lease = self.leases.get(&(account, key, session));
+        let is_running = lease.is_some_and(|it| it.ends > Some(Millis(0)));
+        for op in &request.ops {
+            let (markets, needs_lease) = match op {
+                Op::Place { order, .. } => (vec![order.market], !order.reduce_only),
+                Op::Modify(it) | Op::Supersede(it) => (vec![it.order.market], true),
+                Op::Quote(it) => (vec![it.market], it.levels() > 0),
+                Op::CancelAll { market } => (Vec::from_iter(*market), false),
+                Op::Cancel(OrderRef::Tag(_)) | Op::SetDeadMan { .. } => {
+                    (lease.map(|it| it.markets.clone()).unwrap_or_default(), false)
+                }
+                Op::Replace { .. } if !is_running => return Err(Reject::Expired),
+                _ => continue,
+            };
+            need(is_running || !needs_lease, Reject::Expired)?;
+            for later in self.leased(account, key) {
+                let covered = &self.leases[&(account, key, later)].markets;
+                let is_covered = covered.is_empty()
+                    || markets.is_empty()
+                    || markets.iter().any(|it| covered.contains(it));
+                need(!is_covered || later <= session.max(request.id.session), Reject::Expired)?;
+            }
+        }
+        Ok(())
+    }
+
     /// A lease that has run out is due again if its session sends what could become a quote.
     pub fn begin_request(&mut self, request: &Request) -> Result<(), Reject> {
         if let [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] = request.ops[..] {
-            let needed = self.leases.get(&(request.account, request.id.key, session));
-            need(needed.is_some_and(|it| it.ends > Some(Millis(0))), Reject::Expired)?;
-            for later in self.leased(request.account, request.id.key) {
-                let covered = &self.leases[&(request.account, request.id.key, later)].markets;
-                for op in
-                    request.ops.iter().filter(|_| later > session && later > request.id.session)
-                {
-                    let market = match op {
-                        Op::Place { order, .. } => order.market,
-                        Op::Modify(it) | Op::Supersede(it) => it.order.market,
-                        Op::Quote(it) => it.market,
-                        _ => continue,
-                    };
-                    need(!covered.is_empty() && !covered.contains(&market), Reject::Expired)?;
-                }
-            }
+            self.check_under_lease(request, session)?;
         }
         let rests = |it: &Order| !it.reduce_only && !orders::is_immediate(it);
         let quotes = |op: &Op| {

@@ -117,6 +117,20 @@ impl Exchange {
         price: Ticks,
         lots: Lots,
     ) -> Result<(), Reject> {
+        let only_shrinks = |it: &Live| it.order.price == price && lots <= it.order.lots;
+        match self.find(who, name).filter(|it| it.is_held() && only_shrinks(it)) {
+            Some(old) => self.shrink_held(old, lots),
+            None => self.restate(who, name, price, lots),
+        }
+    }
+
+    fn restate(
+        &mut self,
+        who: AccountId,
+        name: &OrderRef,
+        price: Ticks,
+        lots: Lots,
+    ) -> Result<(), Reject> {
         let Some(old) = self.find(who, name) else {
             self.tell(who, Event::Gone(name.clone()));
             return Ok(());
@@ -143,10 +157,10 @@ impl Exchange {
                 self.check_rests(*new, old.keeps_place(new.price, new.lots))?;
             }
         }
-        self.replace(who, name, new.price, new.lots)
+        self.restate(who, name, new.price, new.lots)
     }
 
-    fn check_replacement(&self, who: AccountId, order: Order) -> Result<(), Reject> {
+    pub(super) fn check_replacement(&self, who: AccountId, order: Order) -> Result<(), Reject> {
         self.check_may_place(who, order)?;
         need(self.market(order.market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
         self.market(order.market).check_price(order.price)?;

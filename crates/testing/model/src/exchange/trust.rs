@@ -138,8 +138,10 @@ impl Exchange {
             oracle.jumps.iter_mut().for_each(|jump| jump.stood += passed.0.min(1_000));
             let has_stood = |jump: &Jump| {
                 let ages = oracle.votes.values().map(|(price, time)| (price, self.now - *time));
+                let age_max = self.limits.price_age_max;
+                let newest = ages.clone().map(|it| it.1).min().filter(|it| *it <= age_max);
                 let (agreeing, others): (Vec<_>, Vec<_>) = ages
-                    .filter(|it| it.1 <= self.limits.price_age_max)
+                    .filter(|it| newest.is_some_and(|newest| it.1 - newest <= age_max))
                     .partition(|(price, age)| {
                         let from = |it: Ticks| it.0.abs_diff(price.0);
                         age.0 < jump.stood && from(jump.nearest) <= from(*mark)
@@ -184,6 +186,14 @@ impl Exchange {
     /// Whether each of an account's positions could be traded.
     pub fn can_close_all(&self, who: AccountId) -> bool {
         self.market_ids().into_iter().all(|id| self.stake(who, id).lots == 0 || self.is_live(id))
+    }
+
+    pub fn can_hand_all_over(&self, who: AccountId) -> bool {
+        let mut wallet = self.account(who).wallet.clone();
+        self.market_ids().into_iter().for_each(|id| wallet.stake_mut(id).open = [0; 2]);
+        let health = wallet.health(Pool::Cross, &self.markets);
+        let fits = |id| self.market(id).allows_position(self.stake(who, id).lots.abs());
+        self.market_ids().into_iter().all(fits) && 8 * health.initial <= 7 * health.equity.max(0)
     }
 
     fn plausible(&self, id: MarketId) -> [Ticks; 2] {

@@ -54,9 +54,10 @@ impl World {
             4..6 => {
                 let [open_orders_max, ops_per_block_max] =
                     [(); 2].map(|()| self.pick(&[None, None, None, None, Some(0), Some(4)]));
-                Admin::SetAccountCeilings {
-                    account,
-                    ceilings: SomeAccountLimits { open_orders_max, ops_per_block_max },
+                let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
+                match open_orders_max {
+                    Some(4) => Admin::Amend(Amendment::Ceilings { account, limits }),
+                    _ => Admin::SetAccountCeilings { account, ceilings: limits },
                 }
             }
             _ => Admin::SetAccountStatus {

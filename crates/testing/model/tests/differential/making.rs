@@ -43,6 +43,9 @@ impl World {
         let block = now / 100;
         if block.is_multiple_of(5) {
             let lease = SessionId(now - 100 * (block % 9));
+            if block.is_multiple_of(2) {
+                ops[0] = Op::CancelAll { market: None };
+            }
             ops.extend([Op::under_lease(lease), Op::cancel(ClientOrderId::TO_BE_NUMBERED)]);
         }
         let mut request = self.log.fresh(account, KeyId(2), ops);

@@ -70,6 +70,7 @@ impl World {
         let op = match self.range(0..20) {
             0 => {
                 let delay = Millis(self.pick(&[999, 1_000, 1_000, 2_000]));
+                self.log.admin(Admin::WaiveExits { program });
                 return self.log.admin(Admin::SetUpgradeDelay(delay));
             }
             1..4 => {

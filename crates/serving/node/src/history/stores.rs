@@ -1,0 +1,88 @@
+//! What a replica's stores know of its history, where neither its folder nor its peers may.
+//!
+//! They are only ever evidence against it. One that is away says nothing, and holds up a start only briefly.
+
+use anyhow::{Error, Result, anyhow};
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use kestrel_records::Store;
+use kestrel_replica::BackupPlace;
+use kestrel_types::{BlockNumber, HistoryId};
+use std::time::{Duration, Instant};
+
+/// How long a start after a reboot waits to hear how far the venue had got.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The stores of a replica of one history.
+#[derive(Clone)]
+pub(crate) struct Stores {
+    pub history: HistoryId,
+    pub records: Store,
+    pub backup: Option<BackupPlace>,
+}
+
+/// Each store gets a thread, since either may hang.
+fn spawn(work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name("stores".into()).spawn(work).map(drop)
+}
+
+impl Stores {
+    /// A block after a log's last that they show to have closed.
+    pub fn closed_after(&self, last: BlockNumber) -> Result<Option<BlockNumber>> {
+        let (Self { history, records, backup }, (found, answers)) = (self.clone(), unbounded());
+        if let Some((backup, found)) = backup.zip(Some(found.clone())) {
+            let closed = move || Ok(backup.end_of(history)?.unwrap_or_default().cursor.block);
+            spawn(move || _ = found.send(closed()))?;
+        }
+        spawn(move || _ = found.send(records.closed_in(history, last)))?;
+        let end = Instant::now() + PATIENCE;
+        let answers = std::iter::from_fn(|| answers.recv_deadline(end).ok());
+        Ok(answers.flatten().filter(|closed| *closed > last).max())
+    }
+
+    /// Tells `stop` once they show that the venue was restored without the replica at an address. It returns
+    /// after the first look.
+    pub fn watch(&self, address: String, stop: &Sender<Result<()>>) -> Result<()> {
+        let Self { history, records, backup } = self.clone();
+        let (looking, looked): (_, Receiver<()>) = unbounded();
+        if let Some((backup, address)) = backup.zip(Some(address.clone())) {
+            keep_looking(stop, looking.clone(), move || {
+                Ok(backup.fence_against(history, &address)?.map(|file| {
+                    anyhow!(
+                        "the venue has been restored on other hosts, and this replica would trade \
+                         beside it. If that restore was given up, delete {file}"
+                    )
+                }))
+            })?;
+        }
+        keep_looking(stop, looking, move || {
+            Ok(records.successor_of(history, &address)?.map(|later| {
+                anyhow!(
+                    "the venue has been restored on other hosts as {later}, which has taken over its \
+                     records. If that has stopped for good, delete `_hosts` in the store that they share"
+                )
+            }))
+        })?;
+        _ = looked.recv_timeout(LOOK_EVERY);
+        Ok(())
+    }
+}
+
+/// Drops `looking` after its first look.
+fn keep_looking(
+    stop: &Sender<Result<()>>,
+    looking: Sender<()>,
+    look: impl Fn() -> Result<Option<Error>> + Send + 'static,
+) -> std::io::Result<()> {
+    let (stop, mut looking) = (stop.clone(), Some(looking));
+    spawn(move || {
+        loop {
+            if let Ok(Some(why)) = look() {
+                _ = stop.send(Err(why));
+                return;
+            }
+            drop(looking.take());
+            std::thread::sleep(LOOK_EVERY);
+        }
+    })
+}

@@ -1,0 +1,92 @@
+//! Tells whose a store is by the addresses of its replicas.
+//!
+//! A history that was begun on other hosts may be a drill, beside a venue that still uses the store. No venue
+//! uses a copy of its store, or the one that goes with another replica's data folder.
+
+use crate::store::{Store, unless_lost};
+use crate::tidy::{MARKER, of_version_3, shown};
+use anyhow::{Result, ensure};
+use kestrel_types::{HistoryId, Lineage};
+
+/// Has the addresses of the replicas whose history a store shows, one a line.
+pub const HOSTS: &str = "_hosts";
+/// Begins a further line there, with the time at which their folder was made.
+const BORN: &str = "born ";
+
+/// That file.
+struct Noted(String);
+
+impl Noted {
+    fn read(store: &Store) -> Result<Self> {
+        let file = unless_lost(store.read_own(HOSTS))?.unwrap_or_default();
+        Ok(Self(String::from_utf8_lossy(&file).into()))
+    }
+
+    fn has_any(&self, hosts: &[String]) -> bool {
+        self.0.lines().any(|line| hosts.iter().any(|it| it == line))
+    }
+
+    fn is_of_others(&self, store: &Store, own: &[String]) -> bool {
+        let born = self.0.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
+        let is_copy = born.zip(store.birth()).is_some_and(|(born, birth)| born != birth);
+        !(self.has_any(own) || self.0.is_empty() || is_copy || store.goes_with_data)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "replicas at other addresses keep another history there. Give a drill a copy of it. In a bucket's \
+     copy, or once those replicas have stopped for good, delete the file `{HOSTS}`"
+)]
+struct OfOthers;
+
+/// Notes that the replicas at these addresses use a store, unless others keep another history there.
+pub(crate) fn claim(store: &Store, own: &[String], lineage: &Lineage) -> Result<()> {
+    let noted = Noted::read(store)?;
+    if !noted.has_any(own) && !store.is_folder() && shown(store)?.is_none() {
+        ensure!(
+            of_version_3(store)?.is_none_or(|it| it == *lineage),
+            "replicas of release 0.3.0 keep another history there, and did not note their \
+             addresses. Give a drill a copy of it. In a copy, or once those replicas have stopped \
+             for good, delete the files `history-*/lineage.json`"
+        );
+    }
+    // A marker that is damaged may have named any history.
+    let is_blank = || store.has(MARKER).map(|has| !has);
+    ensure!(
+        !noted.is_of_others(store, own)
+            || shown(store)?.map_or_else(is_blank, |it| Ok(it == *lineage))?,
+        OfOthers
+    );
+    let birth = store.birth().filter(|_| !own.is_empty());
+    let lines = own.iter().cloned().chain(birth.map(|it| format!("{BORN}{it}")));
+    let file = Vec::from_iter(lines).join("\n");
+    if noted.0 == file { Ok(()) } else { store.replace(HOSTS, file.into()) }
+}
+
+impl Store {
+    /// Fails if replicas use it that have none of its [`Self::hosts`]. It writes nothing.
+    pub fn check_is_not_others(&self) -> Result<()> {
+        ensure!(!Noted::read(self)?.is_of_others(self, &self.hosts), OfOthers);
+        Ok(())
+    }
+
+    /// A replica notes what it knows before its recorder has claimed the store.
+    pub(crate) fn check_takes_notes(&self) -> Result<()> {
+        self.check_is_alone()?;
+        if self.hosts.is_empty() { Ok(()) } else { self.check_is_not_others() }
+    }
+
+    /// A history that was restored from this one without the replica at an address, and that has taken
+    /// over the store or its cheaper one.
+    pub fn successor_of(&self, own: HistoryId, address: &str) -> Result<Option<HistoryId>> {
+        for store in self.and_cold().filter(|it| !it.goes_with_data) {
+            if let Some(later) = shown(store)?.filter(|it| it.ancestors().any(|it| it == own))
+                && Noted::read(store)?.is_of_others(store, &[address.into()])
+            {
+                return Ok(Some(later.history()));
+            }
+        }
+        Ok(None)
+    }
+}
