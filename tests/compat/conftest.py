@@ -90,20 +90,25 @@ class Venue:
 
 
 @contextmanager
-def running(scratch: Path, *flags: str, local_accounts: bool = True) -> Iterator[Venue]:
+def running(
+    scratch: Path, *flags: str, local_accounts: bool = True, price_age_ms: int = 3_600_000
+) -> Iterator[Venue]:
+    """Its marks last, or the first order after an outage would race the oracle's next price."""
     flags += ("--local-accounts",) * local_accounts
     folder, output = scratch / "data", scratch / "output"
     with output.open("w") as file:
         up = subprocess.Popen([BINARY, "up", "--dir", folder, *flags], stdout=file)
     try:
         eventually(lambda: "Ctrl-C" in output.read_text() or up.poll() is not None, 120)
-        yield Venue(
+        venue = Venue(
             folder,
             json.loads((folder / "endpoints.json").read_text())["all_http"],
             json.loads((folder / "accounts.json").read_text()),
             output,
             up.pid,
         )
+        venue.command("admin", "limits", "--price-age-ms", str(price_age_ms))
+        yield venue
     finally:
         up.send_signal(signal.SIGINT)
         assert up.wait(30) == 0

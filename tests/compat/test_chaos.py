@@ -112,7 +112,7 @@ class Faults:
 
 def record_on_up(scratch: Path) -> Record:
     random = Random(SEED)
-    with running(scratch, "--traffic") as venue:
+    with running(scratch, "--traffic", price_age_ms=5_000) as venue:
         lot, tick, step = Decimal("0.0001"), Decimal("0.01"), Decimal("0.1")
         record = Record(
             Setting(venue.urls, venue.wallets[1:], 11, 1, lot, tick, (2480, 2520), step)

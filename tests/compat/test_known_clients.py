@@ -43,9 +43,8 @@ def test_known_refused_post_is_no_string(venue: Venue) -> None:
 @known
 def test_known_unfilled_ioc_has_a_status_that_hummingbot_lacks(venue: Venue) -> None:
     """Hyperliquid has that status too. Hummingbot's listener raises at it, and sleeps for 5 s."""
-    venue.command("cluster", "wait")
     taker = venue.exchange(2)
-    taker.order("SOL", True, 1, 149, IOC)
-    told = venue.info(type="historicalOrders", user=taker.wallet.address)[0]
+    assert "could not immediately match" in status(taker.order("SOL", True, 1, 149, IOC))["error"]
+    (told,) = venue.info(type="historicalOrders", user=taker.wallet.address)
     if told["status"] == "iocCancelRejected":
         raise BugShows

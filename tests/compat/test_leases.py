@@ -139,7 +139,6 @@ def live_and_die(maker: Native | Wallet, within: int, rng: random.Random) -> Non
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", len(FAULTS)))))
 def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None:
     rng, live, taker = random.Random(seed), venue.exchange(LIVE), venue.exchange(TAKER)
-    venue.command("admin", "limits", "--price-age-ms", "600000")
     with ExitStack() as links:
         withins = rng.choices([SHORT_MS, LONG_MS], k=len(MAKERS))
         kinds: list[type[Native | Wallet]] = [Native, Wallet]

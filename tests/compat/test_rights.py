@@ -219,7 +219,6 @@ def test_the_operator_can_give_a_wallets_account_a_token_and_a_key_file(
 
 def test_no_taker_hits_a_maker_that_died_during_an_outage(venue: Venue, tmp_path: Path) -> None:
     venue.command("admin", "hold-takers", "SOL", "off")
-    venue.command("admin", "limits", "--price-age-ms", "600000")
     taker, log = Exchange(venue.exchange(7).wallet, venue.urls[1], timeout=30), tmp_path / "log"
     line: list[str | Path] = ["cancel-on-disconnect", "--within-ms", "60000", "--gateway", "1"]
     line += ["--key", venue.key(6), "--cluster", venue.dir / "cluster.toml"]

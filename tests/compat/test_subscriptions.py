@@ -25,7 +25,6 @@ from trading import GTC, IOC, cancel, rest, status
 @pytest.fixture(scope="module")
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
-        venue.command("admin", "limits", "--price-age-ms", "600000")
         yield venue
 
 

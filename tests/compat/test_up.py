@@ -3,11 +3,14 @@
 import os
 import signal
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import requests
 from conftest import BINARY, eventually, freeze, hold_ports, running
+from test_makers import REPLICAS, frozen
 
 
 def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> None:
@@ -20,6 +23,18 @@ def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> No
             first.send_signal(signal.SIGINT)
         venue = held.enter_context(running(tmp_path))
         assert len(venue.info(type="allMids")) == 3
+
+
+def test_its_oracle_makes_the_marks_fresh_again_after_an_outage(tmp_path: Path) -> None:
+    with running(tmp_path, price_age_ms=5_000) as venue:
+        with frozen(venue, *REPLICAS):
+            time.sleep(6)
+        after = venue.info(type="l2Book", coin="BTC")["time"]
+
+        def is_fresh(mark: Any) -> bool:
+            return bool(mark["trust"] == "fresh" and mark["mark_time"] > after)
+
+        eventually(lambda: all(map(is_fresh, venue.info(type="kestrelMarks")["markets"])))
 
 
 def test_abort_messages_are_hidden_from_a_proxy_and_accounts_by_default(tmp_path: Path) -> None:

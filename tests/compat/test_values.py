@@ -17,7 +17,6 @@ from trading import GTC, IOC, cancel, connect, rest, status
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     """Only the tests move its marks."""
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
-        venue.command("admin", "limits", "--price-age-ms", "600000")
         yield venue
 
 
