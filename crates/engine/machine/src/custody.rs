@@ -18,6 +18,8 @@ impl Machine {
 
     /// Takes all its output, and gives the custody feed's lines in that and in what it has yet to put out.
     pub(crate) fn take_custody_lines(&mut self) -> Vec<Event> {
+        // Only numbered events can be encoded, and the last may be a close's work that no close has followed.
+        self.outbox.number_all_but(None, &mut self.streams);
         let mut events = Vec::new();
         while let Some(output) = self.take_output() {
             events.extend(output.encode().updates.iter().flatten().flat_map(|it| it.events));

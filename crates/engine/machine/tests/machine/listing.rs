@@ -70,6 +70,21 @@ fn a_restore_lists_a_last_withdrawal_whose_answer_waits_behind_a_held_order() {
 }
 
 #[test]
+fn a_restore_ends_a_block_whose_close_has_keys_to_deliver() {
+    let mut venue = Venue::new(2);
+    venue.send(OPERATOR, [admin(Admin::HoldTakers { market: MarketId(0), holds: true })]);
+    venue.send(BOB, [limit(1, Side::Sell, MARK, 100)]);
+    venue.close();
+    let open = Op::OpenSubAccount("desk".into());
+    for op in [open, immediate(Side::Buy, MARK, 100), under("out", Funds::Withdraw(Atoms(9)))] {
+        let request = venue.request(ALICE, KeyId(0), [op]);
+        venue.run(&request);
+    }
+    let ending = venue.machine.end_restore(None, &Findings::default(), HISTORY);
+    assert!(matches!(&ending.repeated[..], [Event::Custody(it)] if it.amount == Atoms(-9)));
+}
+
+#[test]
 fn withdrawn_fees_that_the_backup_lacks_are_listed_and_fall_on_the_insurance_fund() {
     let (mut known, amount) = (Findings::default(), Atoms(200));
     known.note_paid(PaidOut { account: OPERATOR, reference: "fees".parse().unwrap(), amount });
