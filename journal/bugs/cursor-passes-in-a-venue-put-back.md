@@ -26,10 +26,10 @@ The file is only ever evidence against a folder. Where it is missing or damaged,
 
 ## Images beside a store that went on
 
-A bucket or a continuous backup is not rolled back with the hosts. So a replica that starts in doubt asks them for a block after its log's last. If there is one, it stands for no election until it has heard a leader.
+A bucket or a continuous backup is not rolled back with the hosts. So a replica that starts in doubt asks them for a block after its log's last. If there is one, it [neither stands nor backs a log without that block](old-images-pass-after-one-more-restart.md) until it has heard a leader.
 A rightful leader has every committed block, so this never delays a sound cluster. Counting the disk as lost would: two voters that were merely behind and one empty disk would then need an operator.
 
-A store that is away for 5 s says nothing. If only some replicas' stores went on, the others can still elect one of themselves.
+A store that is away for 5 s says nothing. If only a minority's stores went on, the others can still elect one of themselves.
 The tests are `images_whose_records_show_later_blocks_go_on_only_in_a_new_history` and `images_whose_backup_shows_later_blocks_elect_nobody`.
 
 ## Images, and a second founding

@@ -20,7 +20,7 @@ pub struct Config {
     pub history: HistoryId,
     /// The term and the index that its log must reach before it stands, since that history begins there.
     pub first_entry: (u64, u64),
-    /// A block that is known to have closed. No log without it can be a leader's.
+    /// For a log that is in doubt, a block that is known to have closed. No log without it can be a leader's.
     pub known_closed: Option<BlockNumber>,
     /// What to make of its disk.
     pub start: Start,

@@ -24,6 +24,7 @@ mod outbox;
 mod probes;
 mod rejoin;
 mod sequencer;
+mod shortfall;
 mod store;
 
 pub use config::{Config, Limits, Start, Timing};

@@ -43,7 +43,8 @@ pub(crate) enum Message {
         says: Says,
         marks: Marks,
     },
-    /// From a damaged log, for the entries after an index that lead to one that it has intact.
+    /// For the entries after an index that lead to a given one: the first that a damaged log has intact,
+    /// or a candidate's last.
     Borrow {
         after: u64,
         through: EntryId,

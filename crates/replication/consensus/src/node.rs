@@ -11,6 +11,7 @@ use crate::{
     message::{Ballot, Cover, Disk, Message, Report, Says},
     non_voters::NonVoters,
     rejoin::Rejoin,
+    shortfall::Shortfall,
 };
 use kestrel_log::{Doubt, Incarnation, Incarnations, LogEntry, Membership, Position, Recovered};
 use kestrel_types::{
@@ -32,6 +33,8 @@ pub struct Consensus {
     rejoin: Option<Rejoin>,
     /// Present while damage is all that is wrong with it, and it follows no leader.
     mending: Option<Mending>,
+    /// Present if its stores showed more than its log, until it hears a leader.
+    shortfall: Option<Shortfall>,
     loans: Loans,
     pace: Pace,
     ask_at: Duration,
@@ -62,6 +65,7 @@ impl Consensus {
             non_voters: NonVoters::default(),
             rejoin: None,
             mending: remains.and_then(|remains| Mending::new(remains, &engine)),
+            shortfall: config.known_closed.map(Shortfall::new),
             loans: Loans::default(),
             pace: Pace::default(),
             ask_at: Duration::ZERO,
@@ -107,6 +111,9 @@ impl Consensus {
                 self.loans.ask(&mut self.engine, from, after, through);
             }
             Message::Lent { after, through, entries } => {
+                if let (Some(shortfall), Some(first)) = (&mut self.shortfall, entries.first()) {
+                    shortfall.take(&mut self.engine, from, through, first);
+                }
                 if let Some(mending) = &mut self.mending {
                     mending.take(&mut self.engine, self.clock.now, from, (after, through), entries);
                 }
@@ -196,9 +203,14 @@ impl Consensus {
         if rejoin.is_some_and(|rejoin| rejoin.cover().is_none()) {
             return;
         }
+        if let Says::AskVote { last, .. } = says
+            && (rejoin.is_some_and(|it| !it.may_back(last))
+                || self.shortfall.as_mut().is_some_and(|it| !it.admits(engine, from, last)))
+        {
+            return;
+        }
         let (mut from_leader, mut health) = (false, None);
         match says {
-            Says::AskVote { last, .. } if rejoin.is_some_and(|it| !it.may_back(last)) => return,
             Says::AskVote { ballot, last, .. } if last >= engine.store().last() => {
                 if rejoin.is_some() {
                     tracing::debug!(%from, "may back a candidate while in doubt");
@@ -232,7 +244,7 @@ impl Consensus {
         if term == engine.term() {
             if from_leader {
                 // A store may show another run's blocks, and must not bar a follower for good.
-                self.config.known_closed = None;
+                self.shortfall = None;
                 self.election.heard_leader(now, from);
                 self.time_commits();
             } else if let Some(leading) = self.leading.as_mut().filter(|_| follows) {
@@ -284,9 +296,11 @@ impl Consensus {
 
     /// Follows up on whatever an input changed.
     fn react(&mut self) {
+        // Only a start in doubt asks the stores, so the doubt must last as long as what they said.
+        let lacks_block = self.lacked_block().is_some();
         let engine = &mut self.engine;
         let last = engine.store().last();
-        if self.rejoin.take_if(|rejoin| rejoin.is_over(last)).is_some() {
+        if self.rejoin.take_if(|rejoin| rejoin.is_over(last) && !lacks_block).is_some() {
             tracing::info!(index = last.index, "rejoined");
             engine.outbox.edit_incarnations().rejoined(self.config.id);
             engine.outbox.set_doubt(Doubt::None);
@@ -554,13 +568,12 @@ impl Consensus {
             && self.rejoin.is_none()
             && engine.is_voter()
             && (last.term, last.index) >= self.config.first_entry
-            && self.lacked_block().is_none()
             && engine.outbox.is_synced();
         may.then(|| self.election.turn(engine.members(), engine.health.lag))
     }
 
     fn lacked_block(&self) -> Option<BlockNumber> {
-        self.config.known_closed.filter(|it| *it > self.engine.store().last_block().number)
+        self.shortfall.as_ref()?.block(&self.engine)
     }
 
     /// The next thing to do.
@@ -638,21 +651,13 @@ impl Consensus {
             () => ReplicaRole::Observer,
         };
         let waiting_for = match &self.rejoin {
-            Some(rejoin) => Some(rejoin.waiting_for()),
+            Some(rejoin) => Some(rejoin.waiting_for(self.lacked_block())),
             None if leads || (!engine.is_leader() && self.election.is_loyal(awake)) => None,
             None if !engine.members().contains(engine.id()) => {
                 Some(crate::members::awaited_by_stranger(engine.members(), engine.id()))
             }
             None if role == ReplicaRole::Observer => Some("word from a leader".to_owned()),
-            None => Some(self.lacked_block().map_or_else(
-                || "a reachable majority of the voters".to_owned(),
-                |block| {
-                    format!(
-                        "a leader with block {block}, which its records or its backup show. If every \
-                         disk is an old image, start them with --trust-disk"
-                    )
-                },
-            )),
+            None => Some("a reachable majority of the voters".to_owned()),
         };
         Status { term: engine.term(), leader: engine.leader(), leads, role, waiting_for }
     }

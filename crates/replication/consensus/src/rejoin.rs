@@ -19,7 +19,7 @@ mod roll;
 
 use crate::Config;
 use crate::message::{Cover, EntryId, Report};
-use kestrel_types::NodeId;
+use kestrel_types::{BlockNumber, NodeId};
 use roll::Roll;
 use std::collections::BTreeSet;
 
@@ -114,12 +114,18 @@ impl Rejoin {
         cover.last = cover.last.min(found.last);
     }
 
-    pub fn waiting_for(&self) -> String {
+    /// `lacked` is a block that its stores show and its log does not.
+    pub fn waiting_for(&self, lacked: Option<BlockNumber>) -> String {
         let list =
             |ids: Vec<NodeId>| ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         let (roll, members) = (&self.roll, self.roll.committed());
         if self.cover.is_some() && !members.contains(self.id) {
             crate::members::awaited_by_stranger(members, self.id)
+        } else if let Some(block) = self.cover.and(lacked) {
+            format!(
+                "a leader with block {block}, which its records or its backup show. If every disk \
+                 is an old image, start them with --trust-disk"
+            )
         } else if let Some(cover) = self.cover {
             format!("a leader to send it the log up to entry {}", cover.last.index)
         } else if members.voters.is_empty() {

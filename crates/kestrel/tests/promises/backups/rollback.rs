@@ -40,7 +40,6 @@ impl Site {
     }
 
     async fn assert_images_wait(&mut self) {
-        self.bring_back(&ALL, "image");
         let says = |it: &node_wire::ReplicaStatus| {
             it.waiting_for.as_ref().is_some_and(|it| it.contains("is an old image"))
         };
@@ -104,6 +103,10 @@ async fn images_whose_records_show_later_blocks_go_on_only_in_a_new_history() {
         site.await_records(id).await;
     }
     site.reboot_without_data();
+    site.bring_back(&ALL, "image");
+    site.assert_images_wait().await;
+    site.kill(&ALL);
+    site.start(&ALL);
     site.assert_images_wait().await;
 
     site.kill(&ALL);
@@ -121,5 +124,6 @@ async fn images_whose_backup_shows_later_blocks_elect_nobody() {
     site.shipped_moment(text(folder.path())).await;
     site.reboot_without_data();
     site.lose_records();
+    site.bring_back(&ALL, "image");
     site.assert_images_wait().await;
 }

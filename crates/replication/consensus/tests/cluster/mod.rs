@@ -5,8 +5,8 @@
 
 use kestrel_consensus::{Committed, Config, Consensus, Effect, Now, PeerMessage, Start, Status};
 use kestrel_disk::SimDisk;
-use kestrel_log::{Body, Log, LogEntry, Options, Position, Witness, Write};
-use kestrel_types::{Entry, Genesis, Millis, NodeId, RoundTrip, Rules, codec::Packer};
+use kestrel_log::{Body, Doubt, Log, LogEntry, Options, Position, Witness, Write};
+use kestrel_types::{BlockNumber, Entry, Genesis, Millis, NodeId, RoundTrip, Rules, codec::Packer};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -31,6 +31,8 @@ pub struct Node {
     pub sync_ms: u64,
     pub lag: Option<Duration>,
     pub frozen: bool,
+    /// The last block that its stores show.
+    pub recorded: Option<BlockNumber>,
     inbox: Vec<(u64, PeerMessage)>,
 }
 
@@ -89,6 +91,7 @@ impl Cluster {
             sync_ms: 2,
             lag: Some(Duration::ZERO),
             frozen: false,
+            recorded: None,
             inbox: Vec::new(),
         })
     }
@@ -113,6 +116,7 @@ impl Cluster {
         let options = Options { segment_bytes: 2_000, ..Options::new(NodeId(id), seed) };
         let witness = Witness::on(Arc::new(node.memory.clone()));
         let (log, recovered) = Log::open(Arc::new(node.disk.clone()), witness, options).unwrap();
+        config.known_closed = node.recorded.filter(|_| recovered.state.doubt != Doubt::None);
         let executed = Position::default();
         let consensus = Consensus::new(config, recovered, &executed, now);
         let (unsynced, trials, reads) = Default::default();
@@ -123,7 +127,7 @@ impl Cluster {
     /// Stops a replica, and has its log say that it is current.
     pub fn clear_doubt(&mut self, id: u64) {
         self.edit_state(id, |state| {
-            state.doubt = kestrel_log::Doubt::None;
+            state.doubt = Doubt::None;
             state.incarnations.renew(NodeId(id), u64::MAX);
         });
     }
