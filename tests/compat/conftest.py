@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -42,6 +43,24 @@ def freeze(pid: int) -> None:
 
     os.kill(pid, signal.SIGSTOP)
     eventually(lambda: not any(map(runs, Path(f"/proc/{pid}/task").iterdir())), gap=0.001)
+
+
+@cache
+def lease_ports() -> tuple[socket.socket, Iterator[int]]:
+    """Takes a run of ports as a local cluster does, until this process ends."""
+    for first in range(29_900, 7_399, -100):
+        with suppress(OSError), ExitStack() as held:
+            guard = held.enter_context(socket.create_server(("127.0.0.1", first + 99)))
+            for port in reversed(range(first, first + 99)):
+                socket.create_server(("127.0.0.1", port)).close()
+            held.pop_all()
+            return guard, iter(range(first, first + 99))
+    raise RuntimeError("no loopback ports are free")
+
+
+def free_port() -> int:
+    """One that stays free. Any outgoing connection may take a port that the kernel has chosen."""
+    return next(lease_ports()[1])
 
 
 def hold_ports(file: Path, stack: ExitStack) -> None:

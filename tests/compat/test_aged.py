@@ -302,9 +302,10 @@ def test_a_restore_fails_if_the_replicas_own_bucket_lacks_the_backups_records(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     place = ["--records", "s3://venue/kept"]
-    with s3_server(tmp_path, use_s3(monkeypatch)) as bucket:
+    with s3_server(tmp_path, use_s3(monkeypatch)) as bucket, ExitStack() as held:
         bucket.make_bucket("venue")
         with running(tmp_path, "--archive-mib", "1", *place) as venue:
+            hold_ports(venue.dir / "cluster.toml", held)
             churner, data, backup = venue.exchange(0), venue.dir / "replica-1", tmp_path / "backup"
 
             def has_aged() -> bool:

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import BINARY, Venue, running
 from minio import Minio
+from test_makers import frozen
 from test_records import s3_server, use_s3
 
 
@@ -27,8 +28,8 @@ class Site:
         return backup.returncode, said
 
     def interrupt(self, replica: int, prefix: str) -> None:
-        """A backup marks its place, and then waits for a new block."""
-        with self.start(replica, prefix) as backup:
+        """A backup marks its place, and then waits for a block that cannot come."""
+        with frozen(self.venue, f"replica-{replica}"), self.start(replica, prefix) as backup:
             while backup.poll() is None and not any(self.bucket.list_objects("backups", prefix)):
                 pass
             backup.kill()

@@ -117,7 +117,7 @@ def test_a_resend_gets_its_first_answer_after_its_nonce_has_aged_out(venue: Venu
     request = signed(key, buy("2000"), nonce)
     first = venue.post("/exchange", request).text
     assert "resting" in first
-    time.sleep(max(0, nonce + 2 * DAY_MS + 100 - now()) / 1000)
+    eventually(lambda: venue.info(type="exchangeStatus")["time"] > nonce + 2 * DAY_MS + 1)
     assert venue.post("/exchange", request).text == first
     assert "Invalid nonce" in refusal(venue, signed(key, buy("2001"), nonce + 1))
 

@@ -21,7 +21,7 @@ def test_known_user_events_repeat_no_missed_fill(venue: Venue) -> None:
     taker = venue.exchange(1)
     rest(venue.exchange(0), "ETH", False, 2, [2500])
     missed = status(taker.order("ETH", True, 1, 2500, IOC))["filled"]["oid"]
-    after = venue.info(type="userFills", user=taker.wallet.address)[0]["time"] + 2_000
+    after = venue.info(type="userFills", user=taker.wallet.address)[0]["time"] + 4_000
     eventually(lambda: venue.info(type="l2Book", coin="ETH")["time"] > after)
     with follow(venue, "userEvents", user=taker.wallet.address) as socket:
         taker.order("ETH", True, 1, 2500, IOC)

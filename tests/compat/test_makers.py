@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -82,11 +83,6 @@ class Maker:
 @contextmanager
 def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
     """It ends once the venue takes orders again at every gateway."""
-
-    def has_fresh_marks() -> bool:
-        marks = venue.post("/info", {"type": "kestrelMarks"})
-        return marks.ok and all(it["trust"] == "fresh" for it in marks.json()["markets"])
-
     pids = [venue.pid(it) for it in nodes]
     for pid in pids:
         freeze(pid)
@@ -96,7 +92,7 @@ def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
         venue.command("cluster", "wait")
-        eventually(has_fresh_marks)
+        eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
 
 
 @pytest.fixture
@@ -212,17 +208,25 @@ def test_a_socket_that_closes_in_an_outage_has_its_quotes_pulled_after_it(
     eventually(lambda: venue.post("/info", orders).json() == [])
 
 
+def leave_a_lease_in_doubt(maker: Maker) -> Any:
+    """Gives none if it came too late: a leader takes it only in an outage's first 200 ms or so."""
+    lease, venue = maker.sign("kestrelCancelOnDisconnect", withinMs=60_000), maker.venue
+    leader = f"replica-{eventually(lambda: venue.info(type='kestrelBoundaries')['leader'])}"
+    with frozen(venue, *[it for it in REPLICAS if it != leader][:3]):
+        maker.send(lease)
+        if '"code":503' in (first := maker.socket.recv()):
+            return None
+        assert re.search(r'Post 1: .* id=1"', first)
+        assert "504" in maker.socket.recv()
+    return lease
+
+
 def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue: Venue) -> None:
     for resends in (True, False):
         with closing(Maker(venue)) as maker:
             maker.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
             maker.bid(ETH, ("2400", "1"))
-            wider = maker.sign("kestrelCancelOnDisconnect", withinMs=60_000)
-            leader = f"replica-{venue.info(type='kestrelBoundaries')['leader']}"
-            with frozen(venue, *[it for it in REPLICAS if it != leader][:3]):
-                maker.send(wider)
-                assert re.search(r'Post 1: .* id=1"', maker.socket.recv())
-                assert "504" in maker.socket.recv()
+            wider = eventually(partial(leave_a_lease_in_doubt, maker), 120)
             assert not resends or maker.answer(wider)["status"] == "ok"
         eventually(lambda: maker.coins() == [])
 

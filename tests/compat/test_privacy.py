@@ -18,11 +18,11 @@ import pytest
 import requests
 import websocket
 from chaos_clients import over_http
-from conftest import BINARY, Venue, eventually, freeze, running
+from conftest import BINARY, Venue, eventually, free_port, freeze, running
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from test_guards import buy, signed
-from test_tokens import free_ports
+from test_makers import frozen
 from trading import GTC, IOC, now, rest, status
 
 REMOTE = {"X-Forwarded-For": "192.0.2.1"}
@@ -119,10 +119,10 @@ def test_what_ran_with_a_token_tells_nothing_without_it(venue: Venue) -> None:
 @contextmanager
 def public_gateway(venue: Venue) -> Iterator[str]:
     """The URL of another process of gateway 2, which shows every account to anybody."""
-    text, ports = (venue.dir / "cluster.toml").read_text(), free_ports(2)
+    text = (venue.dir / "cluster.toml").read_text()
     for address in tomllib.loads(text)["gateway"][1].values():
         if isinstance(address, str):
-            text = text.replace(f'"{address}"', f'"127.0.0.1:{next(ports)}"')
+            text = text.replace(f'"{address}"', f'"127.0.0.1:{free_port()}"')
     (file := venue.dir / "public.toml").write_text(text)
     words: list[str | Path] = ["gateway", "--cluster", file, "--id", "2", "--public-accounts"]
     with subprocess.Popen([BINARY, *words]) as gateway:
@@ -161,7 +161,7 @@ def test_a_tokens_url_works_however_a_client_extends_it(venue: Venue, join: Any)
 
 
 def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Venue) -> None:
-    maker, taker, gateway = venue.exchange(6), venue.exchange(7), venue.pid("gateway-2")
+    maker, taker = venue.exchange(6), venue.exchange(7)
     for _ in range(3):
         token, start = new_token(venue, 6), now()
         read = {"type": "userFillsByTime", "user": maker.wallet.address, "startTime": start}
@@ -172,15 +172,12 @@ def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Ve
 
         assert all(ask(it).ok for it in sessions)
         with ThreadPoolExecutor(len(sessions)) as pool:
-            freeze(gateway)
-            try:
+            with frozen(venue, "gateway-2"):
                 run(venue, 6, "token", "revoke", str(token["id"]), "--gateway", "1")
                 rest(maker, "SOL", False, 1, [150])
                 assert "filled" in status(taker.order("SOL", True, 1, 150, IOC))
                 answers = pool.map(ask, sessions)
                 sleep(0.3)
-            finally:
-                os.kill(gateway, signal.SIGCONT)
             assert [it.json() for it in answers if it.ok and it.json()] == []
 
 

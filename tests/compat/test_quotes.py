@@ -42,9 +42,11 @@ def test_no_nonce_from_the_future_locks_a_signer_out(venue: Venue) -> None:
         response = venue.post("/exchange", signed(key, {"type": "noop"}, nonce))
         return bool(response.json()["status"] == "ok")
 
-    with ThreadPoolExecutor(32) as pool:
-        assert all(pool.map(runs, range(start + 3_600_000, start + 3_600_140)))
-        assert all(pool.map(runs, range(start - 200, start)))
+    nonces = [*range(start + 3_600_000, start + 3_600_140), *range(start - 200, start)]
+    with ThreadPoolExecutor(20) as pool:
+        # In rounds, since a nonce that 128 others overtake is rightly refused.
+        for at in range(0, len(nonces), 20):
+            assert all(pool.map(runs, nonces[at : at + 20]))
     assert runs(now())
 
 

@@ -1,12 +1,21 @@
 """Both clients account for every atom of an account's equity, funding included."""
 
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any
 
-from conftest import Venue, eventually
+import pytest
+from conftest import Venue, eventually, running
 from hyperliquid.info import Info
 from reconcile import await_funding, by_ccxt, by_the_sdk, total
 from trading import IOC, cancel, connect, rest
+
+
+@pytest.fixture(scope="module")
+def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
+    """An oracle could put an old mark back between two reads."""
+    with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
+        yield venue
 
 
 def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
@@ -48,7 +57,11 @@ def test_a_run_with_funding_adds_up_exactly(venue: Venue) -> None:
         unchanged = [it for it in later if it["szi"] == held["position"]["szi"]]
         assert totals["allTime"] == totals["sinceOpen"] == total(payments, "usdc")
         assert totals["sinceChange"] == total(unchanged, "usdc") < 0
-        streamed = [it["usdc"] for message in heard for it in message["data"]["fundings"]]
-        assert streamed == [it["usdc"] for it in payments]
+
+        def streamed() -> list[str]:
+            return [it["usdc"] for message in heard for it in message["data"]["fundings"]]
+
+        eventually(lambda: len(streamed()) >= len(payments))
+        assert streamed() == [it["usdc"] for it in payments]
     finally:
         info.disconnect_websocket()

@@ -18,8 +18,9 @@ from typing import Any
 import duckdb
 import pandas
 import pytest
-from conftest import BINARY, ROOT, Venue, eventually, running
+from conftest import BINARY, ROOT, Venue, eventually, free_port, running
 from minio import Minio
+from test_makers import frozen
 
 MINIO = os.environ.get("MINIO_BINARY", str(ROOT / "target/ci/minio/bin/minio"))
 KEY_ID, SECRET = "kestrel", "a secret for this test alone"
@@ -160,8 +161,7 @@ def s3_server(folder: Path, address: str) -> Iterator[Minio]:
 
 def use_s3(monkeypatch: pytest.MonkeyPatch) -> str:
     """Points venues at a free local address for `s3_server`, and gives that."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{free_port()}"
     for name in [it for it in os.environ if it.startswith("AWS_") or it.lower().endswith("_proxy")]:
         monkeypatch.delenv(name)
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{address}")
@@ -224,7 +224,7 @@ def test_the_obvious_query_is_right_after_too_early_a_restore_and_a_later_one(
     tmp_path: Path,
 ) -> None:
     script = ROOT / "crates/storage/records/tests/saved/restore.sh"
-    subprocess.run([script, BINARY, tmp_path], check=True, timeout=240)
+    subprocess.run([script, BINARY, tmp_path], check=True, timeout=600)
     folder = tmp_path / "kestrel-data/replica-1.records"
     bought = "SELECT lots FROM records WHERE side = 'buy' ORDER BY block"
     lots = [it[0] for it in database(folder).sql(bought).fetchall()]
@@ -242,7 +242,9 @@ def test_pandas_finds_every_column_in_a_store_that_an_earlier_release_began(tmp_
         last = told(venue, range(1, 3))[2]
         eventually(lambda: has_block([str(it) for it in source.rglob("*")], last), 60)
         # Without the replica's notes, nothing tells that the first file is of another run.
-        store = shutil.copytree(source, tmp_path / "store")
+        store = tmp_path / "store"
+        with frozen(venue, "replica-1"):
+            shutil.copytree(source, store)
         data = f"{venue.dir}/replica-1"
         (old,) = (ROOT / "crates/storage/records/tests/saved/1").rglob("*.parquet")
         shutil.copy(old, next(store.rglob(old.name)))

@@ -22,6 +22,7 @@ from hyperliquid.exchange import Exchange
 from hyperliquid.utils.error import ServerError
 from hyperliquid.utils.signing import sign_l1_action, sign_withdraw_from_bridge_action
 from test_guards import buy, signed
+from test_makers import frozen
 from test_privacy import new_token, prices, run
 from trading import GTC, IOC, now, rest, status
 
@@ -85,7 +86,7 @@ def test_a_revoked_token_only_cancels_and_settles_resends(venue: Venue) -> None:
 def test_a_gateway_that_was_frozen_takes_no_order_with_a_token_revoked_meanwhile(
     venue: Venue,
 ) -> None:
-    key, gateway = venue.wallets[1]["private_key"], venue.pid("gateway-2")
+    key = venue.wallets[1]["private_key"]
     for _ in range(3):
         token, sessions = new_token(venue, 1), [requests.Session() for _ in range(8)]
 
@@ -95,14 +96,11 @@ def test_a_gateway_that_was_frozen_takes_no_order_with_a_token_revoked_meanwhile
 
         assert {post(at, buy("0")) for at in range(8)} == {200}
         with ThreadPoolExecutor(8) as pool:
-            freeze(gateway)
-            try:
+            with frozen(venue, "gateway-2"):
                 time.sleep(1.5)
                 run(venue, 1, "token", "revoke", str(token["id"]), "--gateway", "1")
                 answers = pool.map(post, range(8), [buy("2000")] * 8)
                 time.sleep(0.3)
-            finally:
-                os.kill(gateway, signal.SIGCONT)
             assert 200 not in list(answers)
     assert prices(venue, 1) == []
 

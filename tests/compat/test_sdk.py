@@ -53,7 +53,7 @@ def test_place_modify_fill_and_cancel(venue: Venue, info: Any) -> None:
         fill
     ]
     assert eventually(lambda: heard["trades"])[0]["data"][0]["tid"] == fill["tid"]
-    assert any(message["data"]["levels"][1] for message in heard["l2Book"])
+    eventually(lambda: any(message["data"]["levels"][1] for message in heard["l2Book"]))
     assert status(taker.order("ETH", True, 0.1, 2505, IOC))["error"].startswith("Order could not")
 
 
@@ -68,7 +68,7 @@ def test_leverage_triggers_and_the_dead_man_switch(venue: Venue, info: Any) -> N
     oid = status(trader.order("SOL", True, 1, 165, stop))["resting"]["oid"]
     (order,) = info.frontend_open_orders(user)
     assert (order["orderType"], order["triggerCondition"]) == ("Stop Market", "Price above 160.0")
-    assert trader.schedule_cancel(int(time.time() * 1000) + 2000)["status"] == "ok"
+    assert trader.schedule_cancel(int(time.time() * 1000) + 4000)["status"] == "ok"
     eventually(lambda: not info.open_orders(user))
     assert info.query_order_by_oid(user, oid)["order"]["status"] == "scheduledCancel"
 

@@ -85,17 +85,11 @@ def test_look_ups_of_signers_wait_their_turn(venue: Venue) -> None:
         "type": "action",
         "payload": {"action": action, "nonce": nonce, "signature": signature},
     }
-    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
     with connect(venue) as socket:
-        for pid in pids:
-            freeze(pid)
-        try:
+        with frozen(venue, *REPLICAS):
             for number in range(1_000):
                 socket.send(json.dumps({"method": "post", "id": number, "request": request}))
             time.sleep(0.3)
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
         answers = [str(socket.recv()) for _ in range(1_000)]
         assert not [it for it in answers if "too many queries" in it]
         assert any("does not exist" in it for it in answers)
@@ -151,17 +145,11 @@ def test_a_socket_tells_an_orders_fills_before_its_end(venue: Venue) -> None:
 
 def test_a_socket_with_prices_outlives_the_loss_of_every_replica(venue: Venue) -> None:
     """The official SDK never reconnects."""
-    pids = [venue.pid(f"replica-{it}") for it in range(1, 6)]
     with connect(venue) as socket:
         say(socket, method="subscribe", subscription={"type": "allMids"})
-        for pid in pids:
-            freeze(pid)
-        try:
+        with frozen(venue, *REPLICAS):
             eventually(lambda: venue.post("/info", {"type": "meta"}).status_code == 503)
             time.sleep(1)
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
         assert [json.loads(socket.recv())["channel"] for _ in range(8)] == ["allMids"] * 8
 
 

@@ -5,12 +5,11 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 import time
 import tomllib
 from collections.abc import Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -21,7 +20,7 @@ import ccxt.pro
 import pytest
 import requests
 import websocket
-from conftest import BINARY, eventually
+from conftest import BINARY, eventually, free_port
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
@@ -77,21 +76,13 @@ class Bot:
         return str(tomllib.loads((self.venue.dir / self.key).read_text())["account"])
 
 
-def free_ports(count: int) -> Iterator[int]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return iter([it.getsockname()[1] for it in sockets])
-
-
 @pytest.fixture(scope="module")
 def deployed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Deployment]:
-    venue, ports = Deployment(tmp_path_factory.mktemp("deployed")), free_ports(7)
+    venue = Deployment(tmp_path_factory.mktemp("deployed"))
     venue.run("init", "prod", "--replicas", "r1,r2,r3", "--gateways", "g1,g2")
     file = venue.dir / "prod/cluster.toml"
     text = re.sub(
-        r'(address|http) = ".*"', lambda it: f'{it[1]} = "{HOST}:{next(ports)}"', file.read_text()
+        r'(address|http) = ".*"', lambda it: f'{it[1]} = "{HOST}:{free_port()}"', file.read_text()
     )
     file.write_text(text)
     for certificate in venue.dir.glob("prod/keys/gateway-*.pem"):
@@ -233,11 +224,12 @@ def test_revoking_ends_a_token_on_every_gateway_and_no_file_holds_it(deployed: D
     assert "success" in str(exchange.cancel("BTC", order["oid"])), "a revoked bot can still cancel"
 
     secrets = [it["token"].split("-")[1] for it in (bot.token, spare)]
+    spellings = [*map(str.encode, secrets), *map(bytes.fromhex, secrets)]
     for file in filter(Path.is_file, deployed.dir.rglob("*")):
-        content = file.read_bytes()
-        assert not any(it.encode() in content or bytes.fromhex(it) in content for it in secrets), (
-            file
-        )
+        # The replicas replace and remove files meanwhile.
+        with suppress(FileNotFoundError):
+            content = file.read_bytes()
+            assert not any(it in content for it in spellings), file
 
 
 def test_both_clients_reconcile_a_run_with_funding_through_a_token(deployed: Deployment) -> None:

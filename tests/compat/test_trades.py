@@ -87,7 +87,8 @@ def test_a_follower_that_stops_reading_is_told_why_it_is_closed(venue: Venue) ->
     with closing(narrow_link(venue, STREAM)) as link, ThreadPoolExecutor(1) as pool:
         sweeps = [pool.submit(sweep, venue, 15) for _ in range(2)]
         link.recv()
-        time.sleep(14)
+        # The socket is closed 10 s after its buffers are full, and its last words wait for 10 s.
+        time.sleep(17)
         last = b""
         while (frame := link.recv_frame()).opcode != websocket.ABNF.OPCODE_CLOSE:
             last = frame.data

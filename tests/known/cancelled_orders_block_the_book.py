@@ -4,6 +4,8 @@ Trigger: an account rests 900,000 bids at 19, and cancels all. Once that is ackn
 Right: the offer rests, and the book shows no bid. With CONTROL=1 there are 3,000 bids.
 """
 
+import itertools
+
 from suspects_tools import *
 from venue import *
 
@@ -12,11 +14,16 @@ def case(venue: Venue) -> str:
     venue.market("BTC", 20)
     venue.cli("admin", "limits", "--open-orders", 1_000_000)
     maker, other = venue.trader(10_000_000), venue.trader(10_000)
-    link, count = Native(venue, maker.key), 3 if CONTROL else 900
-    link.pump(
-        ([place(1 + 1_000 * n + at, False, 19, 1) for at in range(1_000)] for n in range(count)), 10
-    )
-    need(maker.account()["open_orders"] == count * 1_000, "not all bids rest")
+    link, count, ids = Native(venue, maker.key), 3 if CONTROL else 900, itertools.count(1)
+
+    def all_rest() -> bool:
+        """Sends those that are missing, since a busy venue may refuse some."""
+        missing = count - maker.account()["open_orders"] // 1_000
+        bids = ([place(next(ids), False, 19, 1) for _ in range(1_000)] for _ in range(missing))
+        link.pump(bids, 10)
+        return bool(maker.account()["open_orders"] >= count * 1_000)
+
+    need(until(all_rest, 240), "not all bids rest")
     offer = other.sign(batch(wire(0, False, 1, 18)))
     need(link.request([CANCEL_ALL])[0] == ANSWERED, "the cancel-all got no answer")
     shown = [(level["px"], level["sz"]) for level in venue.info("l2Book", coin="BTC")["levels"][0]]

@@ -29,11 +29,13 @@ def case(venue: Venue) -> str:
     for _ in range(3):
         need(caller.queue(made["program"], gas=gas, late_gas=0), "the call was refused")
     start = last = time.monotonic()
-    while last < start + 15:
-        if link.request([place(1 + len(waits), False, 90, 1)])[0] == ANSWERED:
-            waits.append(time.monotonic() - last)
-        last = time.monotonic()
-        time.sleep(0.02)
+    with contextlib.suppress(RuntimeError, OSError):
+        while last < start + 15:
+            if link.request([place(1 + len(waits), False, 90, 1)])[0] == ANSWERED:
+                waits.append(time.monotonic() - last)
+                last = time.monotonic()
+            time.sleep(0.02)
+    waits.append(time.monotonic() - last)
     if max(waits) > 0.7:
         raise Wrong(f"an order waited {max(waits):.1f} s for a program's computing")
     return f"the longest wait was {max(waits):.2f} s"

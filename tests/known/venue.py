@@ -183,11 +183,7 @@ class Venue:
             for n in range(1, count + 1):
                 text = text.replace(f':{old + n}"', f':{self.base + new + n}"')
         self.file.write_text(text)
-        for n in range(1, 6):
-            self.start_replica(n, "--create")
-        for n in (1, 2):
-            self.start_gateway(n)
-        self.wait_level()
+        self.start_all("--create")
         limits = ("admin", "limits", "--price-age-ms", self.price_age_ms)
         if self.price_age_ms and not self.cli(*limits, must=False):
             # Settings cannot change before rules 4, so the oracle keeps the marks fresh instead.
@@ -255,6 +251,8 @@ class Venue:
         for n in (1, 2):
             self.start_gateway(n)
         self.wait_level()
+        for n in (1, 2):
+            until(functools.partial(self.cli, "venue", "--gateway", n, must=False), 30)
 
     def kill(self, *names: str, how: signal.Signals = signal.SIGKILL) -> None:
         processes = [self.processes[name] for name in names]

@@ -20,7 +20,7 @@ const dir = mkdtempSync(join(tmpdir(), "kestrel-console-"));
 const MARKUP = "<img src=x onerror=alert(1)>";
 const pids = new Map();
 const [requested, errors] = [[], []];
-let up, browser, page, base, otherGateway, operatorsPage;
+let up, browser, page, base, otherGateway, operatorsPage, abortedCall;
 
 const kestrel = (...args) =>
   spawnSync(binary, [...args, "--cluster", join(dir, "cluster.toml")], { encoding: "utf8" });
@@ -187,7 +187,8 @@ test("a program's words stay text", async () => {
     `text:${MARKUP}`,
   );
   assert.match(deployed.stderr, /aborted/);
-  await shows("#receipts td", MARKUP);
+  const receipt = page.locator("#receipts tr", { hasText: MARKUP });
+  abortedCall = await receipt.locator("td").first().textContent();
   assert.equal(await page.locator("main img").count(), 0);
 });
 
@@ -206,8 +207,8 @@ async function search(on, call) {
 }
 
 test("a receipt is found by its number, and only the operator and its sender are told why it reverted", async (t) => {
-  const reverted = page.locator("#receipts tr", { hasText: "the program aborted" });
-  const call = await reverted.first().locator("td").first().textContent();
+  // Calls of the traffic abort too, but have another sender.
+  const call = abortedCall;
   assert.equal(page.url(), `${base}/`);
   assert.match(await search(page, call), /the program aborted/);
   assert.match(await search(page, "1"), /committed/);
@@ -332,9 +333,10 @@ test("it is not green while stale marks reject orders", async () => {
   await shows("#health.bad", "Not taking orders: stale marks");
   await shows("#troubles li", "no fresh price for BTC");
   await screenshot("stale-marks");
-  assert.equal(kestrel("admin", "limits", "--price-age-ms", "5000").status, 0);
+  // Later tests stop `up`, and with it the oracle.
+  assert.equal(kestrel("admin", "limits", "--price-age-ms", "3600000").status, 0);
   await shows("#health.good", "Taking orders");
-  assert.equal(await page.locator("#troubles").isVisible(), false);
+  await page.locator("#troubles").waitFor({ state: "hidden" });
 });
 
 test("it does not say that it takes orders while markets are closed or jumping", async () => {
@@ -416,9 +418,8 @@ test("it carries on through the leader's death", async () => {
   up.kill("SIGSTOP");
   const old = await idOf("leader");
   kill(`replica-${old}`);
-  await shows("#health", "Taking orders · 4 of 5");
   await shows("#troubles li", `replica down, replica ${old}`);
-  assert.equal(await page.locator("#health").getAttribute("class"), "slow");
+  await shows("#health.slow", "Taking orders · 4 of 5");
   assert.equal(await idOf("unreachable"), old);
   assert.notEqual(await idOf("leader"), old);
   await blocksAdvance();

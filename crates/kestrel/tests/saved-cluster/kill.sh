@@ -42,14 +42,20 @@ until ls kestrel-data/replica-{1..5}/checkpoint/manifest >/dev/null 2>&1; do sle
 as 4 order sell 0.2 BTC 65050
 # These hold no position, so their calls commit however stale the prices are when they settle.
 for account in 5 6 7; do
-    as "$account" program call 13 --example lender --spend 100 '{"supply": {"amount": 100000000}}' \
-        --timeout 2 >/dev/null 2>&1 &
+    "$binary" program call 13 --example lender --spend 100 '{"supply": {"amount": 100000000}}' \
+        --key "kestrel-data/keys/account-$account.key" --timeout 60 >/dev/null 2>&1 &
+    callers+=($!)
 done
-until kestrel venue --json | grep -q '"queued_calls":3'; do sleep 0.02; done
+# They wait together for about a second, which a busy host may miss.
+until kestrel venue --json | grep -q '"queued_calls":3'; do
+    kill -0 "${callers[@]}" 2>/dev/null || { echo "The calls have settled." && break; }
+    sleep 0.02
+done
 sleep 0.3
 # The supervisor first, or it may start a node again.
 mapfile -t nodes < <(pgrep -P "$venue")
 kill -9 "$venue" "${nodes[@]}"
+kill -9 "${callers[@]}" 2>/dev/null || true
 # A process holds its folder's lock until its last thread has let go of its files.
 for node in "${nodes[@]}"; do
     while compgen -G "/proc/$node/task/*/fd/*" >/dev/null; do sleep 0.1; done
