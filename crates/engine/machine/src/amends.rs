@@ -149,8 +149,10 @@ impl Machine {
         self.amend_knowing(&restore.amends, known);
         for &key in &restore.unsure_keys {
             if let Some(row) = self.keys.get(key).filter(|it| !it.revoked) {
-                self.keys.put(key, KeyRow { grant: UNKNOWN_KEY, revoked: true, ..row });
+                // What ends with a key depends on its role, so that is forgotten only afterwards.
+                self.keys.put(key, KeyRow { revoked: true, ..row });
                 self.end_rights_of(key);
+                self.keys.put(key, KeyRow { grant: UNKNOWN_KEY, revoked: true, ..row });
             }
         }
         restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));

@@ -2,7 +2,7 @@
 
 use crate::{
     operators::{add, under},
-    restores::reloaded,
+    restores::{HISTORY, reloaded},
     venue::*,
 };
 use kestrel_examples::probe::*;
@@ -33,6 +33,18 @@ fn a_revoked_keys_queued_call_is_cancelled_and_no_other() {
     assert_eq!(reverts_after_revoking(with_calls(Rules(5))), [None, None]);
     let venue = reloaded(with_calls(Rules::NEWEST));
     assert_eq!(reverts_after_revoking(venue), [None, Some(Revert::Expired)]);
+}
+
+#[test]
+fn a_restore_cancels_the_queued_call_of_a_key_that_its_last_entries_added() {
+    for (rules, revert) in [(Rules(5), None), (Rules::NEWEST, Some(Revert::Expired))] {
+        let mut venue = with_calls(rules);
+        venue.apply(Entry::Branch(HISTORY));
+        let restore = Restore { unsure_keys: vec![(BOB, SECOND)], ..Restore::default() };
+        venue.apply(Entry::Restore(restore.into()));
+        let reverts = Vec::from_iter(venue.seal(2).into_iter().map(|it| it.outcome.err()));
+        assert_eq!(reverts, [None, revert], "{rules}");
+    }
 }
 
 #[test]

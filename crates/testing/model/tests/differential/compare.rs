@@ -39,14 +39,18 @@ pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
 pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
     let deadline = Instant::now() + Duration::from_secs(20);
     // Without some steps, a restore may name an unknown account, which is another failure.
-    let panics = |steps: &[Step]| run(steps, seed).err().map(|it| it == "a panic");
-    let at_first = panics(&steps);
+    let kind = |steps: &[Step]| {
+        let why = run(steps, seed).err()?;
+        let differing = why.lines().nth(1).and_then(|it| it.split('{').next()).unwrap_or_default();
+        Some((why == "a panic", differing.replace(|it: char| it.is_ascii_digit(), "")))
+    };
+    let at_first = kind(&steps);
     let mut cut = steps.len() / 2;
     while cut > 0 {
         let mut end = steps.len();
         while end >= cut && Instant::now() < deadline {
             let shorter = [&steps[..end - cut], &steps[end..]].concat();
-            if panics(&shorter) == at_first {
+            if kind(&shorter) == at_first {
                 steps = shorter;
             }
             end -= cut;
@@ -59,7 +63,7 @@ pub fn explain(mut steps: Vec<Step>, seed: u64) -> String {
             let mut shorter = steps.clone();
             let Step::Request(request) = &mut shorter[at] else { unreachable!() };
             request.ops.remove(op);
-            if panics(&shorter) == at_first {
+            if kind(&shorter) == at_first {
                 steps = shorter;
             }
         }

@@ -62,7 +62,9 @@ fn agree_on(history: impl Fn(u64) -> Vec<Step> + Sync, default: Range<u64>, must
                     *seen.lock().unwrap().entry(name).or_default() += count;
                 }),
                 Err(_) if next.swap(u64::MAX / 2, Ordering::Relaxed) >= u64::MAX / 2 => return,
-                Err(_) => panic!("seed {seed}: {}", compare::explain(script, seed)),
+                Err(why) => {
+                    panic!("seed {seed}: {why}\nshrunken: {}", compare::explain(script, seed))
+                }
             }
         }
     };
