@@ -50,20 +50,29 @@ fn a_control_says_that_it_has_run_and_a_dry_run_that_reverts_fails_unread() {
 }
 
 #[test]
-fn a_backup_and_its_restore_finish_whatever_becomes_of_their_outputs() {
+fn a_backup_finishes_unread_and_a_restore_only_if_it_can_print_its_list() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     let restore = "restore --cluster kestrel-data/cluster.toml --id 1 --from backup";
     says_that_it_has_run(up.dir, "backup --data kestrel-data/replica-1 --to backup");
     says_that_it_has_run(up.dir, &format!("{restore} --data restored"));
-    for line in [
-        "backup --data kestrel-data/replica-1 --to second",
-        "verify second",
-        &format!("{restore} --data third"),
-    ] {
-        let status = kestrel(up.dir, line).stdout(closed_pipe()).stderr(full_disk()).status();
-        assert_eq!(status.unwrap().code(), Some(0), "{line}");
+    let unread = |line: &str, errors| {
+        kestrel(up.dir, line).stdout(closed_pipe()).stderr(errors).status().unwrap().code()
+    };
+    for line in ["backup --data kestrel-data/replica-1 --to second", "verify second"] {
+        assert_eq!(unread(line, full_disk()), Some(0), "{line}");
     }
+
+    up.play("admin deposit 1 500 --reference wire => deposited 500");
+    up.play("backup --data kestrel-data/replica-1 --to later => backed up");
+    let line = format!("{restore} --data third --abandoned later");
+    for errors in [full_disk(), closed_pipe()] {
+        assert_eq!(unread(&line, errors), Some(1));
+        assert!(!up.run("verify third").0);
+    }
+    let (code, said) = unshown(up.dir, &line, closed_pipe());
+    assert!(code == Some(0) && said.contains("wire, is abandoned; send it again"), "{said}");
+    up.play("verify third => are sound");
 }
 
 #[test]
