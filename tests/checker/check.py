@@ -23,6 +23,7 @@ from codec import decode, encode, tag
 TICK, M, WHOLE = 10_000, 10**6, 2**36 - 1
 FORCED = lambda tid: tid % 2**43 << 10 | 1023  # The oid of a fill that no order made.
 FUNDING_RATE_MAX = 5  # Millionths: an eighth of a premium of 4%, for 3 s of an hour, rounded up.
+UPGRADE_DELAY = 2000  # The probe's, in ms.
 JUMP = 10**7  # Only a restore skips so many numbers.
 block_of = lambda head: head["id"]["number"] * 2 + (head["id"]["lane"] == "slow")
 atoms, ticks, lots_of = (
@@ -448,7 +449,7 @@ class History:
         self.debtors = set()
         # Of the probe: its last call, its wake-ups by name, its code, and the programs' clock at block 0.
         self.chain, self.wake_ups, self.clock, self.upgrade, self.upgrades = b"", {}, None, None, 0
-        self.code_hash = hashlib.sha256(self.R["setup"]["probe"]).digest()
+        self.code_hash, self.users = hashlib.sha256(self.R["setup"]["probe"]).digest(), set()
         for it in self.R["queries"]:
             if tag(it["query"])[0] == "keys":
                 rule("P143 another's account is private", "Err" in it["result"], it["query"])
@@ -915,7 +916,12 @@ class History:
         queue = self.waiting[n]
         if not (found := next((it for it in queue if it["events"] == [event]), None)):
             return False
-        while queue and queue[0]["head"]["seq"] <= found["head"]["seq"]:
+        # A freeze counts from the fill that sets it off, so also at its maker's later turns.
+        while queue and (
+            queue[0]["head"]["seq"] <= found["head"]["seq"]
+            or not queue[0]["head"]["answer"]
+            and "frozen" in queue[0]["events"][0]
+        ):
             self.update(n, queue.popleft())
         return True
 
@@ -1760,7 +1766,7 @@ class History:
                     **(dict(escrow=90_000, link=due.pop(0)[2]) if n == probe and due else {}),
                 ),
             )
-        if self.upgrade and "call" not in upgrade and block >= upgrade["announced"] + 38:
+        if self.upgrade and "call" not in upgrade and not self.count_down(upgrade):
             true = [
                 {
                     "queued": (
@@ -1779,6 +1785,17 @@ class History:
             changes,
             true,
         )
+
+    def count_down(self, upgrade):
+        """Gives what is left of a delay. It waits for restricted users, unless the operator has waived that."""
+        now, is_waived = self.block // 2 * 100, upgrade.get("is_waived")
+        has_restricted = any(map(self.status, self.users))
+        if has_restricted:
+            CHECKED["delays that were waived" if is_waived else "delays that waited"] += 1
+        if is_waived or not has_restricted:
+            upgrade["left"] = max(0, upgrade["left"] - (now - upgrade["counted_to"]))
+        upgrade["counted_to"] = now
+        return upgrade["left"]
 
     def gas_prices(self, n):
         """The prices that a new call can have. The limits of wake-ups and upgrades are only bounded."""
@@ -2077,10 +2094,22 @@ class History:
             )
             and (is_last or it.get("client_id", order["client_id"]) == order["client_id"])
         )
-        turn, order["arrived"] = (
-            [it for it in events if is_its(*tag(it))],
-            (self.block, len(self.ids)),
-        )
+        turn = [it for it in events if is_its(*tag(it))]
+        if order.pop("keeps_turn", False):
+            at, first = next(
+                (at, it[3]) for at, it in enumerate(self.turns) if it[2] is order["held"]
+            )
+            rule(
+                "P217 a replaced held order fills in the replace's answer",
+                not any("filled" in it for it in first),
+                self.block,
+                n,
+                order,
+            )
+            CHECKED["kept turns that traded"] += any("filled" in it for it in turn)
+            order["held"], self.turns[at] = op, (n, order, op, turn)
+            return [it for it in events if not is_its(*tag(it))]
+        order["arrived"] = self.block, len(self.ids)
         order["held"] = (
             op
             if self.markets[order["market"]]["holds"]
@@ -2466,11 +2495,9 @@ class History:
                 if is_quote(each) and each["market"] == it["market"]:
                     each.setdefault("dead", ("P220 protection pulls all quotes", block))
         elif kind == "replaced":
-            stays = (
-                it["price"] == order["price"]
-                and it["lots"] <= order["lots"]
-                and not order.get("held")
-            )
+            shrinks = it["price"] == order["price"] and it["lots"] <= order["lots"]
+            stays = shrinks and not order.get("held")
+            order["keeps_turn"] = shrinks and not stays and op[0] in ("replace", "quote")
             if is_answer:
                 self.may_place(n, holder, order, stays)
             order.update({} if stays else dict(may_be_due=False, is_due=False))
@@ -2614,6 +2641,7 @@ class History:
             )
             if op[0] == "call" and op[1]["target"] == {"program": self.programs["probe"]}:
                 call["link"] = struct.unpack_from("<Q", call["input"], 17)[0]
+                self.users.add(n)
                 rule(
                     "P244 no call is queued behind an upgrade",
                     "call" not in (self.upgrade or ()),
@@ -2629,7 +2657,8 @@ class History:
                 sender=n,
                 hash=hashlib.sha256(new["code"]).digest(),
                 link=struct.unpack_from("<Q", new["input"], 17)[0],
-                announced=block,
+                left=UPGRADE_DELAY,
+                counted_to=(block // 2 - 1) * 100,
                 least=escrow_of(new),
             )
         elif (
@@ -2722,6 +2751,9 @@ class History:
                 )
             elif what in ("set_status", "settle_market"):
                 self.markets[detail["market"]]["status"] = detail.get("status", "settled")
+            elif what == "waive_exits":
+                if rule("P243 only an announced upgrade's wait is waived", self.upgrade, block):
+                    self.upgrade["is_waived"] = True
             elif what == "hold_takers":
                 self.markets[detail["market"]]["holds"] = detail["holds"]
             elif what in ("hold_withdrawals", "set_two_step_withdrawals"):
@@ -3306,6 +3338,14 @@ class History:
                 self.block,
                 got,
             )
+            if got["upgrade"] and self.upgrade:
+                rule(
+                    "P243 what is left of a delay is public",
+                    got["upgrade"]["left"] == self.upgrade["left"],
+                    self.block,
+                    got["upgrade"]["left"],
+                    self.upgrade,
+                )
         elif what == "funded":
             holder = self.holders[about]
             for m, it in got:
@@ -4173,6 +4213,8 @@ def judge(R):
     )
     for node, code in R["bad_syncs"]:
         rule("P2 a failed sync stops its replica", code, node, code)
+    for node, code, err in R["bad_changes"]:
+        rule("P187 no change of members counts on a hung disk", code, node, err)
     rule("the load ran whole", R["last"] and not R["harness_errors"], R["harness_errors"][:1])
 
 
@@ -4546,6 +4588,10 @@ def forgeries(R):
                 lambda it: "queued" in it["change"],
                 None,
             ),
+        ),
+        (
+            "P243 P244|P243 what is left",
+            lambda: administer("set_account_status", lambda it: it.update(status="active")),
         ),
         ("P92 P243", lambda: reply("ownership", lambda it: it.update(upgrades=it["upgrades"] + 1))),
         (

@@ -34,7 +34,7 @@ from Crypto.Hash import keccak as Keccak
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 FAULTS = "kill,kill2,freeze,gwkill,gwfreeze,cut,oneway,partial,gwcut,flap,wipe,power,nomajority,term,handover,handovers,clock,member,sealkill,moneykill"
-HARMFUL = "wipe", "wipekill", "olddisk", "power", "member", "restore"
+HARMFUL = "wipe", "wipekill", "olddisk", "power", "member", "restore", "rot", "hungmember"
 parser = argparse.ArgumentParser()
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seconds", type=int, default=120)
@@ -42,7 +42,7 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument(
     "--faults",
     default=FAULTS,
-    help="also: restore, clockall, clique, longfreeze, wipekill, olddisk, burst, and with strace slowsync, badsync, slowread; or none",
+    help="also: restore, clockall, clique, longfreeze, wipekill, olddisk, rot, burst, crowd, and with strace slowsync, badsync, slowread, hungmember; or none",
 )
 parser.add_argument("--flags", default="", help="for every replica")
 parser.add_argument("--gateway-flags", default="", help="for every gateway")
@@ -62,6 +62,11 @@ parser.add_argument(
 parser.add_argument(
     "--reuse", type=int, default=1, help="0: makers never use a live order's id again"
 )
+parser.add_argument(
+    "--shared",
+    action="store_true",
+    help="the replicas share a cold store of records, and a continuous backup",
+)
 args = parser.parse_args()
 if args.folder.exists():
     parser.error(f"{args.folder} exists; each run needs a new folder")
@@ -72,6 +77,7 @@ if os.environ.get("RECORD_NETNS") != "1":
 subprocess.run("ip link set lo up".split(), check=True)
 rng, DIR, BASE, U = random.Random(args.seed), args.folder.resolve(), venue.PORTS, 10**6
 FILE, GATEWAYS, now = DIR / "cluster.toml", (1, 2, 3), time.monotonic
+STORES = ["--cold-records", DIR / "records", "--backup-to", DIR / "continuous"]
 START, R = now(), collections.defaultdict(list)
 OFFSET = 0 if args.midnight is None else int(86400 - time.time() % 86400 - args.midnight)
 FAKETIME = (glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or [None])[0]
@@ -96,6 +102,11 @@ def venue_time():
 def note(text):
     print(f"{now() - START:7.2f} {text}", flush=True)
     R["notes"].append((now(), text))
+
+
+def record(table, sent, **entry):
+    """Keeps what was asked at `sent`, and has just been answered."""
+    R[table].append(entry | dict(sent=sent, got=now()))
 
 
 def spawn(work):
@@ -140,6 +151,7 @@ def start(node, *flags):
             2,
             "--engine-threads",
             1 + node % 3,
+            *[*STORES, "--backup-checkpoint-every", 10] * args.shared,
             *args.flags.split(),
             *flags,
         ]
@@ -291,7 +303,7 @@ async def healthy():
     for _ in range(3):
         for node in VOTERS + ["g1", "g2", "g3"]:
             start(node)
-        code, _, err = await cli("cluster", "wait", "--timeout", 20)
+        code, _, err = await cli("cluster", "wait", "--timeout", 20, "--at-most", 20)
         if not code:
             break
     W.calm_from = float("inf")
@@ -303,6 +315,32 @@ async def healthy():
 def wipe(node):
     for name in (f"data-{node}", f"data-{node}.records"):
         shutil.rmtree(DIR / name, ignore_errors=True)
+
+
+def rot(node):
+    """Flips a byte in some files of a stopped replica's log, checkpoint and archive."""
+    parts = [DIR / f"data-{node}" / it for it in ("log", "checkpoint", "archive")]
+    for _ in range(rng.randint(1, 4)):
+        files = [it for it in sorted(rng.choice(parts).glob("*")) if it.is_file()]
+        if files and (data := bytearray((path := rng.choice(files)).read_bytes())):
+            # The end of a file may be room that was set aside.
+            data[at := rng.randrange(len(data.rstrip(b"\0")) or 1)] ^= 1 << rng.randrange(8)
+            path.write_bytes(data)
+            note(f"  damaged {path.relative_to(DIR)} at {at}")
+
+
+def harm_calls(node, calls, harm):
+    """Injects a fault into these system calls of a node, until the process that it gives is ended."""
+    injection = "-e", f"trace={calls}", "-e", f"inject={calls}:{harm}"
+    return subprocess.Popen(
+        ["strace", "-qf", "-o", os.devnull, *injection, "-p", str(PROCESSES[node].pid)]
+    )
+
+
+async def end_harm(tracers):
+    [it.terminate() for it in tracers]
+    while any(it.poll() is None for it in tracers):
+        await sleep(0.05)
 
 
 async def fault(kind):
@@ -404,30 +442,21 @@ async def fault(kind):
             if kind == "slowread"
             else order[: rng.randint(1, 2 if kind == "badsync" else 3)]
         )
-        tracers = [
-            subprocess.Popen(
-                [
-                    "strace",
-                    "-qf",
-                    "-o",
-                    os.devnull,
-                    "-e",
-                    f"trace={calls}",
-                    "-e",
-                    f"inject={calls}:{harm}",
-                    "-p",
-                    str(PROCESSES[node].pid),
-                ]
-            )
-            for node in victims
-        ]
+        tracers = [harm_calls(node, calls, harm) for node in victims]
         await sleep(length + 4)
         R["bad_syncs"] += [(node, PROCESSES[node].poll()) for node in victims if kind == "badsync"]
-        [it.terminate() for it in tracers]
+        ending = spawn(end_harm(tracers))
         if kind == "slowsync" and chance(0.4):
             await stop(*victims[:2])
-        while any(it.poll() is None for it in tracers):
-            await sleep(0.05)
+        await ending
+    elif kind == "hungmember":
+        # Two voters' disks hang. Without a third voter, those that are left could commit nothing.
+        tracers = [harm_calls(node, "fsync,fdatasync", "delay_enter=20s") for node in others[:2]]
+        await sleep(1)
+        code, _, err = await cli("cluster", "remove", others[2], "--timeout", 5)
+        R["bad_changes"].append((others[2], code, err))
+        note(f"  remove {others[2]}: {code} {err.strip()}")
+        await end_harm(tracers)
     elif kind == "wipekill":
         await stop(*order[:2])
         [wipe(node) or start(node) for node in order[:2]]
@@ -452,6 +481,10 @@ async def fault(kind):
         for node in order[:2] * 3:
             await cli("cluster", "hand-over", node, "--timeout", 1)
         await stop(order[2])
+    elif kind == "rot":
+        await stop(*(victims := order[: rng.randint(1, 2)]))
+        for node in victims:
+            rot(node)
     elif kind == "burst":
         # One maker floods a book, a taker sweeps it, and the rest is cancelled at once, while the leader dies.
         maker, taker, mark, first = W.accounts[2], W.accounts[0], W.marks[1], int(now()) * 10**6
@@ -476,6 +509,25 @@ async def fault(kind):
         maker.client.request({"cancel_all": dict(market=1)})
         await sleep(rng.uniform(0, 0.15))
         await stop(leader)
+    elif kind == "crowd":
+        # So many takers are made smaller that the close matches them in several parts.
+        maker, mark, first = W.accounts[2], W.marks[2], int(now()) * 10**6 + 10**5
+        await maker.client.request(
+            *(place(first + k, 2, "sell", mark + 20 + k % 5, 2) for k in range(600))
+        )
+        names = range(first, first + 300)
+        for ops in (
+            [place(name, 2, "buy", mark + 30, 3) for name in names],
+            [{"replace": dict(order={"id": name}, price=mark + 30, lots=1)} for name in names][
+                ::-1
+            ],
+        ):
+            for it in W.accounts[0], W.accounts[1], *W.accounts[3:6]:
+                it.client.request(*ops)
+        await sleep(rng.uniform(0.05, 0.25))
+        await stop(leader)
+        for it in W.accounts[:6]:
+            it.client.request({"cancel_all": dict(market=2)})
     elif kind == "clique":
         # Three voters and all gateways keep their links. Any other link may fail, in either direction.
         sound, share, styles = (
@@ -711,17 +763,8 @@ class Client:
         self.send({"Query": dict(id=self.asked, at_least=id_of(0), query=query)})
         result = await future
         if result and keep:
-            R["queries"].append(
-                dict(
-                    query=query,
-                    result=result,
-                    floor=floor,
-                    sent=sent,
-                    got=now(),
-                    epoch=self.epoch,
-                    gateway=self.gateway,
-                )
-            )
+            asker = dict(floor=floor, epoch=self.epoch, gateway=self.gateway)
+            record("queries", sent, query=query, result=result, **asker)
         return tag(result["Ok"][1])[1] if result and "Ok" in result else None
 
     def settle(self, seq, *told, result=None, final=True):
@@ -1413,6 +1456,33 @@ class Account:
                 *ops, expires=venue_time() + rng.choice([60, 500, 2000]) if chance(0.3) else None
             )
 
+    async def think_twice(self):
+        """Sends a taker, and shrinks it while it may still be held. Other orders come between the two."""
+        while W.loading:
+            await sleep(rng.expovariate(0.7 * args.rate * W.pace))
+            market, side = rng.choice([0, 0, 0, 1, 2]), rng.choice(["buy", "sell"])
+            sign, other = (1, "sell") if side == "buy" else (-1, "buy")
+            price, lots = W.marks[market] + sign * rng.choice([10, 30, 80]), rng.choice([3, 8, 30])
+            self.next_id = (name := self.next_id + 1) + 3
+            tif, label = rng.choice(["good_till_cancel"] * 5 + ["post_only"]), rng.getrandbits(128)
+            ops = [place(name, market, side, price, lots, tif, chance(0.1), label)]
+            away = W.marks[market] - sign * rng.choice([-200, 80])
+            between = [
+                place(name + 1, market, other, away, lots, "good_till_cancel", True),
+                place(name + 2, market, side, price, 2, "immediate_or_cancel"),
+                place(name + 3, market, other, away, 4, "immediate_or_cancel"),
+            ]
+            ops += rng.sample(between, rng.randint(0, 3))
+            for _ in range(rng.choice([1, 1, 2, 3])):
+                if chance(0.5):
+                    self.client.request(*ops)
+                    ops = []
+                    await sleep(rng.uniform(0, 0.03))
+                lots = max(1, lots - rng.choice([0, 1, 2, 2, 2, -1]))
+                named = rng.choice([{"id": name}, {"tag": label}])
+                ops.append({"replace": dict(order=named, price=price, lots=lots)})
+            self.client.request(*ops, *self.some_ops() * chance(0.3))
+
     async def keep_lease(self, client, markets):
         """Renews it four times in its span, but hangs now and then."""
         client.lease = dict(within=rng.choice([600, 1500, 4000]), markets=markets)
@@ -1916,7 +1986,7 @@ async def keep_custody(operator):
 
 
 async def upgrade(owner):
-    """Gives the probe the same code under ever new hashes. Some upgrades are called off, and some revert."""
+    """Gives the probe the same code under ever new hashes. Some upgrades are called off, some revert, and some wait for no user."""
     manage = lambda action: owner.client.request(
         {"manage": dict(program=W.programs["probe"], action=action)}
     )
@@ -1933,6 +2003,9 @@ async def upgrade(owner):
                 )
             }
         )
+        if chance(0.3):
+            await sleep(rng.uniform(0, 1))
+            W.operator.request({"admin": {"waive_exits": dict(program=W.programs["probe"])}})
         if chance(0.25):
             await sleep(rng.uniform(0, 3.5))
             manage("call_off")
@@ -1942,19 +2015,8 @@ async def command(*words, **more):
     sent, epoch, floor = now(), W.epoch, max(W.seen.values(), default=0)
     code, rows, err = await cli(*words, "--key", DIR / "keys/operator.key")
     if epoch == W.epoch:
-        R["commands"].append(
-            dict(
-                words=words,
-                code=code,
-                rows=rows,
-                err=err,
-                sent=sent,
-                got=now(),
-                epoch=epoch,
-                floor=floor,
-                **more,
-            )
-        )
+        outcome = dict(code=code, rows=rows, err=err)
+        record("commands", sent, words=words, epoch=epoch, floor=floor, **outcome, **more)
     return rows
 
 
@@ -2189,6 +2251,8 @@ async def main():
     for it in W.accounts:
         for work in (it.trade_natively(it.client), it.trade_over_http(), it.ask()):
             spawn(work)
+        if it.role != "gambler" or it.id % 2 == 0:
+            spawn(it.think_twice())
         if it.id % 2 or it.role == "gambler":
             spawn(it.listen())
         if it.id % 3 == 1:
