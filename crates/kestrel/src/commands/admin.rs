@@ -532,15 +532,7 @@ async fn send_price(
         market.status != MarketStatus::Settled,
         "the market is settled, so its price is final"
     );
-    // One that an outage held up would pass for fresh.
-    let within = Some(Limits::default().price_age_max);
-    // A second sending would confirm a slip of the finger, before its user was told of it.
-    let op = Op::SetPrices(vec![price]);
-    let answered = match sender.is_settling() || marks::is_wild(&sender.client, price).await? {
-        true => sender.once_within(op, within).await?,
-        false => sender.again(op, within).await?,
-    };
-    answered.report(markets, output)?;
+    sender.price(price, marks::is_wild(&sender.client, price)).await?.report(markets, output)?;
     marks::warn_unless_mark(&sender.client, price).await;
     Ok(())
 }

@@ -98,7 +98,7 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
     }
 }
 
-/// Whether a price could start a jump, or confirm one.
+/// Whether a price could confirm a jump, or is far enough from the mark to start one by itself.
 pub async fn is_wild(client: &Client, (market, price): (MarketId, Ticks)) -> Result<bool> {
     let MarksInfo { guards, markets } = ask!(client, Query::Marks, Reply::Marks(it) => it);
     let is_far = |mark: u32| {

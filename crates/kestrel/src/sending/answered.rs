@@ -120,7 +120,7 @@ impl Answered {
         let shown = match show() {
             Err(error) if error.is::<std::io::Error>() => match self.advice.way {
                 Way::Harmless if reader_left(&error) => Err(error),
-                Way::Harmless => Err(error.context("it has run, but its answer cannot be shown")),
+                Way::Harmless => bail!(error.context("it has run, but its answer cannot be shown")),
                 _ => bail!(self.doubt(format!("its answer cannot be shown: {error:#}"))),
             },
             shown => shown,

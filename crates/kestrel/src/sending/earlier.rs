@@ -23,9 +23,13 @@ impl Sender {
         self.settles.as_ref().is_none_or(|id| *id == id_of(note))
     }
 
-    /// The note of an equal command, or the one that `--settle` names.
+    /// The note of an equal command, or the one that `--settle` names. Each key's price is a vote of
+    /// its own, so another key's is no equal command.
     pub(super) fn left_behind(&self, unsettled: &Unsettled) -> Result<Option<Note<Sent>>> {
-        let note = unsettled.take(|path, _| self.may_settle(path))?;
+        let is_equal = |it: &Sent| it.key == self.key.id || !matches!(it.op, Op::SetPrices(_));
+        let note = unsettled.take(|path, sent| {
+            self.may_settle(path) && (self.settles.is_some() || is_equal(sent))
+        })?;
         ensure!(
             note.is_some() || self.settles.is_none(),
             "nothing was done: that doubt is settled, or being settled, or its note is elsewhere"

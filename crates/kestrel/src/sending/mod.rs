@@ -142,9 +142,23 @@ impl Sender {
         self.once_after(self.left_behind(&unsettled)?, &unsettled, draft, Guard::Note).await
     }
 
-    /// Whether its line has `--settle`.
-    pub fn is_settling(&self) -> bool {
-        self.settles.is_some()
+    /// Sends a price: once if it is wild, since a second sending would confirm a slip of the finger.
+    /// `is_wild` is awaited when an earlier run's request can no longer start a jump.
+    pub async fn price(
+        &self,
+        price: (MarketId, Ticks),
+        is_wild: impl Future<Output = Result<bool>>,
+    ) -> Result<Answered> {
+        let op = Op::SetPrices(vec![price]);
+        // One that an outage held up would pass for fresh.
+        let within = Some(Limits::default().price_age_max);
+        if let Ok(Some(note)) = self.unsettled(&op).take(|_, sent| sent.key == self.key.id) {
+            self.close(&note, Guard::Needless).await?;
+        }
+        match self.settles.is_some() || is_wild.await? {
+            true => self.once_within(op, within).await,
+            false => self.again(op, within).await,
+        }
     }
 
     /// Sends what must happen once. `meaning` leaves out the parts that differ from run to run,

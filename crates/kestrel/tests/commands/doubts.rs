@@ -555,6 +555,38 @@ fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
 }
 
 #[test]
+fn a_price_that_looked_tame_is_not_sent_again_once_it_is_wild() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let full_disk = std::fs::File::create("/dev/full").unwrap();
+    let unshown = kestrel(up.dir, "admin price BTC 60000").stdout(full_disk).output().unwrap();
+    assert!(!outcome(unshown).0);
+    // Two quick steps make a jump of a price that looked tame too, but only on a fast machine.
+    up.play(
+        "admin price BTC 65000 => done
+         admin guards --jump 0.05 => done
+         marks ~> jump 0.05
+         admin price BTC 60000 => a repeat",
+    );
+    assert!(up.json("marks")["markets"][0]["jump"].is_null());
+}
+
+#[test]
+fn one_keys_price_in_doubt_holds_up_no_other_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let second = "kestrel-data/keys/second.key";
+    let public = up.run(&format!("key new {second} --account 0")).1;
+    up.play(&format!(
+        "admin guards --jump-wait-ms 60000 => done
+         key add {public} --role oracle --key kestrel-data/keys/operator.key => added"
+    ));
+    let said = up.doubt("admin price BTC 40000", Fault::AnswerLost(Signal::INT));
+    up.play(&format!("admin price BTC 40000 --key {second} => done"));
+    assert!(up.follow_advice(&said).contains("a repeat"));
+}
+
+#[test]
 fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());

@@ -1,0 +1,15 @@
+# The retry of a price confirmed a jump that two quick steps had made
+
+**Found by** an independent test of the fix for [a wild price's retry](retry-confirmed-a-wild-price.md).
+
+**How it showed.** 65000, 54000 and 45000 within a second started a jump. The last command could not print its answer, and its retry made 45000 the mark.
+
+**Cause.** The command compares a price only with the mark, while the engine also compares it with the last two seconds' marks. So the first run took the price for harmless, and removed its note although it failed.
+The retry saw the jump, but found no note.
+
+**Fix.** A command whose output fails keeps its note, harmless or not. A retry closes the earlier request before it asks whether the price is wild, so it sees any jump that this has started.
+Copying the engine's rule would need more from the venue, and another key's price could still come between the question and the request.
+
+**Test.** `a_price_that_looked_tame_is_not_sent_again_once_it_is_wild`. It tightens the guard in place of two quick steps, which would depend on the machine's speed.
+
+**Cost.** One more round trip in a price's retry.
