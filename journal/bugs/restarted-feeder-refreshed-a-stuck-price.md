@@ -6,11 +6,13 @@
 
 **Cause.** A new feeder [read its key's votes](restarted-feeder-confirmed-its-wild-quote.md) only where a jump waited.
 
-**Fix.** It reads them all. A first quote without a time that equals the vote counts as sent, so it passes only once another price changes. Lines on standard input stay the operator's word, unless a jump waits.
+**First fix.** It read them all, and a first quote without a time that equalled the vote counted as sent. An independent test then got the stuck price through in two ways.
+If other symbols moved, it passed for a quiet market's, for another `--quiet-max`. And if the key had sent another price by hand, it passed for new.
 
-**Still open,** as an independent test of the fix found, if the key has sent another price meanwhile, or only one symbol is stuck. A new feeder does not know how long a price has stood. No fix was tried.
-The third message of the test below shows the second case.
+**Fix.** A price's 60 s begin when the feeder sees it change, and not when it first sees it. In a market where the key has a vote, a server's quotes without a time are only watched for 300 ms, which also covers a stream's replay.
 
-**Cost.** After a restart, a quiet market's first price can come one message later.
+Standard input keeps the comparison with the vote. A script may start a feeder for each message, and would otherwise never send anything. A key's very first price in a market is believed too, so that a new venue starts.
 
-**Test.** `a_restart_does_not_send_a_stuck_sources_quote_again`.
+**Cost.** After a restart, a quiet market gets no price from that feeder until its price moves. With a sole feeder, its mark can be stale for that long.
+
+**Tests.** `a_restart_does_not_send_a_stuck_sources_quote_again` and `a_restarted_feeder_believes_a_servers_price_without_a_time_once_it_has_moved`.

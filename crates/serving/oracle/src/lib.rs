@@ -59,8 +59,8 @@ impl OracleArgs {
     fn ages(&self) -> Ages {
         let (max, quiet_max) =
             (Duration::from_millis(self.age_max), Duration::from_secs(self.quiet_max));
-        let is_relayed = self.layout.is_json() || !self.source.is_pipe();
-        Ages { max, quiet_max, is_relayed, is_stream: self.source.is_stream() }
+        let (is_stream, is_pipe) = (self.source.is_stream(), self.source.is_pipe());
+        Ages { max, quiet_max, is_relayed: self.layout.is_json() || !is_pipe, is_stream, is_pipe }
     }
 }
 

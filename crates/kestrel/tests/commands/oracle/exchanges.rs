@@ -88,6 +88,7 @@ fn each_exchange_is_read_over_tls_and_only_its_last_price_counts() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     let mock = Mock::start(Some(&dir.path().join(super::CERTIFICATE)));
+    up.play("admin price BTC 65000 => done");
     for ((name, messages), price) in SHAPES.into_iter().zip(65_101..) {
         let scheme = if name.ends_with("stream") { "wss" } else { "https" };
         let mut flags = documented_flags(name);
@@ -98,7 +99,15 @@ fn each_exchange_is_read_over_tls_and_only_its_last_price_counts() {
         mock.say(if others.is_empty() { &["{}"] } else { others });
         let feeder = Feeder::start(&up, &mock, &format!("{scheme}://MOCK {flags}"));
         feeder.shows("metrics", 200, r#"skipped_total{reason="no_quote"}"#);
-        mock.say(&[others, &[&ticker.replace("PRICE", &price.to_string())]].concat());
+        let quote = |price: i64| {
+            mock.say(&[others, &[&ticker.replace("PRICE", &price.to_string())]].concat());
+        };
+        // This key has sent prices, so one without a time counts once it has moved.
+        if !flags.contains("--time") {
+            quote(64_000);
+            feeder.shows("metrics", 200, r#"skipped_total{reason="unchanged"}"#);
+        }
+        quote(price);
         assert_eq!(feeder.first_price(), price.to_string(), "{name}");
         assert_eq!((mark(&up), before == price), (price, false), "{name}");
     }

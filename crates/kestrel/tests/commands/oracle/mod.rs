@@ -146,7 +146,6 @@ fn a_polled_source_sets_marks_only_while_it_answers_with_new_and_whole_quotes() 
 fn a_source_that_asks_for_fewer_requests_gets_them() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
-    // A second feeder would take the first one's price for a stuck source's.
     for (scheme, head, pauses, price) in [
         ("http", "429 Too Many Requests", &[1, 2][..], "65100"),
         ("ws", "429 Too Many Requests\r\nretry-after: 2", &[2], "65101"),
@@ -157,7 +156,7 @@ fn a_source_that_asks_for_fewer_requests_gets_them() {
         for (visits, pause) in mock.next_visits(pauses.len() + 1).windows(2).zip(pauses) {
             assert!(visits[1] - visits[0] >= Duration::from_secs(*pause), "{scheme}");
         }
-        mock.say(&[&format!("BTC {price}\n")]);
+        mock.say(&[&format!("BTC {price} NOW\n")]);
         mock.script().head = None;
         assert_eq!(feeder.first_price(), price);
     }
@@ -204,18 +203,6 @@ fn a_quote_that_waited_in_a_pipe_a_socket_or_the_network_is_not_fresh() {
     let up = Up::start(dir.path());
     let (moment, long) = (Duration::from_millis(300), Duration::from_millis(2_200));
 
-    let mut feeder = Feeder::start(&up, &mock, "- --market BTC");
-    assert_nothing_is_sent(&up, || {
-        feeder.signal(Signal::STOP);
-        sleep(moment);
-        feeder.write("BTC 65100\n");
-        sleep(long);
-        feeder.signal(Signal::CONT);
-    });
-    feeder.shows("metrics", 200, r#"skipped_total{reason="too_old"} 1"#);
-    feeder.write("BTC 65101\n");
-    assert_eq!(feeder.first_price(), "65101");
-
     let feeder = Feeder::start(&up, &mock, "ws://MOCK --lines --market BTC --age-max 1000");
     let by_pause = |is_on| feeder.signal(if is_on { Signal::STOP } else { Signal::CONT });
     let by_network = |is_on| mock.script().is_blocked = is_on;
@@ -232,6 +219,19 @@ fn a_quote_that_waited_in_a_pipe_a_socket_or_the_network_is_not_fresh() {
         sleep(2 * moment);
         assert_eq!(mark(&up), price);
     }
+    drop(feeder);
+
+    let mut feeder = Feeder::start(&up, &mock, "- --market BTC");
+    assert_nothing_is_sent(&up, || {
+        feeder.signal(Signal::STOP);
+        sleep(moment);
+        feeder.write("BTC 65100\n");
+        sleep(long);
+        feeder.signal(Signal::CONT);
+    });
+    feeder.shows("metrics", 200, r#"skipped_total{reason="too_old"} 1"#);
+    feeder.write("BTC 65101\n");
+    assert_eq!(feeder.first_price(), "65101");
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub(super) struct Feed {
     is_waiting: bool,
     /// Whether it is a line without a time that only repeats what has been sent.
     is_repeat: bool,
-    /// Since when its price has been the same.
+    /// Since when its price has been the same. None if that may be since before the feeder started.
     still_since: Option<Instant>,
     /// Those of the last offer. After one more, the next quote may be a copy.
     resumptions: u64,
@@ -47,6 +47,8 @@ pub(super) struct Feed {
     /// Until the first quote: the last price that this key sent before the feeder started. If a jump
     /// waits, also the latest time that its quote can have had.
     earlier: Option<(Ticks, Option<Millis>)>,
+    /// Until then, a quote without a time may be one that an earlier feeder has had.
+    watches_until: Option<Instant>,
     /// The last price that the venue took, when, and since when it has been the same.
     taken: Option<(Ticks, Instant, Instant)>,
     /// The number of the last quote that did not get there, and why, until a later one has.
@@ -66,7 +68,7 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
-        let (earlier, is_repeat, replays_until, past) = Default::default();
+        let (earlier, watches_until, is_repeat, replays_until, past) = Default::default();
         Self {
             info,
             symbol,
@@ -78,6 +80,7 @@ impl Feed {
             replays_until,
             past,
             earlier,
+            watches_until,
             taken,
             failure,
         }
@@ -112,7 +115,16 @@ impl Feed {
     ) -> Result<Option<Skip>, Skip> {
         let may_repeat =
             std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
-        if let Some((price, latest)) = self.earlier.take()
+        let earlier = self.earlier.take();
+        if earlier.is_some() {
+            self.watches_until = Some(now + REPLAY);
+        }
+        // A server's price may have stood for any time, whatever this key has sent meanwhile.
+        if offer.time.is_none() && !ages.is_pipe && self.watches_until >= Some(now) {
+            self.keep(offer);
+            return Err(Reason::NotNewer.because("it has no time, and has yet to move"));
+        }
+        if let Some((price, latest)) = earlier
             && price == offer.price
             && offer.time.map_or(ages.is_relayed || latest.is_some(), |time| Some(time) <= latest)
         {
@@ -136,12 +148,17 @@ impl Feed {
         if !is_new {
             return Err(Reason::NotNewer.because("its quote is no newer than the last"));
         }
-        self.still_since.take_if(|_| same.is_none_or(|same| same.exact != offer.exact));
-        let still = now - *self.still_since.get_or_insert(now);
+        if same.is_none_or(|same| same.exact != offer.exact) {
+            self.still_since = Some(now);
+        }
+        let still = self.still_since.map(|since| now - since);
         if let (Some(same), None) = (same, offer.time)
-            && (still > ages.quiet_max || (ages.is_relayed && same.changes == offer.changes))
+            && (still.is_none_or(|still| still > ages.quiet_max)
+                || (ages.is_relayed && same.changes == offer.changes))
         {
-            let why = format!("it has no time, and has not changed for {still:.0?}");
+            let span =
+                still.map_or("since the feeder started".into(), |it| format!("for {it:.0?}"));
+            let why = format!("it has no time, and has not changed {span}");
             return Err(Reason::Unchanged.because(why));
         }
         let is_sent = self.is_repeat || !self.is_waiting;
@@ -149,6 +166,11 @@ impl Feed {
         self.keep(offer);
         let displaced = std::mem::replace(&mut self.is_waiting, true);
         Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+    }
+
+    /// Whether a quote is one of its first on a connection, which a live source's may be dropped for.
+    pub fn is_opening(&self, now: Instant) -> bool {
+        self.replays_until.max(self.watches_until) >= Some(now)
     }
 
     fn keep(&mut self, offer: Offer) {

@@ -44,6 +44,8 @@ pub(crate) struct Ages {
     pub is_relayed: bool,
     /// Whether the source may replay its past to each new connection.
     pub is_stream: bool,
+    /// Whether it is standard input, which may end after one message.
+    pub is_pipe: bool,
 }
 
 /// How things stood when a message came. Its quotes are judged by that, however late.
@@ -187,7 +189,7 @@ impl Ledger {
         self.source_failure = Some(format!("{error:#}"));
     }
 
-    /// Takes the quotes of one message, and says whether any is to be sent.
+    /// Takes the quotes of one message, and says whether the source seems alive.
     pub fn hear(&mut self, quotes: Vec<Result<Quote, Skip>>, of: &Message, now: Instant) -> bool {
         self.resumptions += u64::from(of.may_repeat);
         self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
@@ -220,7 +222,7 @@ impl Ledger {
                 true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
                 false => feed.offer(offer, self.ages, arrival.at),
             };
-            is_usable |= taken.is_ok();
+            is_usable |= taken.is_ok() || feed.is_opening(arrival.at);
             if let Err(skip) | Ok(Some(skip)) = taken {
                 self.skip(Some((&name, offer.number)), skip);
             }

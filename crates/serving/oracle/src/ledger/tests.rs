@@ -51,6 +51,16 @@ impl Rig {
         Self { layout, ledger, now, skips }
     }
 
+    /// One whose key's last price for BTC is `mark`.
+    fn restarted(flags: &str, mark: Ticks) -> Self {
+        let (market, mark_time, low, high, jump, key) = Default::default();
+        let votes = vec![kestrel_types::Vote { key, price: mark, time: mark_time }];
+        let (trust, mut rig) = (kestrel_types::Trust::Stale, Self::new(flags));
+        let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+        rig.ledger.set_votes(key, &marks);
+        rig
+    }
+
     /// `T+5` and `T-5` stand for that many milliseconds from the start.
     fn hear_with(&mut self, text: &str, change: impl FnOnce(&mut Message)) {
         let mut parts = text.split("T+").flat_map(|it| it.split("T-").zip([1, -1, -1, -1]));
@@ -219,6 +229,20 @@ fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
 }
 
 #[test]
+fn a_quote_that_may_be_a_replay_keeps_its_connection_open_for_the_next() {
+    let mut rig = Rig::new("--fixed-symbol BTC --price @");
+    rig.ledger.ages.is_stream = true;
+    let mut shows_life = |price: &str, may_repeat| {
+        rig.now += Duration::from_secs(2);
+        let message = Message { text: price.into(), since: rig.now, end: End::Frame, may_repeat };
+        (rig.ledger.hear(rig.layout.quotes(&message), &message, rig.now), rig.block())
+    };
+    assert_eq!(shows_life("5", true), (true, "BTC=5".into()));
+    assert_eq!(shows_life("5", true), (true, "not_newer".into()));
+    assert_eq!(shows_life("5", false), (false, "unchanged".into()));
+}
+
+#[test]
 fn a_quote_ages_while_it_waits_to_be_read_or_sent() {
     let mut rig = Rig::new("");
     let start = rig.now;
@@ -344,16 +368,29 @@ fn only_a_price_that_changes_shows_that_a_source_is_alive() {
 
 #[test]
 fn a_restart_does_not_send_a_stuck_sources_quote_again() {
-    let (market, mark_time, low, high, jump, key) = Default::default();
-    let (trust, mark) = (kestrel_types::Trust::Stale, Ticks(5));
-    let votes = vec![kestrel_types::Vote { key, price: mark, time: mark_time }];
-    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
-    let [mut lines, mut rig] = ["", "--quotes $.* --symbol key --price @"].map(Rig::new);
-    [&mut lines, &mut rig].into_iter().for_each(|it| it.ledger.set_votes(key, &marks));
+    let mut rig = Rig::restarted("--quotes $.* --symbol key --price @", Ticks(5));
     assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "not_newer ETH=2");
     assert_eq!(rig.gives(r#"{"BTC":5,"ETH":2}"#), "unchanged unchanged");
-    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":3}"#), "BTC=5 ETH=3");
-    assert_eq!(lines.gives("BTC 5"), "BTC=5");
+    assert_eq!(rig.gives(r#"{"BTC":5,"ETH":3}"#), "unchanged ETH=3");
+    assert_eq!(rig.gives(r#"{"BTC":6,"ETH":3}"#), "BTC=6 ETH=3");
+    assert_eq!(Rig::restarted("", Ticks(5)).gives("BTC 5"), "BTC=5");
+}
+
+#[test]
+fn a_restarted_feeder_believes_a_servers_price_without_a_time_once_it_has_moved() {
+    let restarted = || {
+        let mut rig = Rig::restarted("", Ticks(9));
+        rig.ledger.ages = Ages { is_relayed: true, is_pipe: false, ..rig.ledger.ages };
+        rig
+    };
+    let mut rig = restarted();
+    assert_eq!([rig.gives("BTC 4"), rig.gives("BTC 5")], ["not_newer"; 2], "it may be a replay");
+    rig.now += Duration::from_secs(1);
+    assert_eq!(rig.gives("BTC 5\nETH 2"), "unchanged ETH=2");
+    assert_eq!(rig.gives("BTC 5\nETH 3"), "unchanged ETH=3");
+    assert_eq!(rig.gives("BTC 6\nETH 3"), "BTC=6 ETH=3");
+    assert_eq!(rig.gives("BTC 6\nETH 4"), "BTC=6 ETH=4");
+    assert_eq!(restarted().gives("BTC 5 T+0"), "BTC=5");
 }
 
 #[test]

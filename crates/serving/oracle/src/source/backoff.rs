@@ -31,7 +31,6 @@ impl Refusal {
     /// Binance answers 418 to those who go on after a 429.
     fn asks_for_less(&self) -> bool {
         matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::IM_A_TEAPOT)
-            || self.retry_after.is_some()
     }
 }
 
@@ -51,8 +50,12 @@ pub(super) struct Backoff(Duration);
 impl Backoff {
     /// The pause, if this failure was the source asking for one.
     pub fn if_asked(&mut self, error: &anyhow::Error) -> Option<Duration> {
-        let refusal = error.downcast_ref::<Refusal>().filter(|it| it.asks_for_less())?;
-        self.0 = (2 * self.0).clamp(2 * FIRST_PAUSE, LIMITED_PAUSE_MAX);
+        let refusal = error.downcast_ref::<Refusal>()?;
+        let most = match refusal.asks_for_less() {
+            true => LIMITED_PAUSE_MAX,
+            false => refusal.retry_after.and(Some(REOPEN_PAUSE_MAX))?,
+        };
+        self.0 = (2 * self.0).clamp(2 * FIRST_PAUSE, most);
         Some(self.0.max(refusal.retry_after.unwrap_or_default()))
     }
 
@@ -81,6 +84,10 @@ mod tests {
         let mut backoff = Backoff::default();
         let broken = [(); 5].map(|()| backoff.before_reopening(&refusal(502, None)).as_millis());
         assert_eq!(broken, [500, 1_000, 2_000, 4_000, 4_000]);
+
+        let mut backoff = Backoff::default();
+        let busy = [(); 5].map(|()| backoff.if_asked(&refusal(503, Some("1"))).unwrap().as_secs());
+        assert_eq!(busy, [1, 2, 4, 4, 4]);
 
         let first = |status, text| Backoff::default().if_asked(&refusal(status, text));
         assert_eq!(first(502, None), None);

@@ -38,7 +38,7 @@ pub(crate) struct Message {
     pub may_repeat: bool,
 }
 
-/// Takes a message or a failure, and says whether that gave a price to send.
+/// Takes a message or a failure, and says whether that shows the source to be alive.
 pub(crate) type Hear<'a> = &'a mut dyn FnMut(Result<Message>) -> bool;
 
 #[derive(clap::Args)]
