@@ -11,6 +11,8 @@
 Holding the trim back in consensus would have been less code. But a follower that was ten minutes behind would then be sent 5 GB of log, where a skip lets it vote at once.
 Copying the entries to a spool would have doubled the writes.
 
+**Still open** beyond those limits. A log that waited without limit would fill the volume and stop trading, and the entries have no other place while the store is down.
+
 **Test.** `an_outage_of_ten_minutes_loses_no_moment_and_the_log_then_shrinks_again`. `a_gap_is_left_only_if_no_replica_has_the_entries` covers a volume with no room to spare.
 
 **Cost.** None while the store answers. During an outage a restart reads the longer log, which we have not timed.

@@ -277,6 +277,24 @@ fn a_trim_frees_a_volume_that_is_full_to_the_last_byte_and_no_crash_within_it_lo
     }
 }
 
+/// A file system that copies on each write can refuse the reserve's space, as if there were none.
+#[test]
+fn known_a_full_volume_that_refuses_the_reserve_is_not_trimmed_until_it_gets_room() {
+    let machine = Machine::new(0);
+    let (mut log, _) = machine.open(0).unwrap();
+    log.prepare().unwrap();
+    let writes = Vec::from_iter(script().into_iter().map(|it| Write { trim: None, ..it }));
+    writes[..16].chunks(1).for_each(|write| log.write(write).unwrap());
+    machine.disk.remove("log_reserve").unwrap();
+    machine.disk.set_capacity(Some(machine.disk.used_bytes().unwrap()));
+    let trim = Some(Position { index: 20, ..Position::default() }.into());
+    let waiting = [Write { trim, ..writes[16].clone() }];
+    assert!(!log.write_if_room(&waiting).unwrap());
+    machine.disk.set_capacity(None);
+    assert!(log.write_if_room(&waiting).unwrap());
+    assert_eq!(machine.contents(1).0.entries.last().unwrap().index, 30);
+}
+
 #[test]
 fn another_replicas_folder_is_refused() {
     let Machine { disk, memory } = Machine::after(1);

@@ -47,6 +47,16 @@ fn moved_files_are_read_where_they_are_and_never_fetched_back() {
 }
 
 #[test]
+fn known_a_shared_cheaper_store_has_the_only_copy_of_old_files() {
+    let (venue, folders) = (Venue::new(1).run_to(600, 1), [(); 3].map(|()| tempdir().unwrap()));
+    let [own, others, cold] = folders.each_ref().map(|it| it.path());
+    let [mut first, mut second] = [(1, own), (2, others)]
+        .map(|(id, folder)| replica(id, folder, cold, &original()).archiving(&venue.blocks));
+    run(&mut [&mut first, &mut second], 0..30);
+    assert_eq!([own, others, cold].map(|it| it.join(SECOND_PART).exists()), [false, false, true]);
+}
+
+#[test]
 fn no_file_leaves_before_the_cheaper_store_has_it_intact() {
     let (venue, folders) = (Venue::new(2).run_to(600, 1), [(); 2].map(|()| tempdir().unwrap()));
     let (own, cold) = (folders[0].path(), &folders[1].path().join("cold"));
