@@ -88,7 +88,11 @@ fn each_exchange_is_read_over_tls_and_only_its_last_price_counts() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     let mock = Mock::start(Some(&dir.path().join(super::CERTIFICATE)));
-    up.play("admin price BTC 65000 => done");
+    up.play(
+        "admin price BTC 65000 => done
+         marks --gateway 1 ~> key 1: 65000
+         marks --gateway 2 ~> key 1: 65000",
+    );
     for ((name, messages), price) in SHAPES.into_iter().zip(65_101..) {
         let scheme = if name.ends_with("stream") { "wss" } else { "https" };
         let mut flags = documented_flags(name);
