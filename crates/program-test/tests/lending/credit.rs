@@ -183,6 +183,23 @@ fn a_supplier_can_leave_though_every_line_dies_at_once() {
 }
 
 #[test]
+fn a_supply_has_the_gas_for_every_line_among_many_markets() {
+    let mut world = World::new();
+    (0..256).for_each(|_| _ = world.venue.list_market(Ticks(1_000)));
+    let lines = Vec::from_iter((0..CREDIT_LINES_MAX).map(|_| world.venue.open_account(RICH)));
+    world.open_secured_pool(&lines);
+    for &line in &lines {
+        world.pledge(line, 8_000);
+        world.run(line, Command::Borrow { amount: 10_000 });
+    }
+    // The lines stand on their pledges, and then all die at once.
+    for free in [5_000, 0] {
+        lines.iter().for_each(|&line| world.drain(line, free));
+        assert!(world.run(world.supplier, Command::Supply { amount: 1_000 }).shares > 0);
+    }
+}
+
+#[test]
 fn nothing_is_lent_to_a_line_that_the_pool_cannot_watch() {
     let mut world = World::new();
     world.open_secured_pool(&[world.alice]);

@@ -197,10 +197,6 @@ pub mod lender {
         if rules.serves_funds() { WASM } else { WASM_0_3 }
     }
 
-    /// So one sender can queue 500 of them. It falls short only if dozens of
-    /// credit lines have just died, and a `Balance` closes those.
-    const SUPPLY_GAS: u64 = 2_000_000;
-
     /// Terms at 2% to 20% a year, with credit for every account and no collateral. For load tests.
     pub fn open_terms(credit_limit: Atoms) -> Terms {
         let (credit, credit_limit) = (Credit::Everyone, credit_limit.0);
@@ -218,11 +214,16 @@ pub mod lender {
         with_more_gas(deployment(wasm, terms))
     }
 
+    /// Funds a pool that has no loans to value yet. One sender can queue 500 of these, and 100 other supplies.
+    pub fn first_supply(pool: AccountId, amount: i128) -> Call {
+        command(pool, Command::Supply { amount }, Load::default(), 2 * TRADING_GAS, amount)
+    }
+
     /// Runs a command. A repayment or an enforcement is granted all that it needs. The output is an [`Outcome`].
     pub fn call(pool: AccountId, what: Command, load: Load) -> Call {
         let (gas, spend) = match what {
             // Pricing shares values every loan.
-            Command::Supply { amount } => (SUPPLY_GAS, amount),
+            Command::Supply { amount } => (gas::LATE_MAX.0, amount),
             Command::Withdraw { .. }
             | Command::WithdrawAtLeast { .. }
             | Command::Abandon { .. }

@@ -166,8 +166,7 @@ impl Deployment {
             let vaults = accounts.iter().skip(VAULT).step_by(KINDS).skip(secured.len());
             return vaults.take(ROUND_CALLS_MAX).map(deploy).collect();
         }
-        let supply =
-            |pool| lender::call(pool, lender::Command::Supply { amount: FUNDS.0 }, Load::default());
+        let supply = |pool| lender::first_supply(pool, FUNDS.0);
         let pools = self.programs.of_kind(LENDER).chain(self.programs.secured.iter().copied());
         let pools = pools.skip(self.lenders_supplied).take(ROUND_CALLS_MAX);
         let calls: Vec<_> = pools.map(supply).collect();

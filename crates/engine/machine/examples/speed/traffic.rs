@@ -129,10 +129,7 @@ impl Traffic {
             let deposit = vault::Command::Deposit { amount: vault_value, min_shares: 0 };
             let (vault, pool) = (self.deployed[number], self.deployed[PROGRAMS as usize + number]);
             self.push(owner, Op::Call(vault::call(vault, deposit, load).into()));
-            self.push(
-                owner,
-                Op::Call(lender::call(pool, lender::Command::Supply { amount }, load).into()),
-            );
+            self.push(owner, Op::Call(lender::first_supply(pool, amount).into()));
         }
         self.settle(machine);
     }
