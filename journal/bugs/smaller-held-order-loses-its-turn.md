@@ -13,4 +13,4 @@ Shrinking the order where it is lost. The first answer would have the fills and 
 **Test.** `a_held_order_that_is_made_smaller_keeps_its_turn`. The reference model's histories now shrink held orders too.
 
 **Cost.** Such a replace parks its account. The fill of an exit that was sent between the two can be told before its entry's.
-The simulator showed that this happens within one answer too, where the checker had required trades to rise. It now lets them begin anew at a replace.
+The simulator showed that this happens within one answer too, where the checker had required trades to rise. It now exempts the fills of an order that was only made smaller.

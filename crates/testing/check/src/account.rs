@@ -40,18 +40,27 @@ struct Position {
     lots: i128,
     /// No later fill has this trade, or an earlier one.
     last_trade: TradeSeq,
-    /// Its latest trade that may have been a held order's, with its block. Later updates of that block can
-    /// tell of earlier trades.
-    last_taken: (TradeSeq, BlockId),
-    /// The last such trade to be told, with its update. Those of one update rise, but a replace begins anew, since
-    /// it may have kept an earlier turn.
-    last_answered: (UpdateSeq, TradeSeq),
+    /// Its latest trade that may have been a held order's, with its block and update. Later updates of
+    /// that block can tell of earlier trades.
+    last_taken: (TradeSeq, BlockId, UpdateSeq),
+}
+
+/// An order that an update has just made smaller. If it is held it keeps its turn, so its trades may be earlier than
+/// those that the update has told.
+struct KeptTurn {
+    order: ClientOrderId,
+    last_trade: TradeSeq,
 }
 
 impl Position {
     /// Notes a fill's trade, and says whether that can come next.
-    fn follow_trade(&mut self, fill: &Fill, block: BlockId, update: UpdateHead) -> bool {
-        let (taken, taken_in) = self.last_taken;
+    fn follow_trade(
+        &mut self,
+        fill: &Fill,
+        (block, update): (BlockId, UpdateHead),
+        kept: Option<&mut KeptTurn>,
+    ) -> bool {
+        let (taken, taken_in, told_in) = self.last_taken;
         let may_be_held = fill.kind == FillKind::Taker && update.answer.is_some();
         if taken_in != block {
             self.last_trade = self.last_trade.max(taken);
@@ -61,9 +70,13 @@ impl Position {
             self.last_trade = fill.trade;
             return follows;
         }
-        self.last_taken = (fill.trade.max(taken), block);
-        let before = std::mem::replace(&mut self.last_answered, (update.seq, fill.trade));
-        follows && (before.0 != update.seq || fill.trade > before.1)
+        self.last_taken = (fill.trade.max(taken), block, update.seq);
+        match kept {
+            Some(kept) => {
+                std::mem::replace(&mut kept.last_trade, fill.trade) < fill.trade && follows
+            }
+            None => follows && (told_in != update.seq || fill.trade > taken),
+        }
     }
 }
 
@@ -109,7 +122,16 @@ impl Account {
             }
             self.references.answered(update, &mut all.verdict);
         }
+        let mut kept = None;
         for event in &update.events {
+            match *event {
+                Event::Replaced { client_id: order, price, lots, .. } => {
+                    let may_keep = self.orders.may_only_shrink(order, price, lots);
+                    kept = may_keep.then_some(KeptTurn { order, last_trade: TradeSeq(0) });
+                }
+                Event::Placed { .. } => kept = None,
+                _ => {}
+            }
             self.payouts.told(event, update.head.answer.is_some(), &mut all.verdict);
             self.proposals.told(block, head, event, all);
             self.requests.brackets.told(self.id, event, &mut all.verdict);
@@ -119,16 +141,12 @@ impl Account {
             }
             match event {
                 Event::Filled(fill) => {
-                    self.fill(fill, block.id, head, all);
+                    let kept = kept.as_mut().filter(|it| fill.client_id == Some(it.order));
+                    self.fill(fill, (block.id, head), kept, all);
                     if fill.kind == FillKind::Taker && block.id.lane == Lane::Slow {
                         all.blocks.took(block, self.id, fill, &self.grants);
                     }
                     all.trades.fill(block.id, self.id, fill, false, &mut all.verdict);
-                }
-                Event::Replaced { market, .. } => {
-                    if let Some(position) = self.positions.get_mut(market) {
-                        position.last_answered = <_>::default();
-                    }
                 }
                 Event::Transfer { amount, .. } => self.credit(amount.0),
                 Event::Queued { call, .. } => {
@@ -189,20 +207,27 @@ impl Account {
         self.balance = self.balance.map(|balance| balance.saturating_add(amount));
     }
 
-    fn fill(&mut self, fill: &Fill, block: BlockId, update: UpdateHead, all: &mut Summary) {
+    fn fill(
+        &mut self,
+        fill: &Fill,
+        (block, update): (BlockId, UpdateHead),
+        kept: Option<&mut KeptTurn>,
+        all: &mut Summary,
+    ) {
         let signed = i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 };
         let after = i128::from(fill.position.0);
         let unseen = if self.balance.is_some() { 0 } else { after - signed };
         let position = self.positions.entry(fill.market);
         let position = position.or_insert(Position { lots: unseen, ..Position::default() });
         let account = self.id;
-        if fill.trade < position.last_taken.0 {
-            all.overtaking.see_earlier_trade(block.number);
+        let (taken, _, told_in) = position.last_taken;
+        if fill.trade < taken {
+            all.overtaking.see_earlier_trade(block.number, kept.is_some() && told_in == update.seq);
         }
         require!(
             all.verdict,
             Durable,
-            position.follow_trade(fill, block, update) && position.lots + signed == after,
+            position.follow_trade(fill, (block, update), kept) && position.lots + signed == after,
             "account {account}: {fill:?} cannot follow {position:?}"
         );
         position.lots = after;

@@ -49,6 +49,12 @@ impl Orders {
         self.exact = None;
     }
 
+    /// Whether a replace keeps an order's price, and makes it no larger. Any may, if orders are not followed exactly.
+    pub fn may_only_shrink(&self, id: ClientOrderId, price: Ticks, lots: Lots) -> bool {
+        let shrinks = |old: &Live| old.price == price && lots <= old.lots;
+        self.exact.as_ref().is_none_or(|all| all.get(&id).is_some_and(shrinks))
+    }
+
     pub fn apply(&mut self, account: AccountId, event: &Event, verdict: &mut Verdict) {
         if let Some(exact) = &mut self.exact
             && let Err(before) = apply_exactly(exact, event)

@@ -240,6 +240,40 @@ fn a_cancel_passes_an_earlier_request_of_its_session_only_under_rules_4() {
 }
 
 #[test]
+fn the_trades_of_an_answer_rise_unless_a_smaller_order_kept_its_turn_under_rules_6() {
+    // A request bids for 4 and for 1, and then replaces the first bid, whose two fills are told last.
+    let is_caught = |rules, (price, lots), trades: [u64; 3]| {
+        let bids = [order(1, Side::Buy, 100, 4), order(2, Side::Buy, 100, 1)];
+        let Order { client_id, market, .. } = bids[0];
+        let (price, lots, order_id) = (Ticks(price), Lots(lots), OrderId(3));
+        let replace = Op::Replace { order: OrderRef::Id(client_id), price, lots };
+        let ops = bids.map(Op::place).into_iter().chain([replace]).collect();
+        let bought = |nth: usize, id, left| {
+            let fill = fill(trades[nth], Side::Buy, 1, left, nth as i64 + 1);
+            Event::Filled(Fill { client_id: Some(ClientOrderId(id)), ..fill }.into())
+        };
+        let mut events = Vec::from(bids.map(placed));
+        events.extend([
+            bought(0, 2, 0),
+            Event::Replaced { client_id, market, order_id, price, lots },
+        ]);
+        events.extend([bought(1, 1, lots.0 - 1), bought(2, 1, lots.0 - 2)]);
+        let mut story = Story::default();
+        story.add("", 0, Record::Rules { since: Boundary(0), rules });
+        story.add("", 100, Record::Sent(Request { account: TAKER, id: id(1), expires: None, ops }));
+        story.add("", 200, update(fast(2), (TAKER, 1), Some((1, 0)), events));
+        story.verdicts()[0].broke(Rule::Durable)
+    };
+    let (smaller, larger, dearer) = ((100, 3), (100, 5), (101, 3));
+    assert!(!is_caught(Rules(6), smaller, [3, 1, 2]));
+    assert!(!is_caught(Rules(5), larger, [1, 2, 3]));
+    assert!(is_caught(Rules(5), smaller, [3, 1, 2]));
+    assert!(is_caught(Rules(6), larger, [3, 1, 2]));
+    assert!(is_caught(Rules(6), dearer, [3, 1, 2]));
+    assert!(is_caught(Rules(6), smaller, [3, 2, 1]));
+}
+
+#[test]
 fn an_order_of_the_wrong_size_is_caught_while_orders_are_followed_exactly() {
     let mut story = Story::faultless();
     story.orders()[0].order.lots.0 += 1;

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Overtaking {
     /// The blocks in which a request that may have been held was overtaken, and what that would break.
     seen: BTreeSet<(BlockNumber, Rule)>,
-    /// The blocks in which a stream told of a trade after a later one.
-    earlier_trades: BTreeSet<BlockNumber>,
+    /// The blocks in which a stream told of a trade after a later one, and whether only a kept turn explains that.
+    earlier_trades: BTreeSet<(BlockNumber, bool)>,
     /// By the boundary after which they were in force.
     pub rules: BTreeMap<Boundary, Rules>,
     /// Each listing and `HoldTakers` in order, if the venue's account is followed from its start.
@@ -23,8 +23,8 @@ impl Overtaking {
         self.seen.insert((block, rule));
     }
 
-    pub fn see_earlier_trade(&mut self, block: BlockNumber) {
-        self.earlier_trades.insert(block);
+    pub fn see_earlier_trade(&mut self, block: BlockNumber, kept_turn: bool) {
+        self.earlier_trades.insert((block, kept_turn));
     }
 
     /// Takes the next event of the venue's whole stream.
@@ -47,10 +47,12 @@ impl Overtaking {
     }
 
     pub fn finish(&self, verdict: &mut Verdict) {
-        for &block in &self.earlier_trades {
-            if !(self.rules_of(block).holds_orders() && self.may_hold_takers(block)) {
+        for &(block, kept_turn) in &self.earlier_trades {
+            let rules = self.rules_of(block);
+            let is_allowed = if kept_turn { rules.keeps_turns() } else { rules.holds_orders() };
+            if !(is_allowed && self.may_hold_takers(block)) {
                 let detail =
-                    format_args!("block {block} held no order, but told fills out of order");
+                    format_args!("no held order of block {block} explains its fills' order");
                 verdict.flag(Rule::Durable, detail);
             }
         }

@@ -29,7 +29,7 @@ pub fn id(seq: u64) -> RequestId {
     RequestId { key: KeyId(0), session: SessionId(7), seq }
 }
 
-fn order(client_id: u64, side: Side, price: u32, lots: u64) -> Order {
+pub fn order(client_id: u64, side: Side, price: u32, lots: u64) -> Order {
     Order {
         client_id: ClientOrderId(client_id),
         market: MARKET,
@@ -41,11 +41,11 @@ fn order(client_id: u64, side: Side, price: u32, lots: u64) -> Order {
     }
 }
 
-fn placed(order: Order) -> Event {
+pub fn placed(order: Order) -> Event {
     Event::Placed { order, order_id: OrderId(order.client_id.0), extras: None }
 }
 
-fn fill(trade: u64, side: Side, lots: u64, left: u64, position: i64) -> Fill {
+pub fn fill(trade: u64, side: Side, lots: u64, left: u64, position: i64) -> Fill {
     Fill {
         client_id: Some(ClientOrderId(1)),
         order_id: None,
