@@ -159,7 +159,15 @@ impl Exchange {
             Amendment::Guards(guards) => Admin::SetGuards(guards.over(self.guards)),
             Amendment::Ceilings { account, limits } => {
                 self.check_account(account)?;
-                let ceilings = limits.as_ceilings(self.account(account).ceilings, &self.limits);
+                let mut ceilings = self.account(account).ceilings;
+                if let Some(given) = limits.open_orders_max {
+                    ceilings.open_orders_max =
+                        (given < self.limits.open_orders_max).then_some(given);
+                }
+                if let Some(given) = limits.ops_per_block_max {
+                    ceilings.ops_per_block_max =
+                        (given < self.limits.ops_per_block_max).then_some(given);
+                }
                 Admin::SetAccountCeilings { account, ceilings }
             }
             Amendment::AccountLimits { account, limits } => {

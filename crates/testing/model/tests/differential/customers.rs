@@ -55,8 +55,13 @@ impl World {
                 let [open_orders_max, ops_per_block_max] =
                     [(); 2].map(|()| self.pick(&[None, None, None, None, Some(0), Some(4)]));
                 let limits = SomeAccountLimits { open_orders_max, ops_per_block_max };
-                match open_orders_max {
-                    Some(4) => Admin::Amend(Amendment::Ceilings { account, limits }),
+                let venues = Some(Limits::default().open_orders_max);
+                let lifting = SomeAccountLimits { open_orders_max: venues, ..limits };
+                match (open_orders_max, ops_per_block_max) {
+                    (Some(4), _) => Admin::Amend(Amendment::Ceilings { account, limits }),
+                    (None, Some(_)) => {
+                        Admin::Amend(Amendment::Ceilings { account, limits: lifting })
+                    }
                     _ => Admin::SetAccountCeilings { account, ceilings: limits },
                 }
             }
