@@ -15,3 +15,5 @@ One chain for all calls would have let one sender's dependent calls make everybo
 **Test.** `calls_that_are_heavy_after_another_programs_write_end_only_one_block`, `sub_accounts_are_restrained_for_their_familys_waste`.
 
 **Cost.** A look-up on a planner for each call that uses another program's storage. A pair that no plan has seen yet still ends its block.
+
+**Open.** `known_call_that_is_heavy_after_another_programs_write_costs_a_boundary` shows that. A plan learns of the link only by running both calls, and planning all programs in one chain was not built, for the reason above.

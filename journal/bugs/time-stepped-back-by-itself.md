@@ -14,4 +14,4 @@ follower gets its last entries after the pause. A replica that has restarted sti
 **Test.** `a_jump_of_every_clock_moves_no_block_either_way_and_is_named`, `a_venue_that_restarts_on_clocks_that_are_behind_runs_on_and_names_the_cure`,
 `a_time_that_is_far_ahead_runs_slow_and_never_goes_back_by_itself`.
 
-**What is left.** The operator's own step still has [those costs](pollers-lose-fills-after-a-step-back.md).
+**What is left.** A venue that begins on clocks that are ahead stays ahead for four times the error, unless the operator steps it back. Stepping by itself was the fault above, and nothing else was tried since. The operator's own step still has [those costs](pollers-lose-fills-after-a-step-back.md).

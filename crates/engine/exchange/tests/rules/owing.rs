@@ -42,6 +42,14 @@ fn a_close_gives_a_friend_only_a_spread_or_what_is_not_owed() {
 }
 
 #[test]
+#[should_panic(expected = "the market took money that was owed")]
+fn known_the_market_can_take_what_an_account_owes() {
+    let mut desk = owing(50_000, "");
+    desk.script("mark 0 9900\n close");
+    assert!(desk.account(DEBTOR.0).equity >= Atoms(50_000), "the market took money that was owed");
+}
+
+#[test]
 fn its_stop_waits_for_a_price_near_the_mark() {
     for tif in ["ioc", "fok", ""] {
         let mut desk = owing(50_000, &format!("1 sell 40@9600 reduce {tif} stop=10000"));

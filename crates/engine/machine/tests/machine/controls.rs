@@ -78,6 +78,19 @@ fn no_money_leaves_a_barred_account_by_any_way_not_even_by_a_queued_call() {
 }
 
 #[test]
+#[should_panic(expected = "its friend has gained")]
+fn known_an_account_that_may_not_withdraw_can_trade_its_money_to_a_friend() {
+    let mut venue = Venue::new(2);
+    venue.accepts(OPERATOR, set(NoWithdrawals));
+    for (hers, his, price) in [(Side::Buy, Side::Sell, MARK + 5), (Side::Sell, Side::Buy, MARK - 5)]
+    {
+        venue.send(BOB, [limit(1, his, price, 100)]);
+        venue.send(ALICE, [immediate(hers, price, 100)]);
+    }
+    assert!(venue.account(BOB).withdrawable <= FUNDS, "its friend has gained");
+}
+
+#[test]
 fn reduce_only_keeps_the_exits_and_ends_quotes_held_orders_and_other_triggers() {
     let mut venue = family();
     venue.send(BOB, [limit(1, Side::Sell, MARK, 20)]);

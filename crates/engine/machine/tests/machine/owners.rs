@@ -266,6 +266,24 @@ fn a_hand_over_among_a_backups_last_entries_stands() {
 }
 
 #[test]
+#[should_panic(expected = "an acknowledged key was revoked")]
+fn known_a_restore_revokes_a_key_that_the_backups_last_entries_added() {
+    let (mut venue, grant) = (Venue::new(1), KeyGrant { key: key(7), role: Role::Trader });
+    let committed = venue.machine.roster();
+    venue.send(ALICE, [Op::AddKey(grant.into())]);
+    let has_key = |venue: &mut Venue| {
+        let Reply::Keys(keys) = venue.ask(Query::Keys(ALICE)) else { unreachable!() };
+        keys.iter().any(|it| it.1 == grant)
+    };
+    assert!(has_key(&mut venue));
+    let mut backup = Venue::new(1);
+    backup.send(ALICE, [Op::AddKey(grant.into())]);
+    let ending = backup.machine.end_restore(Some(&committed), &Findings::default(), HISTORY);
+    let Entry::Restore(restore) = ending.entries[0].clone() else { panic!() };
+    assert!(has_key(&mut restored(venue, *restore)), "an acknowledged key was revoked");
+}
+
+#[test]
 fn an_owners_sweep_uses_the_blocks_removals_in_log_order_on_any_threads() {
     for action in [Manage::CancelAll { market: None }, Manage::Pause] {
         let [in_turn, staged] = [Workers::INLINE, Workers::shuffled(1)].map(|workers| {
