@@ -10,4 +10,6 @@
 
 **Open.** No way to close that was built. With a lock-up as long as the delay, whoever deposits just before the announcement must either leave early or not at all, and the vault sees the same calls from the owner's second account. A longer default delay does nothing, since the owner chooses the delay. Refusing a delay under twice the lock-up would refuse a vault with default terms. It would gain little: the announcement is public half a delay ahead, and frees all other holders at the same moment. `known_an_owners_second_account_halves_its_lock_up` shows it.
 
+One way is left to try. If a fund's upgrade waited for its lock-up plus half of its delay, every lock-up would have ended before it is lifted. The engine would have to read the fund's terms, and a default vault's upgrade would take 36 hours.
+
 **Tests.** `an_upgrade_lifts_no_lock_up_of_its_owner`.

@@ -8,7 +8,7 @@
 
 **Fix.** Under rules 6 a program that may not write passes the call on as a trader's.
 
-**Open.** A program that asks for an owner anywhere is still trusted to ask wherever it matters. Refusing each write unless that very call has asked would end this. But a vault's manager, who trades with a trader's key, makes just such writes in every fund that was built as the guide says, and the venue cannot tell the ledger from a holding. Those funds would all stop trading.
+**Open.** A program that asks for an owner anywhere is still trusted to ask wherever it matters. Refusing each write unless that very call has asked was built, and ended this. But the example vault's `trade` then trapped for its manager's key, so it was undone. A manager, who trades with a trader's key, makes just such writes in every fund that was built as the guide says, and the venue cannot tell the ledger from a holding. Those funds would all stop trading.
 
 **Cost.** A bot that goes through such a program needs its owner's permission.
 

@@ -7,8 +7,8 @@
 **Cause.** A page was whole from the time of the first block after the gap, which after a step back is earlier than the gap's own.
 
 **Fix.** It is whole only after the latest time of the files on both sides of the gap. The times of the lost blocks themselves are lost with them, so a jump and
-its step back that both lie within the gap still cannot be seen. Calling no page across a gap whole would be safe, but one lost block would then put every
-later query by time in doubt for good. That was not built.
+its step back that both lie within the gap still cannot be seen. Calling no page after a gap whole was built, and ended this. But after one lost block every later page then said for good
+that it lacked records, so no reader could tell a whole page from a short one. That was undone. Keeping the times of the operator's steps in the state would be exact. It needs new rules, and was not built.
 
 **Test.** `no_page_is_whole_from_a_time_that_was_first_reached_before_lost_blocks`. Beside it,
 `known_page_passes_for_whole_if_a_jump_and_its_step_back_are_both_lost` shows what is left.
