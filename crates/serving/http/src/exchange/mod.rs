@@ -317,7 +317,11 @@ impl Checked {
             let response = Box::pin(vaults::settled(venue, self.signer.key.account, call)).await?;
             return Ok(statuses::ok(response).into());
         }
-        let body = match self.batch.owners.as_ref().and_then(|it| it.response(venue, &ack.update)) {
+        let own = match &self.batch.owners {
+            Some(action) => Box::pin(action.response(venue, &ack.update)).await,
+            None => None,
+        };
+        let body = match own {
             Some(response) => statuses::ok(response),
             None => statuses::response(&self.batch, &ack.update)?,
         };

@@ -231,7 +231,7 @@ impl OwnersAction {
     }
 
     /// The response to its result, unless that is the default one.
-    pub fn response(&self, venue: &Venue, answer: &Update) -> Option<Json> {
+    pub async fn response(&self, venue: &Venue, answer: &Update) -> Option<Json> {
         let account = answer.head.account;
         match (self, answer.events.first()?) {
             (Self::CreateSubAccount { .. }, Event::AccountOpened(opened)) => {
@@ -241,7 +241,10 @@ impl OwnersAction {
                 &Self::KestrelNewToken { secret: Secret(secret), trade, owner },
                 Event::KeyAdded(id),
             ) => {
-                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) }.text();
+                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) };
+                // The key has been added, so no error may say that nothing was done.
+                let keys = venue.keys(account).await.unwrap_or_default();
+                let token = as_added(token, *id, &keys).text();
                 let address = venue.address_of(account);
                 let data =
                     object! {"id": id, "token": token, "account": account, "address": address};
@@ -250,6 +253,13 @@ impl OwnersAction {
             _ => None,
         }
     }
+}
+
+/// A gateway of 0.5.0 makes a trade token of a body that asks for a read token, and the body may come again here.
+fn as_added(token: Token, id: KeyId, keys: &[(KeyId, KeyGrant)]) -> Token {
+    let earlier = Token { kind: TokenKind::Trade, ..token };
+    let added = (id, PublicKey::Ed25519(earlier.public()));
+    if keys.iter().any(|it| (it.0, it.1.key) == added) { earlier } else { token }
 }
 
 /// The address zero only ends the agent of that name.
@@ -263,4 +273,19 @@ fn agent(address: Hex<20>, name: &str) -> Result<Agent> {
         None => (name, None),
     };
     Ok(Agent { name: name.into(), key: (address.0 != [0; 20]).then(|| address.into()), until })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resend_gets_the_trade_token_that_an_earlier_release_made() {
+        let token = |kind| Token { account: AccountId(3), secret: [7; 32], kind };
+        let keys = [(KeyId(1), TokenKind::Trade), (KeyId(2), TokenKind::Read)].map(|(id, kind)| {
+            (id, KeyGrant { key: PublicKey::Ed25519(token(kind).public()), role: Role::Reader })
+        });
+        let kinds = [1, 2, 3].map(|id| as_added(token(TokenKind::Read), KeyId(id), &keys).kind);
+        assert_eq!(kinds, [TokenKind::Trade, TokenKind::Read, TokenKind::Read]);
+    }
 }
