@@ -14,5 +14,6 @@ If other symbols moved, it passed for a quiet market's, for another `--quiet-max
 Standard input keeps the comparison with the vote. A script may start a feeder for each message, and would otherwise never send anything. A key's very first price in a market is believed too, so that a new venue starts.
 
 **Cost.** After a restart, a quiet market gets no price from that feeder until its price moves. With a sole feeder, its mark can be stale for that long.
+A script that starts a feeder for each JSON message restarts it every time, so it never refreshes a price that stands still. An independent test found that, and the changelog lists it.
 
 **Tests.** `a_restart_does_not_send_a_stuck_sources_quote_again` and `a_restarted_feeder_believes_a_servers_price_without_a_time_once_it_has_moved`.
