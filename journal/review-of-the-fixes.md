@@ -67,4 +67,35 @@ Another model that wrote none of them read the simulator's changes from `943f646
 | A cancel beats a liquidation | Looser. Only the log's order was tested | `a_cancel_beats_the_liquidation_that_an_earlier_price_of_its_block_sets_off` runs on processes, and fails on 0.5.0 |
 | The reference model | No change contradicts the manual. One could not be derived from it: which dead exits a taker dooms beside a held entry | The manual has it |
 
-Nobody else has read the changes in the last column.
+## A third reading
+
+A third model that wrote none of them read these changes from `9ed03bb1` to `da70e328`.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The checker lets an answer's trades begin anew at a replace | Looser than the rule. It excused any replace, any order's fills after it, and any rules. No planted fault tested it | Only the fills of an order that was just made smaller are excused, under rules 6. `the_trades_of_an_answer_rise_unless_a_smaller_order_kept_its_turn_under_rules_6` failed before |
+| Three tests of rolled-back folders lose their records too | Sound. They assert what they did, and other tests require that images wait if the records are kept | Unchanged |
+| Catching up takes 16 s where it took 21 | Stricter, and still exact | Unchanged |
+| Tests wait until a paused process has stopped | Stricter, since the outage has then really begun | Unchanged |
+| `frozen` waits for the venue afterwards | Sound. The search for dead makers' quotes gives short leases that much longer to end, but the machine's tests have the exact time | Unchanged |
+| Tests of restores send again after a passing refusal | Stricter. Only an ended session or `NoKey` now counts as a revoked key, where any error did | Unchanged |
+| The test of five hashes may leave an order in doubt | Sound. The client must have lost its connection, its next order must be refused, and the audit judges both | Unchanged |
+| The bucket's copy leaves out `_recent-1` | As strict, since only its Parquet files are read | Unchanged |
+| The record check's corrections for rules 6 | Each follows the manual. A reversal's sums are only bounded until its last line, since the feed omits what is collected between. A wake-up may hide takers' fills, but another rule holds each such order to its grant | It failed on a run without faults, because it knew neither kept turns nor delays that wait. It has both now |
+| The insurance fund pays for withdrawn fees that a restore lacks | Sound, and in the manual. With an empty fund, customers' withdrawals share the lack until the operator returns the sum that `restore` names | Unchanged |
+
+### The model
+
+No change gives another result than the manual. Four rules were missing from it, and are there now: that a `Modify` loses its turn, the order of netting, a lease's extra operation, and when a ceiling is lifted.
+Two sentences on what needs a running lease were wrong. The model had called the product's code to amend ceilings, and no longer does. It still uses the product's code to lay named settings over old ones.
+
+Counters in the model then showed which of its new branches the histories reach.
+
+| Branch | Times | Now |
+|---|---|---|
+| A kept turn; a `Modify` that loses one; a wallet that has moved | 1,904; 278; 68 | |
+| The fund pays for fees; a circle of customers; a reversal's rest under a cap | 327; 17; 306 | |
+| An expired vote that still counts; a restricted user's wait; its waiver | 208; 3; 2 | |
+| A ceiling is lifted | No history sent that | 32 times |
+| The allowance of sessions ahead; a lease's extra operation; a debtor that gains by a call; an upgrade that waits for margin or a cap | Never | `differential/corners.rs` has a history for each, and the engine agreed |
+| A further reversal of a deposit whose reversal a restore carried over short | Never | Not compared |

@@ -6,6 +6,7 @@ mod brackets;
 mod broken;
 mod calls;
 mod compare;
+mod corners;
 mod customers;
 mod dooms;
 mod extremes;

@@ -1,0 +1,104 @@
+//! Histories for the rules about sessions, leases, debtors and upgrades that no random one reaches.
+
+use crate::limits::*;
+use crate::script::*;
+use kestrel_examples::probe;
+use kestrel_types::*;
+
+const UNIT: i128 = 1_000_000;
+
+impl Writer {
+    /// Runs a call, and lets it settle.
+    fn run(&mut self, sender: u32, call: Call) {
+        self.ops(sender, [Op::Call(call.into())]);
+        self.pass(20);
+    }
+
+    fn pass(&mut self, blocks: u32) {
+        for _ in 0..blocks {
+            self.mark(1_000);
+            self.close(100, u32::MAX);
+        }
+    }
+}
+
+fn spending(amount: Atoms) -> Grant {
+    Grant { spend: amount, trade: false }
+}
+
+#[test]
+fn sessions_ahead_use_up_an_allowance_that_comes_back_by_the_block() {
+    let (mut log, mut stretch) = (venue(1), 9);
+    for sessions in [10_003, 5, 5, 5, 5, 5] {
+        for _ in 0..sessions {
+            stretch += 1;
+            log.session = SessionId::at(genesis().time + Millis(stretch * 10_000), 0);
+            log.ops(1, [Op::CancelAll { market: None }]);
+        }
+        log.close(100, 0);
+    }
+    let seen = log.agree();
+    assert_eq!((seen["Memo:Ahead"], seen["NotRun"]), (10_008, 20));
+}
+
+#[test]
+fn the_name_of_a_lease_does_not_count_as_an_operation() {
+    let mut log = venue(1);
+    let lease = Lease { within: Millis(60_000), markets: Vec::new() };
+    log.ops(1, [Op::CancelOnDisconnect(Some(lease.into()))]);
+    let bids = (1..REQUEST_OPS_MAX as u64).map(|id| Op::place(order(id, Side::Buy, 900, 1)));
+    let end = [Op::under_lease(log.session), Op::cancel(ClientOrderId::TO_BE_NUMBERED)];
+    let request = log.fresh(AccountId(1), KeyId(0), bids.chain(end).collect());
+    log.log(request);
+    assert_eq!(log.agree()["Placed"], 999);
+}
+
+#[test]
+fn a_debtors_call_commits_only_if_the_debtor_alone_gains() {
+    let (friend, debtor, program, stake) = (AccountId(1), AccountId(2), AccountId(3), 900 * UNIT);
+    for (other, commits) in [(friend, false), (program, true)] {
+        let mut log = venue(1);
+        let movement = |name: &str, funds| {
+            vec![Op::Move(Movement { reference: name.parse().unwrap(), funds }.into())]
+        };
+        log.open_account(0);
+        let deposit = Funds::Deposit { account: debtor, amount: Atoms(1_000 * UNIT) };
+        log.send(AccountId::VENUE, OPERATOR, movement("wire", deposit));
+        log.run(friend.0, probe::deploy(&[]));
+        let take = probe::take(debtor, Atoms(stake));
+        log.run(debtor.0, probe::call(program, &[take], spending(Atoms(stake))));
+        let reversal = Funds::ReverseDeposit("wire".parse().unwrap());
+        log.send(AccountId::VENUE, OPERATOR, movement("undo", reversal));
+        let pays = [probe::pay(debtor, Atoms(1)), probe::pay(other, Atoms(stake - 1))];
+        log.run(debtor.0, probe::call(program, &pays, Grant::default()));
+        let seen = log.agree();
+        assert!(seen.contains_key("Owes"));
+        assert_eq!((seen["Committed"] == 3, !seen.contains_key("Refused")), (commits, commits));
+    }
+}
+
+#[test]
+fn an_upgrade_waits_for_a_program_that_is_near_its_margin_or_past_a_cap() {
+    let (program, delay, value) = (AccountId(3), Millis(1_000), 100 * UNIT);
+    let initial = value / i128::from(MarketTerms::default().leverage_max);
+    let upgrades = [(113, value), (116, value), (116, value / 2)].map(|(percent, cap)| {
+        let (mut log, money) = (venue(2), Atoms(initial * percent / 100));
+        log.admin(Admin::SetUpgradeDelay(delay));
+        let deploy = probe::deploy(&[]);
+        log.run(1, Call { target: deploy.target.with_delay(Some(delay)), ..deploy });
+        log.ops(2, [Op::place(order(0, Side::Sell, 1_000, 1_000))]);
+        let buy = probe::orders(program, &[Op::place(order(0, Side::Buy, 1_000, 1_000))]);
+        let script = [probe::take(AccountId(1), money), probe::pay(program, money), buy];
+        log.run(1, probe::call(program, &script, spending(money)));
+        log.admin(Admin::SetPositionCap { market: MARKET, value: Atoms(cap) });
+        log.ops(1, [Manage::Announce(probe::upgrade(1, &[])).of(program)]);
+        log.pass(40);
+        let seen = log.agree();
+        assert!(
+            seen.contains_key("CallTraded") && seen.contains_key("Program:Announced"),
+            "{seen:?}"
+        );
+        seen.contains_key("Program:Upgraded")
+    });
+    assert_eq!(upgrades, [false, true, false]);
+}
