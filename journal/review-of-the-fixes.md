@@ -97,5 +97,4 @@ Counters in the model then showed which of its new branches the histories reach.
 | The fund pays for fees; a circle of customers; a reversal's rest under a cap | 327; 17; 306 | |
 | An expired vote that still counts; a restricted user's wait; its waiver | 208; 3; 2 | |
 | A ceiling is lifted | No history sent that | 32 times |
-| The allowance of sessions ahead; a lease's extra operation; a debtor that gains by a call; an upgrade that waits for margin or a cap | Never | `differential/corners.rs` has a history for each, and the engine agreed |
-| A further reversal of a deposit whose reversal a restore carried over short | Never | Not compared |
+| The allowance of sessions ahead; a lease's extra operation; a debtor that gains by a call; a further reversal after a restore; an upgrade that waits for margin or a cap | Never | `differential/corners.rs` has a history for each, and the engine agreed |

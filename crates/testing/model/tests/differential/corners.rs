@@ -14,12 +14,21 @@ impl Writer {
         self.pass(20);
     }
 
+    fn custody(&mut self, reference: &str, funds: Funds) {
+        let movement = Movement { reference: reference.parse().unwrap(), funds };
+        self.send(AccountId::VENUE, OPERATOR, vec![Op::Move(movement.into())]);
+    }
+
     fn pass(&mut self, blocks: u32) {
         for _ in 0..blocks {
             self.mark(1_000);
             self.close(100, u32::MAX);
         }
     }
+}
+
+fn reversal() -> Funds {
+    Funds::ReverseDeposit("wire".parse().unwrap())
 }
 
 fn spending(amount: Atoms) -> Grant {
@@ -58,23 +67,43 @@ fn a_debtors_call_commits_only_if_the_debtor_alone_gains() {
     let (friend, debtor, program, stake) = (AccountId(1), AccountId(2), AccountId(3), 900 * UNIT);
     for (other, commits) in [(friend, false), (program, true)] {
         let mut log = venue(1);
-        let movement = |name: &str, funds| {
-            vec![Op::Move(Movement { reference: name.parse().unwrap(), funds }.into())]
-        };
         log.open_account(0);
         let deposit = Funds::Deposit { account: debtor, amount: Atoms(1_000 * UNIT) };
-        log.send(AccountId::VENUE, OPERATOR, movement("wire", deposit));
+        log.custody("wire", deposit);
         log.run(friend.0, probe::deploy(&[]));
         let take = probe::take(debtor, Atoms(stake));
         log.run(debtor.0, probe::call(program, &[take], spending(Atoms(stake))));
-        let reversal = Funds::ReverseDeposit("wire".parse().unwrap());
-        log.send(AccountId::VENUE, OPERATOR, movement("undo", reversal));
+        log.custody("undo", reversal());
         let pays = [probe::pay(debtor, Atoms(1)), probe::pay(other, Atoms(stake - 1))];
         log.run(debtor.0, probe::call(program, &pays, Grant::default()));
         let seen = log.agree();
         assert!(seen.contains_key("Owes"));
         assert_eq!((seen["Committed"] == 3, !seen.contains_key("Refused")), (commits, commits));
     }
+}
+
+#[test]
+fn a_deposit_is_reversed_again_after_a_restore_has_carried_a_short_reversal_over() {
+    let (mut log, account, history) = (venue(0), AccountId(1), HistoryId(1 << 37));
+    let deposit = |amount| Funds::Deposit { account, amount: Atoms(amount) };
+    log.open_account(0);
+    log.custody("wire", deposit(1_000));
+    log.ops(1, [Op::Withdraw(Atoms(700).into())]);
+    let undo = Movement { reference: "undo".parse().unwrap(), funds: reversal() };
+    let movements = vec![(AccountId::VENUE, undo)];
+    let restore = Restore { generation: Generation(1), movements, ..Restore::default() };
+    log.model.branch(history);
+    log.model.restore(&restore);
+    log.steps.extend([Step::Branch(history), Step::Restore(restore.into())]);
+    log.session = SessionId::at(history.time() + Millis(1), 0);
+    for (reference, amount) in [("a", 200), ("b", 200), ("c", 900)] {
+        log.pass(10);
+        log.custody(reference, deposit(amount));
+        log.custody(&format!("undo-{reference}"), reversal());
+    }
+    let Some(Reply::Account(left)) = log.model.query(&Query::Account(account)) else { panic!() };
+    let seen = log.agree();
+    assert_eq!((seen["Unrecovered"], left.collateral), (4, Atoms(600)));
 }
 
 #[test]
