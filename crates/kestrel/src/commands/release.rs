@@ -9,14 +9,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A gateway hears of a replica that runs within this time.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// One that has answered is more likely to be stalled or restarting than gone.
-const STALL_MAX: Duration = Duration::from_secs(30);
+/// After this long it says what it waits for.
+const QUIET_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ReleaseArgs {
-    /// Do so although the restore may have missed payments or has left some to you, or a replica is down
+    /// Do so although the restore may have missed payments or has left some to you
     #[arg(long)]
     accept_unknown: bool,
     /// Do not wait for these replicas, whose records may tell of payments
@@ -36,25 +34,17 @@ impl ReleaseArgs {
         loop {
             let (view, waited) = (client.status().await?, began.elapsed());
             let members = self.members(&view);
-            heard.update(view, seal, waited);
-            let silent = Vec::from_iter(
-                members.iter().flatten().copied().filter(|it| heard.of(*it).is_none()),
-            );
-            let work = match &members {
-                Some(all) => all.iter().find_map(|it| work_left(heard.of(*it)?, seal)),
+            heard.update(view);
+            let awaited = match &members {
+                Some(all) => heard.awaited(all, seal),
                 None => Some("there is no leader".into()),
             };
-            match work {
-                None if silent.is_empty() || waited >= SILENCE_MAX => {
-                    return self.check_nothing_is_left(&heard, &silent, unknown_after);
-                }
-                None => {}
-                Some(what) => {
-                    ensure!(waited.as_secs() < self.at_most, "nothing was released: {what}");
-                    if waited > SILENCE_MAX && !std::mem::replace(&mut has_said, true) {
-                        remark!("waiting, since {what}");
-                    }
-                }
+            let Some(what) = awaited else {
+                return self.check_nothing_is_left(&heard, unknown_after);
+            };
+            ensure!(waited.as_secs() < self.at_most, "nothing was released: {what}");
+            if waited > QUIET_MAX && !std::mem::replace(&mut has_said, true) {
+                remark!("waiting, since {what}");
             }
             tokio::time::sleep(ASK_EVERY).await;
         }
@@ -70,7 +60,6 @@ impl ReleaseArgs {
     fn check_nothing_is_left(
         &self,
         heard: &Heard,
-        silent: &[NodeId],
         unknown_after: Option<BlockNumber>,
     ) -> Result<()> {
         let unknown = unknown_after.map(|block| {
@@ -79,13 +68,10 @@ impl ReleaseArgs {
                  since can be made again, and a key that was revoked since works again"
             )
         });
-        let unheard = silent.iter().map(|id| {
-            format!("replica {id} does not answer, and its records may tell of payments that the restore has missed")
-        });
-        let left = heard.0.values().filter_map(|(it, _)| {
+        let left = heard.0.values().filter_map(|it| {
             Some(format!("replica {} has {}", it.id, alarm(it, NOT_CARRIED_OVER)?))
         });
-        let all = Vec::from_iter(unknown.into_iter().chain(unheard).chain(left));
+        let all = Vec::from_iter(unknown.into_iter().chain(left));
         ensure!(
             all.is_empty() || self.accept_unknown,
             "{}. Check that against your own books, put right what you can, and then add --accept-unknown",
@@ -96,18 +82,27 @@ impl ReleaseArgs {
     }
 }
 
-/// Each replica's last status, and when it came. A gateway leaves out one that is silent for only a moment.
+/// Each replica's last status. A gateway leaves out one that is silent for only a moment.
 #[derive(Default)]
-struct Heard(BTreeMap<NodeId, (ReplicaStatus, Duration)>);
+struct Heard(BTreeMap<NodeId, ReplicaStatus>);
 
 impl Heard {
-    fn update(&mut self, view: ClusterStatus, seal: Boundary, now: Duration) {
-        self.0.extend(view.replicas.into_iter().filter_map(|(id, it)| Some((id, (it?, now)))));
-        self.0.retain(|_, (status, at)| now < *at + STALL_MAX || work_left(status, seal).is_none());
+    fn update(&mut self, view: ClusterStatus) {
+        self.0.extend(view.replicas.into_iter().filter_map(|(id, it)| Some((id, it?))));
     }
 
-    fn of(&self, id: NodeId) -> Option<&ReplicaStatus> {
-        self.0.get(&id).map(|it| &it.0)
+    /// Why these replicas must be waited for, if they must. Silence never ends that, since one that is
+    /// starting answers only when it has read its log.
+    fn awaited(&self, members: &[NodeId], seal: Boundary) -> Option<String> {
+        let silent = members.iter().filter(|id| !self.0.contains_key(id));
+        let silent = Vec::from_iter(silent.map(NodeId::to_string)).join(",");
+        if silent.is_empty() {
+            return members.iter().find_map(|id| work_left(&self.0[id], seal));
+        }
+        Some(format!(
+            "replica {silent} does not answer, and its records may tell of payments that the restore \
+             has missed. Start it, or if it is lost, add --without {silent}"
+        ))
     }
 }
 
@@ -129,15 +124,16 @@ mod tests {
     use kestrel_types::node_wire::SlowBlockCost;
 
     #[test]
-    fn a_replica_with_work_left_is_waited_for_through_a_stall() {
-        let (mut heard, id) = (Heard::default(), NodeId(5));
-        let is_awaited = [0, 10, 40].map(|seconds| {
-            let replicas = vec![(id, (seconds == 0).then(ReplicaStatus::default))];
-            let view = ClusterStatus { replicas, ..ClusterStatus::default() };
-            heard.update(view, Boundary(1), Duration::from_secs(seconds));
-            heard.of(id).is_some()
+    fn a_replica_is_waited_for_until_it_has_said_that_it_has_no_work_left() {
+        let (mut heard, id, seal) = (Heard::default(), NodeId(5), Boundary(1));
+        let (busy, mut done) = (ReplicaStatus::default(), ReplicaStatus::default());
+        done.slow_blocks.push(SlowBlockCost { boundary: seal, ..SlowBlockCost::default() });
+        let is_awaited = [None, Some(busy), None, Some(done), None].map(|status| {
+            heard
+                .update(ClusterStatus { replicas: vec![(id, status)], ..ClusterStatus::default() });
+            heard.awaited(&[id], seal).is_some()
         });
-        assert_eq!(is_awaited, [true, true, false]);
+        assert_eq!(is_awaited, [true, true, true, false, false]);
     }
 
     #[test]

@@ -71,11 +71,7 @@ async fn a_release_needs_every_replica_to_have_offered_all_that_it_knows() {
     site.serving(&[1, 2, 3, 4]).await;
 
     site.start(&[5]);
-    site.venue.status_when(NodeId(5), "an answer", |_| true).await;
-    // On a busy host it can be silent for seconds while it starts.
-    let refusal = async || site.admin(&["withdrawals", "release"]).await.unwrap_err();
-    let has_heard = async || Some(refusal().await).filter(|it| !it.contains("does not answer"));
-    let said = until("replica 5 to be heard", has_heard).await;
+    let said = site.admin(&["withdrawals", "release"]).await.unwrap_err();
     assert_says(&said, "to account 3, with no reference, which is abandoned");
     site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
     assert_eq!(site.collateral(&site.keys[0]).await, RICH - PAID);
@@ -108,10 +104,8 @@ async fn the_sum_that_reopens_a_lost_account_allows_for_all_that_it_has_moved() 
     site.restore_knowing_all("backup", "old").await;
     site.kill(&[5]);
     site.serving(&[1, 2, 3, 4]).await;
-    assert_says(
-        site.admin(&["withdrawals", "release"]).await.unwrap_err(),
-        "replica 5 does not answer",
-    );
+    let refusal = site.admin(&["withdrawals", "release", "--accept-unknown", "--at-most=6"]).await;
+    assert_says(refusal.unwrap_err(), "5 does not answer");
     site.admin(&["withdrawals", "release", "--without=5"]).await.unwrap();
     let new = KeyFile::generate(Generation(1).account(3));
     let open = Funds::OpenAccount { owners: vec![new.public()], deposit: Atoms(9 * PAID.0) };

@@ -188,7 +188,7 @@ async fn what_a_latecomers_folder_has_paid_is_taken_again_and_so_after_a_second_
     site.restore_without(&[1, 2, 3], ("backup", &[]), Some("4,5")).await;
     site.serving(&[1, 2, 3]).await;
     site.back_up_running(1, "unaware").await;
-    site.admin(&["withdrawals", "release", "--accept-unknown"]).await.unwrap();
+    site.admin(&["withdrawals", "release", "--accept-unknown", "--without=4,5"]).await.unwrap();
 
     site.bring_back(&[4], "old");
     site.assert_abandoned(&[4]).await;
