@@ -18,7 +18,7 @@ use crate::{Begun, Claim, Claims, Outline, Running, Sequel, Standing, Ticket};
 use kestrel_disk::Disk;
 use kestrel_log::{Options, Witness};
 use kestrel_replica::Now;
-use kestrel_types::{BlockId, Findings, Lineage, NodeId};
+use kestrel_types::{BlockId, Findings, HistoryId, Lineage, NodeId};
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 /// How long trusted replicas wait for more, after the last has come.
@@ -158,6 +158,12 @@ impl<F: Folder> Startup<F> {
     /// The ticket with which it has waited, if it is restored or trusted.
     pub fn ticket(&self) -> Option<Ticket> {
         self.ticket
+    }
+
+    /// The history that its folder is of, if it is trusted and not empty.
+    pub fn trusted_history(&self) -> Option<HistoryId> {
+        let State::Trusted(it) = &self.state else { return None };
+        Some(it.joined.as_ref()?.id)
     }
 
     /// What it tells its peers, for as long as it must hear theirs.

@@ -249,6 +249,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         owner: &owner,
         linker: &linker,
         records: &records.store,
+        backup: backup.as_ref().map(|it| &it.place),
         flags: Flags {
             id: args.id,
             create: args.create,
@@ -270,7 +271,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let (history, place) = (running.begun.id, backup.as_ref().map(|it| it.place.clone()));
     let stores = Stores { history, records: records.store.clone(), backup: place };
     let (ended, end) = unbounded();
-    stores.watch(address.to_string(), &ended)?;
+    stores.watch(&address.to_string(), &ended)?;
     end.try_recv().unwrap_or(Ok(()))?;
     config.backup = backup;
     config.consensus.first_entry = running.begun.first_entry();

@@ -186,8 +186,11 @@ async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup
     site.move_to(&[1, 2], "127.0.0.2");
     site.restore_to(1, &site.path("standby"), place, &[]).await.unwrap();
     site.move_to(&[1, 2], "127.0.0.1");
-    site.start(&[2]);
-    site.assert_stops_with("restored on other hosts").await;
+    for flags in [&[][..], &["--trust-disk"]] {
+        site.start_with(&[2], flags);
+        site.assert_stops_with("restored on other hosts").await;
+        site.kill(&[2]);
+    }
 
     std::fs::remove_file(folder.path().join("history-0/fence")).unwrap();
     site.start(&ALL);

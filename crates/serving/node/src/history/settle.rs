@@ -1,6 +1,6 @@
 //! Drives a replica's [`Startup`], with its real folder, links, clock and records.
 
-use super::lobby::Lobby;
+use super::{Stores, lobby::Lobby};
 use crate::folder::{self, Kind, Owner};
 use crate::{currency, later, wiring::now};
 use anyhow::Result;
@@ -8,7 +8,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
 use kestrel_net::Linker;
 use kestrel_records::Store;
-use kestrel_replica::Now;
+use kestrel_replica::{BackupPlace, Now};
 use kestrel_restore::*;
 use kestrel_types::{BlockId, Findings, Lineage, Millis, Rules};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -46,6 +46,7 @@ pub(crate) struct Settler<'a> {
     pub owner: &'a Owner,
     pub linker: &'a Linker,
     pub records: &'a Store,
+    pub backup: Option<&'a BackupPlace>,
     pub flags: Flags,
     pub is_new_venue: bool,
     pub rules: Rules,
@@ -58,6 +59,13 @@ impl Settler<'_> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(self.data)?);
         let folder = DataFolder { path: self.data, owner: self.owner, disk: disk.clone() };
         let mut startup = Startup::open(folder, standing, self.flags.clone(), self.now())?;
+        // The stores would have nothing against the history that it is about to begin.
+        if let Some(history) = startup.trusted_history() {
+            let (records, backup) = (self.records.clone(), self.backup.cloned());
+            let address =
+                self.linker.credentials().config().replica(self.flags.id)?.address.to_string();
+            Stores { history, records, backup }.check(&address)?;
+        }
         if let Some(claim) = startup.claim() {
             let lobby = Lobby::new((self.flags.id, self.rules), self.linker.clone(), disk, claim);
             let round = async |answers| {

@@ -9,9 +9,12 @@ use kestrel_replica::BackupPlace;
 use kestrel_types::{BlockNumber, HistoryId};
 use std::time::{Duration, Instant};
 
-/// How long a start after a reboot waits to hear how far the venue had got.
+/// How long a start after a reboot, or with `--trust-disk`, waits to hear from them.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Reads from one store why the replica must stop, if it must.
+type Look = Box<dyn Fn() -> Result<Option<Error>> + Send>;
 
 /// The stores of a replica of one history.
 #[derive(Clone)]
@@ -35,45 +38,60 @@ impl Stores {
             spawn(move || _ = found.send(closed()))?;
         }
         spawn(move || _ = found.send(records.closed_in(history, last)))?;
-        let end = Instant::now() + PATIENCE;
-        let answers = std::iter::from_fn(|| answers.recv_deadline(end).ok());
-        Ok(answers.flatten().filter(|closed| *closed > last).max())
+        Ok(in_time(answers).filter(|closed| *closed > last).max())
     }
 
-    /// Tells `stop` once they show that the venue was restored without the replica at an address. It returns
-    /// after the first look.
-    pub fn watch(&self, address: String, stop: &Sender<Result<()>>) -> Result<()> {
-        let Self { history, records, backup } = self.clone();
+    /// Fails if they show that the venue was restored without the replica at an address.
+    pub fn check(&self, address: &str) -> Result<()> {
+        let (found, answers) = unbounded();
+        for (look, found) in self.looks(address).zip(std::iter::repeat(found)) {
+            spawn(move || _ = found.send(look()))?;
+        }
+        in_time(answers).flatten().next().map_or(Ok(()), Err)
+    }
+
+    /// Tells `stop` once they show that. It returns after the first look.
+    pub fn watch(&self, address: &str, stop: &Sender<Result<()>>) -> Result<()> {
         let (looking, looked): (_, Receiver<()>) = unbounded();
-        if let Some((backup, address)) = backup.zip(Some(address.clone())) {
-            keep_looking(stop, looking.clone(), move || {
+        for (look, looking) in self.looks(address).zip(std::iter::repeat(looking)) {
+            keep_looking(stop, looking, look)?;
+        }
+        _ = looked.recv_timeout(LOOK_EVERY);
+        Ok(())
+    }
+
+    fn looks(&self, address: &str) -> impl Iterator<Item = Look> {
+        let (Self { history, records, backup }, address) = (self.clone(), address.to_owned());
+        let at_backup = backup.zip(Some(address.clone())).map(|(backup, address)| -> Look {
+            Box::new(move || {
                 Ok(backup.fence_against(history, &address)?.map(|file| {
                     anyhow!(
                         "the venue has been restored on other hosts, and this replica would trade \
                          beside it. If that restore was given up, delete {file}"
                     )
                 }))
-            })?;
-        }
-        keep_looking(stop, looking, move || {
+            })
+        });
+        let at_records: Look = Box::new(move || {
             Ok(records.successor_of(history, &address)?.map(|later| {
                 anyhow!(
                     "the venue has been restored on other hosts as {later}, which has taken over its \
                      records. If that has stopped for good, delete `_hosts` in the store that they share"
                 )
             }))
-        })?;
-        _ = looked.recv_timeout(LOOK_EVERY);
-        Ok(())
+        });
+        at_backup.into_iter().chain([at_records])
     }
 }
 
+/// The answers of the stores that give one in time.
+fn in_time<T>(answers: Receiver<Result<T>>) -> impl Iterator<Item = T> {
+    let end = Instant::now() + PATIENCE;
+    std::iter::from_fn(move || answers.recv_deadline(end).ok()).flatten()
+}
+
 /// Drops `looking` after its first look.
-fn keep_looking(
-    stop: &Sender<Result<()>>,
-    looking: Sender<()>,
-    look: impl Fn() -> Result<Option<Error>> + Send + 'static,
-) -> std::io::Result<()> {
+fn keep_looking(stop: &Sender<Result<()>>, looking: Sender<()>, look: Look) -> std::io::Result<()> {
     let (stop, mut looking) = (stop.clone(), Some(looking));
     spawn(move || {
         loop {
