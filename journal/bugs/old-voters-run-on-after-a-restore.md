@@ -13,6 +13,8 @@ So a region that comes back after a failover does not trade. It marks nothing in
 stop them. No rule among the replicas can tell these apart. A lease from a service outside the venue could, and was not built: all trading would then depend on that
 service. So the runbook's first step is to stop every replica.
 
+A standby with the old host names leaves no word either, since the stores then hold just what they would after a restore in place. Fencing every address was considered and not tried. An old folder that starts late in place would then stop before a peer has told it of the new history, and so before it has noted its payments in its store. `known_a_standby_with_the_old_addresses_leaves_no_fence` shows it.
+
 **Tests.** `old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup` and `a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word`. `tests/known/old_voters_run_on_after_a_restore.py` shows what is left.
 
 **Cost.** One read of each store a second, and a start that is 1 s slower while a store hangs.

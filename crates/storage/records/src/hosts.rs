@@ -13,6 +13,12 @@ pub const HOSTS: &str = "_hosts";
 /// Begins a further line there, with the time at which their folder was made.
 const BORN: &str = "born ";
 
+/// Whether two lists of addresses share most of the shorter one. A drill may keep fewer of the venue's, and
+/// both can still run.
+pub fn are_same_hosts(one: &[String], other: &[String]) -> bool {
+    2 * one.iter().filter(|it| other.contains(it)).count() > one.len().min(other.len())
+}
+
 /// That file.
 struct Noted(String);
 
@@ -22,14 +28,15 @@ impl Noted {
         Ok(Self(String::from_utf8_lossy(&file).into()))
     }
 
-    fn has_any(&self, hosts: &[String]) -> bool {
-        self.0.lines().any(|line| hosts.iter().any(|it| it == line))
+    fn has_most(&self, hosts: &[String]) -> bool {
+        let noted = self.0.lines().filter(|it| !it.starts_with(BORN));
+        are_same_hosts(&Vec::from_iter(noted.map(String::from)), hosts)
     }
 
     fn is_of_others(&self, store: &Store, own: &[String]) -> bool {
         let born = self.0.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
         let is_copy = born.zip(store.birth()).is_some_and(|(born, birth)| born != birth);
-        !(self.has_any(own) || self.0.is_empty() || is_copy || store.goes_with_data)
+        !(self.has_most(own) || self.0.is_empty() || is_copy || store.goes_with_data)
     }
 }
 
@@ -43,7 +50,7 @@ struct OfOthers;
 /// Notes that the replicas at these addresses use a store, unless others keep another history there.
 pub(crate) fn claim(store: &Store, own: &[String], lineage: &Lineage) -> Result<()> {
     let noted = Noted::read(store)?;
-    if !noted.has_any(own) && !store.is_folder() && shown(store)?.is_none() {
+    if !noted.has_most(own) && !store.is_folder() && shown(store)?.is_none() {
         ensure!(
             of_version_3(store)?.is_none_or(|it| it == *lineage),
             "replicas of release 0.3.0 keep another history there, and did not note their \
@@ -65,7 +72,7 @@ pub(crate) fn claim(store: &Store, own: &[String], lineage: &Lineage) -> Result<
 }
 
 impl Store {
-    /// Fails if replicas use it that have none of its [`Self::hosts`]. It writes nothing.
+    /// Fails if replicas use it that lack most of its [`Self::hosts`]. It writes nothing.
     pub fn check_is_not_others(&self) -> Result<()> {
         ensure!(!Noted::read(self)?.is_of_others(self, &self.hosts), OfOthers);
         Ok(())

@@ -55,6 +55,7 @@ pub use catalog::Records;
 pub use chart::Chart;
 pub use cold::Cold;
 pub use flows::Flows;
+pub use hosts::are_same_hosts;
 pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};

@@ -279,7 +279,8 @@ async fn a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_w
     site.shelve(&ALL, "live");
     let live = site.path("live-1.records");
     std::fs::rename(site.venue.cluster.records_dir(NodeId(1)), &live).unwrap();
-    site.move_to(&ALL, "127.0.0.2");
+    // Two addresses are too few to show that the old replicas have stopped.
+    site.move_to(&[1, 2, 3], "127.0.0.2");
 
     let flags = ["--records", text(&live)];
     let refusal = site.restore_to(1, &site.path("refused"), "backup", &flags).await.unwrap_err();

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_archive::Blocks;
 use kestrel_checkpoint::Manifest;
 use kestrel_log::{LogEntry, Position};
-use kestrel_records::Store;
+use kestrel_records::{Store, are_same_hosts};
 use kestrel_types::{BlockId, Boundary, HistoryId, Lineage, Millis, NodeId, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -294,7 +294,7 @@ impl BackupPlace {
             Some(last) => {
                 ensure!(last.cluster == own.cluster, "{place} has the backup of another cluster");
                 ensure!(
-                    known.contains(&history) || last.hosts.iter().any(|it| own.hosts.contains(it)),
+                    known.contains(&history) || are_same_hosts(&last.hosts, &own.hosts),
                     "{place} has the backup of replicas at other addresses, which may still run. \
                      Give these a place of their own"
                 );

@@ -430,8 +430,9 @@ fn an_outage_hides_no_step_back_from_a_restore_to_a_time() {
     assert_eq!([12_000, 38_000].map(|at| venue.reach(Some(at))), [12_000, 15_000]);
 }
 
-fn claim(cluster: &str, history: u64, host: &str) -> Claim {
-    Claim { cluster: cluster.into(), history: HistoryId(history), hosts: vec![host.into()] }
+fn claim(cluster: &str, history: u64, hosts: &str) -> Claim {
+    let hosts = hosts.split(',').map(String::from).collect();
+    Claim { cluster: cluster.into(), history: HistoryId(history), hosts }
 }
 
 #[test]
@@ -441,6 +442,25 @@ fn neither_another_cluster_nor_a_restore_elsewhere_gets_into_a_place() {
     let taken = claims.map(|(cluster, id, host)| place.claim(&claim(cluster, id, host)).is_ok());
     assert_eq!(taken, [true, false, false, true]);
     assert_eq!(place.histories().unwrap(), [1, 4].map(HistoryId));
+}
+
+#[test]
+fn a_restore_gets_into_a_place_only_if_it_keeps_most_addresses() {
+    let place = place_on(&SimDisk::new(0));
+    let claims = [(1, "a,b,c,d,e"), (2, "a,w,x,y,z"), (3, "a,b,x,y,z"), (4, "a,b,c,y,z")];
+    let taken = claims.map(|(id, hosts)| place.claim(&claim("a", id, hosts)).is_ok());
+    assert_eq!(taken, [true, false, false, true]);
+}
+
+#[test]
+fn known_a_standby_with_the_old_addresses_leaves_no_fence() {
+    let place = place_on(&SimDisk::new(0));
+    place.claim(&claim("a", 0, "east")).unwrap();
+    let is_fenced = ["east", "west"].map(|standby| {
+        place.fence(&[standby.into()]).unwrap();
+        place.fence_against(HistoryId(0), "east").unwrap().is_some()
+    });
+    assert_eq!(is_fenced, [false, true]);
 }
 
 #[test]
