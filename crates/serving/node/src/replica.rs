@@ -249,7 +249,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         owner: &owner,
         linker: &linker,
         records: &records.store,
-        backup: backup.as_ref().map(|it| &it.place),
+        backup: backup.as_ref(),
         flags: Flags {
             id: args.id,
             create: args.create,
@@ -268,8 +268,8 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
-    let (history, place) = (running.begun.id, backup.as_ref().map(|it| it.place.clone()));
-    let stores = Stores { history, records: records.store.clone(), backup: place };
+    let history = running.begun.id;
+    let stores = Stores { history, records: records.store.clone(), backup: backup.clone() };
     let (ended, end) = unbounded();
     stores.watch(&address.to_string(), &ended)?;
     end.try_recv().unwrap_or(Ok(()))?;

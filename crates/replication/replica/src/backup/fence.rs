@@ -23,11 +23,16 @@ impl BackupPlace {
         if is_news { self.put(&fence_name(last), &hosts) } else { Ok(()) }
     }
 
-    /// The file which says that a history was restored without the replica at an address, if one does.
-    pub fn fence_against(&self, history: HistoryId, address: &str) -> Result<Option<Location>> {
+    /// The file which says that a cluster's history was restored without the replica at an address, if one does.
+    pub fn fence_against(
+        &self,
+        cluster: &str,
+        history: HistoryId,
+        address: &str,
+    ) -> Result<Option<Location>> {
         let name = fence_name(history);
         let hosts: Option<Vec<String>> = self.get_unless_lost(&name)?;
         let is_left_out = hosts.is_some_and(|all| all.iter().all(|it| it != address));
-        Ok(is_left_out.then(|| self.0.location().join(&name)))
+        Ok((is_left_out && !self.is_anothers(cluster)?).then(|| self.0.location().join(&name)))
     }
 }

@@ -5,7 +5,7 @@ use kestrel_archive::Blocks;
 use kestrel_checkpoint::Manifest;
 use kestrel_log::{LogEntry, Position};
 use kestrel_records::{Store, are_same_hosts};
-use kestrel_types::{BlockId, Boundary, HistoryId, Lineage, Millis, NodeId, codec};
+use kestrel_types::{BlockId, BlockNumber, Boundary, HistoryId, Lineage, Millis, NodeId, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -222,8 +222,22 @@ impl BackupPlace {
         self.histories()?.into_iter().filter_map(|it| self.end_of(it).transpose()).collect()
     }
 
-    /// The same for one history.
-    pub fn end_of(&self, history: HistoryId) -> Result<Option<Position>> {
+    /// The last block that it has of a cluster's history.
+    pub fn closed_in(&self, cluster: &str, history: HistoryId) -> Result<BlockNumber> {
+        let end = if self.is_anothers(cluster)? { None } else { self.end_of(history)? };
+        Ok(end.unwrap_or_default().cursor.block)
+    }
+
+    /// Every cluster's first history has the same id, and so the same files.
+    pub(super) fn is_anothers(&self, cluster: &str) -> Result<bool> {
+        Ok(self.last_claim()?.is_some_and(|it| it.cluster != cluster))
+    }
+
+    fn last_claim(&self) -> Result<Option<Claim>> {
+        Ok(self.histories()?.pop().map(|it| self.claim_of(it)).transpose()?.flatten())
+    }
+
+    fn end_of(&self, history: HistoryId) -> Result<Option<Position>> {
         Ok(self.get_unless_lost(&head_name(history))?.map(|head: Head| head.end))
     }
 
@@ -239,8 +253,11 @@ impl BackupPlace {
 
     /// The addresses of the last history's replicas, if it is of this cluster.
     pub fn hosts(&self, cluster: &str) -> Result<Vec<String>> {
-        let last = self.histories()?.pop().map(|it| self.claim_of(it)).transpose()?.flatten();
-        Ok(last.filter(|it| it.cluster == cluster).map(|it| it.hosts).unwrap_or_default())
+        Ok(self
+            .last_claim()?
+            .filter(|it| it.cluster == cluster)
+            .map(|it| it.hosts)
+            .unwrap_or_default())
     }
 
     pub(super) fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {

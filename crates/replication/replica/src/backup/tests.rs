@@ -458,9 +458,24 @@ fn known_a_standby_with_the_old_addresses_leaves_no_fence() {
     place.claim(&claim("a", 0, "east")).unwrap();
     let is_fenced = ["east", "west"].map(|standby| {
         place.fence(&[standby.into()]).unwrap();
-        place.fence_against(HistoryId(0), "east").unwrap().is_some()
+        place.fence_against("a", HISTORY, "east").unwrap().is_some()
     });
     assert_eq!(is_fenced, [false, true]);
+}
+
+#[test]
+fn a_backup_says_nothing_against_another_cluster() {
+    let place = place_on(&SimDisk::new(0));
+    place.claim(&claim("a", 0, "east")).unwrap();
+    let mut end = Position::default();
+    end.cursor.block = BlockNumber(7);
+    place.put(&head_name(HISTORY), &Head { shipper: NodeId(1), since: 0, end, last: 0 }).unwrap();
+    place.fence(&["west".into()]).unwrap();
+    let says = |cluster| {
+        let fence = place.fence_against(cluster, HISTORY, "east").unwrap();
+        (place.closed_in(cluster, HISTORY).unwrap().0, fence.is_some())
+    };
+    assert_eq!(["a", "b"].map(says), [(7, true), (0, false)]);
 }
 
 #[test]

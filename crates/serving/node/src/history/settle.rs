@@ -8,7 +8,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::Witness;
 use kestrel_net::Linker;
 use kestrel_records::Store;
-use kestrel_replica::{BackupPlace, Now};
+use kestrel_replica::{BackupConfig, Now};
 use kestrel_restore::*;
 use kestrel_types::{BlockId, Findings, Lineage, Millis, Rules};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ pub(crate) struct Settler<'a> {
     pub owner: &'a Owner,
     pub linker: &'a Linker,
     pub records: &'a Store,
-    pub backup: Option<&'a BackupPlace>,
+    pub backup: Option<&'a BackupConfig>,
     pub flags: Flags,
     pub is_new_venue: bool,
     pub rules: Rules,

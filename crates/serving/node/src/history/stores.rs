@@ -5,7 +5,7 @@
 use anyhow::{Error, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use kestrel_records::Store;
-use kestrel_replica::BackupPlace;
+use kestrel_replica::BackupConfig;
 use kestrel_types::{BlockNumber, HistoryId};
 use std::time::{Duration, Instant};
 
@@ -21,7 +21,7 @@ type Look = Box<dyn Fn() -> Result<Option<Error>> + Send>;
 pub(crate) struct Stores {
     pub history: HistoryId,
     pub records: Store,
-    pub backup: Option<BackupPlace>,
+    pub backup: Option<BackupConfig>,
 }
 
 /// Each store gets a thread, since either may hang.
@@ -34,8 +34,7 @@ impl Stores {
     pub fn closed_after(&self, last: BlockNumber) -> Result<Option<BlockNumber>> {
         let (Self { history, records, backup }, (found, answers)) = (self.clone(), unbounded());
         if let Some((backup, found)) = backup.zip(Some(found.clone())) {
-            let closed = move || Ok(backup.end_of(history)?.unwrap_or_default().cursor.block);
-            spawn(move || _ = found.send(closed()))?;
+            spawn(move || _ = found.send(backup.place.closed_in(&backup.cluster, history)))?;
         }
         spawn(move || _ = found.send(records.closed_in(history, last)))?;
         Ok(in_time(answers).filter(|closed| *closed > last).max())
@@ -64,7 +63,7 @@ impl Stores {
         let (Self { history, records, backup }, address) = (self.clone(), address.to_owned());
         let at_backup = backup.zip(Some(address.clone())).map(|(backup, address)| -> Look {
             Box::new(move || {
-                Ok(backup.fence_against(history, &address)?.map(|file| {
+                Ok(backup.place.fence_against(&backup.cluster, history, &address)?.map(|file| {
                     anyhow!(
                         "the venue has been restored on other hosts, and this replica would trade \
                          beside it. If that restore was given up, delete {file}"
