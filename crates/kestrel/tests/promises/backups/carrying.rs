@@ -222,14 +222,18 @@ async fn neither_a_backup_nor_a_damaged_folder_shows_how_the_venue_ended() {
     let mut site = Site::open().await;
     site.back_up_running(1, "backup").await;
     site.back_up_running(4, "later").await;
-    // A start begins a new segment of the log.
-    site.start(&[3]);
+    // A start begins a new segment of the log. No checkpoint may make up for the damage to it.
+    site.start_with(&[3], &["--checkpoint-every=100"]);
     for id in [3, 3, 1, 2] {
         site.next_boundary(id).await;
     }
     site.shelve(&ALL, "old");
     site.lose_records();
-    whole::flip(&whole::files(&site.path("old-3/log")).pop().unwrap());
+    // Its first batch, since its middle may be space that was never used.
+    let segment = whole::files(&site.path("old-3/log")).pop().unwrap();
+    let mut bytes = std::fs::read(&segment).unwrap();
+    bytes[64] ^= 1;
+    std::fs::write(segment, bytes).unwrap();
     let folders = ["old-1", "old-2", "old-3", "later"].map(|it| site.path(it));
     let flags = Vec::from_iter(folders.iter().flat_map(|it| ["--abandoned", text(it)]));
     site.restore(&[1], "backup", &flags).await;
