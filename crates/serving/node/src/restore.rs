@@ -185,10 +185,11 @@ impl RestoreArgs {
         let restored = Restored { state, log: &log, after: origin.block(), cluster: &venue };
 
         let mut found = self.read_records(&restored, cluster)?;
-        let earlier = self.read_notes(&venue)?;
-        found.findings.read = earlier.read;
+        let mut earlier = self.read_notes(&venue)?;
+        found.findings.read = std::mem::take(&mut earlier.read);
         let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
         self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
+        found.recall_unsure_deposits(&earlier);
         found.findings.kept_deposits = self.kept_deposits(&restored, &found, earlier.deposits);
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
@@ -249,8 +250,8 @@ impl RestoreArgs {
         mut noted: BTreeSet<PastDeposit>,
     ) -> BTreeSet<PastDeposit> {
         let own = state.lineage.history();
-        let others = found.flows.deposits().into_iter().filter(|it| it.0.0 != own);
-        let others = BTreeSet::from_iter(others.map(|it| (it.1, it.2)));
+        let all = found.flows.deposits().into_iter().chain(found.findings.deposits.clone());
+        let others = BTreeSet::from_iter(all.filter(|it| it.0.0 != own).map(|it| (it.1, it.2)));
         if !others.is_empty() {
             match later::deposits_in(&self.backup, cluster) {
                 Ok(more) => noted.extend(more),
@@ -395,7 +396,7 @@ impl RestoreArgs {
         found.read_tails();
         notes.merge(found.notes());
         // Replicas would take these for unlisted.
-        notes.deposits.retain(|it| !found.is_unsure(it.0));
+        notes.unsure_deposits = notes.deposits.extract_if(.., |it| found.is_unsure(it.0)).collect();
         let store = Store::new(&self.own_records()?, restored.cluster);
         match store.and_then(|it| notes.keep(&it)) {
             Err(why) if self.partial => remark!("cannot note the folders' withdrawals: {why:#}"),

@@ -158,6 +158,24 @@ impl Abandoned {
         }
     }
 
+    /// The same for the deposits that an earlier restore has noted of such entries, unless they were reversed.
+    pub fn recall_unsure_deposits(&mut self, noted: &Notes) {
+        let own = self.flows.movements();
+        let all = own.iter().chain(&noted.movements).chain(&noted.unsure_movements);
+        let reversed = BTreeSet::from_iter(all.filter_map(|(_, _, it)| match it.funds {
+            Funds::Deposit { account, amount } => Some((account, amount, Some(&it.reference))),
+            _ => None,
+        }));
+        let left = noted.unsure_deposits.iter().filter(|&&(at, account, amount, ref reference)| {
+            at > (self.lineage.history(), self.after)
+                && !self.has_read(at)
+                && !self.findings.has_read(at)
+                && !reversed.contains(&(account, amount, reference.as_ref()))
+        });
+        let left = left.cloned().collect();
+        self.findings.note_deposits(left);
+    }
+
     /// Whether only such entries tell of a block.
     pub fn is_unsure(&self, at: Moment) -> bool {
         self.unsure.contains(&at)
@@ -392,5 +410,35 @@ impl Abandoned {
             Admin::SettleMarket { market, .. } => self.placeholders.contains(&(history, market)),
             _ => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_further_restore_lists_the_deposits_that_only_old_folders_last_entries_had() {
+        let (account, amount, history) = (AccountId(1), Atoms(5), HistoryId::ORIGINAL);
+        let block = |number| BlockId { number: BlockNumber(number), lane: Lane::Fast };
+        let deposit = |(number, name): (_, &str)| {
+            ((history, block(number)), account, amount, name.parse().ok())
+        };
+        let all = [(3, "kept"), (5, "discarded"), (7, "last"), (7, "reversed")].map(deposit);
+        let funds = Funds::Deposit { account, amount };
+        let reversed = Movement { reference: "reversed".parse().unwrap(), funds };
+        let unsure_movements = [((all[3].0, UpdateSeq(1)), AccountId::VENUE, reversed)].into();
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::new(&folder.path().to_str().unwrap().parse().unwrap(), "venue").unwrap();
+        let first =
+            Notes { unsure_deposits: all.clone().into(), unsure_movements, ..<_>::default() };
+        first.keep(&store).unwrap();
+
+        let mut noted = Notes::default();
+        noted.read(&store).unwrap();
+        let mut found = Abandoned::new(Lineage::default(), block(3), Millis(0));
+        found.note_read(history, block(4)..block(6));
+        found.recall_unsure_deposits(&noted);
+        assert_eq!(found.into_findings().deposits, [all[2].clone()]);
     }
 }

@@ -18,6 +18,7 @@ const PAID_PREFIX: &str = "_paid-1-";
 const MOVED_PREFIX: &str = "_movements-1-";
 const UNSURE_PAID_PREFIX: &str = "_unsure-paid-1-";
 const UNSURE_MOVED_PREFIX: &str = "_unsure-movements-1-";
+const UNSURE_DEPOSITS_PREFIX: &str = "_unsure-deposits-1-";
 const DEPOSITS_PREFIX: &str = "_deposits-1-";
 const RIGHTS_PREFIX: &str = "_rights-1-";
 const KEYS_PREFIX: &str = "_revoked-1-";
@@ -69,6 +70,8 @@ pub struct Notes {
     pub unsure_payouts: BTreeSet<Payout>,
     /// Their other movements.
     pub unsure_movements: BTreeSet<PastMovement>,
+    /// Their deposits that a restore has listed, which only a further restore lists again.
+    pub unsure_deposits: BTreeSet<PastDeposit>,
     /// The deposits that were not reversed.
     pub deposits: BTreeSet<PastDeposit>,
     /// As in [`Amends`].
@@ -140,6 +143,7 @@ impl Notes {
         keep_note(store, PAID_PREFIX, &self.payouts.0)?;
         keep_note(store, UNSURE_PAID_PREFIX, &self.unsure_payouts)?;
         keep_note(store, UNSURE_MOVED_PREFIX, &self.unsure_movements)?;
+        keep_note(store, UNSURE_DEPOSITS_PREFIX, &self.unsure_deposits)?;
         keep_note(store, DEPOSITS_PREFIX, &self.deposits)?;
         keep_note(store, RIGHTS_PREFIX, &self.rights)?;
         keep_note(store, KEYS_PREFIX, &self.barred)?;
@@ -158,6 +162,7 @@ impl Notes {
             read_notes(store, MOVED_PREFIX, &mut self.movements)?,
             read_notes(store, UNSURE_PAID_PREFIX, &mut self.unsure_payouts)?,
             read_notes(store, UNSURE_MOVED_PREFIX, &mut self.unsure_movements)?,
+            read_notes(store, UNSURE_DEPOSITS_PREFIX, &mut self.unsure_deposits)?,
             read_notes(store, DEPOSITS_PREFIX, &mut self.deposits)?,
             read_notes(store, RIGHTS_PREFIX, &mut self.rights)?,
             read_notes(store, KEYS_PREFIX, &mut self.barred)?,
@@ -175,6 +180,7 @@ impl Notes {
         self.movements.extend(other.movements);
         self.unsure_payouts.extend(other.unsure_payouts);
         self.unsure_movements.extend(other.unsure_movements);
+        self.unsure_deposits.extend(other.unsure_deposits);
         self.deposits.extend(other.deposits);
         self.rights.extend(other.rights);
         self.barred.extend(other.barred);
