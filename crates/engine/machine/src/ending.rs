@@ -51,6 +51,8 @@ pub struct Ending {
     pub unset: Vec<Admin>,
     /// The accounts that are set aside and were sub-accounts, with their masters.
     pub sub_accounts: Vec<(AccountId, AccountId)>,
+    /// Those of them that can at most reduce, since their masters owe.
+    pub of_debtors: BTreeSet<AccountId>,
     /// Each known sub-account's master.
     pub masters: BTreeMap<AccountId, AccountId>,
     /// Whether too few folders tell of the end to be sure of it.
@@ -140,10 +142,8 @@ impl Machine {
         let generation = next_generation(self.generation(), findings);
         let is_fresh = rules.holds_withdrawals() && generation > self.generation();
         let set_aside = self.accounts_to_set_aside(findings, !is_fresh && unknown_after.is_some());
-        let mut amends = Amends {
-            markets: self.markets_to_use_up(findings),
-            ..findings.amends.clone().under(rules)
-        };
+        let markets = self.markets_to_use_up(findings);
+        let mut amends = Amends { markets, ..findings.amends.clone().under(rules) };
 
         let granted = committed.map(|it| roster.granted_since(it, &amends));
         let (unsure_keys, unsure_rights): (BTreeSet<KeyRef>, _) = granted.unwrap_or_default();
@@ -171,10 +171,6 @@ impl Machine {
         let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
         ops.extend(roster.keep_listed_keys_narrow(&amends, &amended));
-        for &family in &sub_accounts {
-            let bounds = self.bounds_of_master(family, &amends, &settings);
-            ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
-        }
         let doubtful = self.doubtful(findings);
         let is_end_presumed = unknown_after.is_none() && !findings.is_end_witnessed();
         let (redone, retaken, cleared) = if rules.holds_withdrawals() {
@@ -182,6 +178,10 @@ impl Machine {
         } else {
             self.try_requests(findings)
         };
+        for &family in &sub_accounts {
+            let bounds = self.bounds_of_master(family, &amends, &settings);
+            ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
+        }
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
         let stopped = self.given_away_by_debtors(&amended);
         if !rules.debts_bind_customers() {
@@ -231,10 +231,15 @@ impl Machine {
             undone: roster.undone(findings),
             regained: findings.lost_beyond(rules),
             unset: findings.settings_beyond(rules),
+            of_debtors: self.of_debtors(&sub_accounts),
             sub_accounts,
             unknown_after,
             ..Ending::default()
         }
+    }
+
+    fn of_debtors(&self, sub_accounts: &[(AccountId, AccountId)]) -> BTreeSet<AccountId> {
+        sub_accounts.iter().filter(|it| self.exchange.owes(it.1)).map(|it| it.0).collect()
     }
 
     /// A restore puts back into a program what its owner had taken out and withdrawn.

@@ -123,7 +123,8 @@ impl Machine {
         findings.settings.iter().filter_map(compare).collect()
     }
 
-    /// What binds an account that stands in for a sub-account as that was bound through its master.
+    /// What binds an account that stands in for a sub-account as that was bound through its master. Call it once
+    /// the abandoned money is booked.
     pub(crate) fn bounds_of_master(
         &self,
         (account, master): (AccountId, AccountId),
@@ -136,7 +137,13 @@ impl Machine {
             let later = AccountStatus::RESTRICTIONS.into_iter().filter(is_lost);
             later.fold(self.exchange.controls().own(who).status, Ord::max)
         };
-        let status = Some(status_of(master)).filter(|it| *it > status_of(account));
+        // No debt can bind it any longer, so a status does.
+        let least = if self.exchange.owes(master) {
+            AccountStatus::ReduceOnly
+        } else {
+            AccountStatus::Active
+        };
+        let status = Some(status_of(master).max(least)).filter(|it| *it > status_of(account));
         let ceilings = self.exchange.controls().own(master).ceilings;
         let later = settings.iter().map(|it| &it.kept).filter(
             |it| matches!(it, Admin::SetAccountCeilings { account: of, .. } if [account, master].contains(of)),

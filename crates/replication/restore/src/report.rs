@@ -53,6 +53,12 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
              with that one's status and ceilings"
         )
     }));
+    lines.extend(ending.of_debtors.iter().map(|account| {
+        format!(
+            "account {account} can at most reduce, since its former master owes. Once that is paid, give \
+             it that one's status with `kestrel admin account`"
+        )
+    }));
     lines.extend(ending.undone.iter().map(|what| format!("{what} later, and that is UNDONE")));
     lines.push(
         "all later orders, trades and calls are abandoned, with what owners set for their trading, such as \

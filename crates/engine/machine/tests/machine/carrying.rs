@@ -3,7 +3,7 @@
 use crate::custody::*;
 use crate::operators::under;
 use crate::owners::with_probe;
-use crate::restores::{OPERATOR, release, reloaded, restored, withdrawals};
+use crate::restores::{OPERATOR, release, reloaded, restored, send_with, withdrawals};
 use crate::venue::*;
 use kestrel_examples::probe;
 use kestrel_types::*;
@@ -68,6 +68,35 @@ fn a_short_reversal_is_still_called_short_after_a_restore() {
         venue.assert_feed_balances();
     }
     assert_eq!(venue.gain(ALICE), 0);
+}
+
+#[test]
+fn a_former_sub_account_cannot_withdraw_while_its_master_owes() {
+    for (withdrawn, refusal) in [(FUNDS + FUNDS, Some(Reject::AccountRestricted)), (FUNDS, None)] {
+        let backup = || {
+            let mut venue = Venue::new(1);
+            venue.send(OPERATOR, [wire(FUNDS)]);
+            venue.send(ALICE, [Op::Withdraw(withdrawn.into())]);
+            venue
+        };
+        let (desk, mut later) = (AccountId(2), backup());
+        let real = under("real", Funds::Deposit { account: desk, amount: FUNDS });
+        let steps = |it: &mut Venue| {
+            it.accepts(ALICE, Op::OpenSubAccount("desk".into()));
+            [real.clone(), reversal()].into_iter().for_each(|op| it.accepts(OPERATOR, op));
+        };
+        steps(&mut later);
+        let mut known = findings_since(backup(), steps);
+        known.merge(findings_in_folder(&backup(), &later));
+
+        let mut venue = restored_knowing(backup, &known);
+        release(&mut venue);
+        venue.accepts(OPERATOR, real);
+        venue.accepts(OPERATOR, admin(Admin::GrantOwner { account: desk, key: key(9) }));
+        let owner = (desk, Generation(1).key(0));
+        let answer = send_with(&mut venue, owner, Op::Withdraw(FUNDS.into()));
+        assert_eq!(rejection(&[answer.unwrap()]), refusal);
+    }
 }
 
 #[test]
