@@ -16,9 +16,10 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     paths
 }
 
+/// Damages the middle of what was written. Over half of a log's segment can be zeros that were laid out ahead.
 pub fn flip(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
-    let middle = bytes.len() / 2;
+    let middle = bytes.iter().rposition(|it| *it != 0).unwrap().div_ceil(2);
     bytes[middle] ^= 1;
     fs::write(path, bytes).unwrap();
 }
