@@ -93,6 +93,7 @@ impl Testimony {
 
     /// Its archive may not go back to the backup.
     fn note_state(&mut self, state: &Verified) {
+        self.0.flows.note_lineage(&state.lineage);
         self.2.states.push((state.lineage.clone(), end_of(state).1, codec::encode(&state.roster)));
     }
 
@@ -176,6 +177,7 @@ impl Restored<'_> {
         })?;
         later.money.clone().map_err(anyhow::Error::msg)?;
 
+        found.flows.note_lineage(&later.lineage);
         let is_joined_up = found.told_to() >= later.end.cursor.block;
         let (own, history, findings) =
             (&self.state.roster, later.lineage.history(), &mut found.findings);

@@ -22,9 +22,24 @@ pub struct Flows {
     named: Told<Reference>,
     /// The movements that a restore runs again as they were sent, with their senders.
     to_redo: BTreeSet<PastMovement>,
+    /// Where some of the histories come from.
+    lineages: Vec<Lineage>,
 }
 
 impl Flows {
+    /// Takes a history's descent, which tells what deposits its reversals can mean.
+    pub fn note_lineage(&mut self, lineage: &Lineage) {
+        if !self.lineages.contains(lineage) {
+            self.lineages.push(lineage.clone());
+        }
+    }
+
+    /// Whether a history may have an earlier block.
+    fn may_keep(&self, history: HistoryId, at: Moment) -> bool {
+        let own = self.lineages.iter().find(|it| it.0.iter().any(|fork| fork.history == history));
+        at.0 == history || own.is_none_or(|it| it.keeps(at.0, at.1))
+    }
+
     /// Takes an event of an account, with the request that its update answers.
     pub fn note(
         &mut self,
@@ -133,14 +148,15 @@ impl Flows {
         deposits.chain(self.to_redo.iter().cloned()).collect()
     }
 
-    /// Where each deposit was last reversed. A reversal means the latest deposit before it under that reference.
+    /// Where each deposit was last reversed. A reversal means the latest deposit under that reference that its
+    /// history has.
     fn reversed(&self) -> BTreeMap<(Change, &Reference), (Moment, UpdateSeq)> {
         let deposits =
             BTreeMap::from_iter(self.named_deposits().map(|(at, change, it)| ((it, at), change)));
         let all = self.to_redo.iter().filter_map(|(place, _, it)| {
             let Funds::ReverseDeposit(name) = &it.funds else { return None };
-            let (_, change) =
-                deposits.range((name, Moment::default())..=(name, place.0)).next_back()?;
+            let mut earlier = deposits.range((name, Moment::default())..=(name, place.0));
+            let (_, change) = earlier.rfind(|((_, at), _)| self.may_keep(place.0.0, *at))?;
             Some(((*change, name), *place))
         });
         all.collect()
@@ -251,6 +267,22 @@ mod tests {
             flows.note((HistoryId(history), place), (account, None), &event);
         }
         assert_eq!(Vec::from_iter(flows.deposits().iter().map(|it| it.2.0)), [7]);
+    }
+
+    #[test]
+    fn a_reversal_means_no_deposit_of_a_history_that_its_own_does_not_come_from() {
+        let wire = moved(Funds::Deposit { account: OWNER, amount: Atoms(5) }, "wire");
+        let reversal = moved(Funds::ReverseDeposit("wire".parse().unwrap()), "1");
+        for (forks, listed, redone) in [(vec![8], 1, 1), (vec![4, 8], 0, 2), (vec![], 0, 2)] {
+            let mut flows = Flows::default();
+            let fork = |it| Fork { history: HistoryId(it), after: BlockId::FIRST };
+            flows.note_lineage(&Lineage(forks.into_iter().map(fork).collect()));
+            for (history, account, event) in [(4, OWNER, &wire), (8, AccountId::VENUE, &reversal)] {
+                let place = RecordPlace { block: BlockId::FIRST, update: UpdateSeq(0), item: 0 };
+                flows.note((HistoryId(history), place), (account, None), event);
+            }
+            assert_eq!((flows.deposits().len(), flows.movements().len()), (listed, redone));
+        }
     }
 
     #[test]
