@@ -115,6 +115,22 @@ fn a_latecomer_lists_a_movement_that_the_state_refuses() {
 }
 
 #[test]
+#[should_panic(expected = "it is taken once")]
+fn known_a_withdrawal_that_0_5_missed_is_taken_although_it_was_settled_by_hand() {
+    let (amount, name) = (Atoms(100), |it: &str| it.parse::<Reference>().unwrap());
+    let mut venue = Venue::under(Rules(5), 1);
+    venue.send(OPERATOR, [under("wire", Funds::Deposit { account: ALICE, amount })]);
+    let mut venue = restored(venue, Restore::default());
+    release(&mut venue);
+    venue.accepts(ALICE, under("out", Funds::Withdraw(Atoms(50))));
+    venue.accepts(OPERATOR, under("by-hand", Funds::ReverseDeposit(name("wire"))));
+    let paid = PaidOut { account: ALICE, reference: name("out"), amount };
+    let at = (HistoryId::ORIGINAL, BlockId::FIRST);
+    let mut late = LateMoney { paid: vec![(at, paid)], ..<_>::default() };
+    assert_eq!(late.next_entry(&venue.machine), None, "it is taken once");
+}
+
+#[test]
 fn a_latecomer_lists_a_transfer_out_of_a_lost_sub_account() {
     let known = findings_since(Venue::new(1), |it| {
         it.accepts(ALICE, Op::OpenSubAccount("desk".into()));
