@@ -104,8 +104,10 @@ async fn the_sum_that_reopens_a_lost_account_allows_for_all_that_it_has_moved() 
     site.restore_knowing_all("backup", "old").await;
     site.kill(&[5]);
     site.serving(&[1, 2, 3, 4]).await;
-    let refusal = site.admin(&["withdrawals", "release", "--accept-unknown", "--at-most=6"]).await;
-    assert_says(refusal.unwrap_err(), "5 does not answer");
+    // A gateway may show it for a moment more.
+    let line = ["withdrawals", "release", "--accept-unknown", "--at-most=6"];
+    let names_it = async || site.admin(&line).await.unwrap_err().find("5 does not answer");
+    until("the release to name it", names_it).await;
     site.admin(&["withdrawals", "release", "--without=5"]).await.unwrap();
     let new = KeyFile::generate(Generation(1).account(3));
     let open = Funds::OpenAccount { owners: vec![new.public()], deposit: Atoms(9 * PAID.0) };
