@@ -17,7 +17,7 @@
 | Of 200 nonces from 32 threads, none is overtaken by 128 | They are sent in rounds of 20 |
 | The oracle does not put back a mark that was set by hand | That venue has no oracle |
 | A socket's buffers fill within 4 s | They have 7 s |
-| A poll sees three calls queued together, or `kill.sh` waits for ever | It also goes on once they have settled, and says so |
+| A poll sees three calls queued together, or `kill.sh` waits for ever | It stops once they have settled, and the upgrade makes its venue again |
 | A busy venue takes each of 900,000 orders, and keeps a connection while it has one core | The missing orders are sent, and a lost connection counts as a wait |
 
 **Test.** The same tests, on an overloaded host with their processes paused at random for up to 400 ms.

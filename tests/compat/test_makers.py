@@ -208,8 +208,10 @@ def test_a_socket_that_closes_in_an_outage_has_its_quotes_pulled_after_it(
     eventually(lambda: venue.post("/info", orders).json() == [])
 
 
-def leave_a_lease_in_doubt(maker: Maker) -> Any:
+def leave_a_wider_lease_in_doubt(maker: Maker) -> Any:
     """Gives none if it came too late: a leader takes it only in an outage's first 200 ms or so."""
+    maker.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
+    maker.bid(ETH, ("2400", "1"))
     lease, venue = maker.sign("kestrelCancelOnDisconnect", withinMs=60_000), maker.venue
     leader = f"replica-{eventually(lambda: venue.info(type='kestrelBoundaries')['leader'])}"
     with frozen(venue, *[it for it in REPLICAS if it != leader][:3]):
@@ -224,9 +226,7 @@ def leave_a_lease_in_doubt(maker: Maker) -> Any:
 def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue: Venue) -> None:
     for resends in (True, False):
         with closing(Maker(venue)) as maker:
-            maker.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
-            maker.bid(ETH, ("2400", "1"))
-            wider = eventually(partial(leave_a_lease_in_doubt, maker), 120)
+            wider = eventually(partial(leave_a_wider_lease_in_doubt, maker), 120)
             assert not resends or maker.answer(wider)["status"] == "ok"
         eventually(lambda: maker.coins() == [])
 

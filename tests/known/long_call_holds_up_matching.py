@@ -33,12 +33,13 @@ def case(venue: Venue) -> str:
         while last < start + 15:
             if link.request([place(1 + len(waits), False, 90, 1)])[0] == ANSWERED:
                 waits.append(time.monotonic() - last)
-                last = time.monotonic()
+            last = time.monotonic()
             time.sleep(0.02)
-    waits.append(time.monotonic() - last)
-    if max(waits) > 0.7:
-        raise Wrong(f"an order waited {max(waits):.1f} s for a program's computing")
-    return f"the longest wait was {max(waits):.2f} s"
+    worst = max([*waits, time.monotonic() - last])
+    if worst > 0.7:
+        raise Wrong(f"an order waited {worst:.1f} s for a program's computing")
+    need(waits and last >= start + 15, "the connection broke")
+    return f"the longest wait was {worst:.2f} s"
 
 
 run(case)

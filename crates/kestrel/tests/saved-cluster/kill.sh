@@ -9,7 +9,7 @@
 # Folders `1` to `5` here are from the releases: those lists, each replica's archive, checkpoint, log
 # and records, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
-# usage: kill.sh PATH_TO_KESTREL FOLDER
+# usage: kill.sh PATH_TO_KESTREL FOLDER    It exits with 75 if the calls settled before it saw them.
 set -eu
 binary=$(realpath "$1")
 kestrel() { "$binary" "$@"; }
@@ -48,7 +48,10 @@ for account in 5 6 7; do
 done
 # They wait together for about a second, which a busy host may miss.
 until kestrel venue --json | grep -q '"queued_calls":3'; do
-    kill -0 "${callers[@]}" 2>/dev/null || { echo "The calls have settled." && break; }
+    if ! kill -0 "${callers[@]}" 2>/dev/null; then
+        echo "The calls have settled." && kill -INT "$venue" && wait "$venue"
+        exit 75
+    fi
     sleep 0.02
 done
 sleep 0.3
