@@ -1,7 +1,7 @@
-//! Calling and deploying once, although the same line may bring other bytes the second time: a crate is
-//! built again, each release has its own examples, and an upgrade changes a schema.
+//! Calling, deploying and upgrading once, although the same line may bring other bytes the second time: a crate
+//! is built again, each release has its own examples, and an upgrade changes a schema.
 
-use super::unsettled::id_of;
+use super::unsettled::{Unsettled, id_of};
 use super::{Answered, Draft, Guard, Note, Sender, Sent};
 use anyhow::{Result, bail};
 use kestrel_types::*;
@@ -25,7 +25,20 @@ impl Sender {
             let draft = async { Ok(Draft::new(op.await?, None)) };
             return self.once_after(Some(note), &unsettled, draft, Guard::Note).await;
         }
-        let op = op.await?;
+        self.once_whatever_its_code(op.await?, None, named).await
+    }
+
+    /// Announces a program's new code, which must happen once.
+    pub async fn upgrade(&self, op: Op, within: Option<Millis>) -> Result<Answered> {
+        self.once_whatever_its_code(op, within, None).await
+    }
+
+    async fn once_whatever_its_code(
+        &self,
+        op: Op,
+        within: Option<Millis>,
+        named: Option<Unsettled>,
+    ) -> Result<Answered> {
         let unsettled = self.unsettled(&op);
         let note = match self.other_deployment(&op)? {
             None => self.left_behind(&unsettled)?,
@@ -34,7 +47,7 @@ impl Sender {
                 None => bail!(
                     "nothing was sent: a deployment of other code was left in doubt, perhaps by \
                      this same line. With --settle {}, this shows its answer if it has run, and \
-                     deploys only if it has not. If it was another program, remove {}",
+                     deploys only if it has not. If it was another command, remove {}",
                     id_of(note.path()),
                     note.path().display()
                 ),
@@ -42,16 +55,16 @@ impl Sender {
             },
         };
         let unsettled = unsettled.with_alias(named);
-        self.once_after(note, &unsettled, async { Ok(Draft::new(op, None)) }, Guard::Note).await
+        self.once_after(note, &unsettled, async { Ok(Draft::new(op, within)) }, Guard::Note).await
     }
 
-    /// The note of a deployment of other code by this account, which `--settle` names if it is given.
+    /// The note of a deployment of other code to the same place by this account, which `--settle` names if it is given.
     fn other_deployment(&self, op: &Op) -> Result<Option<Note<Sent>>> {
-        let Some(code) = code_of(op) else { return Ok(None) };
+        let Some((program, code)) = code_of(op) else { return Ok(None) };
         for path in self.unsettled(op).all_commands()? {
             // Locking another command's note would make its retry take it for one that still runs.
             let is_other = |sent: Sent| {
-                code_of(&sent.op).is_some_and(|it| it != code)
+                code_of(&sent.op).is_some_and(|it| it.0 == program && it.1 != code)
                     && self.unsettled(&sent.op).owns(&path)
             };
             if Note::peek(&path).is_some_and(is_other)
@@ -65,7 +78,14 @@ impl Sender {
     }
 }
 
-fn code_of(op: &Op) -> Option<&[u8]> {
-    let Op::Call(call) = op else { return None };
-    Some(call.target.code()?)
+/// The code that it brings, and the program that is to get it, unless that is a new one.
+fn code_of(op: &Op) -> Option<(Option<AccountId>, &[u8])> {
+    match op {
+        Op::Call(call) => Some((None, call.target.code()?)),
+        Op::Manage { program, action } => match &**action {
+            Manage::Announce(upgrade) => Some((Some(*program), &upgrade.code)),
+            _ => None,
+        },
+        _ => None,
+    }
 }

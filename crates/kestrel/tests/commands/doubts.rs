@@ -530,6 +530,27 @@ fn a_deployment_in_doubt_happens_once_although_its_line_brings_other_code_the_se
 }
 
 #[test]
+fn an_upgrade_in_doubt_is_found_although_its_code_has_changed() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let build = |pages: u8| {
+        let text = format!(
+            r#"(module (memory (export "memory") {pages}) (func (export "call") (export "migrate")))"#
+        );
+        std::fs::write(dir.path().join("own.wasm"), wat::parse_str(text).unwrap()).unwrap();
+    };
+    build(1);
+    up.play("program deploy --code own.wasm --upgrade-delay 2592000 => program 13");
+    let (line, full_disk) =
+        ("program upgrade 13 --code own.wasm", std::fs::File::create("/dev/full"));
+    let said = outcome(kestrel(up.dir, line).stdout(full_disk.unwrap()).output().unwrap()).1;
+    build(2);
+    up.play(&format!("{line} !> other code was left in doubt"));
+    assert!(up.follow_advice(&said).contains("a repeat"));
+    assert!(up.notes().is_empty());
+}
+
+#[test]
 fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());

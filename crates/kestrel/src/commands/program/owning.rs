@@ -135,7 +135,7 @@ impl ToOp for UpgradeArgs {
         if self.call_off {
             sender.again(op, within).await
         } else {
-            sender.once_within(op, within).await
+            sender.upgrade(op, within).await
         }
     }
 }
