@@ -57,7 +57,27 @@ impl LateMoney {
             }
         }
         left.extend(self.unsure_to_book(machine));
+        left.extend(self.lacking_fees(machine));
         left
+    }
+
+    /// Describes the withdrawals of fees that a state has yet to book, if its fees do not cover them.
+    fn lacking_fees(&self, machine: &Machine) -> Option<String> {
+        let all = self.paid.iter().map(|it| &it.1).filter(|it| it.account == AccountId::VENUE);
+        let due = Vec::from_iter(Naming::new(machine, &BTreeSet::new()).paid(all.collect()));
+        let sum = due.iter().map(|it| it.amount).sum();
+        let lacking = machine.exchange.fees_lacking(sum, machine.slow.fees());
+        (lacking > Atoms::ZERO).then(|| {
+            format!(
+                "the withdrawals of fees {}, of which the fees LACK {}; return that to custody{}",
+                Vec::from_iter(due.iter().map(|it| it.reference.as_str())).join(", "),
+                decimal::Scale::MONEY.format(lacking.0),
+                match machine.rules().insures_lacking_fees() {
+                    true => ", and then to the insurance fund, which pays it",
+                    false => "",
+                }
+            )
+        })
     }
 
     /// Describes the movements that a state has yet to book, and that no custody feed may ever have shown.

@@ -100,6 +100,21 @@ fn withdrawn_fees_that_the_backup_lacks_are_listed_and_fall_on_the_insurance_fun
 }
 
 #[test]
+fn a_latecomer_lists_what_the_fees_lack_of_its_withdrawals_until_they_are_booked() {
+    let fees = |name: &str| {
+        let (reference, amount) = (name.parse().unwrap(), Atoms(100_000_000));
+        ((HistoryId::ORIGINAL, BlockId::FIRST), PaidOut { account: OPERATOR, reference, amount })
+    };
+    let paid = ["may", "june", "june"].map(fees).into();
+    let mut late = kestrel_machine::LateMoney { paid, ..<_>::default() };
+    let mut venue = crate::restores::restored(Venue::new(1), Restore::default());
+    let left = late.take_out_of_reach(&venue.machine).concat();
+    assert!(left.contains("may, june") && left.contains("LACK 200"), "{left}");
+    venue.apply(Entry::Retake(late.next_entry(&venue.machine).unwrap()));
+    assert_eq!(late.take_out_of_reach(&venue.machine), [""; 0]);
+}
+
+#[test]
 fn a_latecomer_lists_a_withdrawal_that_may_never_have_been_committed() {
     let at = (HistoryId::ORIGINAL, BlockId::FIRST);
     let paid = PaidOut { account: ALICE, reference: "out".parse().unwrap(), amount: Atoms(1) };
