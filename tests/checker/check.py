@@ -728,6 +728,9 @@ class History:
             self.debts[
                 (n, it.get("to") or it["sub_account"])[:: 1 if it["amount"] > 0 else -1]
             ] += abs(it["amount"])
+            if kind == "transfer" and self.customer(it["to"]) not in (it["to"], n):
+                # What a circle of customers cancels of a sub-account's claim, its master owes it.
+                self.debts[self.customer(it["to"]), it["to"]] += it["amount"]
         elif kind == "withdraw_fees":
             self.net -= it
         elif kind == "deposit":
@@ -888,6 +891,11 @@ class History:
                     self.sides[m, it["trade"]],
                     [each["mark"] for each in self.passed[m] if it["trade"] <= each["last_trade"]],
                 )
+                if self.markets[m]["status"] == "halted" and it["kind"] not in (
+                    "takeover",
+                    "taken_over",
+                ):
+                    continue  # A later request may open the market. Otherwise the close judges it.
                 if (marks[:1] == [self.markets[m]["current"]] or not self.passed[m]) and all(
                     each["kind"] != "taker"
                     and heads.get(k) == {"filled": each}
@@ -1347,6 +1355,11 @@ class History:
             )
             fund = self.holders.get(self.fund, Holder())
             income += sum(max(0, self.unpaid(m, it)) for m, it in fund.stakes.items())
+            # The waterfall ran within an earlier request, so other markets' marks may have moved after it.
+            if any(self.mark_at(it) != self.markets[it["market"]]["mark"] for it in paid.values()):
+                for m in self.passed.keys() - {m for m, _ in paid}:
+                    move = self.markets[m]["mark"] - self.markets[m]["marks"][-1][1]
+                    income += max(0, fund.stakes[m][0] * move * TICK)
             for m, marks in self.passed.items():  # Its positions may gain between a block's marks.
                 lots = abs(fund.stakes[m][0]) + sum(
                     it["lots"] for it in others if it["market"] == m
@@ -2159,6 +2172,7 @@ class History:
                 )
                 if (
                     not met
+                    or met.get("held")
                     or "self_trade" not in it.values()
                     or met["market"] != order["market"]
                     or met["side"] == order["side"]
@@ -2586,9 +2600,9 @@ class History:
                 )
             if reason == "funding_paid":
                 m, stake = detail["market"], holder.stakes[detail["market"]]
-                indexes = [self.marked[m]["funding_index"]] * (
-                    m in self.marked and not is_answer
-                ) + [self.markets[m]["index"]]
+                indexes = [self.markets[m]["index"]]
+                if m in self.marked and not is_answer:
+                    indexes.insert(0, self.marked[m]["funding_index"])
                 fits = [index for index in indexes if self.unpaid(m, stake, index) == it["amount"]]
                 rule(
                     "P46 P28 a funding payment is what was owed",

@@ -34,7 +34,17 @@ from Crypto.Hash import keccak as Keccak
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 FAULTS = "kill,kill2,freeze,gwkill,gwfreeze,cut,oneway,partial,gwcut,flap,wipe,power,nomajority,term,handover,handovers,clock,member,sealkill,moneykill"
-HARMFUL = "wipe", "wipekill", "olddisk", "power", "member", "restore", "rot", "hungmember"
+HARMFUL = (
+    "wipe",
+    "wipekill",
+    "olddisk",
+    "power",
+    "member",
+    "restore",
+    "rot",
+    "hungmember",
+    "latepower",
+)
 parser = argparse.ArgumentParser()
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seconds", type=int, default=120)
@@ -42,7 +52,7 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument(
     "--faults",
     default=FAULTS,
-    help="also: restore, clockall, clique, longfreeze, wipekill, olddisk, rot, burst, crowd, and with strace slowsync, badsync, slowread, hungmember; or none",
+    help="also: restore, clockall, clique, longfreeze, wipekill, olddisk, latepower, rot, burst, crowd, and with strace slowsync, badsync, slowread, hungmember; or none",
 )
 parser.add_argument("--flags", default="", help="for every replica")
 parser.add_argument("--gateway-flags", default="", help="for every gateway")
@@ -337,10 +347,14 @@ def harm_calls(node, calls, harm):
     )
 
 
-async def end_harm(tracers):
+async def end_harm(tracers, victims=()):
+    """Kills the victims before their calls have returned. That can hang a tracer, which is then killed too."""
     [it.terminate() for it in tracers]
+    stopping, end = spawn(stop(*victims)), now() + 5
     while any(it.poll() is None for it in tracers):
+        [it.kill() for it in tracers if now() > end]
         await sleep(0.05)
+    await stopping
 
 
 async def fault(kind):
@@ -445,10 +459,7 @@ async def fault(kind):
         tracers = [harm_calls(node, calls, harm) for node in victims]
         await sleep(length + 4)
         R["bad_syncs"] += [(node, PROCESSES[node].poll()) for node in victims if kind == "badsync"]
-        ending = spawn(end_harm(tracers))
-        if kind == "slowsync" and chance(0.4):
-            await stop(*victims[:2])
-        await ending
+        await end_harm(tracers, victims[:2] * (kind == "slowsync" and chance(0.4)))
     elif kind == "hungmember":
         # Two voters' disks hang. Without a third voter, those that are left could commit nothing.
         tracers = [harm_calls(node, "fsync,fdatasync", "delay_enter=20s") for node in others[:2]]
@@ -481,6 +492,16 @@ async def fault(kind):
         for node in order[:2] * 3:
             await cli("cluster", "hand-over", node, "--timeout", 1)
         await stop(order[2])
+    elif kind == "latepower":
+        # Two fall behind, and then all lose power. Up to two of the others lose their disks.
+        await stop(*order[3:])
+        await sleep(length + 1)
+        await stop(*order[:3])
+        [wipe(node) for node in order[: rng.randint(0, 2)]]
+        [it.unlink(missing_ok=True) for node in order for it in WITNESSES[node]]
+        for node in rng.sample(order, len(order)):
+            start(node)
+            await sleep(rng.uniform(0, 0.5))
     elif kind == "rot":
         await stop(*(victims := order[: rng.randint(1, 2)]))
         for node in victims:
@@ -642,7 +663,8 @@ async def fault(kind):
             backup := DIR / f"backup-{W.epoch}",
         )
         note(f"  backup: {code} {out} {err}")
-        if code:
+        # The checker takes a restore to keep its boundary's slow block.
+        if code or "but for its calls" in out:
             return shutil.rmtree(backup, ignore_errors=True)
         boundary = int(re.search(r"backed up boundary (\d+)", out)[1])
         await sleep(length + rng.choice([0, 12]))
