@@ -54,6 +54,16 @@ fn known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over() {
 }
 
 #[test]
+fn the_rest_of_a_carried_over_reversal_is_collected_as_a_reversal() {
+    let mut venue = restored_after_a_short_reversal();
+    venue.accepts(OPERATOR, void("v", "b", 100));
+    venue.close();
+    let reason = TransferReason::DepositReversed;
+    let last = venue.events().rfind(|it| matches!(it, Event::Transfer { .. }));
+    assert_eq!(last, Some(&Event::Transfer { amount: Atoms(-100).into(), reason }));
+}
+
+#[test]
 fn a_short_reversal_is_still_called_short_after_a_restore() {
     let mut venue = restored_after_a_short_reversal();
     let again = |name| under(name, Funds::ReverseDeposit("wire".parse().unwrap()));
