@@ -10,6 +10,8 @@ The retry saw the jump, but found no note.
 **Fix.** A command whose output fails keeps its note, harmless or not. A retry closes the earlier request before it asks whether the price is wild, so it sees any jump that this has started.
 Copying the engine's rule would need more from the venue, and another key's price could still come between the question and the request.
 
+At first a doubt in that closing said that running twice does no harm, as an independent test found. It now gives the `--settle` line, whatever the price, and `a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry` checks that.
+
 **Test.** `a_price_that_looked_tame_is_not_sent_again_once_it_is_wild`. It tightens the guard in place of two quick steps, which would depend on the machine's speed.
 
 **Cost.** One more round trip in a price's retry.

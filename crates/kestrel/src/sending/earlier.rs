@@ -43,6 +43,10 @@ impl Sender {
         if guard != Guard::Needless {
             remark!("An earlier run of this command was left in doubt. Settling that one.");
         }
+        self.close_quietly(note, guard).await
+    }
+
+    pub(super) async fn close_quietly(&self, note: &Note<Sent>, guard: Guard) -> Result<Fate> {
         let Sent { session, op, .. } = &note.content;
         let (blank, expired) = ([Op::SetPrices(Vec::new())], Some(Millis::ZERO));
         let resend = async { self.client.resend(*session, &blank, expired).wait().await };

@@ -153,7 +153,7 @@ impl Sender {
         // One that an outage held up would pass for fresh.
         let within = Some(Limits::default().price_age_max);
         if let Ok(Some(note)) = self.unsettled(&op).take(|_, sent| sent.key == self.key.id) {
-            self.close(&note, Guard::Needless).await?;
+            self.close_quietly(&note, Guard::Note).await?;
         }
         match self.settles.is_some() || is_wild.await? {
             true => self.once_within(op, within).await,

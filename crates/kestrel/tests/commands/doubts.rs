@@ -558,6 +558,8 @@ fn a_wild_price_in_doubt_is_not_confirmed_by_its_own_retry() {
     // Then any later block could confirm it.
     up.play("admin guards --jump-wait-ms 1 => done");
     let said = up.doubt("admin price BTC 6500", Fault::AnswerLost(Signal::INT));
+    let retry_said = up.doubt("admin price BTC 6500", Fault::RequestLost(Signal::INT));
+    assert_eq!(advised(&retry_said), advised(&said));
     let text = up.follow_advice(&said);
     up.flush();
     assert_eq!(mark(), 650_000, "{text}");
