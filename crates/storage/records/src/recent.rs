@@ -3,7 +3,7 @@
 //! A restore that has no data folder reads them. They need no peer's word and may have gaps, so they never show
 //! that nothing else happened. Each is removed once its blocks are recorded, which leaves those of a history's end.
 
-use crate::part::{Part, Span, before};
+use crate::part::{Part, Span, Volume, before};
 use crate::store::{Store, unless_lost};
 use crate::{PART_BLOCKS, Records};
 use anyhow::Result;
@@ -72,22 +72,41 @@ pub(crate) fn noted_after(store: &Store, after: Moment) -> Result<Vec<(Moment, U
 }
 
 impl Store {
-    /// A block that it shows to have closed in a history. If it shows any after `known`, it gives such a one.
+    /// The last block that it shows to have closed in a history, if that is after `known`. Else an earlier one.
     pub fn closed_in(&self, history: HistoryId, known: BlockNumber) -> Result<BlockNumber> {
         // A note does not wait for its block's close.
         let notes = Note::all_in(self)?.into_iter().filter(|it| it.history == history);
         let mut closed = notes.map(|it| BlockNumber(it.last.0.saturating_sub(1))).max();
         let volume =
             Span::of(BlockId { number: BlockNumber(known.0 + 1), lane: Lane::Fast }).volume();
-        let folder = volume.folder(history);
         for store in self.and_cold() {
-            if closed <= Some(known) {
-                let names = store.names_in(&folder)?;
-                let parts = names.iter().filter_map(|it| Part::parse(&format!("{folder}/{it}")));
-                closed = closed.max(parts.map(|it| before(it.end).number).max());
+            closed = closed.max(store.last_recorded(history, volume)?);
+            if closed > Some(known) {
+                break;
             }
         }
         Ok(closed.unwrap_or_default())
+    }
+
+    /// The last block in the volumes that follow each other from `first` on. A start waits for this, so it
+    /// lists only a few of them.
+    fn last_recorded(&self, history: HistoryId, first: Volume) -> Result<Option<BlockNumber>> {
+        let last_in = |volume| {
+            let folder = Volume(volume).folder(history);
+            let names = self.names_in(&folder)?;
+            let parts = names.iter().filter_map(|it| Part::parse(&format!("{folder}/{it}")));
+            anyhow::Ok(parts.map(|it| before(it.end).number).max())
+        };
+        let Some(mut last) = last_in(first.0)? else { return Ok(None) };
+        let (mut at, mut step, mut has_overshot) = (first.0, 1, false);
+        while step > 0 {
+            match last_in(at + step)? {
+                Some(later) => (at, last) = (at + step, later),
+                None => has_overshot = true,
+            }
+            step = if has_overshot { step / 2 } else { step * 2 };
+        }
+        Ok(Some(last))
     }
 }
 
@@ -233,6 +252,20 @@ mod tests {
             records.change(|catalog, lineage| {
                 catalog.add(Part::first_of(Span(span).blocks(), lineage), lineage)
             });
+        }
+    }
+
+    #[test]
+    fn a_store_tells_its_last_block_however_far_back_it_is_asked() {
+        let store = Store::on_disk(Arc::new(kestrel_disk::SimDisk::new(0)), "records");
+        let (history, first) = (HistoryId::ORIGINAL, BlockNumber(3));
+        store
+            .replace(&Note { history, first, last: first, checksum: 0 }.name(), "note".into())
+            .unwrap();
+        for volume in (0..20).map(Volume) {
+            let part = Part::first_of(volume.blocks(), &Lineage::default());
+            store.replace(&part.name(), "part".into()).unwrap();
+            assert_eq!(store.closed_in(history, BlockNumber(1)).unwrap(), before(part.end).number);
         }
     }
 }
