@@ -17,7 +17,7 @@ Every byte that the replicas can read is as it was at the first founding, which 
 So a fix needs a place that a replica can write and that outlives both its volume and a reboot. Under the service file it has none: `ProtectSystem` and `ProtectHome` close the cluster file's folder and its home, its user owns only
 `/var/lib/kestrel`, which is the volume, and the temporary folders may be emptied at a boot. Its peers and the gateways are in the same state. A store of records on another volume or in a bucket is such a place, and [already stops it](founding-beside-absent-records.md).
 
-A continuous backup is such a place too, but the founding does not ask it. That is left to try. It must not make a first founding wait for a backup that is away.
+So does [a continuous backup](venue-was-founded-again-beside-its-backup.md), if it answers within 5 s.
 
 ## What was considered
 

@@ -25,13 +25,14 @@ pub(crate) fn consensus_config(
     if consensus.start != Start::Create || log.state.term > 0 || config.is_new_venue {
         return consensus;
     }
-    let is_restored = consensus.history != HistoryId::ORIGINAL;
-    let why = match if is_restored { Ok(true) } else { settings.store.has_records() } {
+    let has_run = consensus.history != HistoryId::ORIGINAL || consensus.known_closed.is_some();
+    let why = match if has_run { Ok(true) } else { settings.store.has_records() } {
         Ok(false) => return consensus,
         Ok(true) => {
             tracing::warn!("ignoring --create, as the venue has run before");
             "this venue has run before. If no member is left, restore a backup. For a new \
-                     venue, move the records away too, or run `kestrel init` in a new folder"
+                     venue, move the records and any continuous backup away too, or \
+                     run `kestrel init` in a new folder"
                 .to_owned()
         }
         Err(error) => {

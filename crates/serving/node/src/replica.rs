@@ -158,6 +158,7 @@ impl ReplicaArgs {
         history::observer::clear_if_abandoned(&self.data, owner).with_context(in_folder)?;
         let (lock, standing) = folder::claim(&self.data, owner).with_context(in_folder)?;
         records.store.hosts = crate::records::hosts_of(cluster);
+        records.store.host = Some(cluster.replica(self.id)?.address.to_string());
         self.make_room(cluster, &records).with_context(in_folder)?;
         self.records.note(&self.data).with_context(in_folder)?;
         crate::onlooker::note(&self.data, &self.cluster).with_context(in_folder)?;
@@ -197,7 +198,8 @@ impl ReplicaArgs {
         let options = kestrel_log::Options::new(self.id, rand::random());
         // The log's writer does its own waiting, so that a trim can overtake the write that waits.
         let log = Log::open(volume, Witness::for_folder(&self.data)?, options)?;
-        if log.1.state.doubt != Doubt::None && log.1.state.term > 0 {
+        let may_found = self.create && !self.new_venue;
+        if log.1.state.doubt != Doubt::None && (log.1.state.term > 0 || may_found) {
             let mut end = log.1.base.clone();
             log.1.entries.iter().for_each(|entry| end.advance(entry));
             config.consensus.known_closed = stores.closed_after(end.cursor.block)?;

@@ -235,6 +235,7 @@ impl RestoreArgs {
         let place = place.clone().absolute()?;
         let mut store = Store::new(&place, venue)?;
         (store.hosts, store.goes_with_data) = (hosts_of(cluster), place == beside(&self.data)?);
+        store.host = Some(cluster.replica(self.id)?.address.to_string());
         store.check_is_not_others()
     }
 

@@ -36,7 +36,10 @@ impl Noted {
     fn is_of_others(&self, store: &Store, own: &[String]) -> bool {
         let born = self.0.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
         let is_copy = born.zip(store.birth()).is_some_and(|(born, birth)| born != birth);
-        !(self.has_most(own) || self.0.is_empty() || is_copy || store.goes_with_data)
+        // Only its own replica notes anything in a folder, at its start. The others may have moved since.
+        let is_own =
+            store.is_folder() && self.0.lines().any(|it| Some(it) == store.host.as_deref());
+        !(is_own || self.has_most(own) || self.0.is_empty() || is_copy || store.goes_with_data)
     }
 }
 
@@ -95,5 +98,22 @@ impl Store {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_stays_its_replicas_while_the_others_are_replaced() {
+        let mut store =
+            Store::on_disk(std::sync::Arc::new(kestrel_disk::SimDisk::new(0)), "records");
+        store.replace(HOSTS, "a\nb\nc\nd\ne".into()).unwrap();
+        store.hosts = ["d", "e", "x", "y", "z"].map(String::from).into();
+        for (host, is_own) in [("d", true), ("x", false)] {
+            store.host = Some(host.into());
+            assert_eq!(store.check_is_not_others().is_ok(), is_own);
+        }
     }
 }

@@ -31,6 +31,8 @@ pub struct Store {
     pub has_own_volume: bool,
     /// The replicas' addresses, which tell a venue from a drill that was restored elsewhere.
     pub hosts: Vec<String>,
+    /// That of its own replica.
+    pub host: Option<String>,
     /// Whether it is in the place that goes with its replica's data folder, and so is no other venue's.
     pub goes_with_data: bool,
 }
@@ -88,6 +90,7 @@ impl Store {
             place: None,
             has_own_volume: false,
             hosts: Vec::new(),
+            host: None,
             goes_with_data: false,
         })
     }
@@ -103,6 +106,7 @@ impl Store {
             place: None,
             has_own_volume: false,
             hosts: Vec::new(),
+            host: None,
             goes_with_data: false,
         }
     }

@@ -176,6 +176,17 @@ async fn a_backup_that_stands_still_does_not_pass_for_ended_while_its_replicas_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_venue_is_founded_again_beside_its_continuous_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut site = shipping_to(text(folder.path()), "1").await;
+    site.shipped_moment(text(folder.path())).await;
+    site.shelve(&ALL, "old");
+    site.lose_records();
+    site.start_with(&ALL, &["--create"]);
+    site.assert_stops_with("has run before").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup() {
     let folder = tempfile::tempdir().unwrap();
     let place = text(folder.path());

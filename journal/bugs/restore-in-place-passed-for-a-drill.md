@@ -1,0 +1,13 @@
+# A restore in place passed for a drill after three voters were replaced
+
+**Found by** an independent test of the rule that a store needs most of its venue's addresses, before release.
+
+**How it showed.** Three voters were replaced in a running venue. A later restore, with no address changed, was refused the stores of the other two.
+
+**Cause.** A replica notes the addresses only at its start, so those two stores still had the founders'.
+
+**Fix.** A folder is also a replica's if it lists that replica's own address, at which no drill can listen beside it. A bucket needs no such rule, since each new replica notes its addresses there.
+
+**Test.** `a_folder_stays_its_replicas_while_the_others_are_replaced`.
+
+**Cost.** None.
