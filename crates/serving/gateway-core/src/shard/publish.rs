@@ -224,7 +224,8 @@ impl Shard {
 
     fn publish(&mut self, head: BlockHead, write: &mut Write) {
         (self.closed, self.open) = (head.id, Some(head.id.next()));
-        let steps_back = head.time < std::mem::replace(&mut self.closed_at, head.time);
+        let began_at = std::mem::replace(&mut self.closed_at, head.time);
+        let steps_back = head.time < began_at;
         self.reads.lookups.published(head.id, self.now);
         self.checks.published(head, self.now);
         let mut staged = std::mem::take(&mut self.staged);
@@ -270,7 +271,7 @@ impl Shard {
             batch.clear();
         }
         revoked.into_iter().for_each(|conn| self.shut(conn, Goodbye::Revoked));
-        staged.not_run.drain(..).for_each(|lead| self.not_run(lead));
+        staged.not_run.drain(..).for_each(|lead| self.not_run(lead, began_at));
         self.staged = staged;
         if head.id.lane == Lane::Fast {
             self.connections.list_receipts();
@@ -379,7 +380,11 @@ impl Shard {
         });
     }
 
-    fn not_run(&mut self, lead: NotRun) {
+    fn not_run(&mut self, lead: NotRun, began_at: Millis) {
+        // Only its customer's allowance keeps a native session that lies ahead from opening. A refusal would
+        // be untrue once that has come back, so the client is made to send the request again.
+        let may_run_later =
+            lead.first > lead.last && lead.id.session.time() > began_at + NONCE_LEAD;
         let Some(channel) = self.streams.channels.get(&Stream::Account(lead.account)) else {
             return;
         };
@@ -389,7 +394,10 @@ impl Shard {
             if let Some(at) = connection.find(lead.account, lead.id)
                 && self.land(connection.pending[at].1)
             {
-                self.seek_answer(conn, lead);
+                match may_run_later {
+                    true => self.shut(conn, Goodbye::Overloaded),
+                    false => self.seek_answer(conn, lead),
+                }
             }
         }
     }

@@ -117,6 +117,27 @@ fn a_resend_is_never_refused_for_want_of_a_majority() {
 }
 
 #[test]
+fn a_request_whose_session_ahead_cannot_open_yet_is_not_refused_and_runs_once_later() {
+    let (mut rig, account) = (Rig::new(1, Settings::default()), AccountId(1));
+    rig.venue.emit(account, None, vec![Event::Done]);
+    rig.venue.opens_no_session = true;
+    let identity =
+        kestrel_client::Identity { account, key: crate::venue::secret(account, KeyId(0)) };
+    let ahead = SessionId::at(Millis(1 << 43), 0);
+    let user = rig.add(kestrel_client::Session::new(identity, ahead, Updates::FromNow));
+    rig.run_ms(250);
+    let seq = rig.submit(user, order());
+    rig.run_ms(300);
+    assert_eq!(rig.users[user].fates().get(&seq), None, "another copy could still run");
+    assert_eq!(rig.users[user].error, Some(Goodbye::Overloaded.into()));
+
+    rig.venue.opens_no_session = false;
+    rig.reconnect(user);
+    rig.run_ms(500);
+    assert_eq!((acknowledged(&rig, user), rig.venue.ran.len()), (vec![seq], 1));
+}
+
+#[test]
 fn a_restarted_client_learns_what_became_of_its_requests() {
     let (mut rig, first) = rig_with_user();
     rig.submit(first, order());

@@ -79,6 +79,8 @@ pub struct Venue {
     pub archive_floor: u64,
     /// No new session below this runs.
     pub session_floor: SessionId,
+    /// No new session runs for now, as when its customer has opened too many that lie ahead.
+    pub opens_no_session: bool,
     /// No archive can tell a block's time for now.
     pub hides_times: bool,
 }
@@ -103,6 +105,7 @@ impl Venue {
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
             session_floor: SessionId(0),
+            opens_no_session: false,
             hides_times: false,
         }
     }
@@ -118,14 +121,11 @@ impl Venue {
     pub fn run(&mut self, request: Request) {
         let (account, id, open) = (request.account, request.id, self.open());
         let passed = self.passed.entry((account, id.key, id.session)).or_default();
-        if id.seq <= *passed || (*passed == 0 && id.session < self.session_floor) {
+        let is_put_off = *passed == 0 && self.opens_no_session;
+        if id.seq <= *passed || (*passed == 0 && id.session < self.session_floor) || is_put_off {
             let last = UpdateSeq(self.streams[&account].len() as u64);
-            return self.blocks[open].not_run.push(NotRun {
-                account,
-                id,
-                first: UpdateSeq(1),
-                last,
-            });
+            let first = UpdateSeq(if is_put_off { last.0 + 1 } else { 1 });
+            return self.blocks[open].not_run.push(NotRun { account, id, first, last });
         }
         *passed = id.seq;
         if matches!(request.ops[0], Op::CancelOnDisconnect(Some(_))) {
