@@ -448,6 +448,34 @@ fn known_an_account_that_owes_cannot_repay_a_loan() {
     );
 }
 
+#[test]
+#[should_panic(expected = "nobody is failing")]
+fn known_an_account_that_a_collected_debt_saves_counts_as_failing_for_one_more_block() {
+    let mut venue = Venue::new(3);
+    venue.send(CAROL, [limit(1, Side::Sell, MARK, 100)]);
+    venue.send(BOB, [immediate(Side::Buy, MARK, 100)]);
+    for account in [ALICE, BOB] {
+        let free = venue.account(account).withdrawable;
+        venue.send(account, [Op::Withdraw(free.into())]);
+    }
+    let funds = Funds::Transfer { to: BOB, amount: FUNDS };
+    let movements = vec![(ALICE, Movement { reference: "bill".parse().unwrap(), funds })];
+    let mut venue = restored(venue, Restore { movements, ..Restore::default() });
+    let pending_after_a_close = |venue: &mut Venue| {
+        venue.close();
+        let Reply::Venue(it) = venue.ask(Query::Venue) else { panic!() };
+        it.liquidations_pending
+    };
+    let halt = Admin::SetStatus { market: MARKET, status: MarketStatus::Halted };
+    venue.accepts(OPERATOR, admin(halt));
+    send_with(&mut venue, (OPERATOR, ORACLE), Op::SetPrices(vec![(MARKET, Ticks(MARK - 95))]));
+    assert_eq!(pending_after_a_close(&mut venue), 1);
+    venue.accepts(OPERATOR, wire(FUNDS));
+    let (first, second) = (pending_after_a_close(&mut venue), pending_after_a_close(&mut venue));
+    assert_eq!(second, 0);
+    assert_eq!(first, 0, "nobody is failing");
+}
+
 /// Alice owes, and her program holds so much cash.
 fn debtor_with_a_stake() -> (Venue, AccountId, Atoms) {
     let ((mut venue, program), stake) = (with_probe(), Atoms(FUNDS.0 / 2));
