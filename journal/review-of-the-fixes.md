@@ -98,3 +98,23 @@ Counters in the model then showed which of its new branches the histories reach.
 | An expired vote that still counts; a restricted user's wait; its waiver | 208; 3; 2 | |
 | A ceiling is lifted | No history sent that | 32 times |
 | The allowance of sessions ahead; a lease's extra operation; a debtor that gains by a call; a further reversal after a restore; an upgrade that waits for margin or a cap | Never | `differential/corners.rs` has a history for each, and the engine agreed |
+
+### The fixes after those
+
+The same model read what others had changed in existing tests and checkers from `224352d2` to `811f4a43`. Nobody else had changed the reference model.
+
+| Change | Verdict |
+|---|---|
+| Marks last an hour in the tests of clients | Sound, but only the fault test and one new test still run with the default 5 s |
+| [Their races](bugs/client-tests-had-races.md), and the browser's | Each asserts the result that it did. A few now wait for it, and three fixed times are longer |
+| A lease in doubt, and `kill.sh`, make their setup again if they missed it | Sound. No result is judged twice, and none without its setup. `scripts/upgrade/run` has no bound on those repeats |
+| A long call's known issue counts a lost connection as a wait | Sound, since a run that breaks early no longer passes |
+| The feeder's tests give prices a time, or move them | They follow the manual's new rule. Those of restarts and of exchanges are stricter |
+| A restore that cannot print its list fails; a release waits for a silent replica; old images wait after a restart; a fence stops `--trust-disk`; a store is taken over only with most addresses | Each follows a changed rule, and is stricter |
+| Tests damage a log's written part | Stricter, since a flip could miss it |
+| The shrinker keeps the kind of difference | It judges nothing |
+| The record check knows kept turns and delays that wait | Stricter. It also compares what is left of a delay |
+| It corrects four misreadings | Two are a little looser than the manual. After a restore a master may pay its sub-account any transfer that this got, with or without a circle. The fund's income counts other markets' later gains in that block |
+| Its load skips a backup that lacks its boundary's calls | It no longer tries a restore of such a backup |
+
+Nobody else has read the tighter checker or the new histories of this reading.
