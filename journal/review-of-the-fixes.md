@@ -101,12 +101,12 @@ Counters in the model then showed which of its new branches the histories reach.
 
 ### The fixes after those
 
-The same model read what others had changed in existing tests and checkers from `224352d2` to `811f4a43`. Nobody else had changed the reference model.
+The same model read what others had changed in existing tests and checkers from `224352d2` to `1011ba4c`. Nobody else had changed the reference model.
 
 | Change | Verdict |
 |---|---|
 | Marks last an hour in the tests of clients | Sound, but only the fault test and one new test still run with the default 5 s |
-| [Their races](bugs/client-tests-had-races.md), and the browser's | Each asserts the result that it did. A few now wait for it, and three fixed times are longer |
+| [Their races](bugs/client-tests-had-races.md), and the browser's | Each asserts the result that it did. A few now wait for it, and some fixed times are longer |
 | A lease in doubt, and `kill.sh`, make their setup again if they missed it | Sound. No result is judged twice, and none without its setup. `scripts/upgrade/run` has no bound on those repeats |
 | A long call's known issue counts a lost connection as a wait | Sound, since a run that breaks early no longer passes |
 | The feeder's tests give prices a time, or move them | They follow the manual's new rule. Those of restarts and of exchanges are stricter |
