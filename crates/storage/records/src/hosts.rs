@@ -105,15 +105,27 @@ impl Store {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_folder_stays_its_replicas_while_the_others_are_replaced() {
-        let mut store =
-            Store::on_disk(std::sync::Arc::new(kestrel_disk::SimDisk::new(0)), "records");
+    /// Three of the five replicas that it has noted are gone.
+    fn outdated() -> Store {
+        let disk = std::sync::Arc::new(kestrel_disk::SimDisk::new(0));
+        let mut store = Store::on_disk(disk, "records");
         store.replace(HOSTS, "a\nb\nc\nd\ne".into()).unwrap();
         store.hosts = ["d", "e", "x", "y", "z"].map(String::from).into();
+        store
+    }
+
+    #[test]
+    fn a_folder_stays_its_replicas_while_the_others_are_replaced() {
+        let mut store = outdated();
         for (host, is_own) in [("d", true), ("x", false)] {
             store.host = Some(host.into());
             assert_eq!(store.check_is_not_others().is_ok(), is_own);
         }
+    }
+
+    /// A cheaper store may be shared, so it is not told which replica asks.
+    #[test]
+    fn known_a_replicas_own_cheaper_store_passes_for_anothers_once_most_are_replaced() {
+        assert!(outdated().check_is_not_others().is_err());
     }
 }
