@@ -114,7 +114,8 @@ The same model read what others had changed in existing tests and checkers from 
 | Tests damage a log's written part | Stricter, since a flip could miss it |
 | The shrinker keeps the kind of difference | It judges nothing |
 | The record check knows kept turns and delays that wait | Stricter. It also compares what is left of a delay |
-| It corrects four misreadings | Two are a little looser than the manual. After a restore a master may pay its sub-account any transfer that this got, with or without a circle. The fund's income counts other markets' later gains in that block |
+| It corrects five misreadings | Three only change the order of its replay, and follow the manual: a halted market has no liquidation, a held order is not in the book, and a freeze counts from its fill. Two are a little looser than the manual. After a restore a master may pay its sub-account any transfer that this got, with or without a circle. The fund's income counts other markets' later gains in that block |
 | Its load skips a backup that lacks its boundary's calls | It no longer tries a restore of such a backup |
 
-Nobody else has read the tighter checker or the new histories of this reading.
+Another reader suspected that the tighter checker could alarm falsely. It could, as it had before kept turns: it held an answer's trades against the whole block's, and a market may stop holding in mid-block.
+`an_answer_may_have_several_trades_that_came_before_a_held_orders` shows that. Nobody else has read its mending, or the new histories.

@@ -40,9 +40,11 @@ struct Position {
     lots: i128,
     /// No later fill has this trade, or an earlier one.
     last_trade: TradeSeq,
-    /// Its latest trade that may have been a held order's, with its block and update. Later updates of
-    /// that block can tell of earlier trades.
-    last_taken: (TradeSeq, BlockId, UpdateSeq),
+    /// Its latest trade that may have been a held order's, with its block. Later updates of that block can
+    /// tell of earlier trades.
+    last_taken: (TradeSeq, BlockId),
+    /// The last update to tell of such a trade, with the latest that it has.
+    last_answered: (UpdateSeq, TradeSeq),
 }
 
 /// An order that an update has just made smaller. If it is held it keeps its turn, so its trades may be earlier than
@@ -60,7 +62,7 @@ impl Position {
         (block, update): (BlockId, UpdateHead),
         kept: Option<&mut KeptTurn>,
     ) -> bool {
-        let (taken, taken_in, told_in) = self.last_taken;
+        let (taken, taken_in) = self.last_taken;
         let may_be_held = fill.kind == FillKind::Taker && update.answer.is_some();
         if taken_in != block {
             self.last_trade = self.last_trade.max(taken);
@@ -70,12 +72,14 @@ impl Position {
             self.last_trade = fill.trade;
             return follows;
         }
-        self.last_taken = (fill.trade.max(taken), block, update.seq);
+        self.last_taken = (fill.trade.max(taken), block);
+        let rises = (update.seq, fill.trade) > self.last_answered;
+        self.last_answered = self.last_answered.max((update.seq, fill.trade));
         match kept {
             Some(kept) => {
                 std::mem::replace(&mut kept.last_trade, fill.trade) < fill.trade && follows
             }
-            None => follows && (told_in != update.seq || fill.trade > taken),
+            None => follows && rises,
         }
     }
 }
@@ -220,9 +224,9 @@ impl Account {
         let position = self.positions.entry(fill.market);
         let position = position.or_insert(Position { lots: unseen, ..Position::default() });
         let account = self.id;
-        let (taken, _, told_in) = position.last_taken;
-        if fill.trade < taken {
-            all.overtaking.see_earlier_trade(block.number, kept.is_some() && told_in == update.seq);
+        if fill.trade < position.last_taken.0 {
+            let falls = (update.seq, fill.trade) < position.last_answered;
+            all.overtaking.see_earlier_trade(block.number, kept.is_some() && falls);
         }
         require!(
             all.verdict,

@@ -274,6 +274,28 @@ fn the_trades_of_an_answer_rise_unless_a_smaller_order_kept_its_turn_under_rules
 }
 
 #[test]
+fn an_answer_may_have_several_trades_that_came_before_a_held_orders() {
+    // The first order is held. The market then stops holding, so the second trades at once.
+    let mut story = Story::default();
+    for (seq, trades, held) in [(1, &[3][..], 0), (2, &[1, 2], 1)] {
+        let bid = order(seq, Side::Buy, 100, trades.len() as u64);
+        let fills = trades.iter().zip(1..).map(|(&trade, nth)| {
+            let fill = fill(trade, Side::Buy, 1, bid.lots.0 - nth, held + nth as i64);
+            Event::Filled(Fill { client_id: Some(bid.client_id), ..fill }.into())
+        });
+        let (ops, events) = ([Op::place(bid)].into(), [placed(bid)].into_iter().chain(fills));
+        story.add(
+            "",
+            100,
+            Record::Sent(Request { account: TAKER, id: id(seq), expires: None, ops }),
+        );
+        let answer = Some((seq, seq as u32 - 1));
+        story.add("", 200, update(fast(2), (TAKER, seq), answer, events.collect()));
+    }
+    assert!(!story.verdicts()[0].broke(Rule::Durable));
+}
+
+#[test]
 fn an_order_of_the_wrong_size_is_caught_while_orders_are_followed_exactly() {
     let mut story = Story::faultless();
     story.orders()[0].order.lots.0 += 1;
