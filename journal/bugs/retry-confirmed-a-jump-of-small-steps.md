@@ -15,4 +15,4 @@ At first a doubt in that closing said that running twice does no harm, as an ind
 **Test.** `a_price_that_looked_tame_is_not_sent_again_once_it_is_wild`. It tightens the guard in place of two quick steps, which would depend on the machine's speed.
 
 **Cost.** One more round trip in a price's retry. And a harmless command whose output fails now leaves a note, until an equal one runs.
-An independent test found that such a note, once over ten minutes old, makes the same price fail while a jump waits, although that price would end the jump. The error names the file to remove, and any other price works.
+An independent test found that such a note, once over ten minutes old, makes the same price fail while a jump waits, although that price would end the jump. The error names the file to remove, and any other price works. That is open, with no fix tried, and `old_note_blocks_a_price_in_a_jump` shows it.
