@@ -115,7 +115,26 @@ The same model read what others had changed in existing tests and checkers from 
 | The shrinker keeps the kind of difference | It judges nothing |
 | The record check knows kept turns and delays that wait | Stricter. It also compares what is left of a delay |
 | It corrects five misreadings | Three only change the order of its replay, and follow the manual: a halted market has no liquidation, a held order is not in the book, and a freeze counts from its fill. Two are a little looser than the manual. After a restore a master may pay its sub-account any transfer that this got, with or without a circle. The fund's income counts other markets' later gains in that block |
-| Its load skips a backup that lacks its boundary's calls | It no longer tries a restore of such a backup |
+| Its load skips a backup that lacks its boundary's calls | That skip never fired, since it read the wrong output, and it is gone. The checker cannot judge a restore of such a backup |
 
 Another reader suspected that the tighter checker could alarm falsely. It could, as it had before kept turns: it held an answer's trades against the whole block's, and a market may stop holding in mid-block.
-`an_answer_may_have_several_trades_that_came_before_a_held_orders` shows that. Nobody else has read its mending, or the new histories.
+`an_answer_may_have_several_trades_that_came_before_a_held_orders` shows that. Nobody else has read the new histories.
+
+### After the last fixes
+
+Another model ran the record check on `a3223eb7`: 79,000 requests and 87 faults in three runs, with four restores. It found no fault of the venue, but the checker alarmed falsely in two of the runs.
+
+| Alarm | Cause | Now |
+|---|---|---|
+| A lease's held orders were not pulled | The checker armed a lease again for quotes that were rejected as expired. The engine and the model do not | Mended. Both forgeries of that rule are still caught |
+| One reduce-only order was shrunk | It was held behind a fill-or-kill entry, as the manual says. A replace hid that from `has_held_entry` | Not mended. The run passes with that order marked as held |
+
+It also read the latest changes to checks, and found these looser than the manual or than before. They stand.
+
+| Check | What passes wrongly |
+|---|---|
+| The simulator's order of trades | Held orders that are matched out of turn across answers, in any block that may hold takers |
+| The record check's excuse for a circle of debts | It needs no circle |
+| Its rule against closing on a halted mark | Deleveraging |
+| `long_call_holds_up_matching` | Time that is spent on refused orders |
+| `kill.sh` | A queue that empties in the 0.3 s before the kill |

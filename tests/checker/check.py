@@ -1936,6 +1936,9 @@ class History:
             if (
                 (lease := self.leases.get(key[:2]))
                 and lease["ends"] is None
+                and not all(
+                    kind == "rejected" and it["reason"] == "expired" for kind, it in results
+                )
                 and any(
                     kind == "quote"
                     or kind == "place"

@@ -663,8 +663,7 @@ async def fault(kind):
             backup := DIR / f"backup-{W.epoch}",
         )
         note(f"  backup: {code} {out} {err}")
-        # The checker takes a restore to keep its boundary's slow block.
-        if code or "but for its calls" in out:
+        if code:
             return shutil.rmtree(backup, ignore_errors=True)
         boundary = int(re.search(r"backed up boundary (\d+)", out)[1])
         await sleep(length + rng.choice([0, 12]))
