@@ -186,10 +186,8 @@ async fn no_venue_is_founded_again_beside_its_continuous_backup() {
     site.assert_stops_with("has run before").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup() {
-    let folder = tempfile::tempdir().unwrap();
-    let place = text(folder.path());
+/// A stopped venue, whose backup has a fence against replicas 1 and 2.
+async fn left_behind(place: &str) -> Site {
     let mut site = shipping_to(place, "1").await;
     site.shipped_moment(place).await;
     site.kill(&ALL);
@@ -197,6 +195,30 @@ async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup
     site.move_to(&[1, 2], "127.0.0.2");
     site.restore_to(1, &site.path("standby"), place, &[]).await.unwrap();
     site.move_to(&[1, 2], "127.0.0.1");
+    site
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fence_stops_a_replica_that_was_already_waiting_with_trust_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut site = left_behind(text(folder.path())).await;
+    let (fence, aside) = (folder.path().join("history-0/fence"), folder.path().join("aside"));
+    std::fs::rename(&fence, &aside).unwrap();
+    site.start_with(&[1, 2], &["--trust-disk"]);
+    for id in [1, 2] {
+        // What it waits for depends on whose log is longer.
+        site.assert_waits(id, "").await;
+    }
+    std::fs::rename(&aside, &fence).unwrap();
+    site.shelve(&[3, 4, 5], "lost");
+    site.start_with(&[3, 4, 5], &["--trust-disk"]);
+    site.assert_stops_with("restored on other hosts").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut site = left_behind(text(folder.path())).await;
     for flags in [&[][..], &["--trust-disk"]] {
         site.start_with(&[2], flags);
         site.assert_stops_with("restored on other hosts").await;

@@ -10,7 +10,7 @@ use kestrel_net::Linker;
 use kestrel_records::Store;
 use kestrel_replica::{BackupConfig, Now};
 use kestrel_restore::*;
-use kestrel_types::{BlockId, Findings, Lineage, Millis, Rules};
+use kestrel_types::{BlockId, Findings, HistoryId, Lineage, Millis, Rules};
 use std::{io, path::Path, sync::Arc, time::Duration};
 
 const REREAD_AFTER: Duration = Duration::from_secs(1);
@@ -60,12 +60,8 @@ impl Settler<'_> {
         let folder = DataFolder { path: self.data, owner: self.owner, disk: disk.clone() };
         let mut startup = Startup::open(folder, standing, self.flags.clone(), self.now())?;
         // The stores would have nothing against the history that it is about to begin.
-        if let Some(history) = startup.trusted_history() {
-            let (records, backup) = (self.records.clone(), self.backup.cloned());
-            let address =
-                self.linker.credentials().config().replica(self.flags.id)?.address.to_string();
-            Stores { history, records, backup }.check(&address)?;
-        }
+        let trusted = startup.trusted_history();
+        self.check_stores(trusted)?;
         if let Some(claim) = startup.claim() {
             let lobby = Lobby::new((self.flags.id, self.rules), self.linker.clone(), disk, claim);
             let round = async |answers| {
@@ -77,8 +73,19 @@ impl Settler<'_> {
                     .map_or(Ok(Ok(())), |it| it.map_or_else(|error| Ok(Err(error)), Err))
             };
             lobby.wait(round).await??;
+            // The venue may have been restored elsewhere during that wait.
+            self.check_stores(trusted)?;
         }
         Ok(startup.finish()?)
+    }
+
+    /// Fails if the stores show that a restore has left this replica behind in a history.
+    fn check_stores(&self, history: Option<HistoryId>) -> Result<()> {
+        let Some(history) = history else { return Ok(()) };
+        let (records, backup) = (self.records.clone(), self.backup.cloned());
+        let address =
+            self.linker.credentials().config().replica(self.flags.id)?.address.to_string();
+        Stores { history, records, backup }.check(&address)
     }
 
     fn now(&self) -> Now {
