@@ -48,3 +48,10 @@ The first guess was that each hole costs a round trip. But most took two, becaus
 In trials, the same seed recovered in 9 s with the default segments of 32 MiB, and in 21.5 s with the small ones and no limit. Every check passed in both.
 
 Neither the limit nor the sizes were changed. An answer [now goes on through segments](bugs/fetch-stopped-at-each-segment.md), but the seed draws another run by now.
+
+## The seeds of 0.6.0
+
+`SEEDS=97000000..97020000` ran on `a3223eb7`, in a release build and in batches of 250. None lost data or gave a wrong answer. 48 runs (0.24%) were excused. One batch had more than its own limit of three, and so failed.
+
+Seed 97008483 failed with "the archives of replica 3 are short or wrong". Its log shows the simulator itself meeting an unreadable sector of that replica's disk at every look, and the replica meeting none after the storm.
+By the code, `first_kept` reads a copy of the whole archive to learn what may have aged out, and gives up at such a sector. So the run could not be judged. The simulator was not changed, and the seed still fails.
