@@ -9,7 +9,7 @@ tests:
       - { series: 'kestrel_trouble{name="no_leader"}', values: 0x10 1x10 }
       - { series: kestrel_trading, values: 1x10 0x10 }
       - { series: kestrel_markets_trading, values: 3x10 0x10 }
-      - { series: 'kestrel_trouble{name="gateway_down"}', values: _x11 1x10 }
+      - { series: 'kestrel_trouble{name="gateway_down",gateway="2"}', values: _x11 1x10 }
       - { series: 'kestrel_trouble{name="no_blocks"}', values: 0x10 1x10 }
       - { series: 'kestrel_trouble{name="hash_differs",replica="1"}', values: _x11 1x10 }
       - { series: 'kestrel_trouble{name="stale_marks"}', values: 0x10 1x10 }
@@ -71,6 +71,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: "Calls wait for more than five seconds" }
+
+  # Two gateways have died, and only the survivor can tell.
+  - interval: 15s
+    input_series:
+      - { series: 'kestrel_trouble{name="gateway_down",gateway="2",instance="survivor"}', values: 1x8 }
+      - { series: 'kestrel_trouble{name="gateway_down",gateway="3",instance="survivor"}', values: 1x8 }
+    alert_rule_test:
+      - alertname: KestrelGatewayNotServing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page, gateway: "2" }
+            exp_annotations: { summary: "Gateway 2 takes no new clients; see kestrel status" }
+          - exp_labels: { severity: page, gateway: "3" }
+            exp_annotations: { summary: "Gateway 3 takes no new clients; see kestrel status" }
 
   # A mark that jumps again and again.
   - interval: 15s

@@ -23,12 +23,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Gateway {{ $labels.instance }} does not answer" }
 
-      # It may still be scraped, and yet take no clients.
+      # It may still be scraped, and yet take no clients. The series' instance is the gateway that noticed.
       - alert: KestrelGatewayNotServing
-        expr: kestrel_trouble{name="gateway_down"} == 1
+        expr: max by (gateway) (kestrel_trouble{name="gateway_down"}) == 1
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} finds that another gateway takes no clients" }
+        annotations: { summary: "Gateway {{ $labels.gateway }} takes no new clients; see kestrel status" }
 
       - alert: KestrelNotTrading
         expr: kestrel_markets_trading == 0

@@ -14,7 +14,7 @@ cargo build --release --locked --target-dir target \
 
 # The tool that adds schemas runs on this machine, so it is built outside this folder's configuration.
 cd ..
-for name in compute hedger lender liquidator probe reckoner twap vault; do
+for name in borrower compute hedger lender liquidator probe reckoner twap vault; do
     install -m 644 "programs/target/wasm32-unknown-unknown/release/$name.wasm" "$to"
     cargo run --quiet --locked --target-dir programs/target/tool --config 'profile.dev.package."*".opt-level=0' \
         -p kestrel-program-build --example add_schema -- programs/target/schema "programs/$name" "$to/$name.wasm"

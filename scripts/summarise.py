@@ -20,6 +20,7 @@ for path in map(Path, sys.argv[1:]):
         f"slow {report['slow_block_cpu_ms']:.0f}",
         f"refused {ops['refused']}+{calls['refused']}",
         f"unanswered {ops['unanswered']}+{calls['unanswered']} rejected {ops['rejected']}",
+        f"stolen {report['stolen_s']}s",
         f"violations {len(report['violations'])}",
         *recoveries,
     )

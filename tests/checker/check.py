@@ -18,10 +18,13 @@ import sys
 from decimal import Decimal
 from pathlib import Path
 
+from circles import most_cancelled
 from codec import decode, encode, tag
+from turns import held_orders, join, remainder_of, turn_of
 
 TICK, M, WHOLE = 10_000, 10**6, 2**36 - 1
-FORCED = lambda tid: tid % 2**43 << 10 | 1023  # The oid of a fill that no order made.
+FORCED_ENDS = {"B": 1023, "A": 1021}  # The low bits of the oid of a fill that no order made.
+OLD_GATEWAYS = {"until": 0}  # No gateway of 0.6.0 can tell a fill of this time or later.
 FUNDING_RATE_MAX = 5  # Millionths: an eighth of a premium of 4%, for 3 s of an hour, rounded up.
 UPGRADE_DELAY = 2000  # The probe's, in ms.
 JUMP = 10**7  # Only a restore skips so many numbers.
@@ -35,6 +38,7 @@ ceil = lambda a, b: -(-a // b)
 item_of = functools.cache(lambda raw: tag(decode("StreamItem", raw))[1])
 CHECKED, FAILED = collections.Counter(), collections.defaultdict(list)
 REMOVED = dict(
+    rejected="rejected",
     self_trade="selfTradeCanceled",
     margin_short="marginCanceled",
     reduce_only="reduceOnlyCanceled",
@@ -88,8 +92,14 @@ def rule(name, holds, *detail):
     return holds
 
 
+def is_forced(oid, time, tid, side):
+    """Whether an oid is that of a fill without an order. A gateway of 0.6.0 gives a seller the buyer's."""
+    sides = {side, "B"} if time < OLD_GATEWAYS["until"] else {side}
+    return oid >> 10 == tid % 2**43 and any(oid % 1024 == FORCED_ENDS[it] for it in sides)
+
+
 def fill_row(it):
-    oid = None if it["oid"] == FORCED(it["tid"]) else it["oid"]
+    oid = None if is_forced(it["oid"], it["time"], it["tid"], it["side"]) else it["oid"]
     return (
         it["time"],
         it["tid"],
@@ -139,6 +149,19 @@ def alike(told, true, aged):
     return told is not None and true is not None and all(map(same, told, true))
 
 
+def ids_given_up(events):
+    """The ids of a block's new orders that lost them by shrinking, as only held ones do."""
+    placed, given_up = {}, set()
+    for n, kind, it in events:
+        if kind == "placed":
+            placed[n, it["order"]["client_id"]] = it["order"] | dict(order_id=it["order_id"])
+        elif kind == "replaced" and (order := placed.pop((n, it["client_id"]), None)):
+            shrinks = it["price"] == order["price"] and it["lots"] <= order["lots"]
+            if shrinks and it["order_id"] != order["order_id"]:
+                given_up.add(order["order_id"])
+    return given_up
+
+
 class Holder:
     def __init__(self):
         self.collateral, self.dead_man, self.orders, self.doomed = 0, None, {}, []
@@ -162,6 +185,8 @@ class Holder:
             collections.defaultdict(list),
             set(),
         )
+        # The identities of the views of orders that were open only until their turns rejected them.
+        self.undone = set()
 
 
 class History:
@@ -175,6 +200,7 @@ class History:
             {},
             {},
         )
+        self.oids = abandoned.oids if abandoned else {}
         self.gather()
         self.requests()
         self.replay()
@@ -262,7 +288,16 @@ class History:
                 if stream[0] == "account" and (answer := item["head"]["answer"]):
                     key = stream[1], answer["id"]["session"], answer["id"]["seq"]
                     rule("P112 P133 a request runs once", key not in self.answers, key)
-                    self.answers[key] = block, number, item, raw
+                    self.answers[key] = block, number, item
+        # The last two have the identities of events, since two events can be equal.
+        self.turns_of, self.joined = collections.defaultdict(list), {}
+        self.held_results, self.in_turns = set(), set()
+        # A joined answer has the ids that its held orders took in their turns. These are by the ids that they came with.
+        self.turn_ids = {}
+        for block, streams in self.blocks.items():
+            for (kind, n), items in streams.items():
+                if kind == "account":
+                    self.join_answers(block, n, items)
         if self.is_last and self.R["last"]:
             for stream, cursor in self.R["last"]["cursors"].items():
                 held = [
@@ -275,6 +310,79 @@ class History:
                     cursor,
                 )
         self.order_of_blocks = sorted((at, block) for block, at in self.arrivals.items())
+
+    def join_answers(self, block, n, updates):
+        """Puts whole answers in the place of their first parts, and notes their held orders' results."""
+        key_of = lambda answer: (n, answer["id"]["session"], answer["id"]["seq"])
+        is_cut_off = sum(map(held_orders, updates)) != sum(bool(turn_of(it)) for it in updates)
+        if is_cut_off and block > self.end:
+            [self.answers.pop(key_of(it["head"]["answer"])) for it in filter(held_orders, updates)]
+            return
+        for update in filter(turn_of, updates):
+            key = key_of(turn_of(update)["answer"])
+            first = self.answers.get(key, (None, None))
+            rule(
+                "P218 a turn follows its answer, in that block",
+                first[0] == block and first[1] < update["head"]["seq"] and held_orders(first[2]),
+                block,
+                key,
+            )
+            self.turns_of[key].append(update)
+            self.in_turns |= set(map(id, update["events"]))
+        for update in updates:
+            self.judge_rejection(block, n, update)
+        first_turns = {}
+        for update in filter(held_orders, updates):
+            key = key_of(update["head"]["answer"])
+            self.joined[key], results = join(update, self.turns_of[key], is_for_sender=False)
+            rule(
+                "P218 each held order has one turn",
+                held_orders(update) == len(results) == len(self.turns_of[key]),
+                block,
+                key,
+            )
+            in_order = sorted(self.turns_of[key], key=lambda it: turn_of(it)["place"])
+            for part, final in zip(in_order, results, strict=False):
+                turn = turn_of(part)
+                result = tag(update["events"][turn["place"]])[1]
+                if own := result and first_turns.get(result["order_id"]):
+                    rule(
+                        "P218 a shrink is told what its order's turn has left",
+                        turn["order_id"] == turn_of(own)["order_id"]
+                        and turn["remainder"] == remainder_of(own, result["client_id"]),
+                        block,
+                        part,
+                    )
+                    continue
+                self.held_results.add(id(final))
+                if result:
+                    first_turns[result["order_id"]] = part
+                    self.turn_ids[block, result["order_id"]] = turn["order_id"]
+            whole, _ = join(update, self.turns_of[key], is_for_sender=True)
+            self.answers[key] = *self.answers[key][:2], whole
+
+    def judge_rejection(self, block, n, update):
+        """Only a turn removes an order as rejected, and for the reason that it names. An immediate one is declined."""
+        reason, told = turn_of(update) and turn_of(update)["rejected"], []
+        for kind, it in map(tag, update["events"]):
+            if kind == "removed" and isinstance(it["reason"], dict):
+                told.append(it["reason"]["rejected"])
+            elif kind == "declined" and turn_of(update) and not rests(it["order"]):
+                told.append(it["reason"])
+        if reason or told:
+            rule(
+                "P218 an order is removed as rejected exactly if its turn says so",
+                told == [reason],
+                block,
+                n,
+                update,
+            )
+
+    def whole(self, n, update):
+        if not held_orders(update):
+            return update
+        request = update["head"]["answer"]["id"]
+        return self.joined[n, request["session"], request["seq"]]
 
     def ceiling(self, at):
         """No read that ended then can show a later block."""
@@ -307,9 +415,7 @@ class History:
             ):
                 rule(
                     "B1 P1 P114 an acknowledgement is in the history",
-                    ran
-                    and (ran[0], ran[1], item_of(ran[3]))
-                    == (final[1], final[2], decode("Update", final[3])),
+                    ran == (final[1], final[2], decode("Update", final[3])),
                     key,
                     final[:3],
                 )
@@ -381,7 +487,7 @@ class History:
                     rule("P122 nothing is refused in calm", near, key, final, it["told"][-1][0])
                     for kind, start, end in self.R["faults"]:
                         if (
-                            kind in ("gwfreeze", "term", "handover", "clock")
+                            kind in ("gwfreeze", "term", "handover", "limp", "clock")
                             and start <= it["told"][-1][0] <= end + 0.3
                             and near == [kind]
                         ):
@@ -446,7 +552,9 @@ class History:
         # By customer: the deposits that were reversed, what was taken, and what custody was told.
         self.reversed, self.taken_back, self.reported = (collections.Counter() for _ in range(3))
         self.unpaid_gas, self.carried_over, self.last_run = collections.Counter(), set(), {}
-        self.debtors = set()
+        self.debtors, self.reported_before = set(), collections.Counter()
+        self.reversal, self.in_the_feed = None, collections.Counter()
+        self.rules = 6 if self.R["setup"]["args"]["last_release"] else 7
         # Of the probe: its last call, its wake-ups by name, its code, and the programs' clock at block 0.
         self.chain, self.wake_ups, self.clock, self.upgrade, self.upgrades = b"", {}, None, None, 0
         self.code_hash, self.users = hashlib.sha256(self.R["setup"]["probe"]).digest(), set()
@@ -517,20 +625,19 @@ class History:
     def run_block(self):
         """Replays a block in the order in which it ran: the requests, the held orders' turns, and the close."""
         block, streams = self.block, self.streams_now
-        self.waiting = collections.defaultdict(
-            collections.deque,
-            {
-                key[1]: collections.deque(items)
-                for key, items in streams.items()
-                if key[0] == "account"
-            },
-        )
+        told = {n: items for (kind, n), items in streams.items() if kind == "account"}
+        self.waiting = collections.defaultdict(collections.deque)
+        for n, items in told.items():
+            self.waiting[n].extend(self.whole(n, it) for it in items if not turn_of(it))
         events = [
             (n, *tag(event))
             for n, items in self.waiting.items()
             for it in items
             for event in it["events"]
         ]
+        self.rules = max([self.rules, *(it["rules"] for _, kind, it in events if kind == "lineup")])
+        if self.rules >= 7 and self.now:
+            OLD_GATEWAYS["until"] = min(OLD_GATEWAYS["until"], self.now)
         self.passed = collections.defaultdict(list)
         for it in [it for _, kind, each in events if kind == "marked" for it in each]:
             self.passed[it["market"]].append(it)
@@ -560,7 +667,7 @@ class History:
         self.trades, self.collected = collections.defaultdict(collections.deque), []
         for m, number in sorted(self.sides):
             self.trades[m].append(number)
-        for n, items in self.waiting.items():
+        for n, items in told.items():
             self.tell(n, self.holders[n], items)
         answers = sorted(
             (it["head"]["answer"]["ordinal"], n, it["head"]["seq"])
@@ -589,10 +696,13 @@ class History:
         ):
             if number > (least := min(least, number)):
                 self.drawn_late.add(number)
+        if self.rules < 7:
+            self.drawn_late |= ids_given_up(events)
         self.phase = "requests"
         if block - 1 in self.forks:
             self.restore()
         prices = [self.run_request(n, seq) for _, n, seq in answers]
+        self.has_prices = any(prices)
         if (
             any(prices)
             and block in self.arrivals
@@ -688,7 +798,7 @@ class History:
 
     def restore(self):
         """It comes before its block's requests."""
-        self.is_held = True
+        self.is_held, self.transferred_again = True, collections.Counter()
         [it.grants.clear() for it in self.holders.values()]
         if self.upgrade and "call" in self.upgrade:
             self.calls[self.upgrade["call"]]["expiries"].append((self.block, 0))
@@ -709,6 +819,18 @@ class History:
                 self.move_again(n, it)
         while self.waiting[0] and not self.waiting[0][0]["head"]["answer"]:
             self.update(0, self.waiting[0].popleft())
+        self.cancel_circles()
+
+    def cancel_circles(self):
+        """What a circle of customers cancels of a sub-account's claim, its master owes it."""
+        between_customers = collections.Counter()
+        for (payer, receiver), amount in self.transferred_again.items():
+            between_customers[self.customer(payer), self.customer(receiver)] += amount
+        for (payer, receiver), amount in self.transferred_again.items():
+            master = self.customer(receiver)
+            if master not in (receiver, self.customer(payer)):
+                circling = most_cancelled(between_customers, self.customer(payer), master)
+                self.debts[master, receiver] += min(amount, circling)
 
     def move_again(self, n, moved):
         """A restore has carried a movement over. What it takes from an account is owed, to the venue or to a receiver."""
@@ -728,19 +850,19 @@ class History:
             self.debts[
                 (n, it.get("to") or it["sub_account"])[:: 1 if it["amount"] > 0 else -1]
             ] += abs(it["amount"])
-            if kind == "transfer" and self.customer(it["to"]) not in (it["to"], n):
-                # What a circle of customers cancels of a sub-account's claim, its master owes it.
-                self.debts[self.customer(it["to"]), it["to"]] += it["amount"]
+            if kind == "transfer":
+                self.transferred_again[n, it["to"]] += it["amount"]
         elif kind == "withdraw_fees":
             self.net -= it
         elif kind == "deposit":
-            self.recovered[reference] = it["amount"]
+            self.recovered[reference] = self.in_the_feed[reference] = it["amount"]
         elif kind == "reverse_deposit":
             deposit = self.references[0, it]["movement"]["funds"]["deposit"]
             self.reversed[self.customer(deposit["account"])] += deposit["amount"] * (
                 it not in self.recovered
             )
             self.recovered[it] = deposit["amount"] - self.unrecovered
+            self.in_the_feed[it] = deposit["amount"]
         else:
             self.net += it["amount"] if kind == "void_withdrawal" else 0
             self.move(n, reference, kind, it)
@@ -756,7 +878,7 @@ class History:
 
     def tell(self, n, holder, updates):
         """What follows the order in which an account is told: its history, and each fill's position and profit."""
-        block, stakes = self.block, {}
+        block, stakes, last_trades = self.block, {}, {}
         for update in updates:
             kept = [
                 event
@@ -780,6 +902,10 @@ class History:
                 if kind != "filled":
                     continue
                 m, sign = it["market"], sign_of(it)
+                if self.rules >= 7:
+                    is_later = it["trade"] > last_trades.get(m, 0)
+                    rule("B4 P218 fills are told in trade order", is_later, block, n, it)
+                    last_trades[m] = it["trade"]
                 stake = stakes.setdefault(m, holder.stakes[m][:2])
                 closed = min(it["lots"], abs(stake[0])) if stake[0] * sign < 0 else 0
                 released = ceil(stake[1] * closed, abs(stake[0])) if closed else 0
@@ -959,7 +1085,7 @@ class History:
         )
 
     def has_held_entry(self, holder, exit):
-        """A rejected entry may have been held until its turn. Only the exit's order id shows that."""
+        """A rejected entry may have been held until its turn. Its reason or the exit's id shows that."""
         return any(
             self.holders[n] is holder
             and it["market"] == exit["market"]
@@ -968,7 +1094,7 @@ class History:
             and it["held"] is op
             and not it.get("is_gone")
             and (
-                exit["order_id"] in self.drawn_late
+                it["was_held"] or exit["order_id"] in self.drawn_late
                 if it["order_id"] is None
                 else holder.orders.get(it["client_id"]) is it
             )
@@ -1000,6 +1126,9 @@ class History:
             self.drawn = max(self.drawn, order["order_id"])
         for event in events:
             self.event(n, holder, *tag(event), op, True)
+        if order.pop("has_expired", False):
+            is_gone = holder.orders.get(order["client_id"]) is not order
+            rule("P26 a held order that has expired does not rest", is_gone, self.block, n, order)
 
     def pull(self, n, lease, is_sure):
         for it in self.holders[n].orders.values():
@@ -1272,12 +1401,21 @@ class History:
                 n,
                 sums,
             )
+        if self.rules >= 7 and block - 1 not in self.forks:
+            for n in self.reversed.keys() - self.debtors:
+                self.judge_reversals(n, events)
+        self.reported_before = self.reported.copy()
         self.debtors = {n for n, amount in self.reversed.items() if amount > self.taken_back[n]}
+        if self.rules >= 7 and not block & 1:
+            for n in [n for customer in self.debtors for n in self.family(customer)]:
+                self.judge_debtors_quotes(n)
         for (n, reason, other), left in list(self.owed.items()):
             if other and left > 0 and self.debts[n, other] >= left:
                 self.debts[n, other] -= left
                 self.owed.update({(n, reason, other): -left, (other, reason, n): left})
         for (n, reason, other), left in self.owed.items():
+            if self.forks and other != n == self.customer(other):
+                rule("P269 a master pays its sub-account only what it owes", left <= 0, block, n)
             name = (
                 "P230 a transfer leaves and arrives in its block"
                 if other
@@ -1308,6 +1446,40 @@ class History:
                 true,
             )
             holder.escrow = holder.escrow if is_open else true
+
+    def judge_reversals(self, customer, events):
+        """A customer who owed nothing loses money to reversals, or to the close if some has become free since."""
+        family, taken, before_answers = self.family(customer), 0, 0
+        is_taking = lambda kind, it: kind == "transfer" and it["reason"] == "deposit_reversed"
+        for n in family:
+            own = until_its_last_answer = 0
+            for update in self.streams_now.get(("account", n), ()):
+                own -= sum(
+                    it["amount"] for kind, it in map(tag, update["events"]) if is_taking(kind, it)
+                )
+                until_its_last_answer = own if update["head"]["answer"] else until_its_last_answer
+            taken, before_answers = taken + own, before_answers + until_its_last_answer
+        may_have_freed = self.has_prices or any(
+            kind in ("marked", "administered") or n in family and not is_taking(kind, it)
+            for n, kind, it in events
+        )
+        if least := before_answers if may_have_freed else taken:
+            told = self.reported[customer] - self.reported_before[customer]
+            name = "P233 a reversal calls nothing unrecovered that it has taken"
+            rule(name, told >= least, self.block, customer, told, least)
+
+    def judge_debtors_quotes(self, n):
+        holder, quoted = self.holders[n], collections.Counter()
+        for it in holder.orders.values():
+            if is_quote(it) and "dead" not in it:
+                quoted[it["market"], sign_of(it)] += it["lots"]
+        rule(
+            "P233 a debtor keeps only quotes that could close its position",
+            all(lots <= -sign * holder.stakes[m][0] for (m, sign), lots in quoted.items()),
+            self.block,
+            n,
+            quoted,
+        )
 
     def is_crossed_by_the_dead(self, m):
         live = [
@@ -1756,14 +1928,17 @@ class History:
             (at, name, number) for name, (at, number) in self.wake_ups.items() if at <= clock
         )
         if self.upgrade and "call" in upgrade:
-            self.wake_ups, due = (
-                self.wake_ups | {name: (clock + 1000, number) for _, name, number in due},
-                [],
-            )
+            due = []
         queued = sorted((it["call"], n, it["ahead"]) for n, kind, it in events if kind == "queued")
+        # The queue's wake-ups may have 20 million of late gas. The probe's have 900,000, and others at most a million.
+        senders = [self.calls[it]["sender"] for it in self.queue] + [n for _, n, _ in queued]
+        late = sum(900_000 if n == probe else M for n in senders if n in self.programs.values())
+        count = sum(n == probe for _, n, _ in queued)
+        if late + M > 20 * M:
+            due = due[:count]
         rule(
             "P245 a wake-up is queued once, when it is due",
-            sum(n == probe for _, n, _ in queued) == len(due),
+            count == len(due) and 900_000 * senders.count(probe) <= 20 * M,
             block,
             queued,
             due,
@@ -1912,8 +2087,13 @@ class History:
             [],
         )
         expires = sent["expires"] if sent else body and body["body"]["expiresAfter"]
+        self.expires_in_block = bool(expires and self.now and expires < self.now)
         if (sent or body) and self.time:
-            expired = {kind == "rejected" and it["reason"] == "expired" for kind, it in results}
+            expired = {
+                kind == "rejected" and it["reason"] == "expired" and id(result) not in self.in_turns
+                for (result, *_), (kind, it) in zip(groups[1:], results)
+            }
+            self.judge_expiry(key, expires)
             rule(
                 "P26 P112 exactly the expired requests do nothing",
                 expired == {bool(expires and self.time > expires)}
@@ -1933,23 +2113,13 @@ class History:
                 key,
             )
             self.last_run[key[:2]] = sent
-            if (
-                (lease := self.leases.get(key[:2]))
-                and lease["ends"] is None
-                and not all(
-                    kind == "rejected" and it["reason"] == "expired" for kind, it in results
-                )
-                and any(
-                    kind == "quote"
-                    or kind == "place"
-                    and rests(it["order"])
-                    and not it["order"]["reduce_only"]
-                    for kind, it in ops
-                )
-            ):
+            lease = self.leases.get(key[:2])
+            if lease and lease["ends"] is None and self.has_quoted(lease, ops, results):
                 lease["ends"] = 0
         elif body:
             ops = self.operations(body["body"]["action"], results)
+            if body["body"]["action"]["type"] == "order":
+                self.judge_oids(key, results)
         elif update["events"] == ["done"]:
             self.farewell(n)
         for event in groups[0][1:]:
@@ -1973,7 +2143,7 @@ class History:
                 )
             if kind == "rejected":
                 self.rejection(n, op, it["reason"])
-            drawn = len(self.ids)
+            drawn, self.has_turn = len(self.ids), id(result) in self.held_results
             self.event(n, holder, kind, it, op, True)
             if order := kind in ("placed", "replaced") and holder.orders.get(
                 it.get("order", it)["client_id"]
@@ -2034,6 +2204,10 @@ class History:
                         each.update(
                             dead=("P41 a cancel-all leaves no order", self.block), is_gone=True
                         )
+                for k, each, _, _ in self.turns:
+                    is_declined_later = k == n and each["order_id"] is None
+                    if is_declined_later and op[1]["market"] in (None, each["market"]):
+                        each["is_gone"] = True
             if is_whole and not changes:
                 quotes = sorted(
                     (it["side"], it["price"], it["lots"])
@@ -2064,6 +2238,41 @@ class History:
                     true,
                 )
         return ops
+
+    def has_quoted(self, lease, ops, results):
+        """Whether a request makes an ended lease pull again. Under rules 6 a rejected quote did too."""
+        is_resting_quote = lambda it: rests(it["order"]) and not it["order"]["reduce_only"]
+        if self.rules < 7:
+            return any(
+                kind == "quote" or kind == "place" and is_resting_quote(it) for kind, it in ops
+            )
+        return any(
+            kind == "placed"
+            and is_resting_quote(it)
+            and not (it["extras"] or {}).get("trigger")
+            and it["order"]["market"] in (lease["markets"] or [it["order"]["market"]])
+            for kind, it in results
+        )
+
+    def judge_expiry(self, key, expires):
+        """A held order must last until its block closes."""
+        for update in self.turns_of[key] if self.now else ():
+            events = list(map(tag, update["events"]))
+            reasons = [it["reason"] for kind, it in events if kind == "rejected"]
+            is_rejected = "expired" in (turn_of(update)["rejected"], *reasons)
+            if expires and expires < self.now:
+                is_right = all(kind != "filled" for kind, _ in events)
+                CHECKED["held orders that expired"] += is_rejected
+            else:
+                is_right = not is_rejected
+            rule("P26 a held order trades only before its expiry", is_right, self.block, key)
+
+    def judge_oids(self, key, results):
+        """Notes the ids that the venue has chosen for a wallet's orders."""
+        for oid in [it["order"]["client_id"] for kind, it in results if kind == "placed"]:
+            is_new = self.oids.setdefault(oid, key) == key
+            if self.rules >= 7:
+                rule("P131 no oid is given twice", is_new and oid < 2**53, self.block, key, oid)
 
     def operations(self, action, results):
         """As much of a wallet's action as the ledger needs."""
@@ -2102,15 +2311,20 @@ class History:
 
     def arrive(self, n, order, op, is_new, events, is_last):
         """Holds an order if it is a taker. Gives those of its events that do not wait for its turn."""
-        is_its = lambda kind, it: (
-            not (
+
+        def is_its(event):
+            if self.rules >= 7:
+                return id(event) in self.in_turns
+            kind, it = tag(event)
+            is_of_the_old_order = (
                 kind == "filled_so_far"
                 and it["removed"] in (None, "superseded")
                 or it.get("reason") == "superseded"
             )
-            and (is_last or it.get("client_id", order["client_id"]) == order["client_id"])
-        )
-        turn = [it for it in events if is_its(*tag(it))]
+            is_named = it.get("client_id", order["client_id"]) == order["client_id"]
+            return not is_of_the_old_order and (is_last or is_named)
+
+        turn = list(filter(is_its, events))
         if order.pop("keeps_turn", False):
             at, first = next(
                 (at, it[3]) for at, it in enumerate(self.turns) if it[2] is order["held"]
@@ -2124,7 +2338,7 @@ class History:
             )
             CHECKED["kept turns that traded"] += any("filled" in it for it in turn)
             order["held"], self.turns[at] = op, (n, order, op, turn)
-            return [it for it in events if not is_its(*tag(it))]
+            return [it for it in events if not is_its(it)]
         order["arrived"] = self.block, len(self.ids)
         order["held"] = (
             op
@@ -2133,8 +2347,19 @@ class History:
             or self.would_be_held(self.holders[n], order, is_new)
             else None
         )
+        if self.rules >= 7:
+            rule(
+                "P217 exactly the orders that would trade, and their exits, are held",
+                self.has_turn == bool(order["held"])
+                or self.has_turn == self.would_be_held(self.holders[n], order, is_new, self.unfit),
+                self.block,
+                n,
+                order,
+            )
+            order["held"] = op if self.has_turn else None
         if (
-            order["held"]
+            self.rules < 7
+            and order["held"]
             and order["tif"] == "post_only"
             and not turn
             and not self.would_be_held(self.holders[n], order, is_new, self.unfit)
@@ -2160,8 +2385,9 @@ class History:
         if not order["held"]:
             order["trigger"] or order["tif"] == "post_only" or self.meet_family(n, order)
             return events
+        order["has_expired"] = self.rules >= 7 and self.expires_in_block
         self.turns.append((n, order, op, turn))
-        return [it for it in events if not is_its(*tag(it))]
+        return [it for it in events if not is_its(it)]
 
     def meet_family(self, n, order):
         """A taker that is not held removes its family's orders at once. Only their own streams tell that."""
@@ -2201,7 +2427,7 @@ class History:
             and ends
             and any(
                 n == sent["account"] and self.arrivals.get(block, 2**63) > ends[0]
-                for n, block in self.farewells[-3:]
+                for n, block in self.farewells
             )
         )
 
@@ -2279,6 +2505,9 @@ class History:
         holder.stories[order["client_id"]].append((self.block, view))
         holder.named[order["tag"]].append((self.block, view))
         holder.steps.append((self.block, order["client_id"], view))
+        if status == "rejected":
+            holder.undone.update(map(id, order["views"]))
+        order["views"].append(view)
         if status in ("open", "triggered"):
             holder.views[order["client_id"]] = ("open", *view[1:])
         else:
@@ -2300,18 +2529,23 @@ class History:
                     order_id=it.get("order_id"),
                     filled=0,
                     arrived=(0, 0),
+                    views=[],
                 )
             )
             is_taken = order["client_id"] in holder.orders
             if kind == "declined":
-                if (
-                    is_answer
-                    and it["reason"] in AT_A_TURN
-                    and self.would_be_held(holder, order, True)
-                ):
-                    self.turns.append(
-                        (n, order | dict(held=op, arrived=(block, len(self.ids))), op, [])
+                if self.rules >= 7:
+                    may_be_held = was_held = is_answer and self.has_turn
+                else:
+                    was_held = it["reason"] in ("cannot_fill", "too_many_matches")
+                    may_be_held = (
+                        is_answer
+                        and it["reason"] in AT_A_TURN
+                        and self.would_be_held(holder, order, True)
                     )
+                if may_be_held:
+                    held = dict(held=op, arrived=(block, len(self.ids)), was_held=was_held)
+                    self.turns.append((n, order | held, op, []))
                 if (
                     is_taken
                     or order["tag"]
@@ -2430,6 +2664,7 @@ class History:
         elif kind in ("cancelled", "removed"):
             rule("P32 an order ends with what was open", it["lots"] == order["lots"], block, n, it)
             reason = it.get("reason")
+            reason = "rejected" if isinstance(reason, dict) else reason
             rule(
                 "P34 fill-or-kill fills wholly or not at all",
                 order["tif"] != "fill_or_kill" or order["lots"] == order["stated"][1],
@@ -2491,7 +2726,7 @@ class History:
                 holder,
                 order,
                 "iocCancelRejected"
-                if reason == "unfilled" and order["lots"] == order["stated"][1]
+                if reason == "unfilled" and not rests(order) and order["lots"] == order["stated"][1]
                 else REMOVED.get(reason, "canceled"),
             )
         elif kind == "filled_so_far":
@@ -2513,8 +2748,12 @@ class History:
                     each.setdefault("dead", ("P220 protection pulls all quotes", block))
         elif kind == "replaced":
             shrinks = it["price"] == order["price"] and it["lots"] <= order["lots"]
-            stays = shrinks and not order.get("held")
-            order["keeps_turn"] = shrinks and not stays and op[0] in ("replace", "quote")
+            is_held = shrinks and order.get("held")
+            it = it | dict(order_id=self.turn_ids.get((block, it["order_id"]), it["order_id"]))
+            keeps_turn = is_held and op[0] in ("replace", "quote")
+            stays = shrinks and (not is_held or bool(keeps_turn) and self.rules >= 7)
+            order["keeps_turn"] = keeps_turn and not stays
+            CHECKED["held orders that shrank under their ids"] += bool(is_held and stays)
             if is_answer:
                 self.may_place(n, holder, order, stays)
             order.update({} if stays else dict(may_be_due=False, is_due=False))
@@ -2677,6 +2916,7 @@ class History:
                 left=UPGRADE_DELAY,
                 counted_to=(block // 2 - 1) * 100,
                 least=escrow_of(new),
+                prices=self.gas_prices(n),
             )
         elif (
             kind == "program_changed"
@@ -2888,22 +3128,44 @@ class History:
                     it["account"], "voided" if kind == "void_withdrawal" else "confirmed", None
                 ] += it["amount"]
         elif kind == "reverse_deposit":
-            deposit, taken = (
-                self.references[0, it]["movement"]["funds"]["deposit"],
-                self.reversal["amount"],
-            )
+            deposit = self.references[0, it]["movement"]["funds"]["deposit"]
+            taken = line = self.reversal["amount"] if self.reversal else 0
+            if self.rules >= 7:
+                rule(
+                    "P233 the custody feed has a reversed deposit once, and whole",
+                    self.in_the_feed[it] + line == deposit["amount"],
+                    block,
+                    it,
+                    line,
+                )
+                taken = deposit["amount"] - self.unrecovered - self.recovered[it]
+                if it not in self.recovered:
+                    is_true = taken in self.sums_taken_back(self.customer(deposit["account"]))
+                    rule("P233 reversals tell what they have taken", is_true, block, it, taken)
+            self.in_the_feed[it] += line
+            self.reversal = None
             customer = self.customer(deposit["account"])
             self.reversed[customer] += deposit["amount"] * (it not in self.recovered)
             self.reported[customer] += taken
             self.recovered[it] += taken
             rule(
                 "P233 reversals take no more than their deposit, and tell the rest",
-                0 <= deposit["amount"] - self.recovered[it] == self.unrecovered,
+                taken >= 0 and 0 <= deposit["amount"] - self.recovered[it] == self.unrecovered,
                 block,
                 it,
                 taken,
             )
-            owed[deposit["account"], "reversed", None] += taken
+            owed[deposit["account"], "reversed", None] += line
+
+    def sums_taken_back(self, customer):
+        """What one reversal can have taken. Others of its block, and the close, take money too."""
+        sums = {0}
+        for n in self.family(customer):
+            for update in self.streams_now.get(("account", n), ()):
+                for kind, it in map(tag, update["events"]):
+                    if kind == "transfer" and it["reason"] == "deposit_reversed":
+                        sums |= {each - it["amount"] for each in sums}
+        return sums
 
     def fill(self, n, holder, it, order, op, is_answer):
         block, m, sign = self.block, it["market"], sign_of(it)
@@ -3007,11 +3269,6 @@ class History:
                 it,
                 mark,
             )
-            now = self.now if self.phase == "close" else self.time
-            is_priced = lambda market: (
-                market["status"] != "halted"
-                and (not market["voted"] or now - market["voted"] <= 5000)
-            )
             # A bankrupt pool goes to the fund whole and at the marks, if one of those is fresh.
             whole = [
                 each["market"]
@@ -3021,11 +3278,14 @@ class History:
             ] * (it["kind"] == "taken_over" and it["price"] == mark)
             rule(
                 "P48 P61 no position is closed on a stale mark",
-                any(is_priced(self.markets[k]) for k in [m, *whole]),
+                any(map(self.is_priced, [m, *whole])),
                 block,
                 n,
                 it,
             )
+        if it["kind"] == "deleveraged":
+            # The fund sends no requests, so only its payers' streams show when in a block this was.
+            rule("P50 P61 deleveraging needs a fresh mark", self.is_priced(m), block, n, it)
         closed = min(it["lots"], abs(stake[0])) if stake[0] * sign < 0 else 0
         index = (
             self.marked[m]["funding_index"]
@@ -3118,6 +3378,12 @@ class History:
                 it,
             )
             self.step(holder, order, "open" if order["lots"] else "filled")
+
+    def is_priced(self, m):
+        """Whether a position can be closed on this market's mark, at this point of the block."""
+        market, now = self.markets[m], self.now if self.phase == "close" else self.time
+        is_stale = market["voted"] and now - market["voted"] > 5000
+        return market["status"] != "halted" and not is_stale
 
     def lack(self, holder, marks, is_funded):
         """How far an account is below the margin at which it is liquidated, at these marks or else at the block's last."""
@@ -3705,7 +3971,7 @@ class History:
                     if forced := [
                         fill
                         for _, fill in holder.fills * (not holder.stories[oid])
-                        if fill[2] is None and FORCED(fill[1]) == oid
+                        if fill[2] is None and is_forced(oid, fill[0], fill[1], fill[3])
                     ]:
                         true = [
                             ("filled", f"M{tid % 4096}", 0, side, price, None, time, lots, False)
@@ -3755,6 +4021,7 @@ class History:
             elif kind == "orderStatus":
                 name = body["oid"] if isinstance(body["oid"], int) else int(body["oid"], 16)
                 story = (holder.stories if isinstance(body["oid"], int) else holder.named)[name]
+                story = [each for each in story if id(each[1]) not in holder.undone]
                 is_forgotten = it["code"] == 206 and self.may_be_forgotten(
                     holder, name, story, it, floor, ceiling
                 )
@@ -4186,6 +4453,7 @@ class History:
 
 def judge(R):
     CHECKED.clear(), FAILED.clear(), WALLETS.update(it["body"]["user"] for it in R["reads"])
+    OLD_GATEWAYS["until"] = 2**64 if R["setup"]["args"]["last_release"] else 0
     history, hashes = None, {}
     for epoch in range(len(R["restores"]) + 1):
         history = History(R, epoch, history)
@@ -4307,6 +4575,25 @@ def forgeries(R):
             forged |= pair
         put(forged)
 
+    def expire_before_the_close():
+        """Requests with a held order that goes on to rest expire 1 ms before their close."""
+        sent = {(it["account"], it["session"], it["seq"]): it for it in R["requests"]}
+        for time, n, raw in {
+            (it[6], it[2][1], it[7]) for it in R["items"] if it[2][0] == "account"
+        }:
+            if (turn := turn_of(item_of(raw))) and len(item_of(raw)["events"]) == 1:
+                request = turn["answer"]["id"]
+                sent.get((n, request["session"], request["seq"]), {}).update(expires=time - 1)
+
+    def recover_nothing():
+        """Each first reversal says that all of its deposit is left, whatever it took."""
+
+        def change(update):
+            told = next(it for it in update["events"] if "unrecovered" in it)
+            told.update(unrecovered=of("custody_step", update)[0]["amount"])
+
+        edit(lambda _, it: of("custody_step", it) and of("unrecovered", it), change, None)
+
     def take_early():
         """A maker hears of a fill before the answer that came before it."""
         rows, forged = updates(), {}
@@ -4371,6 +4658,43 @@ def forgeries(R):
             None,
         )
 
+    def halt_deleveraging():
+        """The last market that deleverages is halted from the start, and never opened."""
+        fills = [it for *_, raw in updates() for it in of("filled", item_of(raw))]
+        market = [it["market"] for it in fills if it["kind"] == "deleveraged"][-1]
+        rewrite(
+            "administered",
+            lambda it: it.clear() or it.update(set_status=dict(market=market, status="halted")),
+            lambda it: "set_upgrade_delay" in it or "set_status" in it,
+            None,
+        )
+
+    def pay_without_a_circle():
+        """All that a restore carries over is for one sub-account, whose master then pays as much."""
+        (sub, master), claims = next(iter(R["setup"]["masters"].items())), []
+
+        def redirect(update):
+            transfer = of("moved", update)[0]["movement"]["funds"]["transfer"]
+            is_strangers = update["head"]["account"] != master
+            transfer["to"] = sub if is_strangers else master
+            claims.append(transfer["amount"] * is_strangers)
+
+        edit(
+            lambda _, it: (
+                not it["head"]["answer"]
+                and any("transfer" in each["movement"]["funds"] for each in of("moved", it))
+            ),
+            redirect,
+            None,
+        )
+        blocks = [block for block, n, _, _ in updates() if n == master]
+        last = max(it for it in blocks if it < R["quiet"]["block"])
+        payment = {"transfer": dict(amount=-sum(claims), reason={"sub_account": sub})}
+        edit(
+            lambda block, it: block == last and it["head"]["account"] == master,
+            lambda it: it["events"].append(payment),
+        )
+
     def acked():
         return middle([it for it in R["requests"] if it["told"] and it["told"][-1][2] == "ack"])
 
@@ -4403,6 +4727,30 @@ def forgeries(R):
             ]
         )
         it.update(code=206, since=str(2**62), answer='{"status": "unknownOid"}')
+
+    def revive_rejected():
+        """A read tells an order that its turn has rejected as open, as its stream first did."""
+        rejected = {
+            (n, it["client_id"])
+            for _, n, _, raw in updates()
+            for it in of("removed", item_of(raw))
+            if isinstance(it["reason"], dict)
+        }
+        it, row = middle(
+            [
+                (it, row)
+                for it in R["reads"]
+                if it["body"]["type"] == "historicalOrders" and it["code"] == 200
+                for row in json.loads(it["answer"])
+                if (it["account"], row["order"]["oid"]) in rejected
+            ]
+        )
+        it["body"] = it["body"] | dict(type="orderStatus", oid=row["order"]["oid"])
+        it["answer"] = json.dumps(dict(status="order", order=row | dict(status="open")))
+
+    def relabel_rejected(new):
+        is_rejected = lambda it: isinstance(it["reason"], dict)
+        rewrite("removed", lambda it: it.update(reason=new), is_rejected)
 
     def lose_message():
         for it in R["sockets"]:
@@ -4525,6 +4873,7 @@ def forgeries(R):
                 lambda it: "filled" in str(it),
             ),
         ),
+        ("P137 P141 orderStatus", revive_rejected),
         ("P137 only an order from before", forget_order),
         ("P138 userFills has no gap", lose_message),
         (
@@ -4622,17 +4971,13 @@ def forgeries(R):
         ),
         (
             "P217 takers match|P32 P217",
-            lambda: reorder(lambda it: any(each["market"] == 0 for each in of("filled", it))),
+            lambda: reorder(held_orders),
         ),
         (
             "P217 a held order takes|P32 order ids rise|P32 a fill names",
             lambda: edit(
-                lambda _, it: (
-                    it["head"]["answer"]
-                    and of("filled", it)
-                    and [rests(each["order"]) for each in of("placed", it)] == [True]
-                ),
-                lambda it: of("placed", it)[0].update(order_id=1),
+                lambda _, it: turn_of(it) and of("filled", it) and not of("placed", it),
+                lambda it: turn_of(it).update(order_id=1),
                 None,
             ),
         ),
@@ -4641,9 +4986,10 @@ def forgeries(R):
             "P218 what removes",
             lambda: edit(
                 lambda _, it: (
-                    list(map(lambda each: tag(each)[0], it["events"])) == ["placed", "filled"]
+                    list(map(lambda each: tag(each)[0], it["events"])) == ["placed", "held"]
                 ),
-                lambda it: it["events"].append({"cancelled": of("placed", it)[0]["order"]}),
+                lambda it: it["events"].insert(1, {"cancelled": of("placed", it)[0]["order"]}),
+                None,
             ),
         ),
         (
@@ -4659,7 +5005,7 @@ def forgeries(R):
         (
             "P120 an event without",
             lambda: edit(
-                lambda _, it: not it["head"]["answer"] and of("removed", it),
+                lambda _, it: not it["head"]["answer"] and not turn_of(it) and of("removed", it),
                 lambda it: it["events"].append("done"),
             ),
         ),
@@ -4739,6 +5085,48 @@ def forgeries(R):
         ),
         ("P221 a lease that ends", keep_quotes),
         ("P221 a closed connection", hang_up),
+        ("P50 P61", halt_deleveraging),
+        (
+            "B4 P218",
+            lambda: edit(
+                lambda _, it: turn_of(it) and len(of("filled", it)) > 1,
+                lambda it: it["events"].insert(2, {"filled": of("filled", it)[-1]}),
+            ),
+        ),
+        ("P218 an order is removed as", lambda: relabel_rejected("unfilled")),
+        ("P218 an order is removed as", lambda: relabel_rejected({"rejected": "table_full"})),
+        ("P218 an order is removed as", lambda: relabel("cancel_all", {"rejected": "expired"})),
+        ("P218 each held", lambda: rewrite("held", lambda it: it.update(orders=it["orders"] + 1))),
+        ("P218 a turn", lambda: rewrite("turn", lambda it: it["answer"]["id"].update(seq=10**6))),
+        ("P26 a held order trades", lambda: [it.update(expires=1) for it in R["requests"]]),
+        ("P26 a held order that has expired", expire_before_the_close),
+        ("P233 a reversal calls", recover_nothing),
+        (
+            "P217 exactly",
+            lambda: rewrite(
+                "administered",
+                lambda it: it.clear() or it.update(hold_takers=dict(market=0, holds=False)),
+                lambda it: "set_upgrade_delay" in it,
+            ),
+        ),
+        (
+            "P131",
+            lambda: rewrite(
+                "placed",
+                lambda it: it["order"].update(client_id=2**52),
+                lambda it: it["order"]["client_id"] > 2**40,
+                None,
+            ),
+        ),
+        (
+            "P233 the custody feed|P233 a debtor keeps",
+            lambda: rewrite(
+                "moved",
+                lambda it: it["movement"]["funds"]["deposit"].update(amount=10**6 * M),
+                lambda it: "deposit" in it["movement"]["funds"],
+                None,
+            ),
+        ),
         ("P222", lambda: relabel("reduce_only", "disconnected")),
         (
             "P225 no money|P225 P226|P226 a status forbids|P226 a status is exact|P226 the operator's",
@@ -4768,7 +5156,11 @@ def forgeries(R):
         ("P117 only a used", lambda: reject("transfer", "reference_in_use")),
         (
             "P232 P233",
-            lambda: rewrite("custody_step", lambda it: it.update(amount=it["amount"] + 1)),
+            lambda: rewrite(
+                "custody_step",
+                lambda it: it.update(amount=it["amount"] + 1),
+                lambda it: tag(it["step"])[0] != "reversed",
+            ),
         ),
         ("P232 a pending request", lambda: reject("void_withdrawal", "not_pending")),
         (
@@ -4802,6 +5194,7 @@ def forgeries(R):
             ),
         ),
     ] + [
+        ("P269 a master pays", pay_without_a_circle),
         (
             "P269 a restore keeps|P269 P270",
             lambda: edit(

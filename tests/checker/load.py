@@ -10,6 +10,7 @@ import collections
 import contextlib
 import gc
 import glob
+import itertools
 import json
 import os
 import pickle
@@ -52,11 +53,18 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument(
     "--faults",
     default=FAULTS,
-    help="also: restore, clockall, clique, longfreeze, wipekill, olddisk, latepower, rot, burst, crowd, and with strace slowsync, badsync, slowread, hungmember; or none",
+    help="also: restore, clockall, clique, limp, longfreeze, roll, wipekill, olddisk, latepower, rot, burst, crowd, and with strace slowsync, badsync, slowread, hungmember; or none",
 )
 parser.add_argument("--flags", default="", help="for every replica")
 parser.add_argument("--gateway-flags", default="", help="for every gateway")
 parser.add_argument("--rate", type=float, default=1)
+parser.add_argument("--markets", type=int, default=5, help="at least 5")
+parser.add_argument(
+    "--herd",
+    type=int,
+    default=0,
+    help="so many more accounts send enough takers at once for markets to match side by side",
+)
 parser.add_argument("--midnight", type=int, help="midnight UTC comes after so many seconds")
 parser.add_argument(
     "--overlap",
@@ -76,6 +84,10 @@ parser.add_argument(
     "--shared",
     action="store_true",
     help="the replicas share a cold store of records, and a continuous backup",
+)
+parser.add_argument(
+    "--last-release",
+    help="a binary on which the venue begins; the fault roll upgrades it, goes back a little, and activates",
 )
 args = parser.parse_args()
 if args.folder.exists():
@@ -103,6 +115,7 @@ class W:
     loading, reading, epoch, pace, calm_from = True, True, 0, 1, float("inf")
     seen, time, marks, programs, accounts, tasks = collections.Counter(), (0, 0), [], {}, [], set()
     subs, two_step, clock = [], False, 0
+    upgraded, is_activated = [], not args.last_release
 
 
 def venue_time():
@@ -160,7 +173,7 @@ def start(node, *flags):
             "--planners",
             2,
             "--engine-threads",
-            1 + node % 3,
+            (8, 1, 2, 3, 4)[node % 5],
             *[*STORES, "--backup-checkpoint-every", 10] * args.shared,
             *args.flags.split(),
             *flags,
@@ -178,6 +191,7 @@ def start(node, *flags):
             *args.gateway_flags.split(),
         ]
     )
+    binary = venue.KESTREL if W.is_activated or node in W.upgraded else args.last_release
     env = dict(os.environ)
     if OFFSET or "clock" in args.faults:
         (DIR / f"clock-{node}").exists() or set_clock(node)
@@ -192,7 +206,7 @@ def start(node, *flags):
         )
     with open(DIR / f"{node}.log", "ab") as log:
         PROCESSES[node] = subprocess.Popen(
-            [venue.KESTREL, *map(str, words), "--cluster", FILE],
+            [binary, *map(str, words), "--cluster", FILE],
             stdout=log,
             stderr=log,
             env=env,
@@ -355,6 +369,27 @@ async def end_harm(tracers, victims=()):
         [it.kill() for it in tracers if now() > end]
         await sleep(0.05)
     await stopping
+
+
+async def roll():
+    """Upgrades the next nodes, replicas first, or takes the last ones back. Once all are new, it activates."""
+    nodes = rng.sample(VOTERS, len(VOTERS)) + ["g1", "g2", "g3"]
+    if set(nodes) <= set(W.upgraded):
+        code, _, err = await cli("cluster", "activate")
+        W.is_activated = not code
+        return note(f"  activate: {code} {err.strip()}")
+    is_back = chance(0.2)
+    for _ in range(2):
+        old = [it for it in nodes if it not in W.upgraded]
+        if is_back and W.upgraded:
+            node = W.upgraded.pop()
+        elif old:
+            W.upgraded.append(node := old[0])
+        else:
+            break
+        await stop(node, how=signal.SIGTERM)
+        await healthy()
+    note(f"  the new build runs on {W.upgraded}")
 
 
 async def fault(kind):
@@ -568,8 +603,28 @@ async def fault(kind):
             (began, now(), leader, sound, [f"{a}>{b}{'d' * bool(how)}" for a, b, how in lost])
         )
         nft()
+    elif kind == "roll" and not W.is_activated:
+        await roll()
     elif kind == "handover":
         await cli("cluster", "hand-over", others[0])
+    elif kind == "limp":
+        # The leader runs only part of the time, until it makes way.
+        async def limp(pause):
+            try:
+                while True:
+                    signal_to(signal.SIGSTOP, leader)
+                    await sleep(pause)
+                    signal_to(signal.SIGCONT, leader)
+                    await sleep(0.02)
+            finally:
+                signal_to(signal.SIGCONT, leader)
+
+        limping = spawn(limp(pause := rng.choice([0.05, 0.1, 0.15])))
+        leaders = set()
+        while not leaders - {leader} and now() < began + 20:
+            leaders = {n for n, row in (await status()).items() if row["role"] == "leader"}
+        limping.cancel()
+        note(f"  after {now() - began:.1f} s with pauses of {pause} s, {leaders} led")
     elif kind == "handovers":
         # Several operators name different heirs at once, and one of those may die meanwhile.
         async def hand_over(heir):
@@ -617,9 +672,15 @@ async def fault(kind):
         while now() < end:
             pour()
             await sleep(0.012)
-        if chance(0.7):
+        if chance(0.55):
             await stop(leader, *others[: chance(0.3)], *gateways[: chance(0.3)])
             [pour() for _ in range(3)]
+        elif chance(0.5):
+            # One follower may still hear how far the trial has got.
+            nft(*both([leader], others[chance(0.5) :]))
+            [pour() for _ in range(3)]
+            await sleep(length + 0.3)
+            nft()
         else:
             signal_to(signal.SIGSTOP, leader)
             [pour() for _ in range(3)]
@@ -666,6 +727,8 @@ async def fault(kind):
         if code:
             return shutil.rmtree(backup, ignore_errors=True)
         boundary = int(re.search(r"backed up boundary (\d+)", out)[1])
+        # The check takes a restore to keep its boundary's slow block, so it needs one that has it.
+        boundary -= "but for its calls" in out
         await sleep(length + rng.choice([0, 12]))
         await stop(*VOTERS, *gateways[: rng.choice([0, 1, 3])])
         await sleep(2.5)
@@ -734,7 +797,7 @@ class Client:
     def renew(self):
         Client.count += 1
         self.name, self.pending, self.seq, self.has_crossed = Client.count, {}, 0, False
-        self.session = (int(time.time()) + OFFSET) * 1000 << 20 | Client.count
+        self.session = int((time.time() + OFFSET) * 1000) << 20 | Client.count
 
     def send(self, message):
         if self.writer:
@@ -1504,6 +1567,20 @@ class Account:
                 ops.append({"replace": dict(order=named, price=price, lots=lots)})
             self.client.request(*ops, *self.some_ops() * chance(0.3))
 
+    async def shrink_an_exit(self):
+        """Places an exit behind an entry that will be rejected in its turn, and shrinks it at once."""
+        while W.loading:
+            await sleep(rng.expovariate(0.2 * args.rate * W.pace))
+            market = rng.choice([0, 0, 1])
+            sign = 1 if self.positions[market] > 0 else -1
+            (side, other), mark = ["buy", "sell"][::sign], W.marks[market]
+            self.next_id = (name := self.next_id + 1) + 1
+            self.client.request(
+                place(name, market, side, mark - sign * 300, 5, "fill_or_kill"),
+                place(name + 1, market, other, mark + sign * 400, 2, "good_till_cancel", True),
+                {"replace": dict(order={"id": name + 1}, price=mark + sign * 400, lots=1)},
+            )
+
     async def keep_lease(self, client, markets):
         """Renews it four times in its span, but hangs now and then."""
         client.lease = dict(within=rng.choice([600, 1500, 4000]), markets=markets)
@@ -1879,6 +1956,54 @@ async def lean_on_book(maker):
         await sleep(2)
 
 
+async def join_herd(at):
+    """Opens an account that hears only its answers. Every fourth has little money."""
+    secret = rng.randbytes(32)
+    key = Ed25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+    opening = dict(owners=[{"ed25519": key}], deposit=(400 if at % 4 == 3 else 1_000_000) * U)
+    events = await W.operator.must(
+        {"move": dict(reference=f"herd-{at}", funds={"open_account": opening})}
+    )
+    account = next(it["account_opened"] for it in events if "account_opened" in it)
+    return Client(account, secret, own=False)
+
+
+async def stampede(herd):
+    """The herd quotes, and then sends hundreds of takers at once. A run of turns ends at an unusual one, so those are rare."""
+    names, poor = itertools.count(1), herd[3::4]
+    rich = [it for it in herd if it not in poor]
+
+    def order(reach, tifs, is_exit=False, most=5):
+        # The first five markets are halted, stale or wild now and then.
+        market = rng.randrange(5 * (args.markets > 5), args.markets)
+        side, sign = rng.choice([("buy", 1), ("sell", -1)])
+        price, lots = W.marks[market] + sign * reach, rng.choice([1, 1, 2, most])
+        return place(next(names), market, side, price, lots, rng.choice(tifs), is_exit)
+
+    def quote(most=5):
+        return order(-rng.randint(1, 12), ["post_only", "good_till_cancel"], most=most)
+
+    def taker():
+        plain = ["immediate_or_cancel"] * 3 + ["good_till_cancel"]
+        return order(
+            rng.randint(0, 30), ["fill_or_kill"] if chance(0.001) else plain, chance(0.001)
+        )
+
+    while W.loading:
+        for it in rich:
+            quotes = [quote() for _ in range(300 // len(rich))]
+            it.request({"cancel_all": dict(market=None)}, *quotes)
+        for it in rng.sample(poor, min(2, len(poor))):
+            it.request(quote(most=30), quote(most=30))
+            funds = {"deposit": dict(account=it.account, amount=20 * U)}
+            W.operator.request({"move": dict(reference=f"herd+{next(names)}", funds=funds)})
+        await sleep(rng.uniform(0, 0.3))
+        takers = [[taker() for _ in range(600 // len(rich))] for _ in rich]
+        for it, ops in zip(rich, takers):
+            it.request(*ops)
+        await sleep(rng.uniform(0.5, 3))
+
+
 def listing(market):
     terms = dict(
         leverage_max=20,
@@ -2116,9 +2241,9 @@ async def main():
         start(node, *["--create"] * isinstance(node, int))
     _, secret = key_file(DIR / "keys/operator.key")
     operators = [Client(0, secret, own=False) for _ in range(2)]
-    operator, W.operator, W.marks = operators[0], operators[0], [10000] * 5
+    operator, W.operator, W.marks = operators[0], operators[0], [10000] * args.markets
     await operator.must(
-        *map(listing, range(5)),
+        *map(listing, range(args.markets)),
         {"admin": {"fund_insurance": 300 * U}},
         {"admin": {"set_upgrade_delay": 1000}},
         {
@@ -2209,6 +2334,7 @@ async def main():
             | dict(input=script(link(sender=1, pay=(W.programs["probe"], 500 * U))[1] + gift))
         }
     )
+    herd = await asyncio.gather(*map(join_herd, range(args.herd)))
     for master in W.accounts[3], W.accounts[4]:
         W.subs.append(sub := Account("gambler"))
         sub.id, sub.mode, master.sub = (
@@ -2237,7 +2363,7 @@ async def main():
             "address"
         ]
     streams = [("account", n) for n in range(W.subs[-1].id + 1)] + [
-        (kind, m) for kind in ("trades", "book") for m in range(5)
+        (kind, m) for kind in ("trades", "book") for m in range(args.markets)
     ]
     auditor = Client(0, secret, streams, own=False)
 
@@ -2255,7 +2381,8 @@ async def main():
 
     spawn(find_fund())
     R["setup"] = dict(
-        cross=[it.id for it in W.accounts + W.subs if it.mode == "cross"],
+        cross=[it.id for it in W.accounts + W.subs if it.mode == "cross"]
+        + [it.account for it in herd],
         programs=W.programs,
         streams=streams,
         args=vars(args),
@@ -2274,6 +2401,7 @@ async def main():
             spawn(work)
         if it.role != "gambler" or it.id % 2 == 0:
             spawn(it.think_twice())
+            spawn(it.shrink_an_exit())
         if it.id % 2 or it.role == "gambler":
             spawn(it.listen())
         if it.id % 3 == 1:
@@ -2283,6 +2411,7 @@ async def main():
     spawn(lean_on_book(W.accounts[0]))
     for words in (("events", 8), ("trades", "M2"), ("records", "custody")):
         spawn(follow(*words))
+    herd and spawn(stampede(herd))
     args.weather and spawn(weather())
     note("load begins")
     end, kinds = now() + args.seconds, []

@@ -75,7 +75,9 @@ class Trader:
         while not stop.wait(0.02):
             self.nonce += 1
             wire = self.choose()
-            named = self.address if "spend" in wire else None
+            # Beyond loopback it has only the operator's token, which lets no action in.
+            is_remote = self.urls[0].startswith("https")
+            named = self.address if "spend" in wire or is_remote else None
             signature = sign_l1_action(self.key, wire, named, self.nonce, None, False)
             signed = {"action": wire, "nonce": self.nonce, "signature": signature}
             signed["vaultAddress"] = named

@@ -50,7 +50,10 @@ CREATE MACRO name_of(variant) AS coalesce(json_keys(variant)[1], variant ->> '$'
 
 CREATE VIEW events AS
 SELECT *, json_transform(raw, '{json.dumps(EVENT)}') AS e, name_of(raw) AS name FROM (
-    SELECT block, item.update.head AS head, unnest(item.update.events) AS raw,
+    -- A held order's turn names the request that sent it.
+    SELECT coalesce(item.update.head.answer.id, json_transform(
+            item.update.events[1] -> '$.turn.answer.id', '{json.dumps(REQUEST)}')) AS cause,
+        block, item.update.head AS head, unnest(item.update.events) AS raw,
         generate_subscripts(item.update.events, 1) AS nth, unnest(receipts) AS encoded
     FROM lines);
 
@@ -75,8 +78,7 @@ CREATE TABLE told AS SELECT DISTINCT
     block.id.number AS block, block.id.lane AS lane, block.time AS time,
     if(mark IS NULL, head.account, NULL) AS account, head.seq AS update_seq,
     dense_rank() OVER (PARTITION BY head.account, head.seq ORDER BY nth, nth_mark) - 1 AS item,
-    kind, head.answer.id.key AS key_id, head.answer.id.session AS session,
-    head.answer.id.seq AS request,
+    kind, cause.key AS key_id, cause.session AS session, cause.seq AS request,
     coalesce(e.filled.market, mark.market, (why ->> '$.funding_paid.market')::BIGINT,
         (why ->> '$.funding')::BIGINT, (why ->> '$.liquidation_fee')::BIGINT) AS market,
     coalesce(e.filled.realised, e.transfer.amount, e.custody.amount)::HUGEINT AS amount,

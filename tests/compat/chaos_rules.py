@@ -13,9 +13,26 @@ NONCES_KEPT = 128
 
 
 def answers(record: Record) -> list[tuple[tuple[int, int], Any]]:
-    """Each update that answers a request, with the request's account and nonce."""
-    updates = ((it, update) for it in record.accounts for update in record.updates(it))
-    return [((a, it["head"]["answer"]["id"]["session"]), it) for a, it in updates if answer(it)]
+    """Each update that answers a request, with its turns, and the request's account and nonce."""
+    return [
+        ((account, it["head"]["answer"]["id"]["session"]), it)
+        for account in record.accounts
+        for it in whole_answers(record.updates(account))
+    ]
+
+
+def whole_answers(updates: list[Any]) -> list[Any]:
+    """Adds to each answer what the turns of its held orders did."""
+    found: list[Any] = []
+    for update in updates:
+        if answer(update):
+            found.append({"head": update["head"], "events": list(update["events"])})
+        for turn in of_kind(update, "turn"):
+            for whole in (it for it in found if it["head"]["answer"] == turn["answer"]):
+                whole["events"] += update["events"][1:]
+                if turn["rejected"]:
+                    whole["events"][turn["place"]] = {"rejected": {"reason": turn["rejected"]}}
+    return found
 
 
 def answer(update: Any) -> bool:
@@ -60,7 +77,12 @@ def order_agrees(setting: Setting, wire: Any, status: Any, update: Any) -> bool:
     sent = (Decimal(wire["p"]), Decimal(wire["s"]), "buy" if wire["b"] else "sell")
     if sent != (order["price"] * tick, order["lots"] * lot, order["side"]):
         return False
-    if lots < order["lots"] and wire["t"]["limit"]["tif"] != "Ioc":
+    reasons = [
+        r["reason"] for r in of_kind(update, "removed") if r["client_id"] == order["client_id"]
+    ]
+    # Only a later order of the batch removes one as a self-trade, so that one had come to rest.
+    ended_in_its_turn = any(it != "self_trade" for it in reasons)
+    if lots < order["lots"] and wire["t"]["limit"]["tif"] != "Ioc" and not ended_in_its_turn:
         return bool(status == {"resting": {"oid": order["client_id"], "cloid": wire["c"]}})
     if not lots:
         return "error" in status
@@ -194,6 +216,9 @@ def fills(record: Record) -> Iterator[str]:
     for fill in (it for each in own.values() for it in each):
         if (fill["trade"], fill["price"], fill["lots"]) not in public:
             yield f"no such trade: {fill}"
+    for account, each in own.items():
+        if (numbers := [it["trade"] for it in each]) != sorted(numbers):
+            yield f"account {account} heard of its trades in the order {numbers}"
     for account, heard in record.heard_fills:
         truth = [(it["client_id"], it["lots"] * lot, it["position"] * lot) for it in own[account]]
         run = [(it["oid"], Decimal(it["sz"]), position_after(it)) for it in heard]
@@ -222,7 +247,8 @@ def reads(record: Record) -> Iterator[str]:
 
 def live_orders(setting: Setting, updates: list[Any]) -> dict[int, tuple[Decimal, Decimal]]:
     lot, tick, live = setting.lot, setting.tick, {}
-    for kind, it in (pair for u in updates for event in u["events"] for pair in event.items()):
+    events = (event for update in updates for event in update["events"] if event != "done")
+    for kind, it in (pair for event in events for pair in event.items()):
         if kind in ("placed", "replaced"):
             order = it.get("order", it)
             live[order["client_id"]] = (order["price"] * tick, order["lots"] * lot)

@@ -25,6 +25,12 @@ BINARY = os.environ.get("KESTREL_BINARY", str(ROOT / "target/release/kestrel"))
 T = TypeVar("T")
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The longest go first, so that no worker is left alone with one at the end."""
+    longest = {"test_aged", "test_bucket_backups", "test_continuous_backup", "test_records"}
+    items.sort(key=lambda it: it.path.stem not in longest)
+
+
 def eventually(look: Callable[[], T | None], seconds: float = 30, gap: float = 0.05) -> T:
     deadline = time.monotonic() + seconds
     while not (found := look()):
@@ -103,16 +109,37 @@ class Venue:
         """The id of the newest process of a node such as `replica-3`, as `up` printed it."""
         return int(re.findall(rf"{node} (\d+)", self.output.read_text())[-1])
 
+    def let_marks_last(self) -> None:
+        """For an order that is judged in an outage, or before the oracle can have come back."""
+        self.command("admin", "limits", "--price-age-ms", "3600000")
+
+    def wait_for_fresh_marks(self) -> None:
+        """After an outage, orders are refused until the oracle's next prices."""
+
+        def are_fresh() -> bool:
+            answer = self.post("/info", {"type": "kestrelMarks"})
+            return answer.ok and all(it["trust"] != "stale" for it in answer.json()["markets"])
+
+        eventually(are_fresh)
+
+    def let_pass(self, seconds: float) -> None:
+        """Waits until the venue has closed so many more seconds of blocks, however it stalls."""
+
+        def block_time() -> int:
+            answer = self.post("/info", {"type": "l2Book", "coin": "BTC"})
+            return int(answer.json()["time"]) if answer.ok else 0
+
+        end = max(eventually(block_time), time.time() * 1_000) + seconds * 1_000
+        eventually(lambda: block_time() >= end, seconds + 30)
+
     def kill_leader(self) -> None:
         leader = eventually(lambda: self.info(type="kestrelBoundaries")["leader"])
         os.kill(self.pid(f"replica-{leader}"), signal.SIGKILL)
 
 
 @contextmanager
-def running(
-    scratch: Path, *flags: str, local_accounts: bool = True, price_age_ms: int = 3_600_000
-) -> Iterator[Venue]:
-    """Its marks last, or the first order after an outage would race the oracle's next price."""
+def running(scratch: Path, *flags: str, local_accounts: bool = True) -> Iterator[Venue]:
+    """Its marks go stale as soon as a user's do, unless it has no oracle."""
     flags += ("--local-accounts",) * local_accounts
     folder, output = scratch / "data", scratch / "output"
     with output.open("w") as file:
@@ -126,7 +153,8 @@ def running(
             output,
             up.pid,
         )
-        venue.command("admin", "limits", "--price-age-ms", str(price_age_ms))
+        if "--no-oracle" in flags:
+            venue.let_marks_last()
         yield venue
     finally:
         up.send_signal(signal.SIGINT)
@@ -134,7 +162,8 @@ def running(
         shutil.rmtree(folder)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
+    """Each test has its own, so that no test inherits another's outage."""
     with running(tmp_path_factory.mktemp("venue")) as venue:
         yield venue

@@ -22,7 +22,7 @@ from test_records import has_block, s3_server, use_s3
 from trading import GTC, IOC, cancel, connect, now, paged, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), "--archive-mib", "1") as venue:
         yield venue

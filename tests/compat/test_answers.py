@@ -15,7 +15,7 @@ from hyperliquid.exchange import Exchange
 from trading import GTC, IOC, connect, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
         yield venue

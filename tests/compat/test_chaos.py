@@ -112,7 +112,7 @@ class Faults:
 
 def record_on_up(scratch: Path) -> Record:
     random = Random(SEED)
-    with running(scratch, "--traffic", price_age_ms=5_000) as venue:
+    with running(scratch, "--traffic") as venue:
         lot, tick, step = Decimal("0.0001"), Decimal("0.01"), Decimal("0.1")
         record = Record(
             Setting(venue.urls, venue.wallets[1:], 11, 1, lot, tick, (2480, 2520), step)
@@ -136,7 +136,14 @@ def record_beside_load(scratch: Path) -> Record:
     return cast(Record, pickle.loads(saved.read_bytes()))
 
 
-@pytest.fixture(scope="module", params=[record_on_up, record_beside_load])
+def in_one_worker(make: Callable[[Path], Record]) -> object:
+    """The tests of one record stay together, so that it is made once."""
+    return pytest.param(make, marks=pytest.mark.xdist_group(make.__name__))
+
+
+@pytest.fixture(
+    scope="module", params=[in_one_worker(record_on_up), in_one_worker(record_beside_load)]
+)
 def record(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Record:
     return cast(Record, request.param(tmp_path_factory.mktemp("chaos")))
 
@@ -166,7 +173,8 @@ def first_order(record: Record) -> Action:
 
 
 def update_of(record: Record, action: Action) -> Any:
-    return dict(rules.answers(record))[action.account, action.nonce]
+    head = dict(rules.answers(record))[action.account, action.nonce]["head"]
+    return next(it for it in record.updates(action.account) if it["head"] == head)
 
 
 def lose_an_order(record: Record) -> None:

@@ -14,9 +14,12 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, Venue, eventually, freeze, hold_ports, running
+from test_guards import buy, signed
+from test_privacy import new_token
 from test_records import run, s3_server, trade, use_s3
 from test_rights import bound, command, send
 from test_self_service import Customer
+from trading import now
 
 PLACE, RECORDS = "s3://venue/backup", "s3://venue/records"
 MOVED = {"status": "ok", "response": {"type": "default"}}
@@ -116,8 +119,11 @@ def test_it_outlasts_its_store_and_its_shipper_and_a_drill_and_then_starts_a_sta
         bucket.make_bucket("venue")
         with running(tmp_path, *stores) as venue:
             hold_ports(venue.dir / "cluster.toml", ports)
+            # The standby has no oracle.
+            venue.let_marks_last()
             prepare_hosts(venue.dir, standby, drill)
             trade(venue, 1)
+            token, key = new_token(venue, 0), venue.wallets[0]["private_key"]
             eventually(lambda: kestrel("verify", PLACE).returncode == 0, 120)
 
             with frozen(child_with(address)):
@@ -137,6 +143,9 @@ def test_it_outlasts_its_store_and_its_shipper_and_a_drill_and_then_starts_a_sta
             assert "another venue" in restore(drill, "1", "--drill", *stores[:2]).stderr
             with restored(drill, ["--drill", "--at", time], stores[2:], last_flags=stores[:2]):
                 assert fills(drill) == 3
+                live_url, body = token["urls"][0], signed(key, buy("2000"), now())
+                assert send(live_url.replace("127.0.0.1", "127.0.0.2"), body).status_code == 401
+                assert send(live_url, body).json()["status"] == "ok"
                 eventually(lambda: "backup of another cluster" in status(drill), 120)
                 eventually(lambda: "another venue keeps its records" in status(drill), 120)
                 trade(venue, 5)

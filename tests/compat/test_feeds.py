@@ -137,5 +137,7 @@ def test_markets_tell_their_margin_tables_and_next_funding(venue: Venue) -> None
     table = venue.info(type="marginTable", id=btc["marginTableId"])
     assert table == dict(meta["marginTables"])[btc["marginTableId"]]
     assert table["marginTiers"] == [{"lowerBound": "0.0", "maxLeverage": btc["maxLeverage"]}]
+    assert float(btc["kestrelMaintenanceRate"]) == 1 / (2 * btc["maxLeverage"])
+    assert (btc["kestrelBackstopRate"], btc["kestrelLiquidationFee"]) == ("0.02", "0.005")
     funding = dict(dict(venue.info(type="predictedFundings"))["BTC"])["HlPerp"]
     assert before - 10_000 < funding["nextFundingTime"] <= now() + 3_600_000

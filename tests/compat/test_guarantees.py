@@ -6,7 +6,7 @@ from conftest import ROOT
 
 
 def test_every_test_that_the_guarantees_name_exists() -> None:
-    promises, limits = (ROOT / "docs/guarantees.md").read_text().split("## Working around")
+    promises, limits = (ROOT / "docs/guarantees.md").read_text().split("## Limits that are no")
     # A limit's other columns name settings and alarms.
     shown_by = re.findall(r"[^|]*\|$", limits, re.MULTILINE)
     named = set(re.findall(r"`(\w+_[a-z0-9_]+)`", " ".join([promises, *shown_by])))

@@ -64,7 +64,7 @@ def test_forged_stale_and_unsupported_actions_do_nothing(venue: Venue) -> None:
     assert "does not exist" in refusal(venue, forged)
     assert "does not exist" in refusal(venue, signed("0x" + "11" * 32, buy("2000"), now()))
     assert "expired" in refusal(venue, signed(key, buy("2000"), now(), now() - 5_000))
-    for nonce in (now() - 3 * DAY_MS, now() + 2 * DAY_MS):
+    for nonce in (now() - 3 * DAY_MS, now() * 1_000):
         assert "Invalid nonce" in refusal(venue, signed(key, buy("2000"), nonce))
     assert "Unsupported" in refusal(venue, signed(key, {"type": "twapOrder"}, now()))
     assert "invalid price" in venue.post("/exchange", signed(key, buy("0.001"), now())).text
@@ -95,6 +95,19 @@ def test_a_gateway_that_is_behind_does_not_deny_an_action_that_ran(venue: Venue)
     eventually(lambda: venue.post("/exchange", request).ok)
 
 
+def test_an_action_that_finds_no_room_for_its_nonce_is_in_doubt_and_runs_once(venue: Venue) -> None:
+    key, far = venue.wallets[2]["private_key"], now() + DAY_MS // 2
+    fillers = [signed(key, {"type": "noop"}, far + it) for it in range(1_024)]
+    with ThreadPoolExecutor(64) as pool:
+        assert all(pool.map(lambda it: eventually(lambda: venue.post("/exchange", it)), fillers))
+    order = signed(key, buy("2000"), now() + 20_000)
+    first = venue.post("/exchange", order)
+    assert (first.status_code, "set its clock" in first.text) == (504, True), first.text
+    # Any copy of it runs once its nonce is near.
+    assert "resting" in eventually(lambda: venue.post("/exchange", order), 60).text
+    assert len(venue.info(type="openOrders", user=venue.wallets[2]["address"])) == 1
+
+
 def test_a_revoked_trade_key_stops_working(venue: Venue) -> None:
     agent = Account.create()
 
@@ -120,6 +133,14 @@ def test_a_resend_gets_its_first_answer_after_its_nonce_has_aged_out(venue: Venu
     eventually(lambda: venue.info(type="exchangeStatus")["time"] > nonce + 2 * DAY_MS + 1)
     assert venue.post("/exchange", request).text == first
     assert "Invalid nonce" in refusal(venue, signed(key, buy("2001"), nonce + 1))
+
+
+def test_a_nonce_that_will_come_into_range_gets_no_final_refusal(venue: Venue) -> None:
+    for lead in (DAY_MS + 600_000, 2 * DAY_MS, 3_650 * DAY_MS):
+        request = signed(venue.wallets[1]["private_key"], {"type": "noop"}, now() + lead)
+        response = venue.post("/exchange", request)
+        assert response.status_code == 429
+        assert "Invalid nonce" in response.text
 
 
 def test_bad_requests_are_refused_by_name(venue: Venue) -> None:

@@ -16,10 +16,10 @@ import conftest
 import pytest
 import websocket
 from conftest import Venue, eventually, running
-from test_native import NATIVE
 from test_rights import bound, send
 from test_self_service import Customer
 from trading import rest
+from wire_client import LOGON, VERSION, varints
 
 MIB = 1 << 20
 STRANGER = "https://venue.example"
@@ -127,7 +127,7 @@ def test_native_connections_without_a_key_keep_nobody_out(
     with running(tmp_path) as venue, ExitStack() as stack:
         gateway = tomllib.loads((venue.dir / "cluster.toml").read_text())["gateway"][0]
         host, port = gateway["address"].split(":")
-        logon = NATIVE["varints"](NATIVE["LOGON"], NATIVE["VERSION"], 0, 0, 0)
+        logon = varints(LOGON, VERSION, 0, 0, 0)
 
         def is_greeted(source: str) -> bool:
             link = stack.enter_context(socket.create_connection((host, port), 30, (source, 0)))

@@ -23,8 +23,8 @@ import websocket
 from backup_lag import start_relay
 from conftest import BINARY, Venue, eventually
 from test_makers import ETH, REPLICAS, Maker, frozen
-from test_native import NATIVE
 from trading import IOC, rest, status
+from wire_client import ANSWERED, Client, varints
 
 MAKERS, LIVE, TAKER = range(6), 6, 7
 SHORT_MS, LONG_MS = 1_000, 60_000
@@ -32,7 +32,6 @@ PRICE, TICKS = 2_400, 240_000
 FAULTS = [REPLICAS, ["gateway-1"], REPLICAS[:3], [*REPLICAS[2:], "gateway-2"], []]
 CLOSED = OSError, websocket.WebSocketConnectionClosedException
 IDS = itertools.count(1)
-varints = NATIVE["varints"]
 
 
 class Native:
@@ -44,7 +43,7 @@ class Native:
         self.session, self.seq = time.time_ns() // 1_000_000 << 20, 0
         self.lease, self.unanswered = varints(19, 1, within, 0), dict[int, bytes]()
         self.connect(number % 2, renews=True)
-        self.client.receive(NATIVE["ANSWERED"])
+        self.client.receive(ANSWERED)
         self.unanswered.clear()
 
     def connect(self, gateway: int, renews: bool) -> None:
@@ -53,7 +52,7 @@ class Native:
             link = self.links.enter_context(socket.create_connection((host, int(port)), 30))
             with suppress(ConnectionError):
                 secret = bytes.fromhex(self.key["secret"])
-                return NATIVE["Client"](link, self.key["account"], secret, self.session)
+                return Client(link, self.key["account"], secret, self.session)
 
         self.client: Any = eventually(log_on)
         for seq, op in list(self.unanswered.items())[-3:]:
@@ -138,6 +137,7 @@ def live_and_die(maker: Native | Wallet, within: int, rng: random.Random) -> Non
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", len(FAULTS)))))
 def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None:
+    venue.let_marks_last()
     rng, live, taker = random.Random(seed), venue.exchange(LIVE), venue.exchange(TAKER)
     with ExitStack() as links:
         withins = rng.choices([SHORT_MS, LONG_MS], k=len(MAKERS))
@@ -154,7 +154,7 @@ def test_no_quote_of_a_maker_that_is_gone_fills(venue: Venue, seed: int) -> None
             with frozen(venue, *FAULTS[seed % len(FAULTS)]):
                 time.sleep(rng.uniform(0.5, 2))
             list(lives)
-        time.sleep(2 * SHORT_MS / 1_000)
+        venue.let_pass(2 * SHORT_MS / 1_000)
         rest(live, "ETH", True, 0.01, [PRICE - 1])
         filled = status(taker.order("ETH", False, 5, PRICE - 1, IOC))["filled"]
         assert (filled["totalSz"], float(filled["avgPx"])) == ("0.01", PRICE - 1)
@@ -193,6 +193,7 @@ def repeat_a_ladder(maker: Maker) -> tuple[str, float]:
 def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_trip(
     venue: Venue,
 ) -> None:
+    venue.let_marks_last()
     text = (venue.dir / "cluster.toml").read_text()
     nodes, file = tomllib.loads(text), venue.dir / "far.toml"
     for address in (it["address"] for it in nodes["replica"]):

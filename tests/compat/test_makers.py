@@ -64,6 +64,12 @@ class Maker:
     def do(self, kind: str, **fields: Any) -> None:
         assert self.act(kind, **fields) == {"status": "ok", "response": {"type": "default"}}
 
+    def lease(self, **fields: Any) -> int:
+        """Gives its nonce."""
+        signed = self.sign("kestrelCancelOnDisconnect", **fields)
+        assert self.post(signed) == {"status": "ok", "response": {"type": "default"}}
+        return int(signed["nonce"])
+
     def bid(self, asset: int, *bids: tuple[str, str]) -> Any:
         return status(self.act("kestrelQuote", quotes=[{"asset": asset, "bids": bids, "asks": []}]))
 
@@ -93,6 +99,7 @@ def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
         venue.command("cluster", "wait")
         eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
+        venue.wait_for_fresh_marks()
 
 
 @pytest.fixture
@@ -121,7 +128,8 @@ def test_a_mass_quote_tells_each_change(maker: Maker) -> None:
         {"resized": {"oid": shrunk, "px": "2401.0", "sz": "0.5"}},
         {"placed": {"oid": new, "px": "2399.0", "sz": "2.0", "side": "B"}},
     ]
-    assert "invalid size" in refused["error"] and new not in (gone, shrunk, kept) and new < 2**52
+    assert "invalid size" in refused["error"] and new not in (gone, shrunk, kept)
+    assert 2**52 <= new < 2**53
     assert "best first" in maker.bid(ETH, ("2400", "1"), ("2401", "1"))["error"]
     assert "invalid price" in maker.bid(ETH, ("cheap", "1"))["error"]
     assert maker.act("kestrelQuote", quotes=[{"asset": ETH, "bid": [], "asks": []}])["code"] == 422
@@ -185,12 +193,13 @@ def test_a_maker_that_moves_from_a_frozen_gateway_keeps_the_quotes_that_it_cover
     venue: Venue,
 ) -> None:
     with closing(Maker(venue, gateway=1)) as old, closing(Maker(venue)) as new:
-        old.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        nonce = old.lease(withinMs=60_000)
         old.bid_in_both()
         with frozen(venue, "gateway-2"):
             old.close()
-            new.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
-        eventually(lambda: "SOL" not in new.coins())
+            new.lease(withinMs=60_000, assets=[ETH], replaces=nonce)
+            assert new.coins() == ["ETH"]
+        venue.let_pass(1)
         assert new.coins() == ["ETH"]
     eventually(lambda: new.coins() == [])
 
@@ -232,6 +241,7 @@ def test_a_lease_in_doubt_ends_with_its_socket_and_its_resend_is_accepted(venue:
 
 
 def test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left(venue: Venue) -> None:
+    venue.let_marks_last()
     with closing(Maker(venue, gateway=1)) as old, closing(Maker(venue)) as new:
         old.do("kestrelCancelOnDisconnect", withinMs=2_000)
         # So many that the venue forgets the lease's session as soon as that has run out.
@@ -247,30 +257,54 @@ def test_a_gateway_that_wakes_places_no_quote_of_a_maker_that_has_left(venue: Ve
         with suppress(OSError, websocket.WebSocketConnectionClosedException):
             while old.socket.recv():
                 pass
-        time.sleep(1)
+        venue.let_pass(1)
         assert new.coins() == []
 
 
 def test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up(venue: Venue) -> None:
     with closing(Maker(venue, 1, wallet=2)) as first, closing(Maker(venue, wallet=2)) as second:
-        for process in (first, second):
-            process.do("kestrelCancelOnDisconnect", withinMs=60_000)
+        first.lease(withinMs=60_000)
         first.bid_in_both()
+        second.lease(withinMs=60_000)
         first.close()
         eventually(lambda: second.coins() == [])
 
 
 def test_a_maker_that_moves_with_the_next_nonce_keeps_its_quotes(venue: Venue) -> None:
     with closing(Maker(venue, 1, wallet=4)) as old, closing(Maker(venue, wallet=4)) as new:
-        old.do("kestrelCancelOnDisconnect", withinMs=12_000)
+        nonce = old.lease(withinMs=4_000)
         old.bid_in_both()
-        new.do("kestrelCancelOnDisconnect", withinMs=60_000, assets=[ETH])
-        # Its answer renews the old lease.
-        assert old.socket.recv_data(control_frame=True)[0] == websocket.ABNF.OPCODE_PING
+        for wrong in ({"replaces": nonce}, {"withinMs": 60_000, "replaces": 2 * nonce}):
+            assert "earlier lease" in new.act("kestrelCancelOnDisconnect", **wrong)["response"]
+        new.lease(withinMs=60_000, assets=[ETH], replaces=nonce)
+        # Its pong would renew the old lease.
+        assert "has ended" in json.loads(old.socket.recv())["data"]
         old.close()
-        eventually(lambda: "SOL" not in new.coins())
-        new.do("noop")
+        venue.let_pass(1)
         assert new.coins() == ["ETH"]
+
+
+def test_a_lease_that_a_hung_gateway_delivers_after_two_moves_does_nothing(venue: Venue) -> None:
+    """The test holds the second lease and its quote back, as that gateway would."""
+    with (
+        closing(Maker(venue)) as first,
+        closing(Maker(venue, gateway=1)) as hung,
+        closing(Maker(venue)) as last,
+    ):
+        nonce = first.lease(withinMs=60_000)
+        lease = hung.sign("kestrelCancelOnDisconnect", withinMs=60_000, replaces=nonce)
+        quote = hung.sign(
+            "kestrelQuote", quotes=[{"asset": ETH, "bids": [["2300", "1"]], "asks": []}]
+        )
+        last.lease(withinMs=60_000, replaces=[nonce, lease["nonce"]])
+        last.bid_in_both()
+        quotes = last.orders()
+        for late in (lease, quote):
+            assert hung.answer(late) == {"status": "err", "response": "Action already expired."}
+        first.close()
+        hung.close()
+        venue.let_pass(1)
+        assert last.orders() == quotes
 
 
 def test_a_socket_that_closes_after_its_lease_has_run_out_pulls_no_later_order(
@@ -319,5 +353,5 @@ def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: 
         frames = iter(maker.socket.recv_frame, None)
         frames = itertools.takewhile(lambda it: it.opcode != websocket.ABNF.OPCODE_CLOSE, frames)
         answered = sum(b"resting" in it.data for it in frames)
-        time.sleep(0.5)
+        venue.let_pass(0.5)
         assert answered > 0 and len(maker.orders()) == 2 + answered

@@ -14,7 +14,7 @@ from sockets import follow, until
 from trading import GTC, IOC, connect, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
         yield venue
@@ -46,6 +46,27 @@ def test_a_refused_order_takes_the_name_of_no_other(venue: Venue) -> None:
         assert [it["order"]["oid"] for it in json.loads(socket.recv())["data"]] == later
     assert [it["status"] for rows in told for it in rows] == ["open", "filled"]
     assert info.query_order_by_cloid(user, cloid)["order"] == told[-1][-1]
+
+
+def test_a_close_stays_filled_although_its_retry_is_rejected_at_its_turn(venue: Venue) -> None:
+    trader, cloid = venue.exchange(0), Cloid.from_int(1)
+    user = trader.wallet.address
+    rest(venue.exchange(1), "SOL", False, 1, [151])
+    rest(venue.exchange(1), "SOL", True, 1, [149])
+    assert "filled" in status(trader.order("SOL", True, 1, 151, IOC))
+
+    def close(name: Cloid) -> Any:
+        return status(trader.order("SOL", False, 1, 149, GTC, reduce_only=True, cloid=name))
+
+    with follow(venue, "orderUpdates", user=user) as socket:
+        assert "filled" in close(cloid)
+        assert "error" in close(cloid)
+        assert "error" in close(other := Cloid.from_int(2))
+        told = until(socket, lambda rows: rows[-1]["order"]["cloid"] == other.to_raw())
+    statuses = [it["status"] for rows in told for it in rows]
+    assert statuses[-3:] == ["open", "filled", "reduceOnlyRejected"]
+    found = [trader.info.query_order_by_cloid(user, it)["order"]["status"] for it in (cloid, other)]
+    assert found == ["filled", "reduceOnlyRejected"]
 
 
 def test_a_history_that_refusals_have_thinned_says_that_it_is_short(venue: Venue) -> None:

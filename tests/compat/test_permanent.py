@@ -16,6 +16,8 @@ from chaos_permanent import breaches, compare, kinds_told
 from conftest import BINARY, ROOT, eventually, hold_ports
 
 REPLICAS = range(1, 6)
+# The tests stay in one worker, so that their run is made once.
+pytestmark = pytest.mark.xdist_group("permanent")
 
 
 @dataclass

@@ -129,6 +129,7 @@ def public_gateway(venue: Venue) -> Iterator[str]:
         url = "http://" + tomllib.loads(text)["gateway"][1]["http"]
         try:
             eventually(lambda: over_http(url, "/info", {"type": "meta"})[0] == 200)
+            eventually(lambda: requests.get(url + "/readyz").status_code == 200)
             yield url
         finally:
             gateway.kill()
@@ -140,6 +141,8 @@ def test_showing_accounts_to_anybody_lets_nobody_replay_another_venues_action(
     with running(tmp_path) as venue, public_gateway(venue) as url:
         wallet = venue.wallets[0]
         elsewhere = signed(wallet["private_key"], buy("2000"), now())
+        # A gateway that has just started may have too few replicas to look the wallet up.
+        eventually(lambda: requests.post(url + "/exchange", json=elsewhere).status_code != 503)
         assert "another venue" in requests.post(url + "/exchange", json=elsewhere).text
         with closing(websocket.create_connection(url.replace("http", "ws") + "/ws", 30)) as socket:
             request = {"type": "action", "payload": elsewhere}
@@ -161,6 +164,7 @@ def test_a_tokens_url_works_however_a_client_extends_it(venue: Venue, join: Any)
 
 
 def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Venue) -> None:
+    venue.let_marks_last()
     maker, taker = venue.exchange(6), venue.exchange(7)
     for _ in range(3):
         token, start = new_token(venue, 6), now()
@@ -193,7 +197,7 @@ def test_a_token_outlives_its_gateways_feed(tmp_path: Path) -> None:
         freeze(gateway)
         try:
             # Replicas that restart from a later checkpoint do not have its place in the feed.
-            sleep(22)
+            venue.let_pass(22)
             for number in range(1, 6):
                 os.kill(venue.pid(f"replica-{number}"), signal.SIGKILL)
             eventually(lambda: venue.output.read_text().count("Started again") == 5, 120)

@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -25,7 +24,8 @@ def test_a_modify_is_one_operation_and_takes_no_liquidity(venue: Venue) -> None:
     ask = status(other.order("ETH", False, 0.1, 2505, GTC))["resting"]["oid"]
     oid = status(maker.order("ETH", True, 0.1, 2490, GTC))["resting"]["oid"]
     assert "Post only" in status(maker.modify_order(oid, "ETH", True, 0.1, 2505, GTC))["error"]
-    assert "only price" in status(maker.modify_order(oid, "ETH", False, 0.1, 2510, GTC))["error"]
+    unfit = status(maker.modify_order(oid, "ETH", False, 0.1, 2510, GTC))
+    assert "only the price" in unfit["error"]
     assert status(maker.modify_order(oid, "ETH", True, 0.2, 2504, GTC)) == {"resting": {"oid": oid}}
     assert venue.info(type="userFills", user=maker.wallet.address) == []
     assert status(maker.cancel("ETH", oid)) == status(other.cancel("ETH", ask)) == "success"
@@ -66,7 +66,7 @@ def test_a_gateway_that_stalls_pulls_no_quotes_before_their_lease_ends(venue: Ve
             eventually(lambda: sockets_of(guard.pid) - before)
             os.kill(venue.pid("gateway-2"), signal.SIGCONT)
             eventually(lambda: not before & sockets_of(guard.pid))
-            time.sleep(1)
+            venue.let_pass(1)
             assert len(quotes()) == 1
         finally:
             guard.kill()

@@ -11,7 +11,7 @@ from reconcile import await_funding, by_ccxt, by_the_sdk, total
 from trading import IOC, cancel, connect, rest
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     """An oracle could put an old mark back between two reads."""
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:

@@ -208,6 +208,8 @@ def test_replicas_share_a_bucket_and_catch_up_after_it_was_away(
             explained = run(venue, "records explain BTC 1 --records s3://venue/kept")
             assert re.search(r"account 1 +sold 0.013 BTC(.|\n)*account 2 +bought", explained)
             check_statement(venue)
+            everybody = f"statement --all --out {tmp_path}/all --records s3://venue/kept"
+            assert lines(venue, everybody)[0]["statements"] >= 8
 
             backup, restored = str(tmp_path / "backup"), str(tmp_path / "restored")
             data, file = f"{venue.dir}/replica-1", f"{venue.dir}/cluster.toml"
@@ -320,3 +322,11 @@ def test_a_backup_goes_to_a_bucket_and_comes_back(
             assert "it is not whole" in refusal("verify", place)
             assert "it is not whole" in refusal(*restore, "--data", str(tmp_path / "refused"))
             bucket.fput_object("backups", name, str(tmp_path / name))
+
+
+def test_a_master_writes_its_familys_statements_with_its_own_key(
+    venue: Venue, tmp_path: Path
+) -> None:
+    run(venue, "sub-account open hedge", "account-3")
+    said = run(venue, f"statement --family --out {tmp_path}/family", "account-3")
+    assert said.startswith("wrote 2 statements")

@@ -27,7 +27,7 @@ from test_privacy import new_token, prices, run
 from trading import GTC, IOC, now, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), local_accounts=False) as venue:
         yield venue
@@ -86,6 +86,7 @@ def test_a_revoked_token_only_cancels_and_settles_resends(venue: Venue) -> None:
 def test_a_gateway_that_was_frozen_takes_no_order_with_a_token_revoked_meanwhile(
     venue: Venue,
 ) -> None:
+    venue.let_marks_last()
     key = venue.wallets[1]["private_key"]
     for _ in range(3):
         token, sessions = new_token(venue, 1), [requests.Session() for _ in range(8)]
@@ -216,6 +217,7 @@ def test_the_operator_can_give_a_wallets_account_a_token_and_a_key_file(
 
 
 def test_no_taker_hits_a_maker_that_died_during_an_outage(venue: Venue, tmp_path: Path) -> None:
+    venue.let_marks_last()
     venue.command("admin", "hold-takers", "SOL", "off")
     taker, log = Exchange(venue.exchange(7).wallet, venue.urls[1], timeout=30), tmp_path / "log"
     line: list[str | Path] = ["cancel-on-disconnect", "--within-ms", "60000", "--gateway", "1"]

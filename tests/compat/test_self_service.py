@@ -19,7 +19,7 @@ from test_rights import bound, command, owner_url, send
 from trading import GTC, now, rest
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), local_accounts=False) as venue:
         command(venue, "admin", "withdrawals", "two-step", "on")
@@ -232,3 +232,12 @@ def test_the_sdk_sends_an_amount_that_it_writes_with_an_exponent(venue: Venue) -
     ann, bob = Customer(venue), Customer(venue)
     assert ann.sdk.usd_transfer(0.00001, bob.user)["status"] == "ok"
     assert bob.money() == 5000.00001
+
+
+def test_an_account_shows_what_it_owes_of_a_reversed_deposit(venue: Venue) -> None:
+    ann, bob = Customer(venue), Customer(venue)
+    command(venue, "admin", "deposit", ann.number, "90", "--reference", "wrong", "--gateway", "1")
+    assert ann.sdk.usd_transfer(5060, bob.user)["status"] == "ok"
+    assert "kestrelOwed" not in ann.read("clearinghouseState")
+    command(venue, "admin", "reverse", "wrong", "--gateway", "1")
+    assert ann.read("clearinghouseState")["kestrelOwed"] == "60.0"

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ from threading import Event
 from typing import Any
 
 import pytest
+import requests
 import websocket
 from chaos_clients import over_http
 from conftest import Venue, eventually, freeze, running
@@ -22,7 +24,7 @@ from sockets import follow, until
 from trading import GTC, IOC, cancel, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
         yield venue
@@ -54,6 +56,58 @@ def test_a_socket_that_joins_a_busy_account_is_told_what_an_older_one_was(venue:
         trading.result()
         cancel(maker, "ETH", [oid])
         assert told <= states(until(first, lambda rows: rows[-1]["status"] == "canceled"))
+
+
+def ask(socket: Any, method: str, kind: str, user: str) -> list[Any]:
+    """Gives the messages that come before the response."""
+    socket.send(json.dumps({"method": method, "subscription": {"type": kind, "user": user}}))
+    heard = [json.loads(socket.recv())]
+    while heard[-1]["channel"] != "subscriptionResponse" or "kestrelPending" in heard[-1]["data"]:
+        heard.append(json.loads(socket.recv()))
+    return heard[:-1]
+
+
+def test_subscriptions_that_come_and_go_cost_another_no_fill_and_repeat_none(venue: Venue) -> None:
+    maker, taker, stop = venue.exchange(0), venue.exchange(1), Event()
+    user, heard = maker.wallet.address, []
+
+    def trade() -> None:
+        while not stop.is_set():
+            taker.order("ETH", False, 0.01, 2400, IOC)
+
+    with follow(venue, "userFills", user=user) as socket, ThreadPoolExecutor() as pool:
+        rest(maker, "ETH", True, 20, [2400])
+        trading = pool.submit(trade)
+        try:
+            for _, method in product(range(8), ("subscribe", "unsubscribe")):
+                for kind in "orderUpdates", "userEvents":
+                    heard += ask(socket, method, kind, user)
+        finally:
+            stop.set()
+        trading.result()
+        status(taker.order("ETH", False, 0.02, 2400, IOC))
+        told = [
+            fill for it in heard if it["channel"] == "userFills" for fill in it["data"]["fills"]
+        ]
+        while not told or told[-1]["sz"] != "0.02":
+            told += json.loads(socket.recv())["data"]["fills"]
+    assert [it["startPosition"] for it in told] == [str(at / 100) for at in range(len(told))]
+
+
+def test_a_socket_reads_an_accounts_stream_once_for_all_its_subscriptions(venue: Venue) -> None:
+    def connections() -> float:
+        text = requests.get(venue.url + "/metrics", timeout=30).text
+        counts = dict(re.findall(r"(?m)^\w*connections_(opened|closed)\S* (\S+)", text))
+        return float(counts["opened"]) - float(counts["closed"])
+
+    user, sockets = venue.wallets[0]["address"], 20
+    with ExitStack() as stack:
+        for _ in range(sockets):
+            socket = stack.enter_context(follow(venue, "userFills", user=user))
+            for kind in "orderUpdates", "userEvents":
+                ask(socket, "subscribe", kind, user)
+        venue.let_pass(1)
+        eventually(lambda: sockets <= connections() < 2 * sockets)
 
 
 def test_a_large_block_comes_in_pieces_and_a_cut_snapshot_says_so(venue: Venue) -> None:

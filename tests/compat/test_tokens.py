@@ -20,13 +20,15 @@ import ccxt.pro
 import pytest
 import requests
 import websocket
+from chaos_clients import over_http, over_socket
 from conftest import BINARY, eventually, free_port
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from reconcile import await_funding, by_ccxt, by_the_sdk
-from trading import GTC, IOC, cancel, rest
+from test_guards import signed
+from trading import GTC, IOC, cancel, now, rest
 
 # A gateway serves this spelling of loopback with TLS, as it does any outside address.
 HOST = "[::ffff:127.0.0.1]"
@@ -76,7 +78,7 @@ class Bot:
         return str(tomllib.loads((self.venue.dir / self.key).read_text())["account"])
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def deployed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Deployment]:
     venue = Deployment(tmp_path_factory.mktemp("deployed"))
     venue.run("init", "prod", "--replicas", "r1,r2,r3", "--gateways", "g1,g2")
@@ -197,6 +199,27 @@ def test_a_token_opens_only_what_is_shown_to_its_account(deployed: Deployment) -
     own_secret = rival.token["token"].split("-")[1]
     for token in (f"{bot.account}-{owners_secret}", f"{bot.account}-{own_secret}", "7", "%ff"):
         assert statuses(f"{bare}/t/{token}") == [401] * 5
+
+
+def test_the_operators_token_only_reads(deployed: Deployment) -> None:
+    bot, operator = Bot(deployed, "bot"), ("--key", "prod/keys/operator.key")
+    # That of an earlier release has the form of a trade token.
+    public = deployed.run("key", "new", "old.key", "--account", "0").strip()
+    deployed.run("key", "add", public, "--role", "reader", *operator)
+    secret = tomllib.loads((deployed.dir / "old.key").read_text())["secret"]
+    old = re.sub("/t/.*", f"/t/0-{secret}/", bot.url)
+    new = json.loads(deployed.run("token", "new", "--json", *operator))["urls"][0]
+    assert "trade" not in deployed.run("token", "list", *operator)
+    with pytest.raises(subprocess.CalledProcessError):
+        deployed.run("token", "new", "--trade", *operator)
+
+    for url in (old, new):
+        body = signed(bot.wallet.key.hex(), {"type": "noop"}, now())
+        assert post(url, type="openOrders", user=bot.wallet.address).json() == []
+        assert over_http(url.rstrip("/"), "/exchange", body)[0] == 401
+        assert over_socket(url.rstrip("/"), body)[0] == 401
+        assert over_http(bot.url.rstrip("/"), "/exchange", body)[1]["status"] == "ok"
+        assert over_http(url.rstrip("/"), "/exchange", body)[1]["status"] == "ok", "a resend"
 
 
 def test_revoking_ends_a_token_on_every_gateway_and_no_file_holds_it(deployed: Deployment) -> None:

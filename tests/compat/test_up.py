@@ -26,7 +26,7 @@ def test_a_first_start_that_is_interrupted_can_be_repeated(tmp_path: Path) -> No
 
 
 def test_its_oracle_makes_the_marks_fresh_again_after_an_outage(tmp_path: Path) -> None:
-    with running(tmp_path, price_age_ms=5_000) as venue:
+    with running(tmp_path) as venue:
         with frozen(venue, *REPLICAS):
             time.sleep(6)
         after = venue.info(type="l2Book", coin="BTC")["time"]

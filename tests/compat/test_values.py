@@ -13,7 +13,7 @@ from conftest import Venue, eventually, running
 from trading import GTC, IOC, cancel, connect, rest, status
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     """Only the tests move its marks."""
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:

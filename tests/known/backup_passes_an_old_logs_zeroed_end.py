@@ -3,6 +3,7 @@
 Trigger: take a saved folder of 0.3.0, which has no witness, as after a reboot. Drop its checkpoint and its archive's end,
 as if its executor had lagged, and zero its log from the batch with the last request.
 Right: the backup fails. With CONTROL=1 the folder is one that this build wrote.
+Shows: backup and verify pass with
 """
 
 import re

@@ -2,6 +2,7 @@
 
 Trigger: a folder of such a majority lacks the states that it saved, as if it had stopped before that boundary.
 Right: the replica starts. With CONTROL=1 the folder has those states.
+Shows: got ['other results']
 """
 
 import shutil

@@ -2,6 +2,7 @@
 
 Trigger: an account rests 900,000 bids at 19, and cancels all. Once that is acknowledged, another offers at 18.
 Right: the offer rests, and the book shows no bid. With CONTROL=1 there are 3,000 bids.
+Shows: after the cancel-all was done
 """
 
 import itertools
@@ -25,7 +26,8 @@ def case(venue: Venue) -> str:
 
     need(until(all_rest, 240), "not all bids rest")
     offer = other.sign(batch(wire(0, False, 1, 18)))
-    need(link.request([CANCEL_ALL])[0] == ANSWERED, "the cancel-all got no answer")
+    # The venue may still be too busy with the bids to take it.
+    need(until(lambda: link.request([CANCEL_ALL])[0] == ANSWERED, 60), "no cancel-all was taken")
     shown = [(level["px"], level["sz"]) for level in venue.info("l2Book", coin="BTC")["levels"][0]]
     got = statuses(venue.post("/exchange", offer)[1])[0]
     if shown or "resting" not in got:

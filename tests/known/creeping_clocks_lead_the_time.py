@@ -2,6 +2,7 @@
 
 Trigger: stop two voters, and set two of the other three clocks 300 ms further ahead every half second, up to 6 s.
 Right: the time stays within 2 s of the three right clocks. With CONTROL=1 all five run.
+Shows: ms ahead
 """
 
 import time

@@ -3,6 +3,7 @@
 Trigger: take an image of every volume, and deposit 7. Put those back on rebooted hosts, and deposit 3 and 4.
 An image keeps each file's time of birth, so this links the one file whose birth counts.
 Right: the cursor that had read the 7 is refused. With CONTROL=1 the images start with --trust-disk.
+Shows: skips the deposit of 3
 """
 
 import shutil

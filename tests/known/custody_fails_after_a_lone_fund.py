@@ -2,7 +2,10 @@
 
 Trigger: under rules 1, pay into the fund. Activate rules 3, and pay again.
 Right: the feed has the second payment. With CONTROL=1 there is no first.
+Shows: net deposits differ from the sum of the feed by 50
 """
+
+import os
 
 from suspects_tools import need, run
 from venue import CONTROL, Venue, Wrong, until
@@ -13,7 +16,8 @@ def case(venue: Venue) -> str:
         venue.cli("admin", "insure", 50)
     venue.kill(*list(venue.processes))
     venue.start_all("--rules", 3)
-    need(until(lambda: venue.cli("cluster", "activate", 3, must=False), 60), "no activation")
+    activate = ("cluster", "activate", 3, "--accept-changes")
+    need(until(lambda: venue.cli(*activate, must=False), 60), "no activation")
     venue.cli("admin", "insure", 7, "--reference", "later")
     feed = venue.tool("records", "custody", "--cluster", venue.file, must=False)
     if "differ from the sum of the feed" in feed.stderr:
@@ -22,4 +26,5 @@ def case(venue: Venue) -> str:
     return "the feed has the second payment"
 
 
+os.environ["KESTREL_GATEWAY_OLDEST_RULES"] = "1"
 run(case, replica_flags=("--rules", 1), stock=True)

@@ -2,6 +2,7 @@
 
 Trigger: 210 accounts are short one lot, and each rests 256 reduce-only bids ahead of a deep one.
 Right: a fill-or-kill sale of 5,000 lots fills. With CONTROL=1 each rests one.
+Shows: would have to meet too many resting orders
 """
 
 from suspects_tools import *
@@ -15,11 +16,11 @@ def case(venue: Venue) -> str:
 
     def rest_exits(short: Trader) -> tuple[Native, list[bytes]]:
         link, count = Native(venue, short.key), 1 if CONTROL else 256
-        link.request([place(1, True, 100, 1, tif=1)])
+        link.run([place(1, True, 100, 1, tif=1)])
         return link, [place(2 + n, False, 101, 1, reduce_only=True) for n in range(count)]
 
     shorts = at_once(rest_exits, at_once(venue.trader, [100] * 210))
-    at_once(lambda it: it[0].request(it[1]), shorts)
+    at_once(lambda it: it[0].run(it[1]), shorts)
     need(venue.book("BTC")[0][0] == (101, sum(len(it[1]) for it in shorts)), "not all exits rest")
     seller.cli("order", "sell", 5_000, "BTC", 100, "--fok", must=False)
     if (said := venue.said) and not lots(seller.account()):

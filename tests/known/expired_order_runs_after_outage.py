@@ -6,6 +6,7 @@ This is tried up to four times, since the leader logs nothing while it waits at 
 
 Right, by docs/contributors/replication.md and docs/traders/native-api.md: the bid is refused or expires, and never rests.
 With CONTROL=1 it is sent 1.5 s into the outage.
+Shows: before a majority was back, rests
 """
 
 import secrets

@@ -2,6 +2,7 @@
 
 Trigger: a vault of 100,000 holds 100,000 of one market and 5,000 of another, which is halted. Its holder redeems a tenth.
 Right: it is paid, since nearly all of the vault has a price. With CONTROL=1 there is no halt.
+Shows: the mark price is stale, halted or jumping
 """
 
 import json

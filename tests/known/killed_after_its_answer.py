@@ -5,6 +5,7 @@ by the exit code alone runs the line again. This is tried up to 40 times, since 
 
 Right: 7 leave the account.
 With CONTROL=1 the line has a `--reference`.
+Shows: its rerun took 14
 """
 
 import signal

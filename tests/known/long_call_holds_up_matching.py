@@ -2,6 +2,7 @@
 
 Trigger: give all five replicas one core between them. Queue three calls that each divide until 250,000,000 gas is gone.
 Right: a bystander's orders wait under 0.7 s, as with CONTROL=1, where each call has 10,000,000 gas.
+Shows: for a program's computing
 """
 
 import contextlib
@@ -28,17 +29,19 @@ def case(venue: Venue) -> str:
     gas = 10_000_000 if CONTROL else 250_000_000
     for _ in range(3):
         need(caller.queue(made["program"], gas=gas, late_gas=0), "the call was refused")
-    start = last = time.monotonic()
+    # A wait runs from one accepted order to the next, so refusals do not end it.
+    last = time.monotonic()
+    end = last + 15
     with contextlib.suppress(RuntimeError, OSError):
-        while last < start + 15:
+        while time.monotonic() < end:
             if link.request([place(1 + len(waits), False, 90, 1)])[0] == ANSWERED:
                 waits.append(time.monotonic() - last)
-            last = time.monotonic()
+                last = time.monotonic()
             time.sleep(0.02)
     worst = max([*waits, time.monotonic() - last])
     if worst > 0.7:
         raise Wrong(f"an order waited {worst:.1f} s for a program's computing")
-    need(waits and last >= start + 15, "the connection broke")
+    need(waits and time.monotonic() >= end, "the connection broke")
     return f"the longest wait was {worst:.2f} s"
 
 

@@ -3,6 +3,7 @@
 Trigger: the replicas and a bot are 20 s fast for 25 s, in which the bot sends an action every 100 ms or so, and then 130 at once.
 The clocks are set, and the operator steps the venue back.
 Right: the bot can cancel and order at once. With CONTROL=1 all clocks stay right.
+Shows: Invalid nonce: too low
 """
 
 import time

@@ -2,6 +2,7 @@
 
 Trigger: back up, and restore all five voters on other addresses, while three old ones and their gateway run on.
 Right: those acknowledge nothing. With CONTROL=1 two restored voters keep their addresses, so that the old ones reach them.
+Shows: after one was acknowledged: expected 1, got 0
 """
 
 import json

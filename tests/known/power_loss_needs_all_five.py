@@ -2,6 +2,7 @@
 
 Trigger: kill all five, and delete their files in /dev/shm as a reboot does. Start four of them.
 Right: they take orders within 20 s, and have every acknowledged one. With CONTROL=1 all five start.
+Shows: its disk is not proven to be current
 """
 
 from suspects_tools import *
@@ -18,7 +19,7 @@ def case(venue: Venue) -> str:
     for n in range(1, 6 if CONTROL else 5):
         venue.start_replica(n)
     if not takes_orders(trader, "BTC", 80, 20):
-        waits = {n: row["waiting_for"] or row["role"] for n, row in venue.replicas().items()}
+        waits = what_each_awaits(venue, 4)
         raise Wrong(f"no order was taken in 20 s, with four sound replicas up: {waits}")
     expect("the acknowledged bid", dict(venue.book("BTC")[0]).get(90), 1)
     return "the venue resumed"

@@ -2,6 +2,7 @@
 
 Trigger: two replicas are down. A third is killed, loses its file in /dev/shm as at a reboot, and starts on its whole disk.
 Right: the three take orders within 20 s. With CONTROL=1 the third restarts without a reboot.
+Shows: its disk is not proven to be current
 """
 
 from suspects_tools import *
@@ -18,7 +19,7 @@ def case(venue: Venue) -> str:
         reboot(venue, 3)
     venue.start_replica(3)
     if not takes_orders(trader, "BTC", 80, 20):
-        waits = {n: row["waiting_for"] or row["role"] for n, row in venue.replicas().items()}
+        waits = what_each_awaits(venue, 3)
         raise Wrong(f"no order was taken in 20 s, with three sound replicas up: {waits}")
     return "the three take orders"
 

@@ -3,6 +3,7 @@
 Trigger: the first file of a trial run is in the store of a venue that was founded again, and whose
 archive has aged past it under a release before 0.4.0. Those keep no notes, so this deletes them.
 Right: the account's records fail, or lack the trial's deposit. With CONTROL=1 the file is not there.
+Shows: whether the records have the trial's deposit
 """
 
 import shutil
@@ -23,6 +24,8 @@ def case(venue: Venue) -> str:
     for n, store in enumerate(stores, 1):
         shutil.rmtree(venue.data(n))
         shutil.rmtree(store)
+    for mark in venue.dir.glob("keys/*.founded-*"):
+        mark.unlink()
     venue.start_all("--create")
     venue.market("BTC", 100)
     noise = venue.trader(10_000)

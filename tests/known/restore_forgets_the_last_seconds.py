@@ -2,6 +2,7 @@
 
 Trigger: back up, and revoke a key. Lose every folder before that has reached a store of records, and restore.
 Right: the key stays revoked. With CONTROL=1 restore is given --abandoned.
+Shows: whether the revoked key acts
 """
 
 from suspects_tools import *

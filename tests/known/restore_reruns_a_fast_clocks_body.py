@@ -3,6 +3,7 @@
 Trigger: back up, and place an order whose nonce lies an hour ahead. Lose every folder before that has reached a store,
 and restore. Send the body again an hour later.
 Right: it does not run. With CONTROL=1 restore is given --abandoned.
+Shows: the open orders: expected 0, got 1
 """
 
 import time
@@ -19,7 +20,7 @@ def case(venue: Venue) -> str:
     block = need(head(venue), "no block")["id"]["number"]
     nonce = int(time.time() * 1000) + HOUR_MS
     body = trader.sign(batch(wire(market, True, 1, 90)), nonce)
-    venue.post("/exchange", body)
+    venue.post_until_served("/exchange", body)
     need(trader.account()["open_orders"] == 1, "the order was not placed")
     restore_before_recorded(venue, saved, block, abandoned=CONTROL)
     need(trader.account()["open_orders"] == 0, "the backup holds the order")

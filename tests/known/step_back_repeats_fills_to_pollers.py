@@ -2,6 +2,7 @@
 
 Trigger: a trade, a step back by ten minutes, and a second trade. The bot polls again and again, each time from one past the greatest time.
 Right: it gets each fill once. With CONTROL=1 the clocks are left alone.
+Shows: of two fills, the poller got
 """
 
 from suspects_tools import *

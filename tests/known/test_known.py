@@ -1,12 +1,15 @@
 """Each known issue, as a script that is expected to show it.
 
 A script starts its own venue. It exits with 0 if the right result holds, with 1 if the bug shows,
-and with 2 if it could not be tried, which fails the test. With 3 it lacks an old build, and is
-skipped. When a bug is fixed, give it a test in the other suites and remove its script.
+and with 2 if it could not be tried, which fails the test. So does any wrong result but the one
+whose words its docstring gives after `Shows: `.
+
+When a bug is fixed, give it a test in the other suites and remove its script.
 """
 
 import os
 import queue
+import re
 import signal
 import subprocess
 import sys
@@ -25,7 +28,6 @@ SCRIPTS = sorted(
 )
 # These show their bug only if they win a race or the host is slow, so a pass proves nothing.
 RACES = {
-    "call_stops_matching_under_old_rules",
     "cancelled_orders_block_the_book",
     "expired_order_runs_after_outage",
     "long_call_holds_up_matching",
@@ -83,8 +85,8 @@ def runs(request: pytest.FixtureRequest) -> Iterator[Runs]:
 )
 def test_known_bug(name: str, runs: Runs) -> None:
     code, said = runs[name].result()
-    if code == 1 and f"FAIL {name}:" in said:
+    sign = re.search(r"^Shows: (.+)", (HERE / f"{name}.py").read_text(), re.MULTILINE)
+    assert sign, "its docstring does not say how the bug shows"
+    if code == 1 and sign[1] in said.partition(f"FAIL {name}:")[2]:
         raise BugShows(said)
-    if code == 3:
-        pytest.skip(said)
     assert code == 0, said

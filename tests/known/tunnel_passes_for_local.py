@@ -2,6 +2,7 @@
 
 Trigger: forward a port to the gateway's, as `ssh -L` does, and ask for an account's value there.
 Right: it is refused. With CONTROL=1 the gateway has its default flags.
+Shows: the caller read a value of 1234
 """
 
 import json

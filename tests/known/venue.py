@@ -34,6 +34,10 @@ CONTROL = os.environ.get("CONTROL") == "1"
 PORTS = int(os.environ.get("PORTS", 10000))
 UNIT = 1_000_000  # atoms in one unit of money
 DAY_MS = 86_400_000
+PATIENCE_S = 60  # with a venue that says to try again
+FOR_NOW = (
+    "no majority of replicas is reachable|no replica has caught up|is overloaded|there is no leader"
+)
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 T = TypeVar("T")
@@ -343,9 +347,16 @@ class Venue:
     # The command line
 
     def tool(self, *args: object, must: bool = True) -> subprocess.CompletedProcess[str]:
-        done = subprocess.run(
-            [self.binary, *map(str, args)], capture_output=True, text=True, timeout=90
-        )
+        """A command that `must` succeed runs again while the venue refuses it for the moment."""
+        end = time.monotonic() + PATIENCE_S
+        while True:
+            done = subprocess.run(
+                [self.binary, *map(str, args)], capture_output=True, text=True, timeout=90
+            )
+            is_for_now = re.search(FOR_NOW, done.stderr) and "in doubt" not in done.stderr
+            if not (must and done.returncode and is_for_now and time.monotonic() < end):
+                break
+            time.sleep(0.1)
         if must and done.returncode:
             raise RuntimeError(f"kestrel {' '.join(map(str, args))}: {done.stdout} {done.stderr}")
         return done
@@ -444,6 +455,13 @@ class Venue:
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
 
+    def post_until_served(self, path: str, body: object, gateway: int = 1) -> tuple[int, Json]:
+        """Sends the same body again while the answer is 503, as the manual tells a client to."""
+        end = time.monotonic() + PATIENCE_S
+        while (reply := self.post(path, body, gateway))[0] == 503 and time.monotonic() < end:
+            time.sleep(0.1)
+        return reply
+
     def post_at(self, *plan: tuple[float, Json]) -> list[tuple[float, Json]]:
         """Sends each (milliseconds from now, signed body). Gives each one's real time of sending, and its answer."""
         start = time.monotonic()
@@ -455,7 +473,7 @@ class Venue:
         return at_once(send, plan)
 
     def info(self, kind: str, gateway: int = 1, **fields: object) -> Json:
-        status, answer = self.post("/info", {"type": kind, **fields}, gateway)
+        status, answer = self.post_until_served("/info", {"type": kind, **fields}, gateway)
         if status != 200:
             raise Wrong(f"/info {kind} gave {status}: {answer}")
         return answer
@@ -523,7 +541,7 @@ class Trader:
         return {"action": action, "nonce": nonce, "signature": signature}
 
     def act(self, action: dict[str, Json], gateway: int = 1) -> Json:
-        status, answer = self.venue.post("/exchange", self.sign(action), gateway)
+        status, answer = self.venue.post_until_served("/exchange", self.sign(action), gateway)
         return answer if status == 200 else {"status": status, "response": answer}
 
     def orders(self, *orders: dict[str, Json]) -> Json:

@@ -1,15 +1,15 @@
 //! The handle that users hold.
 
-use crate::driver::{Answer, Command, Driver, Waiter};
+use crate::driver::{Answer, Command, Driver, End, Waiter};
 use crate::venue_clock::{SharedClock, wall_clock};
-use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription, sign_control};
+use crate::{Blocks, ClientError, Identity, Notice, Session, Subscription, Watching, sign_control};
 use crate::{gateways::Gateways, link::Link};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::node_wire::{Control, ControlReply};
 use kestrel_types::{client_wire::*, *};
-use std::collections::HashMap;
 use std::time::Duration;
+use std::{collections::HashMap, ops::Range};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -49,6 +49,17 @@ pub struct Ack {
     pub update: Update,
 }
 
+impl Ack {
+    /// Fails if its first operation was rejected, or waits for a second key.
+    pub fn accepted(self) -> Result<Self> {
+        match self.update.events.first() {
+            Some(Event::Rejected { reason, .. }) => Err(ClientError::Rejected(*reason)),
+            Some(Event::Proposed(proposal)) => Err(ClientError::Proposed(proposal.id)),
+            _ => Ok(self),
+        }
+    }
+}
+
 /// A request under way.
 pub struct Pending {
     outcomes: mpsc::UnboundedReceiver<Result<Ack>>,
@@ -79,6 +90,7 @@ pub struct Client {
     first_session: SessionId,
     timeout: Duration,
     clock: SharedClock,
+    end: End,
 }
 
 impl Client {
@@ -118,8 +130,9 @@ impl Client {
         if key.is_some() {
             clock.see(link.session.welcomed_at(), Instant::now());
         }
-        let commands = Driver::start(link, clock.clone());
-        Ok(Self { commands, gateways, identity, key, first_session, timeout: patience, clock })
+        let end = End::default();
+        let commands = Driver::start(link, clock.clone(), end.clone());
+        Ok(Self { commands, gateways, identity, key, first_session, timeout: patience, clock, end })
     }
 
     /// The venue's time, for expiries and dead-man switches. A client without a key has only this
@@ -155,24 +168,28 @@ impl Client {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let mut session = Session::new(identity, session, Updates::AnswersOnly);
         session.resend_first(ops, expires, self.waiter(sender, None));
-        let commands =
-            Driver::start(Link::new(self.gateways.clone(), session), SharedClock::default());
+        let link = Link::new(self.gateways.clone(), session);
+        let commands = Driver::start(link, SharedClock::default(), End::default());
         Pending { outcomes, _client: Self { commands, ..self.clone() } }
     }
 
-    /// Sends a request and waits for its answer. Rejected operations are among its events.
-    ///
-    /// One with prices expires after 5 s of the venue's time. A mark's age counts from when it
-    /// is set, so one that an outage held up would pass for fresh.
+    /// Sends a request with the [usual expiry](Self::usual_expiry), and waits for its answer.
+    /// Rejected operations are among its events.
     pub async fn request(&self, ops: Vec<Op>) -> Result<Ack> {
-        let has_prices = ops.iter().any(|op| matches!(op, Op::SetPrices(_)));
-        let expires = has_prices.then(|| self.venue_time() + Limits::default().price_age_max);
+        let expires = self.usual_expiry(&ops);
         self.submit(ops, expires).wait().await
+    }
+
+    /// A request with prices expires after 5 s of the venue's time, and no other does. A mark's age
+    /// counts from when it is set, so one that an outage held up would pass for fresh.
+    pub fn usual_expiry(&self, ops: &[Op]) -> Option<Millis> {
+        let has_prices = ops.iter().any(|op| matches!(op, Op::SetPrices(_)));
+        has_prices.then(|| self.venue_time() + Limits::default().price_age_max)
     }
 
     /// Runs one operation. Its rejection is an error.
     pub async fn run(&self, op: Op) -> Result<Ack> {
-        accepted(self.request(vec![op]).await?)
+        self.request(vec![op]).await?.accepted()
     }
 
     /// Places an order. The acknowledgement holds its immediate fills.
@@ -192,7 +209,7 @@ impl Client {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let ops = vec![Op::CancelOnDisconnect(lease.clone().map(Box::new))];
         self.hand_over(ops, None, Waiter { sets_lease: Some(lease), ..self.waiter(sender, None) });
-        accepted(Pending { outcomes, _client: self.clone() }.wait().await?)
+        Pending { outcomes, _client: self.clone() }.wait().await?.accepted()
     }
 
     /// Waits until the session has ended for good, as when its key is revoked.
@@ -202,6 +219,11 @@ impl Client {
         answered
             .await
             .unwrap_or_else(|_| ClientError::Unreachable("the runtime has stopped".into()))
+    }
+
+    /// Why the session has ended, if it has. No request that is made from then on is sent.
+    pub fn why_ended(&self) -> Option<ClientError> {
+        self.end.get().cloned().map(ClientError::Ended)
     }
 
     /// Runs an operator's action, and returns its result.
@@ -244,13 +266,22 @@ impl Client {
         &self,
         call: Call,
     ) -> Result<(Ack, impl Future<Output = Result<Receipt>> + use<>)> {
+        let (mut pending, receipt) = self.submit_call(call);
+        Ok((pending.wait().await?.accepted()?, receipt))
+    }
+
+    /// Sends a call without waiting. Its receipt comes only if its request is accepted.
+    pub fn submit_call(
+        &self,
+        call: Call,
+    ) -> (Pending, impl Future<Output = Result<Receipt>> + use<>) {
         let (answer, receipt) = oneshot::channel();
-        let mut pending = self.submit_for(vec![Op::Call(Box::new(call))], None, Some(answer));
-        let ack = accepted(pending.wait().await?)?;
-        Ok((ack, async move {
-            let _keeps_the_client = pending;
+        let pending = self.submit_for(vec![Op::Call(Box::new(call))], None, Some(answer));
+        let client = self.clone();
+        (pending, async move {
+            let _keeps_the_client = client;
             receipt.await.unwrap_or(Err(ClientError::Unexpected))
-        }))
+        })
     }
 
     /// Asks a question. The reply is exact for the block that comes with it.
@@ -330,15 +361,25 @@ impl Client {
 
     /// Every account, programs included, for an operator's key. The list is of several blocks.
     pub async fn directory(&self) -> Result<Vec<AccountSummary>> {
-        let mut all: Vec<AccountSummary> = Vec::new();
-        loop {
-            let from_slot = all.last().map_or(0, |last| last.id.slot() as u32 + 1);
-            match self.query(Query::Directory { from_slot }).await?.1 {
-                Reply::Directory(page) if page.is_empty() => return Ok(all),
-                Reply::Directory(page) => all.extend(page),
-                _ => return Err(ClientError::Unexpected),
-            }
+        let Reply::Venue(venue) = self.query(Query::Venue).await?.1 else {
+            return Err(ClientError::Unexpected);
+        };
+        let firsts = (0..venue.accounts).step_by(DIRECTORY_PAGE as usize);
+        let part = |first| self.directory_of(first..venue.accounts.min(first + DIRECTORY_PAGE));
+        stream::iter(firsts).map(part).buffered(PAGES_AT_ONCE).try_concat().await
+    }
+
+    /// The accounts in some slots. That is one page, unless they have many keys or positions.
+    async fn directory_of(&self, slots: Range<u32>) -> Result<Vec<AccountSummary>> {
+        let (mut all, mut from_slot) = (Vec::new(), slots.start);
+        while from_slot < slots.end {
+            let Reply::Directory(page) = self.query(Query::Directory { from_slot }).await?.1 else {
+                return Err(ClientError::Unexpected);
+            };
+            from_slot = page.last().map_or(slots.end, |last| last.id.slot() as u32 + 1);
+            all.extend(page.into_iter().filter(|it| slots.contains(&(it.id.slot() as u32))));
         }
+        Ok(all)
     }
 
     /// The accounts that can be liquidated now. Each [`PAGE_MAX`] accounts are judged in one block.
@@ -435,6 +476,25 @@ impl Client {
         timeout(self.timeout, Subscription::start(link)).await.map_err(late)?
     }
 
+    /// Follows every market's mark.
+    pub async fn watch_marks(&self) -> Result<Watching<MarkChanges>> {
+        self.watch(Watch::Marks, |it| if let Watched::Marks(it) = it { Some(it) } else { None })
+            .await
+    }
+
+    /// Follows every order in a market's book. Give each item to an [`OrderBook`]. It needs a key.
+    pub async fn watch_orders(&self, market: MarketId) -> Result<Watching<OrderChanges>> {
+        let pick = |it| if let Watched::Orders(it) = it { Some(it) } else { None };
+        self.watch(Watch::Orders(market), pick).await
+    }
+
+    async fn watch<T>(&self, watch: Watch, pick: fn(Watched) -> Option<T>) -> Result<Watching<T>> {
+        let mut link = self.side_link();
+        link.session.watch(watch, true);
+        let late = |_| ClientError::Unreachable("no snapshot came in time".into());
+        timeout(self.timeout, Watching::start(link, pick)).await.map_err(late)?
+    }
+
     /// Follows the closing of blocks.
     pub fn blocks(&self) -> Blocks {
         let mut link = self.side_link();
@@ -511,13 +571,5 @@ async fn welcome(link: &mut Link<Waiter>) -> Result<Option<KeyInfo>> {
             Some(Notice::Ready(key)) => return Ok(key),
             _ => {}
         }
-    }
-}
-
-fn accepted(ack: Ack) -> Result<Ack> {
-    match ack.update.events.first() {
-        Some(Event::Rejected { reason, .. }) => Err(ClientError::Rejected(*reason)),
-        Some(Event::Proposed(proposal)) => Err(ClientError::Proposed(proposal.id)),
-        _ => Ok(ack),
     }
 }

@@ -1,6 +1,6 @@
-//! Reads of withdrawal requests, and of an account's status and sub-accounts. They need rules 5.
+//! Withdrawal requests, an account's status and sub-accounts, and a firm's kill switch and limits.
 
-use crate::{Client, ClientError};
+use crate::{Ack, Client, ClientError};
 use kestrel_types::*;
 
 impl Client {
@@ -8,6 +8,54 @@ impl Client {
     pub async fn profile(&self, account: AccountId) -> Result<AccountProfile, ClientError> {
         match self.query(Query::Profile(account)).await?.1 {
             Reply::Profile(profile) => Ok(profile),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// Blocks one account of the firm, or all, and cancels their orders, triggers and queued calls. It takes a
+    /// master's owner or risk key, and rules 7.
+    pub async fn kill(&self, account: Option<AccountId>) -> Result<Ack, ClientError> {
+        self.run(Op::kill_switch(account, true)).await
+    }
+
+    /// Turns that switch off again. An account stays blocked while its own or its family's is on.
+    pub async fn lift(&self, account: Option<AccountId>) -> Result<Ack, ClientError> {
+        self.run(Op::kill_switch(account, false)).await
+    }
+
+    /// Changes some limits of one account of the firm, or of the whole family. The others stay.
+    pub async fn set_firm_limits(
+        &self,
+        account: Option<AccountId>,
+        changes: impl Into<Box<[FirmChange]>>,
+    ) -> Result<Ack, ClientError> {
+        self.run(Op::SetFirmLimits { account, changes: changes.into() }).await
+    }
+
+    /// The kill switches and limits of an account, its sub-accounts and its family.
+    pub async fn firm_limits(&self, account: AccountId) -> Result<FirmInfo, ClientError> {
+        match self.query(Query::FirmLimits(account)).await?.1 {
+            Reply::FirmLimits(info) => Ok(*info),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// An account's delay for recoveries and its pending one, or all of them for the venue's account, with the
+    /// block that this is as of. It needs rules 7.
+    pub async fn recoveries(
+        &self,
+        account: AccountId,
+    ) -> Result<(BlockNumber, RecoveryInfo), ClientError> {
+        match self.query(Query::Recoveries(account)).await? {
+            (head, Reply::Recoveries(info)) => Ok((head.id.number, info)),
+            _ => Err(ClientError::Unexpected),
+        }
+    }
+
+    /// How far an account's closing has got, and what it has in programs. It takes an operator's key, and rules 7.
+    pub async fn closing(&self, account: AccountId) -> Result<ClosingInfo, ClientError> {
+        match self.query(Query::Closing(account)).await?.1 {
+            Reply::Closing(info) => Ok(*info),
             _ => Err(ClientError::Unexpected),
         }
     }

@@ -3,6 +3,7 @@
 use crate::{Ack, ClientError, Notice, Session, SessionError};
 use crate::{link::Link, renewal::Renewal, venue_clock::SharedClock};
 use kestrel_types::{client_wire::*, node_wire::QUERY_TIMEOUT_MS, *};
+use std::sync::{Arc, OnceLock};
 use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -13,10 +14,13 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long a gateway may take to fail a read, and answer no other, before another is tried.
 const UNANSWERED_MAX: Duration = Duration::from_millis(QUERY_TIMEOUT_MS * 3 / 2);
 
-/// What a question gets that the gateway's release does not know.
+/// What a question gets that the client protocol lacks.
 const TOO_NEW: ClientError = ClientError::Read(ReadError::Query(QueryError::RulesNotActive));
 
 pub(crate) type Answer<T> = oneshot::Sender<Result<T, ClientError>>;
+
+/// Why the session has ended. It is set before any waiter hears of it.
+pub(crate) type End = Arc<OnceLock<SessionError>>;
 
 /// Whoever waits for a request.
 pub(crate) struct Waiter {
@@ -58,15 +62,14 @@ struct Question {
 }
 
 impl Question {
-    /// Sends it if the session is ready. False if the gateway there is too old to know it: it would
-    /// hang up, and its venue runs older rules.
+    /// Sends it if the session is ready. False if the protocol lacks it, so that the gateway would hang up.
     fn send(&mut self, session: &mut Session<Waiter>) -> bool {
         let needs = match &self.message {
             ToGateway::Query { query, .. } => query.first_link().0 as u16,
             _ => CLIENT_PROTOCOL_OLDEST,
         };
         self.sent = session.is_ready();
-        if self.sent && needs > session.protocol() {
+        if self.sent && needs > CLIENT_PROTOCOL_NEWEST {
             return false;
         }
         session.send(&self.message);
@@ -87,7 +90,7 @@ pub(crate) struct Driver {
     answered_at: Instant,
     receipts: HashMap<CallId, Answer<Receipt>>,
     session_floor: SessionId,
-    ended: Option<SessionError>,
+    ended: End,
     /// Those who wait for the end.
     mourners: Vec<oneshot::Sender<ClientError>>,
     lease: Option<Renewal>,
@@ -95,7 +98,11 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Spawns the task, and gives the way to command it.
-    pub fn start(link: Link<Waiter>, clock: SharedClock) -> mpsc::UnboundedSender<Command> {
+    pub fn start(
+        link: Link<Waiter>,
+        clock: SharedClock,
+        ended: End,
+    ) -> mpsc::UnboundedSender<Command> {
         let driver = Self {
             link,
             clock,
@@ -104,7 +111,7 @@ impl Driver {
             answered_at: Instant::now(),
             receipts: HashMap::new(),
             session_floor: SessionId(0),
-            ended: None,
+            ended,
             mourners: Vec::new(),
             lease: None,
         };
@@ -123,12 +130,12 @@ impl Driver {
                     Some(command) => self.obey(command),
                     None => return,
                 },
-                result = self.link.step(), if self.ended.is_none() => self.ended = result.err(),
+                result = self.link.step(), if self.ended.get().is_none() => if let Err(why) = result {
+                    self.ended.get_or_init(|| why);
+                },
                 _ = ticks.tick() => self.tick(Instant::now()),
             }
-            while let Some(notice) =
-                self.link.notices.pop_front().or_else(|| self.link.session.take_unspoken())
-            {
+            while let Some(notice) = self.link.notices.pop_front() {
                 self.notice(notice);
             }
             if self.link.session.has_retired() {
@@ -277,7 +284,7 @@ impl Driver {
     }
 
     fn tick(&mut self, now: Instant) {
-        match &self.ended {
+        match self.ended.get() {
             None => self.expire_requests(now),
             Some(error) => {
                 while let Some(waiter) = self.link.session.abandon() {
@@ -285,9 +292,9 @@ impl Driver {
                 }
             }
         }
-        let over = self.ended.is_some();
+        let over = self.ended.get().is_some();
         for (_, question) in self.questions.extract_if(|_, it| over || it.deadline <= now) {
-            _ = question.answer.send(Err(match (&self.ended, question.failure) {
+            _ = question.answer.send(Err(match (self.ended.get(), question.failure) {
                 (Some(error), _) => error.clone().into(),
                 (None, Some(why)) => why.into(),
                 (None, None) => ClientError::Unreachable(self.link.last_failure.clone()),
@@ -305,7 +312,7 @@ impl Driver {
         }
         self.link.must_stay = self.questions.values().any(|it| is_control(&it.message))
             || self.link.session.unanswered().any(|(_, it)| it.sets_lease.is_some());
-        if let Some(error) = &self.ended {
+        if let Some(error) = self.ended.get() {
             self.mourners.drain(..).for_each(|it| _ = it.send(error.clone().into()));
             self.receipts
                 .drain()

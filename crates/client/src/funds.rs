@@ -30,10 +30,15 @@ impl Client {
         fund: AccountId,
         holder: AccountId,
     ) -> Result<Result<Standing, NoStanding>, ClientError> {
+        Ok(standing_in(&self.dry_run_patiently(standing_query(fund, holder)).await?))
+    }
+
+    /// The receipt of a dry run's query. It asks again while the venue is busy.
+    pub async fn dry_run_patiently(&self, query: Query) -> Result<Receipt, ClientError> {
         let mut waits = 0..BUSY_WAITS_MAX;
         loop {
-            match self.query(standing_query(fund, holder)).await {
-                Ok((_, Reply::DryRun(receipt))) => return Ok(standing_in(&receipt)),
+            match self.query(query.clone()).await {
+                Ok((_, Reply::DryRun(receipt))) => return Ok(receipt),
                 Ok(_) => return Err(ClientError::Unexpected),
                 Err(ClientError::Read(ReadError::Query(QueryError::Busy)))
                     if waits.next().is_some() =>

@@ -85,12 +85,6 @@ impl<T> Link<T> {
         }
         let Err(failure) = result else { return Ok(()) };
         self.note_failure(&failure);
-        if let Failure::Session(SessionError::Bye(Goodbye::Version(version))) = failure
-            && self.session.fall_back_to(version)
-        {
-            self.dial_again();
-            return Ok(());
-        }
         if was_ready {
             self.retire_connection();
         }
@@ -151,13 +145,13 @@ impl<T> Link<T> {
             && self.itinerary.scout_at().is_some_and(|at| at <= now)
         {
             self.itinerary.scouted(now);
-            let (gateways, home) = (self.gateways.clone(), self.itinerary.home());
+            let home = self.itinerary.home();
             // Nothing is renewed on the way home, so the way must be known to be short.
             let (scout, patience) = match self.renews_every {
                 Some(gap) => (Scout::for_lease(&self.session, gap), gap.min(Scout::PATIENCE)),
                 None => (Scout::new(&self.session), Scout::PATIENCE),
             };
-            connection.scout = Some(Box::pin(serves(move || gateways.dial(home), scout, patience)));
+            connection.scout = Some(Box::pin(serves(self.gateways.dial(home), scout, patience)));
         }
         let silent_at = silent_at.filter(|at| *at > now);
         [silent_at, self.itinerary.dial_at(), self.itinerary.scout_at()].into_iter().flatten().min()
@@ -254,18 +248,12 @@ fn now() -> std::time::Instant {
     Instant::now().into_std()
 }
 
-async fn serves(dial: impl Fn() -> Dial, mut scout: Scout, patience: Duration) -> bool {
+async fn serves(dial: Dial, mut scout: Scout, patience: Duration) -> bool {
     let ask = async {
-        let greeted = async || dial().await.1.ok().map(|it| (it.socket, it.first_bytes));
-        let (mut socket, mut bytes) = greeted().await?;
+        let (mut socket, mut bytes) = dial.await.1.ok().map(|it| (it.socket, it.first_bytes))?;
         loop {
-            match scout.receive(&std::mem::take(&mut bytes)) {
-                Some(_) if scout.asks_again() => {
-                    (socket, bytes) = greeted().await?;
-                    continue;
-                }
-                Some(verdict) => return Some(verdict),
-                None => {}
+            if let Some(verdict) = scout.receive(&std::mem::take(&mut bytes)) {
+                return Some(verdict);
             }
             socket.write_all(scout.session.output()).await.ok()?;
             socket.flush().await.ok()?;

@@ -1,8 +1,8 @@
 //! Finds out whether a gateway serves, before a client gives up a good connection for it.
 
-use crate::{Notice, Session, SessionError};
+use crate::{Notice, Session};
 use kestrel_types::BlockId;
-use kestrel_types::client_wire::{Goodbye, ToGateway};
+use kestrel_types::client_wire::ToGateway;
 use std::time::Duration;
 
 /// It has a connection of its own. It waits for a block to close that is no older than what
@@ -17,7 +17,6 @@ pub struct Scout {
     /// The time within which the gateway must reach its leader, until it has said that it does.
     leader_within: Option<Duration>,
     serves: Option<bool>,
-    asks_again: bool,
 }
 
 impl Scout {
@@ -37,13 +36,7 @@ impl Scout {
 
     fn of<T>(client: &Session<T>, mut session: Session, leader_within: Option<Duration>) -> Self {
         session.watch_blocks(true);
-        Self { session, seen: client.seen(), leader_within, serves: None, asks_again: false }
-    }
-
-    /// Whether the last verdict was no only because the gateway runs an earlier release. If so, give
-    /// this scout another connection to it.
-    pub fn asks_again(&self) -> bool {
-        self.asks_again
+        Self { session, seen: client.seen(), leader_within, serves: None }
     }
 
     /// Takes bytes from the connection, and says whether the gateway serves once that is known.
@@ -63,11 +56,6 @@ impl Scout {
             if self.leader_within.is_some() {
                 self.session.send(&ToGateway::Status { id: 0 });
             }
-        }
-        self.asks_again = matches!(result, Err(SessionError::Bye(Goodbye::Version(version)))
-            if self.session.fall_back_to(version));
-        if self.asks_again {
-            self.session.disconnected();
         }
         match result.is_err() || is_far {
             true => Some(false),
@@ -106,15 +94,6 @@ mod tests {
             }
             assert_eq!(scout.receive(&say(FromGateway::Pong { serving })), Some(serving));
         }
-    }
-
-    #[test]
-    fn a_home_that_went_back_to_the_last_release_is_asked_again_in_its_version() {
-        let mut scout = Scout::new(&Session::<()>::guest());
-        let bye = say(FromGateway::Bye(Goodbye::Version(CLIENT_PROTOCOL_OLDEST)));
-        assert_eq!((scout.receive(&bye), scout.asks_again()), (Some(false), true));
-        assert_eq!(scout.session.protocol(), CLIENT_PROTOCOL_OLDEST);
-        assert_eq!((scout.receive(&bye), scout.asks_again()), (Some(false), false));
     }
 
     #[test]

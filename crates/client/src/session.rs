@@ -46,6 +46,8 @@ pub enum Notice<T> {
     Snapshot { head: BlockHead, book: BookLevels },
     /// A stream is no longer followed.
     Ended { stream: Stream, why: ReadError },
+    /// A watch's next item. Each connection begins with a snapshot.
+    Watched { head: BlockHead, item: Watched },
     /// A block has closed.
     Closed(BlockHead),
     /// Answers a query.
@@ -80,8 +82,6 @@ struct Unanswered<T> {
     sent: bool,
     /// Whether it has been sent more than once under that id.
     resent: bool,
-    /// The first version of the protocol that has all its operations.
-    needs: u16,
     /// The encoded expiry and operations.
     body: SmallVec<[u8; 32]>,
 }
@@ -94,10 +94,6 @@ struct Unanswered<T> {
 pub struct Session<T = ()> {
     identity: Option<Box<Identity>>,
     id: SessionId,
-    /// The version of the protocol that the next logon asks for.
-    protocol: u16,
-    /// The older one that the next connection alone is to ask for.
-    fallback: Option<u16>,
     /// Known once the logon on the current connection has succeeded.
     welcome: Option<Option<KeyId>>,
     next_seq: u64,
@@ -109,8 +105,6 @@ pub struct Session<T = ()> {
     follows_account: bool,
     /// The highest request that has run, or is in doubt for good. No lower one may run after it.
     last_run: u64,
-    /// The requests that this connection's gateway could not decode, and that are not yet told.
-    unspoken: Vec<u64>,
     /// By number. Refusals overtake the answers to earlier requests, so any of them may go next.
     unanswered: BTreeMap<u64, Unanswered<T>>,
     updates: Updates,
@@ -120,6 +114,8 @@ pub struct Session<T = ()> {
     /// The pings of this connection that have no answer yet, and the stream that each one ends.
     /// Until then, what comes of that stream is of a subscription that was given up.
     pings: VecDeque<Option<Stream>>,
+    /// Each with whether this connection has brought its snapshot.
+    watches: BTreeMap<Watch, bool>,
     watches_blocks: bool,
     marker: BlockHead,
     /// The time of the block that the last welcome came with. Older ones may follow it.
@@ -143,20 +139,18 @@ impl<T> Session<T> {
         Self {
             identity: None,
             id: SessionId(0),
-            protocol: CLIENT_PROTOCOL_NEWEST,
-            fallback: None,
             welcome: None,
             next_seq: 1,
             is_retiring: false,
             carries_from: u64::MAX,
             follows_account: false,
             last_run: 0,
-            unspoken: Vec::new(),
             unanswered: BTreeMap::new(),
             updates: Updates::AnswersOnly,
             cursors: BTreeMap::new(),
             confirmed: BTreeSet::new(),
             pings: VecDeque::new(),
+            watches: BTreeMap::new(),
             watches_blocks: false,
             marker: BlockHead::default(),
             welcomed_at: Millis::ZERO,
@@ -209,24 +203,11 @@ impl<T> Session<T> {
 
     /// Forgets the connection. Requests made from now on wait for the next logon.
     pub fn disconnected(&mut self) {
-        // The next gateway may be upgraded, and an older version leaves out the newer events.
-        self.protocol = self.fallback.take().unwrap_or(CLIENT_PROTOCOL_NEWEST);
         self.welcome = None;
         self.input = PartialFrame::default();
         self.output.clear();
-        self.unspoken.clear();
         self.pings.clear();
         self.confirmed.clear();
-    }
-
-    /// Asks for an older version of the protocol, on the next connection only. False if it cannot.
-    /// Dial the same gateway again, since another may speak the newer one.
-    pub fn fall_back_to(&mut self, version: u16) -> bool {
-        let can = (CLIENT_PROTOCOL_OLDEST..self.protocol).contains(&version);
-        if can {
-            (self.protocol, self.fallback) = (version, Some(version));
-        }
-        can
     }
 
     /// Forgets which blocks it has heard of, so that only its cursors are judged from now on. False if the
@@ -286,11 +267,9 @@ impl<T> Session<T> {
         codec::encode_into(&(expires, ops), &mut self.output);
         let body = SmallVec::from_slice(&self.output[at..]);
         self.output.truncate(at);
-        // Up to 5, each release raised the protocol and the rules together.
-        let needs = (Rules::needed_for(ops).0 as u16).min(CLIENT_PROTOCOL_NEWEST);
-        let mut request = Unanswered { seq, tag, sent: false, resent: false, needs, body };
+        let mut request = Unanswered { seq, tag, sent: false, resent: false, body };
         if self.is_ready() && !self.is_retiring {
-            request.send(self.protocol, &mut self.output, &mut self.unspoken);
+            request.send(&mut self.output);
         }
         self.unanswered.insert(seq, request);
         seq
@@ -306,11 +285,6 @@ impl<T> Session<T> {
     /// The venue's time at the last logon with a key.
     pub(crate) fn welcomed_at(&self) -> Millis {
         self.welcomed_at
-    }
-
-    /// The version of the protocol that it speaks.
-    pub(crate) fn protocol(&self) -> u16 {
-        self.protocol
     }
 
     /// Takes back a request that cannot have run, so that it never will.
@@ -331,6 +305,14 @@ impl<T> Session<T> {
         if self.cursors.remove(&stream).is_some() && self.is_ready() {
             frame::put(&ToGateway::Ping, &mut self.output);
             self.pings.push_back(Some(stream));
+        }
+    }
+
+    /// Starts or ends a watch, across connections.
+    pub fn watch(&mut self, watch: Watch, on: bool) {
+        if self.watches.contains_key(&watch) != on {
+            _ = if on { self.watches.insert(watch, false) } else { self.watches.remove(&watch) };
+            self.send(&ToGateway::Watch { watch, on });
         }
     }
 
@@ -398,26 +380,7 @@ impl<T> Session<T> {
             Ok::<_, SessionError>(())
         });
         self.input = input;
-        result?;
-        while let Some(notice) = self.take_unspoken() {
-            notify(notice)?;
-        }
-        Ok(())
-    }
-
-    /// Answers a request in place of a gateway that is too old for it. No such gateway serves once
-    /// the rules that the request needs are in force.
-    pub(crate) fn take_unspoken(&mut self) -> Option<Notice<T>> {
-        let request = loop {
-            if let Some(request) = self.unanswered.remove(&self.unspoken.pop()?) {
-                break request;
-            }
-        };
-        let Unanswered { seq, tag, sent, .. } = request;
-        Some(match sent {
-            true => Notice::InDoubt { seq, tag: Some(tag), why: Doubt::RulesNotActive },
-            false => Notice::Refused { seq, tag, why: Refusal::RulesNotActive },
-        })
+        result
     }
 
     fn handle(&mut self, message: FromGateway) -> Result<Option<Notice<T>>, SessionError> {
@@ -505,14 +468,12 @@ impl<T> Session<T> {
                 self.cursors.remove(&stream);
                 Some(Notice::Ended { stream, why })
             }
+            FromGateway::Watched(item) => {
+                self.is_awaited(&item).then_some(Notice::Watched { head, item })
+            }
             FromGateway::Closed(head) => Some(Notice::Closed(head)),
             FromGateway::Reply { id, result } => Some(Notice::Reply { id, result }),
-            FromGateway::Controlled { id, result } => {
-                Some(Notice::Controlled { id, result: result.map(ControlReply::upgraded) })
-            }
-            FromGateway::Status4 { id, status } => {
-                Some(Notice::Status { id, status: status.into() })
-            }
+            FromGateway::Controlled { id, result } => Some(Notice::Controlled { id, result }),
             FromGateway::Status { id, status } => Some(Notice::Status { id, status }),
             FromGateway::Pong { serving } => {
                 self.pings.pop_front();
@@ -542,8 +503,8 @@ impl<T> Session<T> {
         if self.history != HistoryId::ORIGINAL {
             frame::put(&ToGateway::History(self.history), &mut self.output);
         }
-        let (version, BlockHead { id: seen, time, .. }) = (self.protocol, self.seen);
-        let seen_at = (version >= 5 && seen != BlockId::default()).then_some(time);
+        let (version, BlockHead { id: seen, time, .. }) = (CLIENT_PROTOCOL_NEWEST, self.seen);
+        let seen_at = (seen != BlockId::default()).then_some(time);
         frame::put(&ToGateway::Logon { version, seen, credentials, seen_at }, &mut self.output);
     }
 
@@ -554,14 +515,29 @@ impl<T> Session<T> {
             self.follows_account = key.role.reads(key.account, key.account);
         }
         for request in self.unanswered.values_mut().filter(|it| it.sent || !self.is_retiring) {
-            request.send(self.protocol, &mut self.output, &mut self.unspoken);
+            request.send(&mut self.output);
         }
         for (&stream, &after) in &self.cursors {
             frame::put(&ToGateway::Subscribe { stream, after }, &mut self.output);
         }
+        for (&watch, has_snapshot) in &mut self.watches {
+            *has_snapshot = false;
+            frame::put(&ToGateway::Watch { watch, on: true }, &mut self.output);
+        }
         if self.watches_blocks {
             self.send(&ToGateway::WatchBlocks(true));
         }
+    }
+
+    /// False for what was under way when a watch was given up.
+    fn is_awaited(&mut self, item: &Watched) -> bool {
+        if let Watched::Ended { watch, .. } = item {
+            return self.watches.remove(watch).is_some();
+        }
+        self.watches.get_mut(&item.watch()).is_some_and(|has_snapshot| {
+            *has_snapshot |= item.is_snapshot();
+            *has_snapshot
+        })
     }
 
     /// Whether this connection already follows a stream, and has come to this cursor.
@@ -610,10 +586,7 @@ impl<T> Session<T> {
 }
 
 impl<T> Unanswered<T> {
-    fn send(&mut self, protocol: u16, output: &mut Vec<u8>, unspoken: &mut Vec<u64>) {
-        if self.needs > protocol {
-            return unspoken.push(self.seq);
-        }
+    fn send(&mut self, output: &mut Vec<u8>) {
         frame::put_with(output, |out| {
             codec::encode_into(&(REQUEST_TAG, self.seq, self.sent), out);
             out.extend_from_slice(&self.body);
@@ -645,29 +618,6 @@ mod tests {
             other => panic!("{other:?} is not a trade"),
         })?;
         Ok(got)
-    }
-
-    #[test]
-    fn an_older_protocol_lasts_for_one_logon() {
-        let (mut session, mut welcome) = (Session::<()>::guest(), Vec::new());
-        frame::put(&FromGateway::Welcome(None), &mut welcome);
-        assert!(session.fall_back_to(4));
-        session.disconnected();
-        session.receive(&welcome, drop).unwrap();
-        assert_eq!(session.protocol(), 4);
-        session.disconnected();
-        assert_eq!(session.protocol(), CLIENT_PROTOCOL_NEWEST);
-    }
-
-    #[test]
-    fn an_older_protocol_is_not_asked_of_the_next_gateway_if_the_old_one_gives_no_welcome() {
-        let mut session = Session::<()>::guest();
-        assert!(!session.fall_back_to(3) && session.fall_back_to(4));
-        let mut next = || {
-            session.disconnected();
-            session.protocol()
-        };
-        assert_eq!([next(), next()], [4, CLIENT_PROTOCOL_NEWEST]);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! caller delays nothing else, and one that the gateway drops resumes from its cursor.
 
 use crate::{ClientError, Goodbye, Notice, SessionError, link::Link};
-use kestrel_types::{BlockHead, StreamItem};
+use kestrel_types::{BlockHead, StreamItem, Watched};
 
 /// One stream's items, in order, with no gap or repeat.
 pub struct Subscription {
@@ -68,6 +68,41 @@ impl Subscription {
     }
 }
 
+/// The marks, or a book's orders: a snapshot, and then what each block changes. Another snapshot can come at any
+/// time, as it does after a failover, and is never of an earlier block than the last item.
+pub struct Watching<T> {
+    link: Link<()>,
+    pick: fn(Watched) -> Option<T>,
+    first: Option<(BlockHead, T)>,
+    ended: Option<ClientError>,
+}
+
+impl<T> Watching<T> {
+    /// Waits for the first snapshot.
+    pub(crate) async fn start(
+        link: Link<()>,
+        pick: fn(Watched) -> Option<T>,
+    ) -> Result<Self, ClientError> {
+        let mut this = Self { link, pick, first: None, ended: None };
+        this.first = Some(this.next().await?);
+        Ok(this)
+    }
+
+    /// The next item and its block. It waits through outages, and may be cancelled. An error is final.
+    pub async fn next(&mut self) -> Result<(BlockHead, T), ClientError> {
+        if let Some(first) = self.first.take() {
+            return Ok(first);
+        }
+        loop {
+            if let Notice::Watched { head, item } =
+                next_notice(&mut self.link, &mut self.ended).await?
+            {
+                return (self.pick)(item).map(|it| (head, it)).ok_or(ClientError::Unexpected);
+            }
+        }
+    }
+}
+
 /// The heads of blocks as they close. Those that close during a reconnection are skipped.
 pub struct Blocks {
     link: Link<()>,
@@ -96,7 +131,13 @@ async fn next_notice(
 ) -> Result<Notice<()>, ClientError> {
     loop {
         match (link.notices.pop_front(), &ended) {
-            (Some(Notice::Ended { why, .. }), _) => *ended = Some(why.into()),
+            (
+                Some(
+                    Notice::Ended { why, .. }
+                    | Notice::Watched { item: Watched::Ended { why, .. }, .. },
+                ),
+                _,
+            ) => *ended = Some(why.into()),
             (Some(notice), _) => return Ok(notice),
             (None, Some(error)) => return Err(error.clone()),
             (None, None) => *ended = link.step().await.err().map(ClientError::Ended),

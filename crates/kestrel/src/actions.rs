@@ -1,5 +1,6 @@
 //! The operator's actions, in words.
 
+use crate::commands::closing::describe_closing;
 use crate::commands::key::public_text;
 use crate::markets::Markets;
 use crate::output::{money, word};
@@ -42,17 +43,7 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
             let what = if holds { "wait for the close" } else { "match on arrival" };
             format!("had takers in {} {what}", markets.name(market))
         }
-        Admin::SetFeeTiers(ref tiers) if tiers.is_empty() => "removed the fee tiers".into(),
-        Admin::SetFeeTiers(ref tiers) => {
-            let tiers = (1..).zip(tiers).map(|(tier, it)| {
-                format!(
-                    "tier {tier} makes at {} and takes at {}",
-                    percent(it.maker),
-                    percent(it.taker)
-                )
-            });
-            format!("set the fee tiers: {}", Vec::from_iter(tiers).join("; "))
-        }
+        Admin::SetFeeTiers(ref tiers) => describe_tiers(tiers),
         Admin::SetFeeTier { account, tier } => format!("put account {account} in fee tier {tier}"),
         Admin::SetLimits(it) => format!(
             "set the limits: {} open orders, {} operations a block, marks stale after {} ms, funding every {} ms",
@@ -87,9 +78,20 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
         Admin::WaiveExits { program } => {
             format!("let the upgrade of program {program} go on although some users cannot leave")
         }
+        Admin::KeepFirmLimits { scope, ref limits } => {
+            format!("kept {}", crate::commands::risk::limits_text(scope, limits, markets))
+        }
         Admin::SetUpgradeDelay(delay) => format!("set the least delay of upgrades to {delay} ms"),
         Admin::GrantOwner { account, key } => {
             format!("gave account {account} the owner {}", public_text(key))
+        }
+        Admin::Recover { account, key } => {
+            format!("began to recover account {account} for the owner {}", public_text(key))
+        }
+        Admin::CloseAccount(ref terms) => format!("began to close {}", describe_closing(terms)),
+        Admin::CancelRecovery { account } => format!("cancelled the recovery of account {account}"),
+        Admin::SetRecoveryDelay(delay) => {
+            format!("set the delay of recoveries to {}", span_text(delay))
         }
         Admin::GrantReader { account, .. } => format!("gave account {account} a token"),
         Admin::HoldWithdrawals { held } => {
@@ -104,6 +106,16 @@ pub fn describe(action: &Admin, markets: &Markets) -> String {
         // The venue tells the whole action that this comes to.
         Admin::Amend(_) => "changed some settings".into(),
     }
+}
+
+fn describe_tiers(tiers: &[FeeRates]) -> String {
+    if tiers.is_empty() {
+        return "removed the fee tiers".into();
+    }
+    let tiers = (1..).zip(tiers).map(|(tier, it)| {
+        format!("tier {tier} makes at {} and takes at {}", percent(it.maker), percent(it.taker))
+    });
+    format!("set the fee tiers: {}", Vec::from_iter(tiers).join("; "))
 }
 
 pub fn roles_text(roles: &OperatorRoles) -> String {
@@ -130,6 +142,13 @@ pub fn describe_proposed(op: &Op) -> String {
                 let owners = Vec::from_iter(owners.iter().map(|owner| public_text(*owner)));
                 format!("open an account with {} for {}", money(deposit), owners.join(" and "))
             }
+            Admin::Recover { account, key } => {
+                format!("recover account {account} for the owner {}", public_text(key))
+            }
+            Admin::SetRecoveryDelay(delay) => {
+                format!("set the delay of recoveries to {}", span_text(delay))
+            }
+            Admin::CloseAccount(ref terms) => format!("close {}", describe_closing(terms)),
             Admin::Deposit { account, amount } => {
                 format!("deposit {} to account {account}", money(amount))
             }

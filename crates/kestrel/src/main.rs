@@ -34,7 +34,7 @@ enum Command {
     Show(show::ShowCommand),
     #[command(flatten)]
     Stream(stream::StreamCommand),
-    /// Show an account's day, from its opening to its closing equity
+    /// Write statements, which lead from an account's opening to its closing equity
     Statement(records::statement::StatementArgs),
     /// Read the permanent records: old fills, all deposits and withdrawals, and who traded with whom
     #[command(subcommand)]
@@ -49,8 +49,12 @@ enum Command {
     Transfer(accounts::TransferArgs),
     /// Open and list sub-accounts, and move money to and from them
     SubAccount(Connected<accounts::SubAccountCommand>),
+    /// Stop your own bots with a kill switch, and limit their orders, positions and markets
+    Risk(Connected<risk::RiskCommand>),
     /// Make, add, list and revoke keys
     Key(Connected<key::KeyCommand>),
+    /// Write a QuickFIX settings file for a key, with the data dictionary and the venue's certificate
+    Fix(fix::FixArgs),
     /// Make, list and revoke tokens that read your account over HTTP
     Token(Connected<privacy::TokenCommand>),
     /// Show your margin and positions to another account or a program, or stop
@@ -89,6 +93,7 @@ enum Command {
 fn main() -> ExitCode {
     allocator::start();
     kestrel_local::exit_with_parent_if_asked();
+    kestrel_node::share_fingerprints_if_asked();
     let matches = arguments::parse(Command::command(), &Vec::from_iter(std::env::args_os()));
     let command = matches.and_then(|it| Command::from_arg_matches(&it));
     let command = command.unwrap_or_else(|error| error.exit());
@@ -102,7 +107,8 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            logging::last_words(format_args!("error: {error:#}"));
+            let hint = sending::hint_for(&error).map(|it| format!("\n{it}")).unwrap_or_default();
+            logging::last_words(format_args!("error: {error:#}{hint}"));
             ExitCode::FAILURE
         }
     }
@@ -122,6 +128,7 @@ fn run(command: Command) -> Result<()> {
         Command::Vault(command) => block_on(vault::run(command)),
         Command::Transfer(args) => block_on(accounts::transfer(args)),
         Command::SubAccount(args) => block_on(accounts::run(args.command, args.common)),
+        Command::Risk(args) => block_on(risk::run(args.command, args.common)),
         Command::Key(args) => block_on(key::run(args.command, args.common)),
         Command::Token(args) => block_on(privacy::token(args.command, args.common)),
         Command::Viewer(args) => block_on(privacy::viewer(args.command, args.common)),
@@ -130,6 +137,7 @@ fn run(command: Command) -> Result<()> {
         Command::Admin(args) => block_on(admin::run(args.command, args.common)),
         Command::Status(common) => block_on(status::run(common)),
         Command::Cluster(args) => block_on(cluster::run(args.command, args.common)),
+        Command::Fix(args) => fix::run(args),
         Command::Init(args) => init::run(args),
         Command::Certs(command) => certs::run(command),
         Command::Gateway(args) => gateway::run(args),

@@ -106,6 +106,9 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             money(fill.fee),
             markets.size(fill.market, fill.position.0),
         ),
+        Event::Removed { client_id, reason: RemoveReason::Rejected(reason), .. } => {
+            format!("order {client_id} rejected at its turn: {reason}")
+        }
         Event::Removed { client_id, market, lots, reason } => {
             format!("order {client_id} removed with {} open: {}", size(market, lots), word(reason))
         }
@@ -138,23 +141,24 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
             or_dash(moved.reference.as_ref())
         ),
         Event::CustodyStep(ref step) => describe_step(step),
-        Event::Unrecovered(ref left) if **left == Atoms::ZERO => {
-            "the whole deposit has been recovered".into()
-        }
-        Event::Unrecovered(ref left) => {
-            format!("{} of the deposit could not be recovered so far", money(**left))
-        }
+        Event::Unrecovered(ref left) => describe_unrecovered(**left),
         Event::FilledSoFar(ref it) => {
             format!("order {} had traded {}", it.client_id, size(it.market, it.lots))
         }
+        Event::Held { orders } => format!("{orders} order(s) held until the block closes"),
+        Event::Turn(ref turn) => {
+            format!("a held order of request {} has its turn", turn.answer.id.seq)
+        }
         Event::ProgramChanged(ref it) => describe_change(it, markets),
+        Event::Recovery(ref it) => crate::commands::recovery::describe_step(it),
+        Event::Closing(ref it) => crate::commands::closing::describe_stage(it),
         Event::Unknown(_) => "an event that only a later release can read".into(),
         Event::Lineup(ref it) => {
             let [voters, observers] =
                 [&it.voters, &it.observers].map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)));
             format!("rules {}, with voters {voters:?} and observers {observers:?}", it.rules)
         }
-        Event::Memo(ref memo) => describe_memo(memo),
+        Event::Memo(ref memo) => describe_memo(memo, markets),
         Event::Proposed(ref it) => format!(
             "proposal {0}, to {1}, waits for a second key to run `kestrel admin approve {0}`",
             it.id,
@@ -165,6 +169,13 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
         Event::Administered(ref admin) => {
             format!("the operator {}", crate::actions::describe(admin, markets))
         }
+    }
+}
+
+fn describe_unrecovered(left: Atoms) -> String {
+    match left {
+        Atoms::ZERO => "the whole deposit has been recovered".into(),
+        _ => format!("{} of the deposit could not be recovered so far", money(left)),
     }
 }
 
@@ -180,13 +191,16 @@ fn describe_step(CustodyStep { account, reference, amount, step }: &CustodyStep)
         }
         CustodyStepKind::Voided { under } => format!("{request} is voided (reference {under})"),
         CustodyStepKind::Reversed { under } => format!(
-            "{amount} of deposit {reference} is taken back from account {account} (reference {under})"
+            "{amount} of deposit {reference} is reversed for account {account} (reference {under})"
         ),
     }
 }
 
-fn describe_memo(memo: &Memo) -> String {
+fn describe_memo(memo: &Memo, markets: &Markets) -> String {
     match *memo {
+        Memo::FirmLimits { scope, ref limits } => {
+            format!("set {}", crate::commands::risk::limits_text(scope, limits, markets))
+        }
         Memo::Viewer { account, viewer, sees: true } => {
             format!("account {account} added viewer {viewer}")
         }
@@ -199,6 +213,9 @@ fn describe_memo(memo: &Memo) -> String {
         Memo::Permit { account, permission, allowed } => {
             let verb = if allowed { "allowed" } else { "denied" };
             format!("account {account} {verb} {}", permission_text(permission))
+        }
+        Memo::SubAccount { account, master } => {
+            format!("account {master} opened sub-account {account}")
         }
         Memo::Revoked { account, key, .. } => {
             format!("key {} of account {account} was revoked", key.0)

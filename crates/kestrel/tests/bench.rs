@@ -2,6 +2,7 @@
 
 use kestrel_local::{LocalCluster, Options};
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
@@ -44,16 +45,23 @@ fn every_key_call_and_fault_runs_without_a_violation_or_a_file_left() {
     assert_eq!(count("/ops/offered"), count("/ops/acknowledged") + count("/ops/refused"));
     let settled = count("/calls/committed") + count("/calls/reverted");
     assert_eq!(count("/calls/offered"), settled + count("/calls/refused"));
-    for key in ["/ops/fills", "/ops/refused", "/calls/committed", "/calls/reverted"] {
+    // Whether the outage brings refusals depends on how much of it the nodes and the load get to run.
+    // The simulator's `gateways_refuse_within_about_a_second…` holds them to their time.
+    for key in ["/ops/fills", "/calls/committed", "/calls/reverted"] {
         assert!(count(key) > 0, "{key}");
     }
     for key in ["accounts_added_up", "hashes_compared", "order_lists_compared", "outages"] {
         assert!(count(&format!("/checked/{key}")) > 0, "{key}");
     }
     assert!(count("/holders_liquidated") > 0);
+    assert!((1..count("/ops/offered") / 2).contains(&count("/bystander_ops/offered")));
+    assert!(report["processes"].as_array().unwrap().iter().any(|it| it["name"] == "load-2"));
     let length = |key: &str| report[key].as_array().unwrap().len();
     assert_eq!((length("seconds"), length("faults")), (16, 5));
     assert!(length("recoveries") > 0);
+    let windows = report["windows"].as_array().unwrap();
+    assert!(windows.iter().any(|it| it["end"] == "done"), "{windows:?}");
+    assert_eq!(report["stolen_s"].is_number(), cfg!(target_os = "linux"));
 }
 
 #[test]
@@ -173,9 +181,72 @@ fn bots_on_sockets_are_told_the_truth_through_every_fault() {
 
     let report = report(dir.path());
     let count = |key: &str| report.pointer(key).and_then(Value::as_u64).expect(key);
-    assert_eq!(count("/ops/offered"), count("/ops/acknowledged") + count("/ops/refused"));
+    let answered = count("/ops/acknowledged") + count("/ops/refused");
+    assert_eq!(count("/ops/offered"), answered, "{} {}", report["ops"], report["reasons"]);
     for key in ["/books_read", "/checked/socket_answers_compared", "/checked/socket_rows_compared"]
     {
         assert!(count(key) > 0, "{key}");
     }
+}
+
+#[test]
+fn a_bot_with_several_wallets_is_checked_and_replayed() {
+    let dir = tempfile::tempdir().unwrap();
+    let one_maker = SMALL.replace("= 31", "= 1").replace("= 500\ncalls", "= 2500\ncalls");
+    std::fs::write(dir.path().join("large.toml"), format!("web_share = 1\n{one_maker}")).unwrap();
+    succeed(&mut kestrel(dir.path(), "bench large.toml --report report.json --history history"));
+    succeed(&mut kestrel(dir.path(), "check history --replay"));
+    assert!(report(dir.path())["checked"]["socket_answers_compared"].as_u64() > Some(2_500));
+}
+
+#[test]
+fn bots_with_one_logon_are_checked_and_replayed_over_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = format!("web_share = 1\nweb_logon = true\ntls = true\n{SMALL}");
+    std::fs::write(dir.path().join("logon.toml"), scenario).unwrap();
+    succeed(&mut kestrel(dir.path(), "bench logon.toml --report report.json --history history"));
+    succeed(&mut kestrel(dir.path(), "check history --replay"));
+    assert!(report(dir.path())["checked"]["socket_answers_compared"].as_u64() > Some(0));
+}
+
+#[test]
+fn nodes_that_limp_are_frozen_again_and_again_and_break_no_promise() {
+    let dir = tempfile::tempdir().unwrap();
+    let limp = |target| format!("\n[[fault]]\nat_s = 0\naction = 'limp'\ntarget = '{target}'");
+    let scenario = SMALL.to_owned() + &["leader", "follower", "gateway"].map(limp).concat();
+    std::fs::write(dir.path().join("limp.toml"), scenario).unwrap();
+    let mut bench = kestrel(dir.path(), "bench limp.toml --report report.json").spawn().unwrap();
+    let (mut frozen, mut freezes) = (Vec::new(), BTreeMap::<String, u32>::new());
+    while bench.try_wait().unwrap().is_none() {
+        let before = std::mem::replace(&mut frozen, frozen_children(bench.id()));
+        for pid in frozen.iter().filter(|pid| !before.contains(pid)) {
+            *freezes.entry(pid.clone()).or_default() += 1;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    let output = bench.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    assert!(freezes.len() == 3 && freezes.values().all(|&count| count > 1), "{freezes:?}");
+    assert_eq!(report(dir.path())["checked"]["outages"], 0);
+}
+
+fn frozen_children(parent: u32) -> Vec<String> {
+    let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
+    let children = read(format!("/proc/{parent}/task/{parent}/children"));
+    let is_frozen = |pid: &&str| read(format!("/proc/{pid}/stat")).contains(") T ");
+    children.split_whitespace().filter(is_frozen).map(Into::into).collect()
+}
+
+#[test]
+fn with_tls_a_local_cluster_serves_makers_and_bots_only_over_it() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("tls.toml"), format!("tls = true\nweb_share = 0.5\n{SMALL}"))
+        .unwrap();
+    succeed(&mut kestrel(dir.path(), "bench tls.toml --report report.json --keep venue"));
+    let config = kestrel_net::ClusterConfig::load(&dir.path().join("venue/cluster.toml")).unwrap();
+    for gateway in config.gateways {
+        assert!(gateway.http_url().starts_with("https:") && !gateway.address.is_loopback());
+        assert!(gateway.address.resolve().unwrap().ip().to_canonical().is_loopback());
+    }
+    assert!(report(dir.path())["checked"]["socket_answers_compared"].as_u64() > Some(0));
 }

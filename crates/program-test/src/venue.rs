@@ -42,7 +42,12 @@ impl Venue {
 
     /// Lists a market without trading fees, where a tick of one lot is one atom.
     pub fn list_market(&mut self, mark: Ticks) -> MarketId {
-        let terms = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
+        let terms = MarketTerms {
+            maintenance: Ppm(30_000),
+            maker_fee: Ppm(0),
+            taker_fee: Ppm(0),
+            ..MarketTerms::default()
+        };
         let name = format!("M{}", self.marks.len());
         self.list(MarketSpec { name, tick_value: 1, lot_decimals: 0, terms }, mark)
     }

@@ -36,6 +36,7 @@ pub mod fund;
 #[doc(hidden)]
 pub mod heap;
 pub mod host;
+pub mod loans;
 pub mod math;
 pub mod order;
 #[cfg(target_arch = "wasm32")]
@@ -157,6 +158,15 @@ pub fn require_owner() {
     require(host::call(Op::Owner as u32, &[], &[], &mut []) >= 0, "this takes an owner's key");
 }
 
+/// Does some work, and then uses up what that has left of this much gas. Anyone can see a call's gas, and
+/// this keeps it from showing which branches the work took. Before version 7 of the rules it uses up nothing.
+pub fn with_even_gas<T>(gas: u64, work: impl FnOnce() -> T) -> T {
+    let pad = |total: u64| host::ask_for::<i128>(Op::Context, total.as_bytes()).unwrap_or(0) as u64;
+    let (start, result) = (pad(0), work());
+    pad(start + gas);
+    result
+}
+
 /// Adds an event to the receipt, if the call commits.
 pub fn emit(event: &impl BorshSerialize) {
     host::call(Op::Emit as u32, &[], &encode(event), &mut []);
@@ -172,15 +182,16 @@ pub struct Grant {
 }
 
 /// Calls another program, as its sender. If that reverts, so does the whole call.
+///
+/// A [loan](loans) that is taken in this way counts against the program's shares. A [`fund::Fund`] may grant
+/// spending only to repay one, since its price would miss any other money that it placed with a program.
 pub fn call<O: BorshDeserialize>(
     program: AccountId,
     input: &impl BorshSerialize,
     grant: Grant,
 ) -> O {
-    decode(
-        &call_with(Op::Call as u32, program, &encode(input), grant).unwrap_or_default(),
-        MALFORMED,
-    )
+    let output = call_on_books(Op::Call as u32, program, &encode(input), grant);
+    decode(&output.unwrap_or_default(), MALFORMED)
 }
 
 /// [`call`], but none if that program is paused or does not exist. It needs version 4 of the rules.
@@ -190,7 +201,23 @@ pub fn try_call<O: BorshDeserialize>(
     grant: Grant,
 ) -> Option<O> {
     let op = Op::Call as u32 | kestrel_abi::HANDLE_REFUSAL;
-    Some(decode(&call_with(op, program, &encode(input), grant)?, MALFORMED))
+    Some(decode(&call_on_books(op, program, &encode(input), grant)?, MALFORMED))
+}
+
+/// [`call`], but all the money that it moves counts as a gain or a loss at once. It is for an expense,
+/// and saves gas on a loan that the same call repays in full.
+pub fn call_off_books<O: BorshDeserialize>(
+    program: AccountId,
+    input: &impl BorshSerialize,
+    grant: Grant,
+) -> O {
+    let output = call_with(Op::Call as u32, program, &encode(input), grant);
+    decode(&output.unwrap_or_default(), MALFORMED)
+}
+
+fn call_on_books(op: u32, program: AccountId, input: &[u8], grant: Grant) -> Option<Vec<u8>> {
+    loans::before_call(input, grant);
+    call_with(op, program, input, grant).inspect(|it| loans::after_call(program, input, it))
 }
 
 const MALFORMED: &str = "the called program's output is malformed";

@@ -68,7 +68,7 @@ impl Figures {
         self.0.unsigned_at(offset_of!(abi::Figures, sure), 2).above(0)
     }
 
-    /// Its equity and its cash.
+    /// Its equity and its cash, with any money that it has borrowed.
     pub fn assets(self) -> Num {
         self.equity() + self.cash()
     }

@@ -5,7 +5,7 @@
 
 use crate::math::{MILLION, Round};
 use crate::script::{Num, require, when};
-use crate::{Atoms, Context, act, read};
+use crate::{Atoms, Context, act, loans, read};
 
 const VIRTUAL_SHARES: i128 = 1_000_000;
 
@@ -72,13 +72,15 @@ pub struct SharePrice {
 }
 
 impl SharePrice {
-    /// The price of shares in all that this program owns: its real equity now, and its cash.
+    /// The price of shares in all that this program owns: its real equity now and its cash, less its [loans].
     ///
     /// This is an action. Ask before taking a deposit, and after any trading.
     pub fn current(context: &Context, shares: i128) -> Self {
+        let debts = loans::debts();
+        crate::require(debts.are_known, loans::UNKNOWN);
         let equity = act::current_account(context.program).equity;
         let cash = read::cash();
-        Self { assets: equity + cash, cash, shares }
+        Self { assets: equity + cash - debts.total, cash, shares }
     }
 
     /// The price for a program that counts its assets in its own storage.

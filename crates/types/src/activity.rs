@@ -206,6 +206,9 @@ impl OrderStep {
             Event::Cancelled { client_id, market, lots } => {
                 step(client_id, market, Cancelled, Some(lots))
             }
+            Event::Removed { client_id, market, lots, reason: RemoveReason::Rejected(reason) } => {
+                step(client_id, market, Rejected(reason), Some(lots))
+            }
             Event::Removed { client_id, market, lots, reason } => {
                 step(client_id, market, Removed(reason), Some(lots))
             }
@@ -288,7 +291,7 @@ impl OrderStory {
     /// An order's story after one more event, unless that is about none or tells too little.
     pub fn after(before: Option<Self>, head: BlockHead, event: &Event) -> Option<Self> {
         let OrderStep { id, market, fate, lots } = OrderStep::of(event)?;
-        if fate.is_refusal() && before.is_some_and(|it| it.fate.is_live()) {
+        if matches!(event, Event::Declined { .. }) && before.is_some_and(|it| it.fate.is_live()) {
             return None;
         }
         let lots = lots.or(before.map(|it| it.lots))?;

@@ -9,6 +9,8 @@ use {Gravity::*, Needs::*};
 pub enum Needs {
     /// Any one of these.
     OneOf(&'static [OperatorRole]),
+    /// Each of these.
+    AllOf(&'static [OperatorRole]),
     /// All of them.
     EveryRole,
     /// It depends on the proposal that the action names.
@@ -20,6 +22,7 @@ impl Needs {
     pub fn are_met_by(self, roles: &OperatorRoles) -> bool {
         match self {
             OneOf(any) => any.iter().any(|it| roles.contains(it)),
+            AllOf(all) => all.iter().all(|it| roles.contains(it)),
             EveryRole => OperatorRole::are_all(roles),
             ThoseOfItsProposal => true,
         }
@@ -47,7 +50,7 @@ impl Op {
         let keeper_of = |role| match role {
             Some(Role::Reader) => OneOf(&[Cluster]),
             Some(Role::Oracle) => OneOf(&[Risk]),
-            Some(Role::Operator | Role::Owner | Role::Trader) | None => EveryRole,
+            Some(Role::Operator | Role::Owner | Role::Trader | Role::Risk) | None => EveryRole,
         };
         match self {
             Self::Admin(admin) => admin.authority(),
@@ -94,7 +97,11 @@ impl Admin {
             | Self::FundInsurance(amount)
             | Self::WithdrawFees(amount) => (OneOf(&[Custody]), Moves(amount)),
             // An owner can withdraw all that the account has.
-            Self::GrantOwner { .. } => (OneOf(&[Custody]), ChangesKeys),
+            Self::GrantOwner { .. } | Self::Recover { .. } => (OneOf(&[Custody]), ChangesKeys),
+            // It sets the account's status, and names where all its money goes.
+            Self::CloseAccount(_) => (AllOf(&[Custody, Risk]), ChangesKeys),
+            Self::CancelRecovery { .. } => (OneOf(&[Custody, Risk]), Routine),
+            Self::SetRecoveryDelay(_) => (EveryRole, ChangesKeys),
             // Withdrawals would then pass no cap and no approval.
             Self::SetTwoStepWithdrawals { on: false } => (OneOf(&[Custody]), ChangesKeys),
             Self::GrantReader { .. } | Self::SetTwoStepWithdrawals { on: true } => {
@@ -125,6 +132,7 @@ impl Admin {
             Self::SetOperator { .. } => (EveryRole, ChangesKeys),
             Self::SetSafeguards(safeguards) => (EveryRole, Sets(safeguards)),
             Self::Approve(_) | Self::Retract(_) => (ThoseOfItsProposal, Routine),
+            Self::KeepFirmLimits { .. } => NO_OPERATORS,
         }
     }
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 /// The number in every greeting and in every logon's signed text, whatever the version.
 pub const GREETING_VERSION: u16 = 1;
 /// The oldest version that a logon may ask for.
-pub const CLIENT_PROTOCOL_OLDEST: u16 = 4;
+pub const CLIENT_PROTOCOL_OLDEST: u16 = 5;
 /// The newest.
 pub const CLIENT_PROTOCOL_NEWEST: u16 = 5;
 /// The largest frame from a client that has not proved a key.
@@ -41,7 +41,7 @@ pub fn is_control_in_doubt(error: &str) -> bool {
 pub enum ToGateway {
     /// The first message. Without credentials, the connection may read only what is public.
     /// `seen` is the last block that the client has heard of, from any gateway. Nothing is judged
-    /// or answered as of an earlier one. Version 5 may end the message with that block's time.
+    /// or answered as of an earlier one. The message may end with that block's time.
     Logon {
         version: u16,
         seen: BlockId,
@@ -69,6 +69,8 @@ pub enum ToGateway {
     Ping,
     /// Comes just before a logon whose `seen` is not of the original history.
     History(crate::HistoryId),
+    /// Starts a watch, which begins with a snapshot, or ends it. It needs rules 7.
+    Watch { watch: crate::Watch, on: bool },
 }
 
 /// Proof of a key, and what to resume.
@@ -116,7 +118,8 @@ pub enum FromGateway {
     Block(BlockHead),
     /// A followed stream's next item. An update that names a request *acknowledges* it.
     Item(StreamItem),
-    /// *Acknowledges* a request whose update is not part of what this connection follows.
+    /// *Acknowledges* a request with its whole answer, if no item that is yet to come on this connection has that.
+    /// It is never a part of a stream.
     Answered(Update),
     /// The request is *refused*: it has not run and never will.
     Refused { seq: u64, why: Refusal },
@@ -146,14 +149,16 @@ pub enum FromGateway {
     Reserved17(codec::Reserved),
     /// The blocks from here on are of this history, which keeps all that the client has seen.
     History(crate::HistoryId),
-    /// Stands for [`Self::Status`] in version 4.
-    Status4 { id: u64, status: crate::protocol_4::ClusterStatus4 },
+    #[doc(hidden)]
+    Reserved19(codec::Reserved),
     /// Answers [`ToGateway::Status`].
     Status {
         id: u64,
         #[serde(with = "codec::as_json")]
         status: ClusterStatus,
     },
+    /// The next item of a watch.
+    Watched(crate::Watched),
 }
 
 /// Consecutive trades of one market and block, in a third of the bytes that their items take.
@@ -325,6 +330,8 @@ pub struct ClusterStatus {
     pub build: String,
     /// The newest rules that the gateway supports.
     pub newest_rules: crate::Rules,
+    /// The oldest rules under which it takes requests.
+    pub oldest_rules: crate::Rules,
     /// The rules in force.
     pub rules: crate::Rules,
     /// The time since it passed on `head`, or else since it started.

@@ -1,6 +1,14 @@
 //! The one encoding of messages: `postcard`, alone or as a packed run.
 
+mod quick_read;
+mod quick_write;
+#[cfg(test)]
+mod samples;
+mod strands;
 mod writer;
+
+pub use quick_write::{encode_event, encode_head, encode_trade, encode_turn};
+pub use strands::Strand;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -140,12 +148,21 @@ impl<T: DeserializeOwned> Packed<T> {
 
     /// Each item, and then an error if a damaged length ended the run early.
     pub fn iter_whole(&self) -> impl Iterator<Item = Result<T, Malformed>> {
+        self.read_whole(|item, _| decode(item))
+    }
+
+    /// `read` gets an item's bytes, and the same with all that follow.
+    #[inline(always)]
+    fn read_whole(
+        &self,
+        read: impl Fn(&[u8], &[u8]) -> Result<T, Malformed>,
+    ) -> impl Iterator<Item = Result<T, Malformed>> {
         let mut rest = Some(&self.bytes[..]);
         std::iter::from_fn(move || {
-            let item = decode_prefix::<&[u8]>(rest.take().filter(|rest| !rest.is_empty())?);
-            Some(item.and_then(|(item, tail)| {
+            let all = rest.take().filter(|rest| !rest.is_empty())?;
+            Some(decode_prefix::<&[u8]>(all).and_then(|(item, tail)| {
                 rest = Some(tail);
-                decode(item)
+                read(item, &all[all.len() - tail.len() - item.len()..])
             }))
         })
     }
@@ -194,6 +211,7 @@ impl<T> Packer<T> {
     }
 
     /// Appends an item whose encoding `write` adds to the buffer.
+    #[inline(always)]
     pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         // Most items are short, so write after a one-byte length and move the few that are not.
         let at = self.bytes.len();
@@ -203,8 +221,17 @@ impl<T> Packer<T> {
         if length < 0x80 {
             self.bytes[at] = length as u8;
         } else {
-            self.bytes.splice(at..=at, encode(&length));
+            self.widen_length(at, length);
         }
+    }
+
+    /// Writes the last item's length where one byte was kept for it.
+    #[inline(never)]
+    fn widen_length(&mut self, at: usize, length: usize) {
+        let (word, bytes) = writer::short_number(length as u64);
+        self.bytes.resize(at + bytes + length, 0);
+        self.bytes.copy_within(at + 1..at + 1 + length, at + bytes);
+        self.bytes[at..at + bytes].copy_from_slice(&word.to_le_bytes()[..bytes]);
     }
 
     /// Appends an item that is already encoded.

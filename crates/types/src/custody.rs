@@ -49,7 +49,7 @@ pub struct CustodyStep {
     pub account: AccountId,
     /// That of the request, or of the deposit.
     pub reference: Reference,
-    /// What was requested, or has been recovered. It is never negative.
+    /// What was requested, or is reversed. It is never negative. Before rules 7, a reversal told only what it had recovered.
     pub amount: Atoms,
     /// What has happened.
     pub step: CustodyStepKind,

@@ -3,11 +3,9 @@
 //! `postcard` gives no lengths, so an unknown variant would leave the rest of a message unreadable.
 //! An event that version 4 lacks is therefore wrapped in an [`Envelope`], wherever it is sent or stored.
 
-use crate::{Event, codec, protocol_4::StandIn};
+use crate::{Event, codec, stand_ins::StandIn};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-/// The position of [`Event::Unknown`]. An encoding without this byte holds no envelope.
-pub const ENVELOPE_TAG: u8 = 26;
+use std::cell::Cell;
 
 /// An event that not every reader knows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +31,35 @@ impl<'de> Deserialize<'de> for Plain<Event> {
     }
 }
 
-impl Envelope {
-    #[cold]
-    fn wrap(event: &Event, stand_in: Option<&Event>) -> Event {
-        let encode = |event: &Event| codec::encode(&Plain(event)).into();
-        Event::Unknown(Box::new(Self { event: encode(event), stand_in: stand_in.map(encode) }))
-    }
+/// The position of [`Event::Unknown`].
+pub(crate) const ENVELOPE_TAG: u32 = 26;
 
-    #[cold]
+/// Is encoded as [`bytes::Bytes`] are.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.0)
+    }
+}
+
+/// Writes what [`Event::Unknown`] would. Every taker has two such events, so it allocates nothing.
+#[inline(never)]
+fn wrap<S: Serializer>(event: &Event, stand_in: Option<&Event>, to: S) -> Result<S::Ok, S::Error> {
+    thread_local!(static ROOM: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut room = ROOM.take();
+    room.clear();
+    codec::encode_into(&Plain(event), &mut room);
+    let length = room.len();
+    stand_in.inspect(|it| codec::encode_into(&Plain(*it), &mut room));
+    let fields = (Raw(&room[..length]), stand_in.map(|_| Raw(&room[length..])));
+    let written = to.serialize_newtype_variant("Event", ENVELOPE_TAG, "unknown", &fields);
+    ROOM.set(room);
+    written
+}
+
+impl Envelope {
+    #[inline(never)]
     fn open(self: Box<Self>) -> Event {
         let decode = |bytes: &[u8]| codec::decode::<Plain<Event>>(bytes).ok().map(|it| it.0);
         let known = decode(&self.event).or_else(|| decode(self.stand_in.as_ref()?));
@@ -58,7 +77,7 @@ impl Serialize for Event {
         };
         match to.is_human_readable() || matches!(self, Self::Unknown(_)) {
             true => Self::serialize(self, to),
-            false => Self::serialize(&Envelope::wrap(self, stand_in.as_ref()), to),
+            false => wrap(self, stand_in.as_ref(), to),
         }
     }
 }
@@ -76,7 +95,7 @@ impl<'de> Deserialize<'de> for Event {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{client_wire::FromGateway, *};
+    use crate::*;
 
     /// An event of some later release, at a position that this one does not have.
     fn later(stand_in: Option<Event>) -> Event {
@@ -100,23 +119,15 @@ mod tests {
 
     #[test]
     fn a_reader_that_knows_the_event_gets_it_and_not_its_stand_in() {
-        let event = Event::KeyAdded(KeyId(3));
-        let bytes = codec::encode(&Envelope::wrap(&event, Some(&Event::Done)));
-        assert_eq!(bytes, [ENVELOPE_TAG, 2, 7, 3, 1, 1, 5]);
+        let event = Event::Rejected { client_id: None, reason: Reject::TooManyMatches };
+        let bytes = codec::encode(&event);
+        assert_eq!(bytes, [26, 3, 4, 0, 38, 1, 3, 4, 0, 16]);
         assert_eq!(codec::decode(&bytes), Ok(event));
     }
 
     #[test]
     fn an_operators_action_of_rules_6_is_told_in_an_envelope() {
         let event = Event::Administered(Admin::WaiveExits { program: AccountId(7) }.into());
-        assert_eq!(codec::encode(&event)[0], ENVELOPE_TAG);
-    }
-
-    #[test]
-    fn a_client_of_version_4_gets_no_envelope_and_no_empty_update() {
-        let told = |events: &[Event]| FromGateway::Answered(update(events.to_vec()));
-        let known = Event::KeyAdded(KeyId(3));
-        assert_eq!(told(&[later(None), known.clone()]).for_protocol_4(), told(&[known]));
-        assert_eq!(told(&[later(None)]).for_protocol_4(), told(&[Event::Done]));
+        assert_eq!(u32::from(codec::encode(&event)[0]), ENVELOPE_TAG);
     }
 }

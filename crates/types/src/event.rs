@@ -43,6 +43,10 @@ pub enum RemoveReason {
     Bracket,
     /// A new order has taken its place.
     Superseded,
+    /// It was held, and its placing has been rejected at its turn.
+    Rejected(Reject),
+    /// The account's own firm has turned its kill switch on, or has set a limit that forbids the order.
+    Firm,
 }
 
 /// Why collateral changed other than by a fill.
@@ -146,7 +150,7 @@ pub enum Reject {
     MarginShort,
     #[error("not enough cash")]
     CashShort,
-    #[error("the position would pass the market's limit")]
+    #[error("the position would pass the market's limit, or the firm's own")]
     PositionLimit,
     #[error("too many open orders")]
     OpenOrderLimit,
@@ -189,7 +193,7 @@ pub enum Reject {
     )]
     WithdrawalsHeld,
     #[error(
-        "the account still owes a withdrawal from before a restore or a reversed deposit, and may only cancel and reduce"
+        "the account, or a fund that it would pay into, still owes a withdrawal from before a restore or a reversed deposit, and may only cancel and reduce"
     )]
     OwesWithdrawal,
     #[error("that takes a second operator's key with the same roles")]
@@ -214,6 +218,22 @@ pub enum Reject {
     AccountRestricted,
     #[error("the account has made as many transfers as a day allows")]
     TooManyTransfers,
+    #[error("the firm's kill switch has blocked this account")]
+    Blocked,
+    #[error("the firm allows only reduce-only orders in this market")]
+    MarketNotAllowed,
+    #[error("the order is larger than the firm allows")]
+    OrderTooLarge,
+    #[error("that needs the safeguards to be on")]
+    NeedsSafeguards,
+    #[error("an operator's key is newer than the account's delay for recoveries")]
+    KeyTooNew,
+    #[error("the account has no pending recovery")]
+    NoRecovery,
+    #[error("the account has vault shares, owns a program or has paid a deposit for memory")]
+    TiedToProgram,
+    #[error("the account is closed, or is being closed")]
+    AccountClosed,
 }
 
 /// Something that happened to an account.
@@ -297,6 +317,15 @@ pub enum Event {
     CustodyStep(Box<crate::CustodyStep>),
     /// Consequence, for the venue's account: how much of a deposit its reversals have yet to recover.
     Unrecovered(Box<Atoms>),
+    /// Consequence, at the end of an answer: so many of its orders are held, and each will have a turn in this block.
+    /// The result of an immediate one is `Done` so far.
+    Held { orders: u32 },
+    /// Consequence, at the start of an update: the rest of that is what a held order's turn did to its account.
+    Turn(Box<crate::Turn>),
+    /// Consequence, also for the venue's account: a step in giving the account a new owner.
+    Recovery(Box<crate::RecoveryStep>),
+    /// Consequence, also for the venue's account: the closing of the account has reached another stage.
+    Closing(Box<crate::Closing>),
 }
 
 /// What an order has traded in all. With it, the order's last events are enough to tell its size.
@@ -335,6 +364,10 @@ impl Event {
                 | Self::ProgramChanged(_)
                 | Self::CustodyStep(_)
                 | Self::Unrecovered(_)
+                | Self::Held { .. }
+                | Self::Turn(_)
+                | Self::Recovery(_)
+                | Self::Closing(_)
                 | Self::Declined { .. }
                 | Self::Frozen { .. }
         )

@@ -27,6 +27,8 @@ pub enum Role {
     Operator,
     /// Only reads its account, or every account if that is the venue's. A token is its secret.
     Reader,
+    /// Sets a firm's kill switch and limits, cancels and reads, but cannot trade. Only on a master.
+    Risk,
 }
 
 impl Role {

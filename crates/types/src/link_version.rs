@@ -5,7 +5,7 @@
 //! [`LinkMessage`]. Raise `oldest`, and delete that form, a release later.
 
 use crate::codec::{self, Malformed};
-use crate::node_wire::{ControlReply, FromReplica, ToReplica};
+use crate::node_wire::{FromReplica, ToReplica};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// One version of every message between nodes.
@@ -22,8 +22,8 @@ pub struct LinkVersions {
 }
 
 impl LinkVersions {
-    /// This build's.
-    pub const SPOKEN: Self = Self { newest: LinkVersion(6), oldest: LinkVersion(4) };
+    /// This build's: one version for this release, and one for the last. Replicas tell each other's releases apart by them.
+    pub const SPOKEN: Self = Self { newest: LinkVersion(7), oldest: LinkVersion(6) };
 
     /// The highest version in both ranges.
     pub fn agree(self, other: Self) -> Option<LinkVersion> {
@@ -54,27 +54,7 @@ pub trait LinkMessage: Serialize + DeserializeOwned {
 }
 
 impl LinkMessage for ToReplica {}
-impl LinkMessage for FromReplica {
-    fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
-        match self {
-            Self::Controlled { id, result: Ok(reply) } if version < LinkVersion(5) => {
-                let mut reply = reply.clone();
-                reply.downgrade();
-                codec::encode_into(&Self::Controlled { id: *id, result: Ok(reply) }, out);
-            }
-            _ => codec::encode_into(self, out),
-        }
-    }
-
-    fn decode(_version: LinkVersion, bytes: &[u8]) -> Result<Self, Malformed> {
-        Ok(match codec::decode(bytes)? {
-            Self::Controlled { id, result } => {
-                Self::Controlled { id, result: result.map(ControlReply::upgraded) }
-            }
-            same => same,
-        })
-    }
-}
+impl LinkMessage for FromReplica {}
 
 /// A sign of life.
 impl LinkMessage for () {}

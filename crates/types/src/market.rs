@@ -35,17 +35,43 @@ pub struct MarketTerms {
     pub position_max: Lots,
 }
 
-impl Default for MarketTerms {
-    fn default() -> Self {
-        Self {
-            leverage_max: 20,
-            maintenance: Ppm(30_000),
-            backstop: Ppm(20_000),
+impl MarketTerms {
+    /// Those of a market that a restore lists only to use up its number. They are in the state's hash.
+    pub const OF_A_PLACEHOLDER: Self = Self {
+        leverage_max: 20,
+        maintenance: Ppm(30_000),
+        backstop: Ppm(20_000),
+        liquidation_fee: Ppm(5_000),
+        maker_fee: Ppm(100),
+        taker_fee: Ppm(400),
+        position_max: Lots(1 << 40),
+    };
+
+    /// The maintenance rate that Hyperliquid's clients derive from a market's highest leverage. It is
+    /// rounded down, so that no liquidation comes sooner than they expect.
+    pub fn implied_maintenance(leverage_max: u16) -> Ppm {
+        Ppm(500_000 / i32::from(leverage_max.max(1)))
+    }
+
+    /// A new market's. A margin rate that is not given follows from the highest leverage.
+    pub fn of_a_new_market(given: crate::SomeTerms) -> Self {
+        let leverage_max = given.leverage_max.unwrap_or(20);
+        let maintenance = given.maintenance.unwrap_or(Self::implied_maintenance(leverage_max));
+        given.over(Self {
+            leverage_max,
+            maintenance,
+            backstop: Ppm(maintenance.0 - maintenance.0 / 5),
             liquidation_fee: Ppm(5_000),
             maker_fee: Ppm(100),
             taker_fee: Ppm(400),
             position_max: Lots(1 << 40),
-        }
+        })
+    }
+}
+
+impl Default for MarketTerms {
+    fn default() -> Self {
+        Self::of_a_new_market(Default::default())
     }
 }
 

@@ -223,20 +223,10 @@ pub enum ControlReply {
     Reserved2(codec::Reserved),
     /// What to sign with the next control on this link.
     Challenge(crate::Challenge),
-    /// Stands for [`Self::Status`] in version 4, of links too.
-    Status4(Box<crate::protocol_4::ReplicaStatus4>),
+    #[doc(hidden)]
+    Reserved4(codec::Reserved),
     /// How the replica is.
     Status(#[serde(with = "codec::as_json")] Box<ReplicaStatus>),
-}
-
-impl ControlReply {
-    /// The same reply, with a status of version 4 in today's shape.
-    pub fn upgraded(self) -> Self {
-        match self {
-            Self::Status4(status) => Self::Status(Box::new((*status).into())),
-            same => same,
-        }
-    }
 }
 
 /// A replica's part in the cluster.
@@ -333,7 +323,7 @@ pub struct Lead {
     pub reason: String,
     /// What is left of the time for which an operator has put the lead here.
     pub held_for: Option<Millis>,
-    /// How long the network and pauses would delay an order, under each voter that could lead.
+    /// What clients would wait for the network and the leader, under each voter that could lead.
     pub delays_us: Vec<(NodeId, u64)>,
 }
 
@@ -385,6 +375,8 @@ pub struct Vitals {
     pub silent_oracles: Vec<crate::KeyId>,
     /// How long the oldest queued call has waited, up to the moment of this status.
     pub call_wait_ms: u64,
+    /// The same in fast blocks, which leaves outages out. Release 0.6.0 does not say.
+    pub call_wait_blocks: Option<u64>,
     /// Whether the insurance fund has less than it owes.
     pub has_bad_debt: bool,
     /// The insurance fund.

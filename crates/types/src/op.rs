@@ -168,6 +168,26 @@ pub enum Op {
     Bracket(Box<crate::Bracket>),
     /// As `Modify`, but for another trigger or tag it places a new order instead of the old one.
     Supersede(Box<Modify>),
+    /// Changes the kill switch or the limits of one account of the sender's family, or else of the whole family.
+    /// The sender must be its master.
+    SetFirmLimits { account: Option<AccountId>, changes: Box<[crate::FirmChange]> },
+    /// Stops the pending [recovery](crate::KeyRecovery) of the sender's account.
+    VetoRecovery,
+}
+
+impl Lots {
+    const IN_ALL: u64 = 1 << 62;
+
+    /// For a replace: the size that the order is to have together with what it has traded by then.
+    pub fn in_all(self) -> Self {
+        Self(self.0 | Self::IN_ALL)
+    }
+
+    /// The total that it states, if it comes from [`Self::in_all`].
+    #[inline(always)]
+    pub fn total(self) -> Option<Self> {
+        (self.0 & Self::IN_ALL != 0).then_some(Self(self.0 & !Self::IN_ALL))
+    }
 }
 
 /// A live order as its sender wants it to be.
@@ -212,6 +232,18 @@ impl Op {
     /// [needs](Self::needs_running_lease) that lease and it has ended.
     pub fn under_lease(session: SessionId) -> Self {
         Self::Disconnect { session, seq: 0 }
+    }
+
+    /// Cancels nothing. After the items of a wallet's action, it says that this token stands for the signature. The
+    /// action then runs only while the token is live.
+    pub fn under_token(token: KeyId) -> Self {
+        Self::cancel(ClientOrderId(crate::TOKEN_MARK << u32::BITS | u64::from(token.0)))
+    }
+
+    /// After a wallet's lease, it ends that wallet's lease in another session for good, and spares the quotes in the
+    /// new one's markets. It does nothing if the new one was rejected.
+    pub fn replacing_lease(session: SessionId) -> Self {
+        Self::Disconnect { session, seq: u64::MAX }
     }
 
     /// Whether, if it is sent under a lease, it runs only while that does.
@@ -290,4 +322,14 @@ pub enum Admin {
     SetAccountCeilings { account: AccountId, ceilings: crate::SomeAccountLimits },
     /// Lets the delay of a program's announced upgrade run although some of its users cannot leave.
     WaiveExits { program: AccountId },
+    /// Keeps what a firm had set in blocks that a restore abandons. No operator's key can send it.
+    KeepFirmLimits { scope: crate::FirmScope, limits: crate::FirmLimits },
+    /// Begins a [recovery](crate::KeyRecovery), once a second key has approved it.
+    Recover { account: AccountId, key: PublicKey },
+    /// Stops an account's pending one.
+    CancelRecovery { account: AccountId },
+    /// Sets their delay for the accounts that are opened from now on, and lengthens every shorter one.
+    SetRecoveryDelay(Millis),
+    /// Begins the [closing](crate::Closing) of an account, or changes its terms.
+    CloseAccount(crate::ClosingTerms),
 }

@@ -54,6 +54,8 @@ pub enum Scope {
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Senders {
     OwnerOrTrader,
+    OwnerTraderOrRisk,
+    OwnerOrRisk,
     Owner,
     OwnerOrOperator,
     Oracle,
@@ -66,6 +68,8 @@ impl Senders {
     pub fn include(self, role: Option<Role>) -> bool {
         role.is_some_and(|role| match self {
             Self::OwnerOrTrader => matches!(role, Role::Owner | Role::Trader),
+            Self::OwnerTraderOrRisk => matches!(role, Role::Owner | Role::Trader | Role::Risk),
+            Self::OwnerOrRisk => matches!(role, Role::Owner | Role::Risk),
             Self::Owner => role == Role::Owner,
             Self::OwnerOrOperator => matches!(role, Role::Owner | Role::Operator),
             Self::Oracle => role == Role::Oracle,
@@ -144,7 +148,8 @@ impl Op {
                 | Funds::ReverseDeposit(_)
                 | Funds::WithdrawFees(_) => Scope::Others,
             },
-            Self::SetPrices(_) | Self::Admin(_) => Scope::Others,
+            Self::SetPrices(_) | Self::Admin(_) | Self::SetFirmLimits { .. } => Scope::Others,
+            Self::VetoRecovery => Scope::Others,
         }
     }
 
@@ -169,11 +174,13 @@ impl Op {
             Self::Modify(modify) | Self::Supersede(modify) => {
                 (AddsRisk, OwnerOrTrader, Some(&modify.name))
             }
-            Self::Cancel(order) => (Cancels, OwnerOrTrader, Some(order)),
-            Self::CancelAll { .. }
-            | Self::SetDeadMan { .. }
-            | Self::CancelOnDisconnect(_)
-            | Self::Disconnect { .. } => (Cancels, OwnerOrTrader, None),
+            Self::Cancel(order) => (Cancels, OwnerTraderOrRisk, Some(order)),
+            Self::CancelAll { .. } => (Cancels, OwnerTraderOrRisk, None),
+            Self::SetFirmLimits { .. } if self.is_kill() => (Cancels, OwnerOrRisk, None),
+            Self::SetFirmLimits { .. } => (Other, OwnerOrRisk, None),
+            Self::SetDeadMan { .. } | Self::CancelOnDisconnect(_) | Self::Disconnect { .. } => {
+                (Cancels, OwnerOrTrader, None)
+            }
             Self::SetLeverage { .. }
             | Self::AdjustIsolated { .. }
             | Self::Protect { .. }
@@ -201,6 +208,7 @@ impl Op {
             Self::OpenSubAccount(_) | Self::ApproveAgent(_) => (Other, Owner, None),
             Self::AddKey(_) => (Other, OwnerOrOperator, None),
             Self::RevokeKey(_) => (Revokes, OwnerOrOperator, None),
+            Self::VetoRecovery => (Revokes, Owner, None),
             Self::SetPrices(_) => (Prices, Oracle, None),
             Self::Admin(_) => (Operates, Operator, None),
             Self::Withdraw(_) => (Withdraws, Owner, None),

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most orders, levels or history items in one reply.
 pub const PAGE_MAX: u32 = 5_000;
+/// A [`Reply::Directory`] ends with this many accounts, or once their keys and positions come to [`PAGE_MAX`].
+pub const DIRECTORY_PAGE: u32 = 1_000;
 /// The most pages of the archive that one [`Query::FirstAnswer`] goes through. Each has an update.
 pub const SEARCH_PAGES_MAX: u32 = 20_000;
 
@@ -85,7 +87,8 @@ pub enum Query {
     /// A key, even if it is revoked, in the account that has the best claim to it: see
     /// `docs/traders/native-api.md`. A gateway asks this for its HTTP clients. Gives [`Reply::Key`].
     Holder { key: PublicKey, among: Among },
-    /// When live orders took their places, for [`PAGE_MAX`] at most. Gives [`Reply::OrderTimes`].
+    /// When live orders took their places, for [`PAGE_MAX`] at most. Of any other order that the venue has named since
+    /// rules 7, it tells the first place. Gives [`Reply::OrderTimes`].
     OrderTimes { account: AccountId, orders: Vec<ClientOrderId> },
     /// The insurance fund's account and positions. Gives [`Reply::Fund`].
     Fund,
@@ -152,11 +155,26 @@ pub enum Query {
     /// [`Reply::Holdings`].
     Holdings { account: AccountId, from: AccountId },
     /// As [`Query::Key`], and whether this session of the key has a lease. Only gateways ask it, at a
-    /// logon. Gives [`Reply::Logon`].
+    /// logon. Gives [`Reply::Logon`], or [`Reply::LeasedLogon`].
     Logon { account: AccountId, key: PublicKey, session: crate::SessionId },
     /// The most that an account could buy and sell as a taker at a market's mark. Gives
     /// [`Reply::LargestTrades`].
     LargestTrades { account: AccountId, market: MarketId },
+    /// What an account owes after a reversal or a restore, with what it must pay for its customer's other
+    /// accounts. Since rules 7. Gives [`Reply::Owed`].
+    Owed(AccountId),
+    /// The kill switches and limits of an account, its sub-accounts and its family. Since rules 7. Gives
+    /// [`Reply::FirmLimits`].
+    FirmLimits(AccountId),
+    /// The sessions that a key remembers. Only gateways ask it, at a FIX logon. Gives [`Reply::Sessions`].
+    Sessions { account: AccountId, key: KeyId },
+    /// An account's delay for recoveries, and what is pending. Since rules 7. Gives [`Reply::Recoveries`].
+    Recoveries(AccountId),
+    /// How far an account's closing has got, and what stands in its way. Only for operators, since rules 7. Gives
+    /// [`Reply::Closing`].
+    Closing(AccountId),
+    /// A page of everybody's orders in some markets. Only gateways ask it. Gives [`Reply::Census`].
+    Census(Box<crate::CensusQuery>),
 }
 
 /// The accounts in which to look for a key.
@@ -206,32 +224,30 @@ impl Query {
         )
     }
 
-    /// The first version, of links and of the client protocol, that has it.
+    /// The first version, of links and of the client protocol, that has it. Nothing older than 5 is spoken.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
         crate::LinkVersion(match self {
-            Key { .. } | Keys(_) | Holder { .. } | Viewers(_) | IsSpent { .. } | Rules => 4,
-            Account(_) | ShownAccount { .. } | Funded(_) | Maker(_) | Movement { .. } => 4,
-            Orders { .. } | Order { .. } | OrderTimes { .. } | Stories { .. } => 4,
-            Markets | Book { .. } | Depth { .. } | Marks | Contexts => 4,
-            Venue | Fund | Liquidatable(_) => 4,
-            Program(_) | Storage { .. } | Memory(_) | QueuePlace(_) | Receipts(_) => 4,
+            Key { .. } | Keys(_) | Holder { .. } | Viewers(_) | IsSpent { .. } | Rules => 5,
+            Account(_) | ShownAccount { .. } | Funded(_) | Maker(_) | Movement { .. } => 5,
+            Orders { .. } | Order { .. } | OrderTimes { .. } | Stories { .. } => 5,
+            Markets | Book { .. } | Depth { .. } | Marks | Contexts => 5,
+            Venue | Fund | Liquidatable(_) => 5,
+            Program(_) | Storage { .. } | Memory(_) | QueuePlace(_) | Receipts(_) => 5,
             Ownership(_) | WakeUps { .. } | Grants(_) | Holdings { .. } => 5,
-            DryRun { call, .. } | TradersDryRun { call, .. }
-                if call.target.first_rules().has_owners() =>
-            {
-                5
-            }
-            DryRun { .. } | TradersDryRun { .. } => 4,
+            DryRun { .. } | TradersDryRun { .. } => 5,
             Schema(_) | Trace { .. } => 5,
-            StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 4,
-            Activity { .. } | Records(_) | Sweep(_) => 4,
+            StreamEnd(_) | CursorBefore { .. } | History { .. } | FirstAnswer(_) => 5,
+            Activity { .. } | Records(_) | Sweep(_) => 5,
             Fees(_) | Operators | Scan(_) => 5,
             Profile(_) | Payees(_) | WithdrawalRequest { .. } | PendingWithdrawals { .. } => 5,
             Permissions(_) | Withdrawals | Withheld(_) | BlockTime(_) | Directory { .. } => 5,
             Receipt(_) | Chart(_) => 5,
-            Logon { .. } => 6,
+            // Gateways refuse these until every replica knows them.
+            Owed(_) | FirmLimits(_) | Recoveries(_) | Closing(_) => 5,
+            Logon { .. } | Sessions { .. } => 6,
             LargestTrades { .. } => 6,
+            Census(_) => 7,
         })
     }
 }
@@ -272,7 +288,7 @@ pub enum Reply {
     /// In market order.
     Funded(Vec<(MarketId, Funded)>),
     Records(crate::RecordsPage),
-    /// None for one that is not live, and before rules 4.
+    /// None for one that cannot be dated, and before rules 4.
     OrderTimes(Vec<Option<OrderTime>>),
     Fund(FundInfo),
     Maker(crate::MakerInfo),
@@ -315,6 +331,20 @@ pub enum Reply {
     },
     /// The purchase and the sale, each with its initial margin.
     LargestTrades([(Lots, Atoms); 2]),
+    Owed(Atoms),
+    /// From rules 7 on, in place of a [`Reply::Logon`] that has a lease.
+    LeasedLogon {
+        key: KeyInfo,
+        /// The number of the request that last renewed the lease.
+        renewed_by: u64,
+        customer: AccountId,
+    },
+    FirmLimits(Box<crate::FirmInfo>),
+    /// Each with the number of its last request.
+    Sessions(Vec<(SessionId, u64)>),
+    Recoveries(crate::RecoveryInfo),
+    Closing(Box<crate::ClosingInfo>),
+    Census(Box<crate::CensusPage>),
 }
 
 impl Reply {
@@ -322,6 +352,7 @@ impl Reply {
     pub fn rows(&self) -> usize {
         match self {
             Self::Orders(it) => it.len(),
+            Self::Census(it) => it.orders.len(),
             Self::Markets(it) => it.len(),
             Self::WakeUps(_, it) => it.len(),
             Self::Holdings(it) => it.shares.len(),

@@ -70,6 +70,8 @@ pub struct Request {
 /// A wallet's action ends with a cancel of an id that no order has. This is that id modulo 1,024
 /// if the action is [bound](Request::is_bound).
 pub const BOUND_MARK: u64 = 1_022;
+/// The upper half of the id by which an action [names a token](Op::under_token). The lower half is that key.
+pub const TOKEN_MARK: u64 = 0x4b45_5354;
 
 impl Request {
     /// Whether its gateway says that the wallet's signature names this venue and account.
@@ -81,6 +83,14 @@ impl Request {
     #[inline]
     pub fn is_too_long(ops: &[Op]) -> bool {
         ops.len() > REQUEST_OPS_MAX + usize::from(Self::lease_named_by(ops).is_some())
+    }
+
+    /// The token that stands for its signature. See [`Op::under_token`].
+    #[inline]
+    pub fn token(&self) -> Option<KeyId> {
+        let ends = 1 + usize::from(Self::lease_named_by(&self.ops).is_some());
+        let Op::Cancel(OrderRef::Id(id)) = self.ops.iter().nth_back(ends)? else { return None };
+        (id.0 >> u32::BITS == TOKEN_MARK).then_some(KeyId(id.0 as u32))
     }
 
     /// The session under whose lease they are sent. See [`Op::under_lease`].
@@ -116,8 +126,8 @@ pub struct UpdateHead {
 
 /// One numbered item of an account's stream.
 ///
-/// An acknowledgement is an update too: it holds everything that the request did to its own
-/// account, fills included. There is no second copy of a result that could disagree.
+/// An answer is an update too: it holds everything that the request did to its own account, but for
+/// the [turns](crate::turn) of its held orders. Its sender gets it with those joined in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     /// Whose it is, and what it answers.

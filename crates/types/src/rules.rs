@@ -15,7 +15,10 @@ impl Rules {
     /// What a log runs under until its first [`crate::Entry::Activate`].
     pub const FIRST: Self = Self(1);
     /// The newest that this build can execute.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
+
+    /// Those of the last release, and the oldest under which a venue takes requests. Older ones only replay.
+    pub const OLDEST_SERVED: Self = Self(Self::NEWEST.0 - 1);
 
     /// Every version that this build can execute, oldest first.
     pub fn supported() -> impl Iterator<Item = Self> {
@@ -64,6 +67,7 @@ impl Rules {
             | Op::RevokeKey(_)
             | Op::SetPrices(_) => Self::FIRST,
             Op::AddKey(grant) if grant.role == crate::Role::Reader => Self::FIRST_WITH_PRIVACY,
+            Op::AddKey(grant) if grant.role == crate::Role::Risk => Self::FIRST_WITH_FIRM_LIMITS,
             Op::AddKey(_) => Self::FIRST,
             Op::Move(it) if it.funds.needs_reference() => Self::FIRST_WITH_SUB_ACCOUNTS,
             Op::OpenSubAccount(_) | Op::ApproveAgent(_) => Self::FIRST_WITH_SUB_ACCOUNTS,
@@ -77,7 +81,9 @@ impl Rules {
             | Op::Disconnect { .. } => Self::FIRST_FOR_MAKERS,
             Op::ReserveMemory { .. } => Self::FIRST_WITH_DEPOSITS,
             Op::Permit { .. } => Self::FIRST_WITH_PERMISSIONS,
+            Op::VetoRecovery => Self::FIRST_WITH_RECOVERIES,
             Op::Bracket(_) | Op::Supersede(_) => Self::FIRST_WITH_BRACKETS,
+            Op::SetFirmLimits { .. } => Self::FIRST_WITH_FIRM_LIMITS,
             Op::Admin(admin) => match **admin {
                 Admin::WithdrawFees(_) => Self::FIRST_WITH_REFERENCES,
                 Admin::OpenAccount { .. }
@@ -90,7 +96,12 @@ impl Rules {
                 | Admin::SetLimits(_) => Self::FIRST,
                 Admin::PauseProgram { .. } => Self::FIRST_WITH_STAYS,
                 Admin::SetUpgradeDelay(_) => Self::FIRST_WITH_OWNERS,
+                Admin::CloseAccount(_) => Self::FIRST_WITH_CLOSINGS,
+                Admin::Recover { .. }
+                | Admin::CancelRecovery { .. }
+                | Admin::SetRecoveryDelay(_) => Self::FIRST_WITH_RECOVERIES,
                 Admin::WaiveExits { .. } => Self(6),
+                Admin::KeepFirmLimits { .. } => Self::FIRST_WITH_FIRM_LIMITS,
                 Admin::Amend(crate::Amendment::Ceilings { .. }) => Self(6),
                 Admin::Amend(_) => Self(4),
                 Admin::SetGuards(_) => Self::FIRST_WITH_GUARDS,
@@ -141,8 +152,16 @@ impl Rules {
     const FIRST_WITH_ROLES: Self = Self(5);
     const FIRST_WITH_OWNERS: Self = Self(5);
     const FIRST_WITH_SUB_ACCOUNTS: Self = Self(5);
+    const FIRST_WITH_RECOVERIES: Self = Self(7);
+    const FIRST_WITH_CLOSINGS: Self = Self(7);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
+    const FIRST_WITH_FIRM_LIMITS: Self = Self(7);
+
+    /// A firm has a kill switch, [limits](crate::FirmLimits) of its own, and [keys](crate::Role::Risk) that set them.
+    pub fn has_firm_limits(self) -> bool {
+        self >= Self::FIRST_WITH_FIRM_LIMITS
+    }
 
     /// A [restore](crate::Entry::Restore) holds withdrawals, takes paid ones again, and begins a new
     /// [`crate::Generation`] of numbers. Before, money could leave at once, and numbers went on in turn.
@@ -319,10 +338,45 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// Such an order also keeps its id, and its fills stay with the request that placed it. Before, it got a new id,
+    /// and its fills were the replace's.
+    pub fn shrinks_keep_ids(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// A held order's [turn](crate::Turn) is an update of its own, so fills are told in the order of their trades. The
+    /// order is rejected there if its request has expired, or if it is immediate and a live order has taken its id.
+    pub fn tells_turns_apart(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// Every node has [watches](crate::Watch), and events tell each order's place in its queue as they happen.
+    pub fn has_watches(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// An agent's end and a dead-man switch that a close reaches come before its held orders' turns. Before, those
+    /// orders traded first, however late the close was.
+    pub fn keeps_deadlines_before_turns(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// The ids that the venue chooses are [unique on the venue](crate::OrderNames), and it chooses a ladder's too.
+    /// Before, each account's began at the same number.
+    pub fn names_orders_across_accounts(self) -> bool {
+        self >= Self(7)
+    }
+
     /// A request's operations use up [order ids](Op::order_ids) whatever their results. Before, only an
     /// accepted order took one, so each id depended on all earlier results.
     pub fn numbers_by_place(self) -> bool {
         self >= Self(5)
+    }
+
+    /// Orders may be accepted in stages, straight into their books, or as rungs. No result depends on that. Earlier
+    /// rules only replay, so those paths need not know them.
+    pub fn has_fast_paths(self) -> bool {
+        self >= Self(6)
     }
 
     /// An account that has met too many orders in vain is limited in all its orders that could take. Before, an
@@ -334,6 +388,12 @@ impl Rules {
     /// A mark that can liquidate makes triggers due, and is told. Before, only a block's last mark did either.
     pub fn heeds_every_mark(self) -> bool {
         self >= Self(5)
+    }
+
+    /// A budget only delays stops: a market remembers the marks whose triggers it has yet to make due, and a doom
+    /// spares the exits of the next position. Before, those triggers missed their mark, and those exits went.
+    pub fn drops_no_stops(self) -> bool {
+        self >= Self(7)
     }
 
     /// Funding counts a quote of any age up to the price that takers were shown, and is an hourly rate.
@@ -364,6 +424,12 @@ impl Rules {
         self >= Self(5)
     }
 
+    /// The closes find the exact rate of the venue's debt, return what withdrawals have left beyond it, and end the
+    /// credit for late money that is lost. Before, nothing came back until all the debt was covered.
+    pub fn returns_excess_shares(self) -> bool {
+        self >= Self(7)
+    }
+
     /// Money is taken back from isolated pools too, and a family has its late money in common. Before, only cross
     /// pools paid, and each account had its own.
     pub fn reaches_all_pools(self) -> bool {
@@ -373,6 +439,29 @@ impl Rules {
     /// An account owes what a reversal could not recover. Before, it could withdraw any money that came later.
     pub fn pursues_reversals(self) -> bool {
         self >= Self(6)
+    }
+
+    /// A reversal tells custody of its whole deposit, and binds all the customer's accounts at once. Before, it
+    /// told what had been recovered, and the other accounts were free until the close.
+    pub fn reverses_whole_deposits(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// After a move of the marks, a cross pool that is short of initial margin loses quotes. Before, they stayed until
+    /// a taker met one, or the pool was liquidated.
+    pub fn trims_short_pools(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// The fund takes over a wave's pools once all of them have met the book. Before, each was taken over in its turn.
+    pub fn takes_over_in_waves(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// An account that owes loses the quotes that could open a position, and the resting exits that could not fill.
+    /// There is [`crate::Query::Owed`]. Before, they stayed, and the quotes' margin kept the debt from being collected.
+    pub fn pulls_debtors_quotes(self) -> bool {
+        self >= Self(7)
     }
 
     /// A takeover, what stopped a fill-or-kill order, and an account's limit that would have no
@@ -675,6 +764,32 @@ impl Rules {
         self >= Self::FIRST_WITH_OWNERS
     }
 
+    /// A fund's upgrade waits for twice its lock-up, and for each restricted holder. Before, announcing one
+    /// could halve a lock-up, and only a holder that had called the fund counted.
+    pub fn waits_for_holders(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// An upgrade waits while a lender that the program owes is paused, since no share has a price then.
+    pub fn waits_for_lenders(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// No call pays into a fund that owes the venue. Before, a newcomer paid a price that left the debt out.
+    pub fn closes_indebted_funds(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// What a program measures or appraises is net of the account's debt to the venue. Before, that counted as its own.
+    pub fn nets_debts_for_programs(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// A program can use up gas to a total that it names, so that its gas does not show its branches.
+    pub fn pads_gas(self) -> bool {
+        self >= Self(7)
+    }
+
     /// An account without free margin gets gas on credit, to leave a program. Before, it was locked in.
     pub fn lends_gas(self) -> bool {
         self >= Self(6)
@@ -712,6 +827,11 @@ impl Rules {
         self >= Self(5)
     }
 
+    /// A [`crate::Memo`] names each new sub-account's master, so that the records tell a restore whose it was.
+    pub fn records_masters(self) -> bool {
+        self >= Self(7)
+    }
+
     /// A step back moves the ends of grants, agents and proposals too. Before, they lasted longer, or came back.
     pub fn moves_every_deadline(self) -> bool {
         self >= Self(6)
@@ -727,6 +847,44 @@ impl Rules {
     /// socket has posted no later order.
     pub fn ties_actions_to_leases(self) -> bool {
         self >= Self(6)
+    }
+
+    /// A wallet's lease takes over only from one that it [names](Op::replacing_lease). Before, it did so from any
+    /// earlier one, even another process's.
+    pub fn names_replaced_leases(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// An action can be sent [under a token](Op::under_token), so a socket needs only one logon.
+    pub fn ties_actions_to_tokens(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// Only a quote that is placed makes a lease that has ended pull again. Before, a rejected one did too.
+    pub fn pulls_again_only_for_placed_quotes(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// A logon tells a gateway which request last renewed the session's lease. Before, a connection that ended
+    /// while it was still resending earlier requests was taken for an old one, and left its quotes.
+    pub fn tells_logons_the_last_renewal(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// A replace can state its order's size [with what has filled](crate::Lots::in_all). Such a size was out of range.
+    pub fn replaces_by_total(self) -> bool {
+        self >= Self(7)
+    }
+
+    /// Two operators' keys can [recover](crate::KeyRecovery) an account. An operator's key that was added without approval
+    /// keeps owners from being granted for as long. Before, its maker could approve that with it at once.
+    pub fn has_recoveries(self) -> bool {
+        self >= Self::FIRST_WITH_RECOVERIES
+    }
+
+    /// The operator can [close](crate::Closing) an account.
+    pub fn closes_accounts(self) -> bool {
+        self >= Self::FIRST_WITH_CLOSINGS
     }
 
     /// A mass quote must fit in what is left of the rate limit. It used to need only 1 of that.

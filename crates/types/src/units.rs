@@ -149,31 +149,6 @@ impl AccountId {
     pub const VENUE: Self = Self(0);
 }
 
-impl ClientOrderId {
-    /// In an address's request, asks the venue to [number](Self::numbered) a new order.
-    pub const TO_BE_NUMBERED: Self = Self(u64::MAX);
-    /// A prime, so that the round numbers after a restore do not fall on earlier ones.
-    const RUNS: u64 = (1 << 42) - 11;
-
-    /// The venue's id for the order at place `at` of a request that began to run when update `due`
-    /// was its account's next. It is below 2^53, so JavaScript reads it exactly.
-    pub fn numbered(due: UpdateSeq, at: usize) -> Self {
-        Self((1 << 52) + due.0 % Self::RUNS * 1_024 + at as u64)
-    }
-
-    /// Whether it is one that the venue gives out. Such an id names one order, for good.
-    pub fn is_numbered(self) -> bool {
-        self.0 >> 52 == 1
-    }
-
-    /// Whether the venue gave it out after this update of its account. It may miss one that came
-    /// before a restore, or billions of updates earlier.
-    pub fn was_numbered_after(self, update: UpdateSeq) -> bool {
-        let due = self.0 % (1 << 52) / 1_024;
-        (1..1 << 32).contains(&((due + Self::RUNS - update.0 % Self::RUNS) % Self::RUNS))
-    }
-}
-
 impl Atoms {
     /// Decimal places between an atom and one unit of the settlement currency.
     pub const DECIMALS: u32 = 6;

@@ -4,7 +4,13 @@ use crate::Lender;
 use crate::collateral::{Haircut, Pledge};
 use crate::pool::{Debt, Loan};
 use kestrel_example_messages::lender::Credit;
-use kestrel_program::{Atoms, act};
+use kestrel_program::{AccountId, Atoms, act, with_even_gas};
+
+/// More than looking at one live line takes, in a pool without collateral and in one with it.
+const LINE_GAS: u64 = 25_000;
+const PLEDGED_LINE_GAS: u64 = 80_000;
+/// Likewise asking the vault for its haircut, which one call does once.
+const HAIRCUT_GAS: u64 = 150_000;
 
 /// How a borrower's credit stands.
 pub enum Line {
@@ -29,6 +35,28 @@ impl Lender<'_> {
         matches!(self.terms.credit, Credit::Accounts(_))
     }
 
+    /// The accounts whose lines it watches.
+    pub fn lines(&self) -> &[AccountId] {
+        match &self.terms.credit {
+            Credit::Accounts(all) if self.terms.credit_limit > 0 => all,
+            _ => &[],
+        }
+    }
+
+    /// Looks at so many lines. The call's gas, and why it was slow, show neither which are drawn nor how they stand.
+    pub fn discreetly<T: Default>(&self, lines: usize, look: impl FnOnce() -> T) -> T {
+        if lines == 0 {
+            return T::default();
+        }
+        // Otherwise gas would be late, and the call would wait for settling, only from the first drawn line on.
+        _ = act::appraise(self.context.program);
+        let gas = match self.terms.collateral {
+            None => lines as u64 * LINE_GAS,
+            Some(_) => lines as u64 * PLEDGED_LINE_GAS + HAIRCUT_GAS,
+        };
+        with_even_gas(gas, look)
+    }
+
     pub fn line(&self, debt: &Debt) -> Line {
         if debt.loan.defaulted && debt.loan.on_line && debt.owed > 0 {
             let backing =
@@ -39,7 +67,6 @@ impl Lender<'_> {
         if debt.owed == 0 || self.credit(debt) == 0 || (!overdue && !watches) {
             return Line::Standing { uncovered: 0 };
         }
-        // A check of margin would be cheaper, but anybody's gas would then tell whether it had passed.
         // One that hides from the pool has nothing, or its choice would keep the pool from being priced.
         let means = watches.then(|| act::appraise(debt.account).unwrap_or_default());
         let lacks = |debt: Atoms| means.map_or(0, |it| (debt - it.worst.max(0)).max(0));

@@ -22,7 +22,12 @@ impl Lender<'_> {
     /// The loans are those of the boundary, which never makes gas late, and the prices are real.
     pub fn enforceable(&self, around: AccountId) -> Vec<AccountId> {
         let page = around / LISTED_ACCOUNTS;
-        let accounts = (0..LISTED_ACCOUNTS).map(|place| page * LISTED_ACCOUNTS + place);
+        let mut lines = self.lines().to_vec();
+        lines.retain(|it| it / LISTED_ACCOUNTS == page);
+        let mut has_line = [false; LISTED_ACCOUNTS as usize];
+        lines.iter().for_each(|it| has_line[(it % LISTED_ACCOUNTS) as usize] = true);
+        let others = (0..LISTED_ACCOUNTS).filter(|&place| !has_line[place as usize]);
+        let accounts = others.map(|place| page * LISTED_ACCOUNTS + place);
         let debts: Vec<Debt> = accounts.filter_map(|it| self.pool.debt_at_boundary(it)).collect();
         let shares: i128 = debts.iter().map(|debt| debt.loan.pledged).sum();
         let worth = (shares > 0).then(|| self.worth(shares));
@@ -31,7 +36,14 @@ impl Lender<'_> {
             loan.pledged > 0 && *owed > mul_div(cover, loan.pledged, shares, Round::Down)
         };
         let found = debts.iter().filter(|debt| is_past(debt) || self.has_bad_line(debt));
-        found.map(|debt| debt.account).collect()
+        let mut found = Vec::from_iter(found.map(|debt| debt.account));
+        self.discreetly(lines.len(), || {
+            let drawn = lines.iter().filter_map(|&it| self.pool.debt_at_boundary(it));
+            for Debt { account, .. } in drawn.filter(|debt| self.has_bad_line(debt)) {
+                found.insert(found.partition_point(|it| *it < account), account);
+            }
+        });
+        found
     }
 
     /// The books do not follow the pledges of those who have or had credit, so this asks the vault.

@@ -6,7 +6,6 @@ use crate::ladder::{self, Secured};
 use crate::pool::Totals;
 use crate::stakes::{Asset, Split};
 use alloc::vec::Vec;
-use kestrel_example_messages::lender::Credit;
 use kestrel_program::math::{Round, mul_div, ppm};
 use kestrel_program::shares::SharePrice;
 use kestrel_program::{AccountId, Atoms};
@@ -31,6 +30,10 @@ pub struct Valued {
 impl Valued {
     pub fn counted(&self) -> Atoms {
         (self.owed - self.doubt).max(0)
+    }
+
+    fn is_noteworthy(&self) -> bool {
+        self.doubt > 0 || self.split.staked > 0
     }
 }
 
@@ -74,7 +77,7 @@ impl Valuation {
     fn note(&mut self, loan: Valued) -> Atoms {
         let (owed, counted) = (loan.split.own(loan.owed), loan.split.own(loan.counted()));
         self.assets -= loan.owed - owed;
-        if loan.doubt > 0 || loan.split.staked > 0 {
+        if loan.is_noteworthy() {
             self.loans.push(loan);
         }
         owed - counted
@@ -91,11 +94,17 @@ impl Lender<'_> {
         self.value_with(&self.value_lines())
     }
 
+    /// Those that are in doubt or have stakes. Any other counts in full, as all loans do at first.
     fn value_lines(&self) -> Vec<Valued> {
-        match &self.terms.credit {
-            Credit::Accounts(all) => all.iter().filter_map(|&it| self.value_line(it)).collect(),
-            Credit::Everyone => Vec::new(),
+        let lines = self.lines();
+        // The secured loans' gas must not show whether a line has asked for this already.
+        if !lines.is_empty() && self.pool.totals().secured.shares > 0 {
+            self.try_haircut();
         }
+        self.discreetly(lines.len(), || {
+            let drawn = lines.iter().filter_map(|&it| self.value_line(it));
+            drawn.filter(Valued::is_noteworthy).collect()
+        })
     }
 
     fn value_with(&self, lines: &[Valued]) -> Valuation {

@@ -125,7 +125,7 @@ fn liquidate_last(holder: AccountId, market: MarketId, load: Load) -> ! {
 
 fn with_loan<T>(pool: AccountId, amount: Atoms, work: impl FnOnce() -> T) -> T {
     let ask = |command, spend| -> lender::Outcome {
-        kestrel_program::call(
+        kestrel_program::call_off_books(
             pool,
             &Input::<lender::Command>::from(command),
             Grant { spend, trade: false },

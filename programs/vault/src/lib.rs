@@ -18,9 +18,7 @@ use kestrel_example_messages::vault::{self, Command, LIEN_VERSION, Report, Terms
 use kestrel_example_messages::{Input, Load};
 use kestrel_program::fund::{Batch, Exit, Fund, Moved, Request, holders};
 use kestrel_program::script::{self, Values};
-use kestrel_program::{
-    AccountId, Context, abort, act, math::MILLION, require, risk, storage::Constant,
-};
+use kestrel_program::{AccountId, Context, abort, act, math::MILLION, require, storage::Constant};
 use ledger::{LEDGER, Outcome};
 use trading::Manager;
 
@@ -51,9 +49,13 @@ fn init(_: &Context, terms: Terms) {
     found(terms.manager, terms.limits, terms.fees);
 }
 
+fn open(context: &Context) -> Fund<'_> {
+    Fund::open_without_loans(context)
+}
+
 /// The standard requests, of which a withdrawal must mind the queue.
 fn answer(context: &Context, request: Request) -> ! {
-    let fund = &Fund::open(context);
+    let fund = &open(context);
     match request {
         Request::Withdraw(amount) => script::finish(|| {
             let Outcome { shares, amount, .. } = LEDGER.update(|it| {
@@ -72,7 +74,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
     if !matches!(command, Command::Rebalance(_)) {
         load.compute(context.boundary);
     }
-    let fund = &Fund::open(context);
+    let fund = &open(context);
     match command {
         Command::Report { account } => {
             require(!load.abort, ASKED_TO_ABORT);
@@ -123,9 +125,7 @@ fn call(context: &Context, Input { command, load }: Input<Command>) -> Report {
             finish(load, &|| ledger::appraise(fund, holders::balance(account)))
         }
         Command::Appraise { shares } => finish(load, &|| ledger::appraise(fund, shares.into())),
-        Command::Assets => {
-            finish(load, &|| Outcome { amount: risk::measure().assets(), ..Outcome::ZERO })
-        }
+        Command::Assets => finish(load, &|| Outcome { amount: fund.assets(), ..Outcome::ZERO }),
         Command::Lien { holder } => {
             let shares = liens::lien(holder, context.sender);
             finish(load, &|| Outcome {

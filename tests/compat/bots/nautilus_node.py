@@ -16,8 +16,12 @@ orders = nt.HyperliquidExecClientConfig(
 trader, client = nt.TraderId("TESTER-001"), nt.ClientId("HYPERLIQUID")
 account = nt.HyperliquidExecFactoryConfig(trader, nt.AccountId("HYPERLIQUID-001"), orders)
 # By default it never asks what it has missed, and it follows no feed that repeats fills.
+# Its check of orders must find a missed fill first, since that of positions invents one.
 checks = nt.LiveExecEngineConfig(
-    open_check_interval_secs=5, open_check_open_only=False, position_check_interval_secs=5
+    open_check_interval_secs=1,
+    open_check_open_only=False,
+    open_check_missing_retries=1,
+    position_check_interval_secs=300,
 )
 node = (
     nt.LiveNode.builder("TESTER", trader, nt.Environment.LIVE)

@@ -2,17 +2,18 @@
 //!
 //! Markets are dealt into groups, each of which one thread can work on alone.
 
-pub mod bulk;
 mod commands;
 mod hints;
 pub(crate) mod passed;
 mod scouts;
+mod sketch;
 mod survey;
 mod trails;
 
 pub use commands::{Command, Crossing, Filing, IfCrossing, merge};
 pub use hints::{Arrival, Likely};
 pub use scouts::Scouts;
+pub use sketch::Sketch;
 pub use trails::Front;
 
 use crate::levels::{Key, Levels, Queue};

@@ -141,7 +141,7 @@ static SEED: LazyLock<(u64, u64)> = LazyLock::new(|| {
 });
 
 /// A key's hash, in any index.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, std::hash::Hash)]
 pub struct Hash(u32);
 
 impl Hash {

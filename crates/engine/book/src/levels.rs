@@ -60,8 +60,9 @@ impl Key {
         self.parts().2
     }
 
+    /// Its market, side and price.
     #[inline]
-    pub(crate) fn parts(self) -> (MarketId, Side, Ticks) {
+    pub fn parts(self) -> (MarketId, Side, Ticks) {
         let side = if self.0 >> 32 & 1 == 0 { Side::Buy } else { Side::Sell };
         let price = Ticks(self.0 as u32 ^ (side as u32).wrapping_sub(1));
         (MarketId((self.0 >> 33) as u16), side, price)

@@ -30,7 +30,7 @@ pub use arena::{
 };
 pub use books::passed::Search;
 pub use books::{
-    Arrival, BOOK_GROUPS, BookGroup, Books, Front, Likely, ORDERS_MAX, Scouts, bulk, group_of,
+    Arrival, BOOK_GROUPS, BookGroup, Books, Front, Likely, ORDERS_MAX, Scouts, Sketch, group_of,
 };
 pub use books::{Command, Crossing, Filing, IfCrossing, merge};
 pub use extras::Extras;

@@ -1,11 +1,11 @@
 //! Loads what coming operations will touch, while earlier ones run. No load changes a result.
-//! It also lists whose orders they sweep, which [stages](Engine::begin_piece) must know.
+//! It also lists what they may do to the books, which [stages](Engine::begin_piece) must know.
 //!
 //! Whoever decodes the operations sorts them by kind and hashes their keys. The matching thread then
 //! takes each kind through its steps in batches, so that no step branches on what an operation is.
 
 use crate::Engine;
-use crate::state::{AccountShard, ShardMut, StakeId, stake_key};
+use crate::state::{AccountShard, Placing, Prospects, ShardMut, StakeId, stake_key};
 use kestrel_book::{Arrival, BookGroup, Books, Hash, LevelKey, Likely, Slot, place_in_shard};
 use kestrel_types::*;
 
@@ -22,6 +22,7 @@ struct Insert {
     stake: Hash,
     account: AccountId,
     market: MarketId,
+    is_immediate: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,12 +43,16 @@ struct Lane<T> {
 }
 
 impl<T> Lane<T> {
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, place: usize, item: T) {
         if self.items.len().is_multiple_of(BATCH) {
             self.starts.push(place);
         }
-        self.items.push(item);
+        // It is built in its place, since a copy of it would wait for every earlier store.
+        while self.items.len() == self.items.capacity() {
+            self.items.reserve(1);
+        }
+        kestrel_book::append(&mut self.items, item);
     }
 
     /// The batch that is so many steps along at a turn, and where its guesses are kept.
@@ -84,6 +89,7 @@ pub struct Foresight {
     cancels: Lane<Removal>,
     replaces: Lane<Removal>,
     sweepers: Vec<AccountId>,
+    pub(crate) prospects: Prospects,
     ops: usize,
 }
 
@@ -103,8 +109,9 @@ impl Foresight {
                 let tag = extras.as_ref().and_then(|it| Some(Hash::of_tag(account, it.tag?)));
                 let stake = Hash::of(stake_key(account, order.market));
                 let name = Hash::of_order(account, order.client_id);
-                let (order, market) = (Arrival::new(order), order.market);
-                let insert = Insert { order, name, tag, stake, account, market };
+                let (market, is_immediate) = (order.market, order.tif.is_immediate());
+                let order = Arrival::new(order);
+                let insert = Insert { order, name, tag, stake, account, market, is_immediate };
                 self.inserts.push(self.ops, insert);
             }
             Op::Cancel(ref name) => self.cancels.push(self.ops, removal(name, Ticks(0))),
@@ -119,12 +126,19 @@ impl Foresight {
         if let Scope::Sweep(swept) = op.scope() {
             self.sweepers.push(swept.unwrap_or(account));
         }
+        self.prospects.add(account, op);
         self.ops += 1;
     }
 
     /// The account whose orders each sweep removes.
     pub(crate) fn sweepers(&self) -> &[AccountId] {
         &self.sweepers
+    }
+
+    /// Its places of orders that may rest.
+    pub(crate) fn places(&self) -> impl Iterator<Item = Placing> {
+        let inserts = self.inserts.items.iter().filter(|it| !it.is_immediate);
+        inserts.map(|it| Placing { at: it.order.key().parts(), names: [Some(it.name), it.tag] })
     }
 
     /// How many operations it has.

@@ -64,6 +64,12 @@ pub const DOOMED_TURN: u32 = 250;
 /// The further looks of a close whose block has used its removals, unless the last close left some. With those
 /// shares, that is all the orders that an account may have by default.
 pub const DOOMED_BURST: u32 = 400_000;
+/// An account with more live orders is never trimmed, so that no one pool takes long.
+pub const TRIMMED_ORDERS_MAX: u32 = 20_000;
+/// A close's work in searching for the triggers of missed marks. A look costs 1.
+pub const LATE_DUE_WORK: u32 = 200_000;
+/// What a look costs that makes an order due.
+pub const LATE_DUE_COST: u32 = 10;
 /// Resting orders that one failing account may meet.
 pub const TURN_STEPS: u32 = 10_000;
 /// Accounts with this many stakes wait for those with fewer.

@@ -40,6 +40,11 @@ impl Boxes {
         reuse(&mut self.0, fill)
     }
 
+    #[inline(always)]
+    pub(crate) fn keep(&mut self, fill: Box<Fill>) {
+        self.0.push(fill);
+    }
+
     /// Takes all of others' room, up to what a crash needs.
     pub fn take_all(&mut self, from: &mut Self) {
         fn take<T>(own: &mut Vec<T>, from: &mut Vec<T>) {
@@ -160,6 +165,34 @@ fn reuse<T: Copy>(boxes: &mut Vec<Box<T>>, value: impl FnOnce() -> T) -> Box<T> 
     let Some(mut room) = boxes.pop() else { return Box::new(value()) };
     *room = value();
     room
+}
+
+/// What came of an operation, as its result says. A mass quote's is that of its first change that was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It was accepted.
+    Done,
+    /// It named an order that is not live.
+    Gone,
+    /// It was rejected.
+    Rejected(Reject),
+}
+
+impl Outcome {
+    /// That of two changes in a row.
+    pub(crate) fn then(self, next: Self) -> Self {
+        if self == Self::Done { next } else { self }
+    }
+
+    /// The frozen rules tell it only in their events.
+    pub(crate) fn told_in(events: &[(AccountId, Event)]) -> Self {
+        let told = events.iter().find_map(|it| match it.1 {
+            Event::Gone(_) => Some(Self::Gone),
+            Event::Rejected { reason, .. } => Some(Self::Rejected(reason)),
+            _ => None,
+        });
+        told.unwrap_or(Self::Done)
+    }
 }
 
 /// An action needed more work than it was allowed. It had no effect and put out nothing.

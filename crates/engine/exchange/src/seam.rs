@@ -1,9 +1,11 @@
 //! Where the version of the rules chooses the code that runs.
 //!
-//! Both sets of rules work on the one state, so an activation moves and rewrites nothing.
+//! Both sets of rules work on the one state, so an activation moves and rewrites nothing. Rules without
+//! [fast paths](Rules::has_fast_paths) accept one order at a time, on the whole engine.
 
 use crate::frozen::Frozen;
-use crate::{Engine, Liquidated, OutOfWork, Output};
+use crate::rules::Takers;
+use crate::{Engine, Liquidated, OutOfWork, Outcome, Output};
 use derive_more::{Deref, DerefMut};
 use kestrel_abi::{Carry, Totals, Unwind, Unwound};
 use kestrel_types::*;
@@ -90,9 +92,13 @@ impl Exchange {
         op: &Op,
         work_max: u64,
         out: &mut Output,
-    ) -> Result<u64, OutOfWork> {
+    ) -> Result<(Outcome, u64), OutOfWork> {
+        let told = out.events.len();
         match self.rules.are_frozen() {
-            true => self.act(account, op, work_max, out),
+            true => {
+                let work = self.act(account, op, work_max, out)?;
+                Ok((Outcome::told_in(&out.events[told..]), work))
+            }
             false => self.0.act_in_call(account, op, work_max, out),
         }
     }
@@ -111,20 +117,19 @@ impl Exchange {
     /// Does all that [`Self::apply`] would if that changes only one resting order, or else nothing.
     #[inline(always)]
     pub fn apply_plainly(&mut self, account: AccountId, op: &Op, out: &mut Output) -> bool {
-        !self.rules.are_frozen() && self.0.apply_plainly(account, op, out)
+        self.0.apply_plainly(account, op, out).is_some()
     }
 
     /// [`Self::apply`], for a request's operation that [`Self::apply_plainly`] has declined. It may
     /// hold an order, which the caller must then [give its turn](Engine::take_turn_at_close).
-    pub fn apply_in_full(&mut self, account: AccountId, op: &Op, out: &mut Output) {
-        match self.rules.are_frozen() {
-            true => self.apply(account, op, out),
-            false => {
-                self.held.is_allowed = self.rules.holds_orders();
-                self.0.apply_in_full(account, op, out);
-                self.held.is_allowed = false;
-            }
+    pub fn apply_in_full(&mut self, account: AccountId, op: &Op, out: &mut Output) -> Outcome {
+        if self.rules.are_frozen() {
+            let told = out.events.len();
+            self.apply(account, op, out);
+            return Outcome::told_in(&out.events[told..]);
         }
+        let takers = if self.rules.holds_orders() { Takers::Wait } else { Takers::Trade };
+        self.0.apply_in_full(account, op, takers, out)
     }
 
     /// Adds up fills that were made at the present marks.
@@ -138,6 +143,9 @@ impl Exchange {
     /// Puts newer rules in force, at a boundary of a running venue. A replica that catches up by
     /// records skips it, so all that it does must show in them.
     pub fn activate(&mut self, rules: Rules, out: &mut Output) {
+        if rules.returns_excess_shares() && !self.rules.returns_excess_shares() {
+            self.0.inherit_shares();
+        }
         match self.rules.are_frozen() {
             true => Frozen::ref_cast_mut(&mut self.0).activate(rules, out),
             false => return self.set_rules(rules),

@@ -30,6 +30,11 @@ impl Machine {
                 self.exchange.set_ceilings(account, ceilings);
                 self.emit(AccountId::VENUE, Event::Done);
             }
+            Admin::KeepFirmLimits { scope, ref limits } => {
+                self.check_customer(scope.account())?;
+                self.emit(account, Event::Done);
+                self.set_firm_limits(scope, limits.clone());
+            }
             Admin::SetTwoStepWithdrawals { on } => {
                 self.change_two_step(|it| it.is_on = on);
                 self.emit(account, Event::Done);
@@ -39,6 +44,15 @@ impl Machine {
             }
             Admin::GrantReader { account, key } => {
                 self.grant_key(account, KeyGrant { key, role: Role::Reader })?
+            }
+            // Its approval begins the delay.
+            Admin::Recover { .. } => self.emit(account, Event::Done),
+            Admin::CancelRecovery { account: of } => self.stop_recovery(account, of)?,
+            Admin::SetRecoveryDelay(delay) => self.set_recovery_delay(delay)?,
+            Admin::CloseAccount(ref terms) => self.begin_closing(terms)?,
+            Admin::Deposit { account: to, .. } => {
+                self.check_not_closed(to)?;
+                self.exchange.apply_in_full(account, op, &mut self.outbox.open.raw);
             }
             _ if is_about_operators(admin) => {
                 let result = self.govern(admin)?;
@@ -71,7 +85,7 @@ impl Machine {
                     self.exchange.pull_orders(program, &mut self.outbox.open.raw);
                 }
             }
-            _ => self.exchange.apply_in_full(account, op, out),
+            _ => _ = self.exchange.apply_in_full(account, op, out),
         }
         Ok(())
     }

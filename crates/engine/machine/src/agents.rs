@@ -38,13 +38,14 @@ impl KeyNotes {
         self.note_row(key, old);
     }
 
-    /// Whether an agent's name has been taken from it, so that the close will revoke it.
-    pub fn is_replaced(&self, key: KeyRef) -> bool {
-        self.ends.contains(&(Millis::ZERO, key))
+    /// Whether a key is an agent that ends by this time. One whose name has been taken from it ends at zero.
+    pub fn ends_by(&self, key: KeyRef, time: Millis) -> bool {
+        let note = self.rows.get(&(Letter, key));
+        matches!(note, Some(KeyNote::Agent { until: Some(until), .. }) if *until <= time)
     }
 
-    pub fn has_replaced(&self) -> bool {
-        self.ends.first().is_some_and(|it| it.0 == Millis::ZERO)
+    pub fn any_ends_by(&self, time: Millis) -> bool {
+        self.ends.first().is_some_and(|it| it.0 <= time)
     }
 
     fn set_end(&mut self, key: KeyRef, until: Millis) {

@@ -43,6 +43,7 @@ fn is_change(op: &Op) -> bool {
     match op {
         Op::Permit { allowed: gives, .. } | Op::SetViewer { sees: gives, .. } => *gives,
         Op::Grant { grant, .. } => grant.is_some(),
+        Op::SetFirmLimits { .. } => !op.is_kill(),
         Op::ApproveAgent(agent) => agent.key.is_some(),
         Op::ReserveMemory { bytes, .. } => *bytes > 0,
         Op::Withdraw(amount) => **amount < SMALL_WITHDRAWAL,

@@ -2,14 +2,14 @@
 
 use crate::agents::{KeyNote, KeyNotes};
 use crate::allowance::AllowanceRow;
-use crate::collecting::SuretyRow;
-use crate::debts::DebtRow;
-use crate::gifts::GiverRow;
+use crate::restore::collecting::SuretyRow;
+use crate::restore::debts::DebtRow;
+use crate::restore::gifts::GiverRow;
 use crate::reversals::{RecoveredRow, RestRow};
 use crate::side_table::SideTable;
 use crate::sub_accounts::{Arrival, NameRow};
 use crate::two_steps::{RequestRow, Requests, TwoStepRow};
-use kestrel_types::{record::ChangeSink, table::Edits};
+use kestrel_types::{AccountId, CallId, record::ChangeSink, table::Edits};
 
 #[derive(Default)]
 pub(crate) struct Customers {
@@ -27,6 +27,8 @@ pub(crate) struct Customers {
     pub arrivals: Vec<Arrival>,
     /// The keys that could act, and have been revoked since. The same holds for them.
     pub revoked: std::collections::BTreeSet<crate::keys::KeyRef>,
+    /// The accounts that kill switches have blocked, each with the venue's last call at that time. Likewise.
+    pub blocked: std::collections::BTreeMap<AccountId, CallId>,
 }
 
 /// In the order of their letters.

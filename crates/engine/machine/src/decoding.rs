@@ -19,10 +19,16 @@ pub struct Requests {
 /// Consecutive requests.
 pub(crate) struct Section {
     pub requests: Range<usize>,
-    /// For running them in turn. Only the machine knows whether its rules and markets allow stages.
-    pub foresight: Foresight,
-    /// For running them in stages, if none can affect another account and they are enough to be worth it.
-    pub sorted: Option<Box<Sorted>>,
+    pub readied: Readied,
+}
+
+/// What has been prepared for running a section.
+#[allow(clippy::large_enum_variant, reason = "there is one for each section of a piece")]
+pub(crate) enum Readied {
+    InTurn(Foresight),
+    /// None can affect another account, and they are enough to be worth it. The machine's rules or markets may yet
+    /// forbid stages.
+    InStages(Box<Sorted>),
 }
 
 pub(crate) fn foresee(requests: &[Request]) -> Foresight {
@@ -53,16 +59,13 @@ pub(crate) struct ShardList {
 #[derive(Default)]
 pub(crate) struct Sorted {
     pub lists: Sharded<ShardList>,
-    /// Each request's.
-    pub accounts: Vec<AccountId>,
     pub end: Start,
 }
 
 impl Sorted {
     pub fn new(requests: &[Request]) -> Box<Self> {
         let mut sorted = Box::<Self>::default();
-        let Self { lists, accounts, end } = &mut *sorted;
-        accounts.extend(requests.iter().map(|it| it.account));
+        let Self { lists, end } = &mut *sorted;
         for Request { account, ops, .. } in requests {
             let list = &mut lists[*account];
             list.requests.push((*account, *end));
@@ -104,11 +107,11 @@ impl Requests {
         }
         let section = |(requests, is_staged): (Range<usize>, bool)| {
             let own = &batch[requests.clone()];
-            Section {
-                requests,
-                foresight: foresee(own),
-                sorted: is_staged.then(|| Sorted::new(own)),
-            }
+            let readied = match is_staged {
+                true => Readied::InStages(Sorted::new(own)),
+                false => Readied::InTurn(foresee(own)),
+            };
+            Section { requests, readied }
         };
         Self { sections: stretches.into_iter().map(section).collect(), batch, needs }
     }
@@ -134,7 +137,7 @@ fn cut(requests: &Packed<Request>, count: usize) -> Vec<Packed<Request>> {
 
 fn decode_part(requests: &Packed<Request>) -> (Vec<Request>, Option<Rules>) {
     let (mut batch, mut needs) = (Vec::with_capacity(requests.raw().count()), Some(Rules::FIRST));
-    for request in requests.iter_whole() {
+    for request in requests.requests() {
         match request {
             Ok(it) if it.id.seq > 0 && !Request::is_too_long(&it.ops) => {
                 needs = needs.map(|rules| rules.max(Rules::needed_for(&it.ops)));
@@ -158,6 +161,6 @@ mod tests {
         let batch = [Op::cancel(ClientOrderId(1)), reserve, Op::cancel(ClientOrderId(2))]
             .map(|op| Request { account: AccountId(1), id, expires: None, ops: [op].into() });
         let sections = Requests::of(batch.into(), None, &Workers::shuffled(0)).sections;
-        assert_eq!(Vec::from_iter(sections.iter().map(|it| it.sorted.is_some())), [true]);
+        assert!(matches!(sections[..], [Section { readied: Readied::InStages(_), .. }]));
     }
 }

@@ -16,6 +16,12 @@ pub(crate) struct Sum {
     digest: Digest,
 }
 
+impl Default for Sum {
+    fn default() -> Self {
+        Self::NOTHING
+    }
+}
+
 impl Sum {
     pub const NOTHING: Self = Self { factor: 1, digest: Digest(0) };
 
@@ -61,7 +67,11 @@ impl RunningDigest {
     }
 
     pub fn add(&mut self, digest: Digest) {
-        self.0.push(Share::new(move || Sum { factor: Digest::FACTOR, digest }));
+        self.add_sum(Sum { factor: Digest::FACTOR, digest });
+    }
+
+    pub fn add_sum(&mut self, sum: Sum) {
+        self.0.push(Share::new(move || sum));
     }
 
     /// Gives the piece's share, for its encoder to settle once it has hashed the fills that it wrote.

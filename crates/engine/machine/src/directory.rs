@@ -3,12 +3,9 @@
 use crate::Machine;
 use kestrel_types::*;
 
-/// A page ends with this many accounts, or once their keys and positions come to [`PAGE_MAX`].
-const ACCOUNTS_PER_PAGE: usize = 1_000;
-
 impl Machine {
     pub(crate) fn directory(&mut self, from_slot: u32) -> Result<Vec<AccountSummary>, Reject> {
-        let ids = self.exchange.account_ids().starting_at(from_slot).take(ACCOUNTS_PER_PAGE);
+        let ids = self.exchange.account_ids().starting_at(from_slot).take(DIRECTORY_PAGE as usize);
         let (mut page, mut work) = (Vec::new(), 0);
         for id in Vec::from_iter(ids) {
             let info = self.exchange.account(id)?;

@@ -55,11 +55,11 @@ impl Machine {
         }
     }
 
-    /// A master's owners and tokens have their rights in a sub-account until the master revokes them.
+    /// A master's owners, tokens and risk keys have their rights in a sub-account until the master revokes them.
     pub(crate) fn check_may_revoke(&self, key @ (account, _): KeyRef) -> Result<(), Reject> {
         let Some(row) = self.keys.get(key) else { return Ok(()) };
         match (row.role(), self.master_to_check(account)) {
-            (role @ Some(Role::Owner | Role::Reader), Some(master))
+            (role @ Some(Role::Owner | Role::Reader | Role::Risk), Some(master))
                 if self.role_in(master, row.grant.key) == role =>
             {
                 Err(Reject::NotPermitted)

@@ -16,6 +16,7 @@ const WORKLOADS: [&[u8]; Rules::NEWEST.0 as usize] = [
     include_bytes!("../workloads/4.lz4"),
     include_bytes!("../workloads/5.lz4"),
     include_bytes!("../workloads/6.lz4"),
+    include_bytes!("../workloads/7.lz4"),
 ];
 
 /// The fingerprints of the versions that have been released, oldest first.
@@ -33,7 +34,7 @@ pub fn released_fingerprint(rules: Rules) -> Option<u128> {
     RELEASED.get(rules.place()).copied()
 }
 
-/// Executes these rules' workload, which takes some tens of milliseconds.
+/// Executes these rules' workload, which takes a few tenths of a second.
 pub fn fingerprint(rules: Rules) -> u128 {
     let bytes = lz4_flex::block::decompress_size_prepended(WORKLOADS[rules.place()]);
     let logs: Vec<Vec<Entry>> =
@@ -78,7 +79,7 @@ mod tests {
     use super::*;
 
     /// The fingerprint of unreleased rules, if there are any. It moves to [`RELEASED`] with them.
-    const OPEN: u128 = 0;
+    const OPEN: u128 = 0xc083b7bbf65b37e5d91be02bb761ff55;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

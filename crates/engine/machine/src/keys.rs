@@ -6,7 +6,7 @@
 //! nothing to one.
 
 use crate::sessions::{Admitting, Sessions};
-use crate::{Machine, forks::CutoffRow, permissions::PermissionTable};
+use crate::{Machine, permissions::PermissionTable, restore::forks::CutoffRow};
 use kestrel_exchange::Sharded;
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
@@ -116,20 +116,34 @@ impl Machine {
     /// Has the operator give a key to an account that cannot add one itself.
     pub(crate) fn grant_key(&mut self, account: AccountId, grant: KeyGrant) -> Result<(), Reject> {
         self.check_customer(account)?;
+        self.check_not_closed(account)?;
         if self.rules().checks_keys_of_families() {
             self.check_no_sub_account(account)?;
         }
         if self.keys.has_owner(account, self.rules()) {
             return Err(Reject::NotPermitted);
         }
+        if grant.role == Role::Owner {
+            self.check_no_unapproved_key(account)?;
+        }
+        let id = self.add_vouched_key(account, grant)?;
+        self.emit(AccountId::VENUE, Event::Done);
+        self.emit(account, Event::KeyAdded(id));
+        Ok(())
+    }
+
+    /// Adds a key on the operator's word. The caller tells the account.
+    pub(crate) fn add_vouched_key(
+        &mut self,
+        account: AccountId,
+        grant: KeyGrant,
+    ) -> Result<KeyId, Reject> {
         let id = self.add_key(account, grant)?;
         if grant.role == Role::Owner {
             self.note_payee(account, grant.key);
         }
         self.keys.vouch_for((account, id));
-        self.emit(AccountId::VENUE, Event::Done);
-        self.emit(account, Event::KeyAdded(id));
-        Ok(())
+        Ok(id)
     }
 }
 

@@ -5,9 +5,8 @@
 //! were sent under it may yet arrive.
 //!
 //! A native session takes its lease to another gateway. A wallet cannot, as each lease that it signs is a
-//! new session. So its later leases stand in for its earlier ones, whatever their gateways still send.
-//! Those number a lease's renewals from the nonce of its socket's last order. A lease that was signed before
-//! that order is another process's, and stands in for nothing.
+//! new session. So its new lease names the one that it replaces, which ends for good, whatever its gateway
+//! still sends.
 
 use crate::{
     Machine,
@@ -41,6 +40,17 @@ pub(crate) struct LeaseRow {
 impl Row for LeaseRow {
     const TABLE: u8 = 0x06;
     type Key = SessionRef;
+}
+
+/// What the leases make of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Usual,
+    /// Its session's lease has ended. It runs, and any quote that it places is pulled again.
+    Lapsed,
+    /// Word of its connection's end has overtaken it, or the lease that it was sent under has ended or been
+    /// succeeded.
+    Expired,
 }
 
 /// Those of one shard's accounts.
@@ -93,9 +103,9 @@ impl Leases {
         Ok(())
     }
 
-    /// Whether a session has one, which may have ended.
-    pub fn has(&self, session: SessionRef) -> bool {
-        self.rows.contains_key(&session)
+    /// The request that last renewed a session's, if it has one. That may have ended.
+    pub fn renewed_by(&self, session: SessionRef) -> Option<u64> {
+        self.rows.get(&session).map(|row| row.seq)
     }
 
     /// Whether a session has one that has not run out.
@@ -149,29 +159,52 @@ impl Leases {
         }
     }
 
-    /// Has the next close end a lease again, if it has ended and its session is still quoting. False
-    /// if the request has expired instead, since word of its connection's end has overtaken it, or the
-    /// lease that it was sent under has ended or been succeeded.
+    /// What the leases make of a request that is about to run.
     #[inline(always)]
-    pub fn note_request(&mut self, request: &Request, rules: Rules) -> bool {
+    pub fn note_request(&mut self, request: &Request, rules: Rules) -> Standing {
         let session = session_of(request.account, request.id);
         if rules.ties_actions_to_leases()
             && Request::lease_named_by(&request.ops)
                 .is_some_and(|id| !self.answers_for(id, request))
         {
-            return false;
+            return Standing::Expired;
+        }
+        if !self.lapsed.contains(&session) {
+            return Standing::Usual;
         }
         let may_quote = |op: &Op| match op {
             Op::Place { order, .. } => !order.reduce_only && !order.tif.is_immediate(),
             _ => matches!(op, Op::Quote(_)),
         };
-        if self.lapsed.contains(&session) && request.ops.iter().any(may_quote) {
-            if rules.holds_sessions_to_leases() && request.id.seq <= self.rows[&session].seq {
-                return false;
-            }
+        let has_quote = request.ops.iter().any(may_quote);
+        let is_overtaken = request.id.seq <= self.rows[&session].seq;
+        if has_quote && is_overtaken && rules.holds_sessions_to_leases() {
+            return Standing::Expired;
+        }
+        if rules.pulls_again_only_for_placed_quotes() {
+            return Standing::Lapsed;
+        }
+        if has_quote {
             self.set_end(session, Some(Millis(0)));
         }
-        true
+        Standing::Usual
+    }
+
+    /// Has the next close end a session's lease again, if it is still ended and these new events of a
+    /// [`Standing::Lapsed`] request place a quote in its markets.
+    #[cold]
+    pub fn pull_again_for(&mut self, request: &Request, events: &[(AccountId, Event)]) {
+        let session = session_of(request.account, request.id);
+        let Some(row) = self.rows.get(&session).filter(|it| it.until.is_none()) else { return };
+        let is_late_quote = |(account, event): &(AccountId, Event)| {
+            let Event::Placed { order, extras, .. } = event else { return false };
+            let has_trigger = extras.as_ref().is_some_and(|it| it.trigger.is_some());
+            let is_quote = !(has_trigger || order.reduce_only || order.tif.is_immediate());
+            *account == request.account && is_quote && overlap(&row.markets, &[order.market])
+        };
+        if events.iter().any(is_late_quote) {
+            self.set_end(session, Some(Millis(0)));
+        }
     }
 
     /// Whether [`Self::set`] needs nothing else: it renews a running lease, gives one up, or is rejected.
@@ -264,6 +297,12 @@ impl Machine {
         if seq == 0 && self.rules().ties_actions_to_leases() {
             return;
         }
+        if id != request.id.session
+            && self.rules().names_replaced_leases()
+            && self.is_wallets(session)
+        {
+            return self.replace_lease(session, request.id.session);
+        }
         if let Some(row) = self.leases[session.0.0].rows.get(&session).filter(|row| row.seq <= seq)
         {
             // A session that says so itself is plainly going on.
@@ -272,10 +311,30 @@ impl Machine {
             let ended = LeaseRow { until: None, seq: seq.min(last), markets: row.markets.clone() };
             // The quotes of one that has run out are gone, and any there now are a successor's.
             if row.until.is_some() {
-                self.pull_quotes_of(session);
+                self.pull_quotes_of(session, &self.presumed_heirs(session));
             }
             let ended = self.rules().holds_sessions_to_leases().then_some(ended);
             self.leases[session.0.0].put(session, ended);
+        }
+    }
+
+    /// Ends a wallet's lease for good, if the one that is to replace it is in force.
+    fn replace_lease(&mut self, old @ (key, _): SessionRef, new: SessionId) {
+        let leases = &mut self.leases[key.0];
+        if !leases.is_in_force((key, new)) {
+            return;
+        }
+        let (was_running, covered) =
+            (leases.is_running(old), leases.rows[&(key, new)].markets.clone());
+        // It gets a row even if it has none, since one that was in doubt may yet arrive.
+        let markets = leases.rows.get(&old).map(|row| row.markets.clone());
+        if markets.is_none() && leases.make_room(key.0).is_err() {
+            return;
+        }
+        let markets = markets.unwrap_or_default();
+        leases.put(old, Some(LeaseRow { until: None, seq: u64::MAX, markets }));
+        if was_running {
+            self.pull_quotes_of(old, &[covered]);
         }
     }
 
@@ -286,22 +345,34 @@ impl Machine {
             && until <= now
             && (ends_all || work < CLOSE_WORK)
         {
-            work = work.saturating_add(self.pull_quotes_of(session));
+            work = work.saturating_add(self.pull_quotes_of(session, &self.presumed_heirs(session)));
             self.leases[session.0.0].set_end(session, None);
         }
     }
 
-    /// Gives the work that this counts for.
-    fn pull_quotes_of(&mut self, session: SessionRef) -> u32 {
-        let (account, leases) = (session.0.0, &self.leases[session.0.0]);
-        let hands_over = self.rules().hands_leases_over()
-            && self.keys.get(session.0).is_some_and(|key| key.is_address());
-        let last_order = self.rules().ties_actions_to_leases().then(|| leases.rows[&session].seq);
-        let after = (session.0, session.1.max(Lease::last_order_before(last_order.unwrap_or(0))));
-        let successors = if hands_over { leases.successors(after).collect() } else { Vec::new() };
-        let looks = (successors.iter().map(|it| it.len()).sum::<usize>() / MARKETS_PER_UNIT) as u32;
-        let own = &leases.rows[&session].markets;
-        let Some(markets) = uncovered(own, &successors, self.exchange.market_count()) else {
+    fn is_wallets(&self, session: SessionRef) -> bool {
+        self.keys.get(session.0).is_some_and(|key| key.is_address())
+    }
+
+    /// The markets of the leases that rules 5 and 6 take to have replaced a wallet's: its later ones. Under
+    /// rules 6, they must also be later than the last order of its socket, which its renewal's number tells.
+    fn presumed_heirs(&self, session @ (key, id): SessionRef) -> Vec<Vec<MarketId>> {
+        let (rules, leases) = (self.rules(), &self.leases[key.0]);
+        if rules.names_replaced_leases() || !rules.hands_leases_over() || !self.is_wallets(session)
+        {
+            return Vec::new();
+        }
+        let renewal = if rules.ties_actions_to_leases() { leases.rows[&session].seq } else { 0 };
+        let after = id.max(Lease::last_order_before(renewal));
+        leases.successors((key, after)).map(<[_]>::to_vec).collect()
+    }
+
+    /// Pulls a lease's quotes, except in its heirs' markets. Gives the work that this counts for.
+    fn pull_quotes_of(&mut self, session: SessionRef, heirs: &[Vec<MarketId>]) -> u32 {
+        let account = session.0.0;
+        let looks = (heirs.iter().map(Vec::len).sum::<usize>() / MARKETS_PER_UNIT) as u32;
+        let own = &self.leases[account].rows[&session].markets;
+        let Some(markets) = uncovered(own, heirs, self.exchange.market_count()) else {
             return looks + 1;
         };
         let work = self.exchange.pull_quotes(account, &markets);
@@ -316,14 +387,14 @@ fn overlap(one: &[MarketId], other: &[MarketId]) -> bool {
 }
 
 /// Those of a lease's markets that no other list has, if there are any. An empty list means all.
-fn uncovered(own: &[MarketId], others: &[&[MarketId]], count: usize) -> Option<Vec<MarketId>> {
+fn uncovered(own: &[MarketId], others: &[Vec<MarketId>], count: usize) -> Option<Vec<MarketId>> {
     if others.is_empty() {
         return Some(own.to_vec());
-    } else if others.iter().any(|it| it.is_empty()) {
+    } else if others.iter().any(Vec::is_empty) {
         return None;
     }
     let mut covered = vec![false; count];
-    others.iter().copied().flatten().for_each(|it| covered[usize::from(it.0)] = true);
+    others.iter().flatten().for_each(|it| covered[usize::from(it.0)] = true);
     let mut left = match own {
         [] => (0..count as u16).map(MarketId).collect(),
         listed => listed.to_vec(),

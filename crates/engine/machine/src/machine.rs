@@ -5,7 +5,6 @@ use crate::{
     Plan, Stopwatch,
     customers::Customers,
     decoding::Requests,
-    forks::Forks,
     held_requests::HeldRequests,
     keeper::{BoundaryJob, Keeper},
     keys::Keys,
@@ -14,9 +13,10 @@ use crate::{
     outbox::Outbox,
     output::Output,
     records::ClockRow,
+    restore::forks::Forks,
+    restore::withdrawals::Withdrawals,
     staged::Staging,
     streams::{ShardStreams, Streams},
-    withdrawals::Withdrawals,
 };
 use kestrel_exchange::{Exchange, Sharded, Turns};
 use kestrel_slow_lane::{Allowance, BlockWork, SealedBlock, SlowLane};
@@ -45,6 +45,7 @@ pub struct Machine {
     pub(crate) staged_ops: u64,
     /// The slice of turns that has been matched, and room for the next.
     pub(crate) turns: Box<[Turns; 2]>,
+    pub(crate) told_abreast: Box<Sharded<crate::abreast::ShardOutput>>,
     /// The last block that was closed or sealed.
     pub(crate) head: BlockHead,
     /// The requests that have run in the open fast block.
@@ -112,6 +113,7 @@ impl Machine {
             staging: None,
             staged_ops: 0,
             turns: Box::default(),
+            told_abreast: Box::default(),
             head: BlockHead::default(),
             ordinal: 0,
             clock_at_boundary: None,
@@ -225,6 +227,9 @@ impl Machine {
         if rules.keeps_ledger() && !self.rules().keeps_ledger() {
             self.exchange.open_ledger();
         }
+        if rules.names_orders_across_accounts() && !self.rules().names_orders_across_accounts() {
+            self.order_times.begin_naming(OrderNames::after(self.forks.histories()));
+        }
         self.exchange.activate(rules, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
         self.slow.activate(rules, &self.exchange);
@@ -252,13 +257,15 @@ impl Machine {
         self.is_past_head = false;
         self.work_towards_close(time);
         self.run_held();
+        self.advance_recoveries();
+        self.advance_a_closing();
         self.end_due_agents(time);
         self.deliver_arrivals();
         self.exchange.close_block(time, &mut self.outbox.open.raw);
         if self.exchange.time() < self.head.time {
             self.step_back(StepBack { from: self.head.time, to: self.exchange.time() });
         }
-        self.collect_owed();
+        self.collect_at_close();
         self.drop_internal_debts();
         self.move_cutoff(self.exchange.time());
         if let Some(lineup) = self.lineup.take() {
@@ -320,9 +327,9 @@ impl Machine {
         self.open_boundary().and_then(|_| self.slow.next_gas_limit())
     }
 
-    /// Whether settling has begun, and that call is planned.
-    pub fn has_next_plan(&self) -> bool {
-        self.slow.has_next_plan()
+    /// How long that call took to plan, if settling has begun and it is planned.
+    pub fn next_planning(&self) -> Option<Duration> {
+        self.slow.next_planning()
     }
 
     /// How long after the block's time that call expires. None if it never does, or already has.
@@ -365,11 +372,6 @@ impl Machine {
     /// Those of the queued calls that the open slow block may settle.
     pub fn due_calls(&self) -> u32 {
         self.slow.due_calls()
-    }
-
-    /// The most calls that a recent slow block has settled, less a tenth for each since.
-    pub fn recent_most_calls(&self) -> u32 {
-        self.slow.recent_most_calls()
     }
 
     /// Calls that wait to settle.

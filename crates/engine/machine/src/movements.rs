@@ -198,6 +198,10 @@ impl Machine {
         let (Movement { reference, funds }, mut account) = (sent.clone(), sender);
         match funds {
             Funds::RequestWithdrawal { amount, destination } => {
+                if run == Run::First {
+                    self.check_may_withdraw(sender, true)?;
+                    self.exchange.count_op(sender)?;
+                }
                 self.request_withdrawal((sender, reference), amount, destination, run)?
             }
             Funds::ConfirmWithdrawal(named) => {

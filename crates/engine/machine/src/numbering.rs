@@ -1,30 +1,72 @@
 //! Gives the venue's ids to the orders of an address that ask for them. See `docs/traders/native-api.md`.
 
+use crate::order_times::OrderTimeRow;
+use kestrel_types::table::Row;
 use kestrel_types::*;
+use serde::{Deserialize, Serialize};
 
-/// The ids that a request's places get, if it may ask for them and this is its account's next update.
-#[inline(always)]
-pub(crate) fn likely_ids(
-    request: &Request,
-    update: UpdateSeq,
-) -> impl Iterator<Item = ClientOrderId> {
-    let places = request.ops.iter().enumerate().filter(|(_, op)| matches!(op, Op::Place { .. }));
-    places.map(move |(at, _)| ClientOrderId::numbered(update, at))
+/// It exists from the activation of rules 7 on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct NamesRow(pub OrderNames);
+
+impl Row for NamesRow {
+    const TABLE: u8 = OrderTimeRow::TABLE;
+    type Key = ();
 }
 
-/// If a cancel at this place of such a request is the first half of a modify that always places, gives the order that
-/// it names, and the one that follows it.
+/// The ids that an address's request gets, from one of its operations on.
+#[derive(Clone, Copy)]
+pub(crate) enum Ids {
+    /// After this order id.
+    ByOrder(OrderNames, OrderId),
+    /// Under rules 4 to 6, by the account's next update as the request began, and the operation's place.
+    ByUpdate(UpdateSeq, usize),
+}
+
+impl Ids {
+    /// Those of a request that begins after this order id, when this is its account's next update.
+    #[inline(always)]
+    pub fn new(names: Option<OrderNames>, last_order: OrderId, update: UpdateSeq) -> Self {
+        names.map_or(Self::ByUpdate(update, 0), |names| Self::ByOrder(names, last_order))
+    }
+
+    /// The id of a place that follows so many others.
+    #[inline(always)]
+    fn nth(self, places: usize) -> ClientOrderId {
+        match self {
+            Self::ByOrder(names, last) => names.of(OrderId(last.0 + 1 + places as u64)),
+            Self::ByUpdate(update, at) => ClientOrderId::numbered(update, at + places),
+        }
+    }
+
+    #[inline(always)]
+    pub fn after(self, op: &Op) -> Self {
+        match self {
+            Self::ByOrder(names, last) => Self::ByOrder(names, OrderId(last.0 + op.order_ids())),
+            Self::ByUpdate(update, at) => Self::ByUpdate(update, at + 1),
+        }
+    }
+
+    /// Those that the places among these operations get.
+    #[inline(always)]
+    pub fn of_places(mut self, ops: &[Op]) -> impl Iterator<Item = ClientOrderId> {
+        ops.iter().filter_map(move |op| {
+            let own = matches!(op, Op::Place { .. }).then(|| self.nth(0));
+            self = self.after(op);
+            own
+        })
+    }
+}
+
+/// If these operations begin with a modify that always places, gives the order that it cancels, and the one that
+/// follows it.
 #[inline(always)]
-pub(crate) fn succession(
-    ops: &[Op],
-    at: usize,
-    update: Option<UpdateSeq>,
-) -> Option<(&OrderRef, Order)> {
-    match (update?, &ops[at..]) {
-        (update, [Op::Cancel(name), Op::Place { order, .. }, ..])
+pub(crate) fn succession(ops: &[Op], ids: Option<Ids>) -> Option<(&OrderRef, Order)> {
+    match (ids?, ops) {
+        (ids, [cancel @ Op::Cancel(name), Op::Place { order, .. }, ..])
             if order.client_id == ClientOrderId::TO_BE_NUMBERED =>
         {
-            Some((name, Order { client_id: ClientOrderId::numbered(update, at + 1), ..*order }))
+            Some((name, Order { client_id: ids.after(cancel).nth(0), ..*order }))
         }
         _ => None,
     }
@@ -35,33 +77,35 @@ pub(crate) fn succession(
 pub(crate) struct Numbering(Option<Op>);
 
 impl Numbering {
-    /// The operation at a place of a request, as it runs. If the request may ask for ids, `update` is its
-    /// account's next as it began.
+    /// An operation as it runs. It has `ids` if its request may ask for them.
     #[inline(always)]
-    pub fn op<'a>(&'a mut self, op: &'a Op, at: usize, update: Option<UpdateSeq>) -> &'a Op {
-        match (update, op) {
-            (Some(update), Op::Place { order, extras })
+    pub fn op<'a>(&'a mut self, op: &'a Op, ids: Option<Ids>) -> &'a Op {
+        match (ids, op) {
+            (Some(ids), Op::Place { order, extras })
                 if order.client_id == ClientOrderId::TO_BE_NUMBERED =>
             {
-                let order = Order { client_id: ClientOrderId::numbered(update, at), ..*order };
-                self.place(order, extras.as_deref())
+                self.place(Order { client_id: ids.nth(0), ..*order }, extras.as_deref())
             }
-            (Some(update), Op::Bracket(_) | Op::Supersede(_)) => self.other(op, update, at),
+            (Some(ids), Op::Bracket(_) | Op::Supersede(_)) => self.other(op, ids),
+            (Some(ids @ Ids::ByOrder(..)), Op::Quote(_)) => self.other(op, ids),
             _ => op,
         }
     }
 
     #[inline(never)]
-    fn other(&mut self, op: &Op, update: UpdateSeq, at: usize) -> &Op {
-        let number = |(at, id): (usize, &mut ClientOrderId)| {
+    fn other(&mut self, op: &Op, ids: Ids) -> &Op {
+        let number = |id: &mut ClientOrderId, chosen| {
             if *id == ClientOrderId::TO_BE_NUMBERED {
-                *id = ClientOrderId::numbered(update, at);
+                *id = chosen;
             }
         };
-        let op = self.0.insert(op.clone());
+        let (later, op) = (ids.after(op), self.0.insert(op.clone()));
         match op {
-            Op::Bracket(orders) => (at + 1..).zip(orders.ids_mut()).for_each(number),
-            Op::Supersede(new) => number((at, &mut new.order.client_id)),
+            Op::Bracket(orders) => {
+                orders.ids_mut().zip(0..).for_each(|(id, at)| number(id, later.nth(at)))
+            }
+            Op::Supersede(new) => number(&mut new.order.client_id, ids.nth(0)),
+            Op::Quote(ladder) => number(&mut ladder.first_id, ids.nth(0)),
             _ => {}
         }
         op

@@ -1,8 +1,10 @@
-//! When each order id was given out, for live orders that are older than the archive.
+//! When each order id was given out, for orders that are older than the archive, and how the venue names them.
 //!
 //! Ids only rise, so one row a block dates them all, and an order itself carries nothing. Old rows
 //! are thinned out, so that twice the age takes only [`EXACT`] / 2 more of them.
 
+use crate::numbering::NamesRow;
+use kestrel_types::record::ChangeSink;
 use kestrel_types::table::{Edits, Key, Row};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
@@ -37,10 +39,30 @@ impl Row for OrderTimeRow {
 pub(crate) struct OrderTimes {
     rows: BTreeMap<Count, OrderTimeRow>,
     by_id: BTreeMap<OrderId, OrderTimeRow>,
-    edits: Edits<OrderTimeRow>,
+    names: Option<OrderNames>,
+    edits: OrderEdits,
+}
+
+#[derive(Default)]
+pub(crate) struct OrderEdits(Edits<NamesRow>, Edits<OrderTimeRow>);
+
+impl OrderEdits {
+    pub fn net(self, sink: &mut dyn ChangeSink) {
+        self.0.net(sink);
+        self.1.net(sink);
+    }
 }
 
 impl OrderTimes {
+    /// None before rules 7.
+    pub fn names(&self) -> Option<OrderNames> {
+        self.names
+    }
+
+    pub fn begin_naming(&mut self, names: OrderNames) {
+        self.edits.0.note((), self.names.replace(names).map(NamesRow), Some(NamesRow(names)));
+    }
+
     /// The first row also stands for all the ids of earlier rules.
     pub fn time_of(&self, order_id: OrderId) -> Option<OrderTime> {
         let time = self.by_id.range(order_id..).next()?.1.1;
@@ -64,24 +86,35 @@ impl OrderTimes {
     }
 
     fn put(&mut self, at: Count, row: Option<OrderTimeRow>) {
-        let old = self.load(at, row);
-        self.edits.note(at, old, row);
+        let old = self.set(at, row);
+        self.edits.1.note(at, old, row);
+    }
+
+    pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+        if key == [NamesRow::TABLE] {
+            self.names = NamesRow::decode(key, value)?.1.map(|row| row.0);
+        } else {
+            let (at, row) = OrderTimeRow::decode(key, value)?;
+            self.set(at, row);
+        }
+        Some(())
     }
 
     /// Sets or deletes a row without noting the change, and returns the old one.
-    pub fn load(&mut self, at: Count, row: Option<OrderTimeRow>) -> Option<OrderTimeRow> {
+    fn set(&mut self, at: Count, row: Option<OrderTimeRow>) -> Option<OrderTimeRow> {
         let old = self.rows.remove(&at).inspect(|old| _ = self.by_id.remove(&old.0));
         self.rows.extend(row.map(|row| (at, row)));
         self.by_id.extend(row.map(|row| (row.0, row)));
         old
     }
 
-    pub fn take_edits(&mut self) -> Edits<OrderTimeRow> {
+    pub fn take_edits(&mut self) -> OrderEdits {
         std::mem::take(&mut self.edits)
     }
 
-    pub fn all(&self) -> Edits<OrderTimeRow> {
-        self.rows.iter().map(|(at, row)| (*at, *row)).collect()
+    pub fn all(&self) -> OrderEdits {
+        let names = self.names.iter().map(|it| ((), NamesRow(*it))).collect();
+        OrderEdits(names, self.rows.iter().map(|(at, row)| (*at, *row)).collect())
     }
 
     pub fn bytes(&self) -> usize {

@@ -1,11 +1,13 @@
 //! Numbers events as updates, and collects them into pieces of a block's output.
 //!
-//! The numbers are replicated state, so they are the matching thread's work. Encoding is not.
+//! The numbers are replicated state, so they are the matching thread's work. Encoding is not. In stages, the shards
+//! do both.
 
+use crate::held_results::{HeldResults, Sender, accepted, replaced};
+use crate::output::{Output, Strands};
 use crate::piece::{Lent, Piece, Spares};
-use crate::queue::{Part, UpdateQueue};
-use crate::{digest::RunningDigest, output::Output, streams::Streams, waiting::Waiting};
-use kestrel_exchange::{HINT_DISTANCE, claim_appends};
+use crate::{digest::RunningDigest, streams::Streams, waiting::Waiting};
+use kestrel_exchange::{HINT_DISTANCE, Sharded, claim_appends};
 use kestrel_slow_lane::BlockOutput;
 use kestrel_types::*;
 use std::{collections::VecDeque, iter::once, sync::Arc};
@@ -23,6 +25,9 @@ pub(crate) struct Outbox {
     closed: VecDeque<Output>,
     pub open: Piece,
     pub not_run: Vec<NotRun>,
+    pub held: Sharded<HeldResults>,
+    /// Whether the open piece is that of parked requests, whose shards will note their held orders.
+    is_aside: bool,
     pub waiting: Waiting,
     /// Whether the open piece has updates that waited, whose trades may be in an earlier one.
     has_waited: bool,
@@ -34,6 +39,11 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// The events that are in no update yet.
+    pub fn unnumbered(&self) -> &[(AccountId, Event)] {
+        &self.open.raw.events[self.numbered..]
+    }
+
     /// Makes room for what this many requests and operations usually put out.
     pub fn reserve(&mut self, requests: usize, ops: usize) {
         self.open.answers.reserve(requests);
@@ -42,34 +52,75 @@ impl Outbox {
     }
 
     /// Makes updates of the new events: first the answer to a request, then all others. The answer
-    /// has the results of so many held orders. Gives its number.
+    /// has the results of the `held` orders. Gives its number.
     #[inline(always)]
     pub fn number_answer(
         &mut self,
-        account: AccountId,
-        Answer { id, ordinal }: Answer,
-        turns: usize,
+        sender: Sender,
+        (held, rules): (impl ExactSizeIterator<Item = OrderId>, Rules),
         streams: &mut Streams,
     ) -> UpdateSeq {
-        let seq = streams[account].advance(account);
-        // It is built in its place, since a copy of it would wait for every earlier store.
-        let head = || UpdateHead { account, seq, answer: Some(Answer { id, ordinal }) };
-        let start = self.numbered;
-        if turns > 0 || self.waiting.has(account) {
-            self.hold_answer(head(), turns, streams);
+        let (Sender { account, answer, .. }, turns) = (sender, held.len());
+        if self.waiting.has(account) || turns > 0 && !rules.tells_turns_apart() {
+            let seq = streams[account].advance(account);
+            self.hold_answer(UpdateHead { account, seq, answer: Some(answer) }, turns, streams);
             return seq;
         }
-        // A lone event is its result.
+        let may_have_held = turns > 0 || !self.held[account].left().is_empty();
+        if may_have_held && !self.is_aside {
+            self.note_held(sender, held);
+        }
+        self.number_own(account, Some(answer), streams)
+    }
+
+    #[inline(never)]
+    fn note_held(&mut self, sender: Sender, held: impl ExactSizeIterator<Item = OrderId>) {
+        let (mut orders, mut held) = (held.len() as u32, held.peekable());
+        let results = &mut self.held[sender.account];
+        let events = &mut self.open.raw.events;
+        let own = events[self.numbered..].iter_mut().filter(|it| it.0 == sender.account);
+        for (place, (_, event)) in (0..).zip(own) {
+            if let Some(id) = held.next_if(|id| accepted(event) == Some(*id)) {
+                if results.add(sender, (id, place), event) {
+                    *event = Event::Done;
+                }
+            } else if replaced(event).is_some_and(|id| results.has_among(results.left().len(), id))
+            {
+                results.add_shrink(sender.answer, place, event);
+                orders += 1;
+            }
+        }
+        events.extend((orders > 0).then_some((sender.account, Event::Held { orders })));
+    }
+
+    /// Makes an update that has its number already of the new events, which must all be its account's.
+    pub fn answer_as(&mut self, head: UpdateHead) {
+        let start = std::mem::replace(&mut self.numbered, self.open.raw.events.len());
+        assert!(self.open.raw.events[start..].iter().all(|it| it.0 == head.account));
+        self.open.answers.push((head, start..self.numbered));
+    }
+
+    /// Makes one update of an account's new events, and then one of each other. Gives the first's number.
+    #[inline(always)]
+    pub fn number_own(
+        &mut self,
+        account: AccountId,
+        answer: Option<Answer>,
+        streams: &mut Streams,
+    ) -> UpdateSeq {
+        let (seq, start) = (streams[account].advance(account), self.numbered);
+        // A lone event is the account's.
         if self.open.raw.events.len() == start + 1 {
             self.numbered += 1;
         } else {
             self.number_all_but(Some(account), streams);
         }
         let answers = &mut self.open.answers;
+        // It is built in its place, since a copy of it would wait for every earlier store.
         while answers.len() == answers.capacity() {
             answers.reserve(1);
         }
-        answers.push((Some(head()), start..self.numbered));
+        answers.push((UpdateHead { account, seq, answer }, start..self.numbered));
         claim_appends(answers, 1);
         seq
     }
@@ -134,65 +185,38 @@ impl Outbox {
         self.numbered = raw.events.len();
     }
 
-    /// Takes an update that is numbered, encoded and packed already. It has no fill.
-    #[inline(always)]
-    pub fn append_packed(&mut self, account: AccountId, update: &[u8]) {
-        match self.waiting.has(account) {
-            true => self.waiting.queue.push_packed(update),
-            false => self.open.push_packed(update),
-        }
+    /// Collects updates in another piece, or goes back to the first.
+    pub fn swap_open(&mut self, other: &mut Piece) {
+        debug_assert!(self.unnumbered().is_empty());
+        std::mem::swap(&mut self.open, other);
+        (self.numbered, self.is_aside) = (self.open.raw.events.len(), !self.is_aside);
     }
 
-    /// Takes an update that is numbered already, and made of the next so many parts of some queues.
-    /// None is a fill, and `turns` are results of held orders.
-    #[inline(always)]
-    pub fn append<const N: usize>(
-        &mut self,
-        head: UpdateHead,
-        turns: u32,
-        parts: [(&mut UpdateQueue, u32); N],
-    ) {
-        if turns > 0 {
-            self.waiting.add(head.account);
+    /// Puts out what the stages have numbered and encoded, after all that is here.
+    pub fn put_out_strands(&mut self, block: BlockId, strands: Strands, rules: Rules) {
+        debug_assert!(self.unnumbered().is_empty());
+        if !self.open.raw.events.is_empty() || !self.open.answers.is_empty() {
+            let earlier = self.cut(block, None, rules);
+            self.closed.push_back(earlier);
         }
-        let (start, waits) = (self.open.raw.events.len(), self.waiting.has(head.account));
-        for (queue, count) in parts {
-            for _ in 0..count {
-                match queue.pop_part() {
-                    part if waits => self.waiting.queue.push(part),
-                    Part::Event(event) => self.open.raw.events.push((head.account, event)),
-                    Part::Encoded(events, bytes) => self.open.insert(start, events, bytes),
-                }
-            }
-        }
-        match waits {
-            true => self.waiting.queue.end_update(head, turns),
-            false => self.put_out(head, start),
-        }
+        let empty = Spares::default().lend(Piece::default());
+        self.closed.push_back(Output { strands: Some(strands), ..Output::new(block, None, empty) });
     }
 
     /// Puts out an update that has waited, and whose events are the last, from `start` on.
     #[inline(always)]
     pub fn put_out_waiting(&mut self, head: UpdateHead, start: usize) {
-        self.has_waited = true;
-        self.put_out(head, start);
+        (self.has_waited, self.numbered) = (true, self.open.raw.events.len());
+        match head.answer {
+            Some(_) => self.open.answers.push((head, start..self.numbered)),
+            None => self.open.numbers.push(head.seq),
+        }
     }
 
     /// Puts out the updates that the turns have made, once all earlier ones are out.
     pub fn put_out_last(&mut self) {
         self.waiting.put_out_last(&mut self.open);
         (self.has_waited, self.numbered) = (true, self.open.raw.events.len());
-    }
-
-    #[inline(always)]
-    fn put_out(&mut self, head: UpdateHead, start: usize) {
-        self.numbered = self.open.raw.events.len();
-        claim_appends(&self.open.answers, 1);
-        claim_appends(&self.open.numbers, 1);
-        match head.answer {
-            Some(_) => self.open.answers.push((Some(head), start..self.numbered)),
-            None => self.open.numbers.push(head.seq),
-        }
     }
 
     /// Tells that a request has not run, once its account's updates are out.

@@ -1,7 +1,8 @@
 //! A piece of a block's output, and its encoding, which needs nothing of the machine.
 
 use crate::digest::{Share, Sum};
-use crate::piece::{Lent, Run, WholeAnswer};
+use crate::outbox::Told;
+use crate::piece::{Lent, Run};
 use kestrel_exchange::prefetch_all_of;
 use kestrel_slow_lane::{BlockOutput, Digest, Events, Payout};
 use kestrel_types::{codec::*, *};
@@ -25,6 +26,17 @@ pub struct Output {
     /// Or an earlier part of its events.
     pub(crate) part: Option<Arc<Events>>,
     pub(crate) not_run: Vec<NotRun>,
+    /// What the stages have encoded, in place of all that.
+    pub(crate) strands: Option<Strands>,
+}
+
+/// Output that shards and groups of books have encoded side by side.
+#[derive(Default)]
+pub(crate) struct Strands {
+    pub updates: Vec<Strand<Update>>,
+    pub trades: Vec<Strand<Trade>>,
+    /// Those of its events that are not about orders, and some others.
+    pub unusual: Vec<Told>,
 }
 
 impl Output {
@@ -32,7 +44,8 @@ impl Output {
     pub const PART_BYTES: usize = 64 << 10;
 
     pub(crate) fn new(block: BlockId, close: Option<BlockHead>, piece: Arc<Lent>) -> Self {
-        Self { block, close, piece, share: None, slow: None, part: None, not_run: Vec::new() }
+        let (share, slow, part, not_run, strands) = Default::default();
+        Self { block, close, piece, share, slow, part, not_run, strands }
     }
 
     /// Set on a block's last piece.
@@ -50,9 +63,11 @@ impl Output {
         self.part.as_deref().unwrap_or(&self.raw().events).len()
     }
 
-    /// Whether any of those is such an event. Only those of orders, and receipts with their refunds, can be encoded already.
+    /// Whether it has such an event. It may miss those of orders and their fills, and receipts with their refunds.
     pub fn has_event(&self, is_such: impl Fn(&Event) -> bool) -> bool {
-        self.part.as_deref().unwrap_or(&self.raw().events).iter().any(|it| is_such(&it.1))
+        let unusual = self.strands.iter().flat_map(|it| &it.unusual);
+        let unencoded = self.part.as_deref().unwrap_or(&self.raw().events);
+        unencoded.iter().chain(unusual).any(|it| is_such(&it.1))
     }
 
     /// Encodes it, on any thread.
@@ -71,6 +86,18 @@ impl Output {
         mut early: impl FnMut(Chunk),
     ) -> Chunk {
         let (block, raw) = (self.block, self.raw());
+        if let Some(Strands { updates, trades, .. }) = &self.strands {
+            let mut parts = Strand::merge(updates, part_bytes);
+            let mut last =
+                Chunk { block, updates: parts.next().unwrap_or_default(), ..Chunk::default() };
+            for updates in parts {
+                early(std::mem::replace(&mut last, Chunk { block, updates, ..Chunk::default() }));
+            }
+            return Chunk {
+                trades: Strand::merge(trades, usize::MAX).next().unwrap_or_default(),
+                ..last
+            };
+        }
         let rules = self.share.as_ref().map(|(_, rules)| *rules);
         let (parts, mut fills, mut last) = (self.cut(part_bytes), Sum::NOTHING, Packed::default());
         let encode = |wave| workers.map(wave, |part: &Part| part.encode(rules));
@@ -85,7 +112,9 @@ impl Output {
             self.piece.fills.get_or_init(|| fills);
             share.settle();
         }
-        let (trades, books) = (raw.trades.iter().collect(), raw.books.iter().collect());
+        let mut trades = Packer::default();
+        raw.trades.iter().for_each(|trade| trades.push_with(|out| encode_trade(trade, out)));
+        let (trades, books) = (trades.take(), raw.books.iter().collect());
         Chunk { block, updates: last, trades, books, not_run: self.not_run, close: self.close }
     }
 
@@ -114,10 +143,8 @@ impl Output {
                     }
                 }
             }
-            Run::Packed(bytes) => add(Item::Run(run), bytes.len(), 0),
-            Run::Answer(answer) => {
-                let events = answer.events.len().min(REQUEST_OPS_MAX);
-                add(Item::Run(run), (1 + events) * BYTES_PER_EVENT + answer.bytes.len(), 0);
+            Run::Answer(_, events) => {
+                add(Item::Run(run), (1 + events.len().min(REQUEST_OPS_MAX)) * BYTES_PER_EVENT, 0);
             }
         });
         let Some(slow) = &self.slow else { return parts };
@@ -166,13 +193,12 @@ const FILLS_AHEAD: usize = 8;
 impl Item<'_> {
     /// In the order in which they are encoded.
     fn fills(&self) -> impl Iterator<Item = &Fill> {
-        let (events, account, is_own) = match *self {
-            Self::Run(Run::Alone(events, but)) => (events, but, false),
-            Self::Run(Run::Answer(answer)) => (answer.events, Some(answer.head.account), true),
-            Self::Run(Run::Packed(_)) | Self::Payouts(..) => (&[][..], None, false),
+        let run = match *self {
+            Self::Run(run) => run,
+            Self::Payouts(..) => Run::Alone(&[], None),
         };
-        events.iter().filter_map(move |(whose, event)| match event {
-            Event::Filled(fill) if (Some(*whose) == account) == is_own => Some(&**fill),
+        run.events().filter_map(|(_, event)| match event {
+            Event::Filled(fill) => Some(&**fill),
             _ => None,
         })
     }
@@ -194,20 +220,20 @@ impl Part<'_> {
                 count += 1;
             }
             let start = out.len();
-            encode_into(event, out);
+            encode_event(event, out);
             if let (Event::Filled(_), Some(rules)) = (event, rules) {
                 fills.add_fill(Digest::of(*account, &out[start..]), rules);
             }
         };
         for item in &self.items {
             match *item {
-                Item::Run(Run::Alone(events, but)) => {
-                    for told in events.iter().filter(|it| Some(it.0) != but) {
-                        writer.alone(told.0, |out| write(told, out));
-                    }
+                Item::Run(run @ Run::Alone(..)) => {
+                    run.events().for_each(|told| writer.alone(told.0, |out| write(told, out)));
                 }
-                Item::Run(Run::Answer(answer)) => writer.answer(answer, &mut write),
-                Item::Run(Run::Packed(bytes)) => writer.updates.append_raw(bytes),
+                Item::Run(run @ Run::Answer(head, _)) => {
+                    let events = |out: &mut _| run.events().for_each(|told| write(told, out));
+                    writer.update(*head, run.events().count(), events);
+                }
                 Item::Payouts(slow, payouts) => {
                     for payout in payouts {
                         payout.refund().inspect(|it| writer.alone(it.0, |out| write(it, out)));
@@ -229,7 +255,7 @@ struct Writer<'a> {
 impl Writer<'_> {
     fn update(&mut self, head: UpdateHead, count: usize, events: impl FnOnce(&mut Vec<u8>)) {
         self.updates.push_with(|out| {
-            encode_into(&(head, count), out);
+            encode_head(&head, count, out);
             events(out);
         });
     }
@@ -237,26 +263,5 @@ impl Writer<'_> {
     fn alone(&mut self, account: AccountId, event: impl FnOnce(&mut Vec<u8>)) {
         let seq = *self.numbers.next().expect("each event has a number");
         self.update(UpdateHead { account, seq, answer: None }, 1, event);
-    }
-
-    fn answer(
-        &mut self,
-        WholeAnswer { head, events, inserts, mut bytes }: WholeAnswer,
-        write: &mut impl FnMut(&(AccountId, Event), &mut Vec<u8>),
-    ) {
-        let own =
-            |from: usize, to: usize| events[from..to].iter().filter(|it| it.0 == head.account);
-        let inserted: u32 = inserts.iter().map(|it| it.encoded.events).sum();
-        self.update(*head, own(0, events.len()).count() + inserted as usize, |out| {
-            let mut done = 0;
-            for insert in inserts {
-                own(done, insert.before as usize).for_each(|it| write(it, out));
-                done = insert.before as usize;
-                let (encoded, rest) = bytes.split_at(insert.encoded.bytes as usize);
-                out.extend_from_slice(encoded);
-                bytes = rest;
-            }
-            own(done, events.len()).for_each(|it| write(it, out));
-        });
     }
 }

@@ -1,7 +1,7 @@
 //! The events of a piece of output, and the memory that goes round between matching and encoding.
 
-use crate::digest::Sum;
-use kestrel_exchange::{Boxes, claim_appends};
+use crate::{digest::Sum, outbox::Told};
+use kestrel_exchange::Boxes;
 use kestrel_slow_lane::Digest;
 use kestrel_types::*;
 use parking_lot::Mutex;
@@ -12,107 +12,42 @@ use std::sync::{Arc, OnceLock};
 #[derive(Default)]
 pub(crate) struct Piece {
     pub raw: kestrel_exchange::Output,
-    /// Each answer holds its account's events among these, and goes before the others. One without a head
-    /// stands for its one insert, which is a run of whole updates.
-    pub answers: Vec<(Option<UpdateHead>, Range<usize>)>,
+    /// Each answer or turn holds its account's events among these, and goes before the others.
+    pub answers: Vec<(UpdateHead, Range<usize>)>,
     /// Every other event is an update of its own, with the next of these numbers.
     pub numbers: Vec<UpdateSeq>,
-    /// Further events of the answers, which are encoded already. None is a fill.
-    pub inserts: Vec<Insert>,
-    pub bytes: Vec<u8>,
-}
-
-/// So many events, which are the next so many bytes.
-#[derive(Clone, Copy)]
-pub(crate) struct Encoded {
-    pub events: u32,
-    pub bytes: u32,
-}
-
-impl Encoded {
-    /// Whether a run of whole updates may grow. The feed is cut into parts only between runs.
-    pub fn has_room(self) -> bool {
-        self.bytes < 16 << 10
-    }
-}
-
-pub(crate) struct Insert {
-    /// The place of its answer in the piece, and of the event that it comes before in that answer's span.
-    answer: u32,
-    pub before: u32,
-    pub encoded: Encoded,
-}
-
-/// Its account's events among these, with the inserts between them.
-#[derive(Clone, Copy)]
-pub(crate) struct WholeAnswer<'a> {
-    pub head: &'a UpdateHead,
-    pub events: &'a [(AccountId, Event)],
-    pub inserts: &'a [Insert],
-    pub bytes: &'a [u8],
 }
 
 /// A run of events in the order of their updates.
 #[derive(Clone, Copy)]
 pub(crate) enum Run<'a> {
     /// Each is an update of its own, but for those of this account.
-    Alone(&'a [(AccountId, Event)], Option<AccountId>),
-    Answer(WholeAnswer<'a>),
-    /// Whole updates, as they are packed.
-    Packed(&'a [u8]),
+    Alone(&'a [Told], Option<AccountId>),
+    /// Its account's events among these.
+    Answer(&'a UpdateHead, &'a [Told]),
+}
+
+impl<'a> Run<'a> {
+    /// The events of its updates.
+    #[inline(always)]
+    pub fn events(self) -> impl Iterator<Item = &'a Told> + Clone {
+        let (events, account, is_own) = match self {
+            Self::Alone(events, answered) => (events, answered, false),
+            Self::Answer(head, events) => (events, Some(head.account), true),
+        };
+        events.iter().filter(move |it| (Some(it.0) == account) == is_own)
+    }
 }
 
 impl Piece {
-    /// Adds encoded events to the next answer, whose span begins at `start`.
-    #[inline(always)]
-    pub fn insert(&mut self, start: usize, events: u32, bytes: &[u8]) {
-        let (answer, before) = (self.answers.len() as u32, (self.raw.events.len() - start) as u32);
-        let encoded = Encoded { events, bytes: bytes.len() as u32 };
-        self.inserts.push(Insert { answer, before, encoded });
-        self.bytes.extend_from_slice(bytes);
-        claim_appends(&self.inserts, 1);
-        claim_appends(&self.bytes, bytes.len());
-    }
-
-    /// Adds a run of whole updates, as they are packed.
-    #[inline(always)]
-    pub fn push_packed(&mut self, run: &[u8]) {
-        let at = self.raw.events.len();
-        match (self.answers.last(), self.inserts.last_mut()) {
-            (Some((None, span)), Some(last)) if span.end == at && last.encoded.has_room() => {
-                last.encoded.bytes += run.len() as u32;
-                self.bytes.extend_from_slice(run);
-            }
-            _ => {
-                self.insert(at, 0, run);
-                self.answers.push((None, at..at));
-            }
-        }
-    }
-
     /// Goes through `events`, which are its own or a slow block's.
     #[inline]
-    pub fn each_run<'a>(&'a self, events: &'a [(AccountId, Event)], mut each: impl FnMut(Run<'a>)) {
-        let (mut done, mut later_inserts, mut later_bytes) =
-            (0, &self.inserts[..], &self.bytes[..]);
-        for ((head, span), at) in self.answers.iter().zip(0..) {
-            let (inserts, bytes);
-            let count = later_inserts.iter().take_while(|it| it.answer == at).count();
-            (inserts, later_inserts) = later_inserts.split_at(count);
-            let length = inserts.iter().map(|it| it.encoded.bytes as usize).sum();
-            (bytes, later_bytes) = later_bytes.split_at(length);
+    pub fn each_run<'a>(&'a self, events: &'a [Told], mut each: impl FnMut(Run<'a>)) {
+        let mut done = 0;
+        for (head, span) in &self.answers {
             each(Run::Alone(&events[done..span.start], None));
-            if let Some(head) = head {
-                each(Run::Answer(WholeAnswer {
-                    head,
-                    events: &events[span.clone()],
-                    inserts,
-                    bytes,
-                }));
-                each(Run::Alone(&events[span.clone()], Some(head.account)));
-            } else {
-                each(Run::Packed(bytes));
-            }
+            each(Run::Answer(head, &events[span.clone()]));
+            each(Run::Alone(&events[span.clone()], Some(head.account)));
             done = span.end;
         }
         each(Run::Alone(&events[done..], None));
@@ -121,13 +56,7 @@ impl Piece {
     /// Gives the digest of each fill, in the order of their updates.
     pub fn each_fill(&self, mut each: impl FnMut(Digest)) {
         self.each_run(&self.raw.events, |run| {
-            let (events, account, is_own) = match run {
-                Run::Alone(events, answered) => (events, answered, false),
-                Run::Answer(answer) => (answer.events, Some(answer.head.account), true),
-                Run::Packed(_) => return,
-            };
-            let chosen = events.iter().filter(|it| (Some(it.0) == account) == is_own);
-            chosen.filter_map(Digest::of_fill).for_each(&mut each);
+            run.events().filter_map(Digest::of_fill).for_each(&mut each);
         });
     }
 }
@@ -170,8 +99,6 @@ impl Drop for Lent {
         piece.raw.clear();
         piece.answers.clear();
         piece.numbers.clear();
-        piece.inserts.clear();
-        piece.bytes.clear();
         let (pieces, boxes) = &mut *self.spares.0.lock();
         boxes.take_all(&mut piece.raw.boxes);
         if pieces.len() < Spares::KEPT_MAX && piece.raw.events.capacity() <= Spares::EVENTS_MAX {

@@ -117,11 +117,19 @@ impl Machine {
         self.exchange.account_ids().has(account).then_some(account).ok_or(Reject::UnknownAccount)
     }
 
+    fn liquidatable_from(&mut self, first: AccountId) -> Vec<AccountId> {
+        let rest = self.exchange.account_ids().starting_at(first.slot() as u32);
+        let mut page = Vec::from_iter(rest.take(PAGE_MAX as usize));
+        page.retain(|id| self.exchange.is_liquidatable(*id));
+        page
+    }
+
     fn look_up(&mut self, query: &Query) -> Result<Reply, Reject> {
         let program = |id| self.slow.program(id).ok_or(Reject::UnknownProgram);
         Ok(match query {
             Query::Key { .. } | Query::Holder { .. } => self.look_up_rights(query)?,
-            Query::IsSpent { .. } => self.look_up_rights(query)?,
+            Query::IsSpent { .. } | Query::FirmLimits(_) => self.look_up_rights(query)?,
+            Query::Sessions { .. } => self.look_up_rights(query)?,
             Query::Logon { .. } | Query::Permissions(_) => self.look_up_rights(query)?,
             Query::Keys(_) | Query::Viewers(_) | Query::Payees(_) => self.look_up_rights(query)?,
             Query::Account(account) => Reply::Account(self.exchange.account_for_owner(*account)?),
@@ -171,14 +179,11 @@ impl Machine {
             Query::ShownAccount { account, viewer } => {
                 Reply::Account(self.shown_account(*account, *viewer)?)
             }
-            Query::Liquidatable(first) => {
-                let rest = self.exchange.account_ids().starting_at(first.slot() as u32);
-                let mut page = Vec::from_iter(rest.take(PAGE_MAX as usize));
-                page.retain(|id| self.exchange.is_liquidatable(*id));
-                Reply::Accounts(page)
-            }
+            Query::Liquidatable(first) => Reply::Accounts(self.liquidatable_from(*first)),
             Query::Directory { from_slot } => Reply::Directory(self.directory(*from_slot)?),
             Query::Withdrawals => Reply::Withdrawals(self.withdrawals_info()),
+            Query::Closing(id) => Reply::Closing(self.closing_info(self.known(*id)?).into()),
+            Query::Recoveries(id) => Reply::Recoveries(self.recovery_info(self.known(*id)?)),
             Query::Operators => Reply::Operators(self.operators_info()),
             Query::Fees(account) => Reply::Fees(self.exchange.fees(*account)?),
             Query::Fund => Reply::Fund(self.exchange.fund()),
@@ -186,11 +191,13 @@ impl Machine {
                 let account = account.map(|it| self.known(it)).transpose()?;
                 Reply::Withheld(self.exchange.withheld(account))
             }
+            Query::Owed(account) => Reply::Owed(self.needed_to_clear(self.known(*account)?)),
             Query::Maker(account) => Reply::Maker(self.exchange.maker(*account)?),
-            Query::Memory(account) => {
-                Reply::Memory(self.slow.memory_of(self.known(*account)?, &self.exchange))
+            Query::Memory(id) => {
+                Reply::Memory(self.slow.memory_of(self.known(*id)?, &self.exchange))
             }
             Query::Marks => Reply::Marks(self.exchange.marks()),
+            Query::Census(query) => Reply::Census(self.exchange.census(query).into()),
             Query::Depth { market, depth } => Reply::Depth(self.exchange.depth(*market, *depth)?),
             Query::LargestTrades { account, market } => {
                 Reply::LargestTrades(self.exchange.largest_trades(*account, *market)?)
@@ -225,11 +232,12 @@ impl Machine {
             Query::Logon { account, key, session } => {
                 let found = Query::Key { account: Some(*account), key: *key };
                 let Reply::Key(key) = self.look_up_rights(&found)? else { unreachable!() };
-                let has_lease = self.leases[*account].has(((*account, key.id), *session));
-                Reply::Logon {
-                    key,
-                    has_lease,
-                    customer: self.exchange.controls().head_of(*account),
+                let customer = self.exchange.controls().head_of(*account);
+                match self.leases[*account].renewed_by(((*account, key.id), *session)) {
+                    Some(renewed_by) if self.rules().tells_logons_the_last_renewal() => {
+                        Reply::LeasedLogon { key, renewed_by, customer }
+                    }
+                    lease => Reply::Logon { key, has_lease: lease.is_some(), customer },
                 }
             }
             Query::Key { account: None, key } => self.best_claim(self.keys.claims(*key))?,
@@ -249,8 +257,14 @@ impl Machine {
             Query::Keys(account) => Reply::Keys(self.keys.live(self.known(*account)?).collect()),
             Query::Payees(address) => Reply::Accounts(self.payees(*address)),
             Query::Viewers(account) => Reply::Accounts(self.slow.viewers(self.known(*account)?)),
+            Query::FirmLimits(account) => {
+                Reply::FirmLimits(self.firm_info(self.known(*account)?).into())
+            }
             Query::Permissions(account) => {
                 Reply::Permissions(self.keys.permissions.of(self.known(*account)?).clone())
+            }
+            Query::Sessions { account, key } => {
+                Reply::Sessions(self.keys.sessions[*account].last_requests((*account, *key)))
             }
             Query::IsSpent { account, id } => {
                 let is_spent = self.is_spent(*account, *id);
@@ -273,7 +287,8 @@ impl Machine {
 
     fn times_of(&mut self, account: AccountId, orders: &[ClientOrderId]) -> Reply {
         let time = |id: &ClientOrderId| {
-            let (origin, place) = self.exchange.places_of(account, *id)?;
+            let named = self.order_times.names().and_then(|names| names.order_of(*id));
+            let (origin, place) = self.exchange.places_of(account, *id).or(named.zip(named))?;
             let OrderTime { origin, not_before, .. } = self.order_times.time_of(origin)?;
             Some(OrderTime { origin, not_before, ..self.order_times.time_of(place)? })
         };

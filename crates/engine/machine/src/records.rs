@@ -2,15 +2,15 @@
 //!
 //! The machine's own tables sort first, then the exchange's, then the slow lane's.
 
-use crate::amends::Known;
 use crate::customers::CustomerEdits;
-use crate::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
 use crate::leases::LeaseRow;
 use crate::operators::{OPERATOR_TABLES, OperatorEdits};
-use crate::order_times::OrderTimeRow;
+use crate::order_times::{OrderEdits, OrderTimeRow};
 use crate::permissions::PermissionsRow;
-use crate::rights::ChangeRow;
-use crate::withdrawals::{WithdrawalEdits, WithdrawalsRow};
+use crate::restore::amends::Known;
+use crate::restore::forks::{CutoffRow, ForkEdits, ForkRow, SpanRow};
+use crate::restore::rights::ChangeRow;
+use crate::restore::withdrawals::{WithdrawalEdits, WithdrawalsRow};
 use crate::{
     Machine,
     digest::RunningDigest,
@@ -68,7 +68,7 @@ pub(crate) struct OwnChanges {
     movements: Edits<MovementRow>,
     operators: OperatorEdits,
     customers: CustomerEdits,
-    order_times: Edits<OrderTimeRow>,
+    order_times: OrderEdits,
     permissions: Edits<PermissionsRow>,
     withdrawals: WithdrawalEdits,
 }
@@ -183,9 +183,13 @@ impl Machine {
             self.exchange.set_rules(rules.check()?);
         }
         let table = |key: &[u8]| key.first().copied().unwrap_or_default();
-        let mut fast_lane = page
-            .iter()
-            .filter(|(key, _)| kestrel_exchange::TABLES.contains(&table(key)))
+        let mut others = Vec::new();
+        let mut fast_lane = (page.iter())
+            .filter(|record| {
+                let is_fast = kestrel_exchange::TABLES.contains(&table(record.0));
+                others.extend((!is_fast).then_some(*record));
+                is_fast
+            })
             .peekable();
         if fast_lane.peek().is_some() {
             let loaded = if self.started {
@@ -195,11 +199,10 @@ impl Machine {
             };
             loaded.map_err(|error| BadRecord::Malformed(error.to_string()))?;
         }
-        for (key, value) in page.iter() {
-            let loaded = match table(key) {
-                table if kestrel_exchange::TABLES.contains(&table) => Some(()),
-                table if kestrel_slow_lane::TABLES.contains(&table) => self.slow.load(key, value),
-                _ => self.load_own(key, value),
+        for (key, value) in others {
+            let loaded = match kestrel_slow_lane::TABLES.contains(&table(key)) {
+                true => self.slow.load(key, value),
+                false => self.load_own(key, value),
             };
             loaded.ok_or_else(|| {
                 BadRecord::Malformed(format!("key {key:02x?} is malformed or of another version"))
@@ -232,10 +235,7 @@ impl Machine {
                 self.movements.load(name, row?)?;
             }
             OPERATOR_TABLES => self.operators.load(key, value)?,
-            OrderTimeRow::TABLE => {
-                let (at, row) = OrderTimeRow::decode(key, value)?;
-                self.order_times.load(at, row);
-            }
+            OrderTimeRow::TABLE => self.order_times.load(key, value)?,
             LeaseRow::TABLE => {
                 let (session, row) = LeaseRow::decode(key, value)?;
                 self.leases[session.0.0].load(session, row);

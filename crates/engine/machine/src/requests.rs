@@ -3,9 +3,11 @@
 use crate::allowance::Allowances;
 use crate::{
     Machine,
-    decoding::{Requests, Section, Sorted, foresee},
+    decoding::{Readied, Requests, Section, Sorted, foresee},
+    held_results::Sender,
     keys::{Keys, permits, trades},
-    numbering::{Numbering, likely_ids, succession},
+    leases::Standing,
+    numbering::{Ids, Numbering, succession},
     sessions::{Admission, Admitting, PREFETCH_AHEAD, Slot},
     sub_accounts::Arrival,
 };
@@ -34,6 +36,10 @@ pub(crate) trait Preparing {
     fn prepare(&mut self, exchange: &mut Exchange, account: AccountId, op: &Op);
     /// These do not run now.
     fn skip(&mut self, ops: &[Op]);
+    /// The last order id before the next operation.
+    fn last_order(&self, exchange: &Exchange) -> OrderId {
+        exchange.last_order()
+    }
 }
 
 impl Preparing for LookAhead<'_> {
@@ -76,24 +82,26 @@ impl Machine {
 
     fn run_batch(&mut self, Requests { batch, sections, .. }: &Requests) {
         self.note_holding_markets();
-        for Section { requests, foresight, sorted } in sections {
+        for Section { requests, readied } in sections {
             let requests = &batch[requests.clone()];
-            match sorted.as_ref().filter(|_| self.rules().numbers_by_place()) {
-                Some(sorted) if self.run_in_stages(requests, sorted) => {}
+            match readied {
+                Readied::InTurn(foresight) => self.run_in_turn(requests, foresight),
+                Readied::InStages(sorted) if self.run_in_stages(requests, sorted) => {}
                 // A waterfall that the last close has left goes on after the block's first request.
-                Some(_) if self.ordinal == 0 => {
+                Readied::InStages(_) if self.ordinal == 0 => {
                     let (first, rest) = requests.split_at(1);
                     self.run_in_turn(first, &foresee(first));
                     if !self.run_in_stages(rest, &Sorted::new(rest)) {
                         self.run_in_turn(rest, &foresee(rest));
                     }
                 }
-                _ => self.run_in_turn(requests, foresight),
+                Readied::InStages(_) => self.run_in_turn(requests, &foresee(requests)),
             }
         }
     }
 
     fn run_in_turn(&mut self, requests: &[Request], foresight: &Foresight) {
+        let _stage = kestrel_workers::path::stage("unstaged");
         self.outbox.reserve(requests.len(), foresight.ops());
         let mut ahead = foresight.start();
         ahead.may_hold = self.rules().holds_orders();
@@ -119,9 +127,15 @@ impl Machine {
         if let Some(near @ &Request { account, .. }) = later(1)
             && self.keys.sessions[account].expects_address(account)
         {
-            let ids = likely_ids(near, self.streams[account].next(account));
-            ids.for_each(|id| self.exchange.expect_name(account, id));
+            let used: u64 = later(0).iter().flat_map(|it| &it.ops).map(Op::order_ids).sum();
+            let ids = self.ids_for(account, OrderId(self.exchange.last_order().0 + used));
+            ids.of_places(&near.ops).for_each(|id| self.exchange.expect_name(account, id));
         }
+    }
+
+    #[inline(always)]
+    fn ids_for(&self, account: AccountId, last_order: OrderId) -> Ids {
+        Ids::new(self.order_times.names(), last_order, self.streams[account].next(account))
     }
 
     /// Call it before each request, with a way to find the sender so many requests later.
@@ -207,19 +221,20 @@ impl Machine {
     ) -> UpdateSeq {
         let (account, call_before) = (request.account, self.slow.last_call());
         let may_ask = is_address && self.rules().serves_wallets();
-        let numbers = may_ask.then(|| self.streams[account].next(account));
+        let first = may_ask.then(|| self.ids_for(account, ahead.last_order(&self.exchange)));
+        let mut ids = first.map(|it| request.ops[..ops_done].iter().fold(it, Ids::after));
         let mut numbering = Numbering::default();
         let rules = self.rules();
-        let is_in_time = self.leases[account].note_request(request, rules)
-            && is_live(request, rules, self.head.time);
+        let standing = self.leases[account].note_request(request, rules);
+        let is_in_time = standing != Standing::Expired && is_live(request, rules, self.head.time);
         let mut bar = (!is_in_time).then_some(Reject::Expired);
         let mut is_plain = bar.is_none() && !self.exchange.owes(account);
         let turns_before = self.exchange.turns_left();
         ahead.skip(&request.ops[..ops_done]);
         for (at, op) in request.ops.iter().enumerate().skip(ops_done) {
-            let op = numbering.op(op, at, numbers);
+            let op = numbering.op(op, ids);
             ahead.prepare(&mut self.exchange, account, op);
-            if let Some((name, heir)) = succession(&request.ops, at, numbers)
+            if let Some((name, heir)) = succession(&request.ops[at..], ids)
                 && bar.is_none()
                 && trades(role)
             {
@@ -231,10 +246,15 @@ impl Machine {
                 is_plain &= bar.is_none();
             }
             self.exchange.use_up_ids(before, op.order_ids());
+            ids = ids.map(|it| it.after(op));
+        }
+        if standing == Standing::Lapsed {
+            self.leases[account].pull_again_for(request, self.outbox.unnumbered());
         }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
-        let turns = self.exchange.turns_left() - turns_before;
-        self.outbox.number_answer(account, answer, turns, &mut self.streams)
+        let held = self.exchange.held_orders(turns_before).map(|(_, id)| id);
+        let sender = Sender { account, answer, expires: request.expires };
+        self.outbox.number_answer(sender, (held, rules), &mut self.streams)
     }
 
     /// Runs one of a request's operations, and gives the role that its key has afterwards.
@@ -261,13 +281,8 @@ impl Machine {
         } else if self.exchange.owes(account) && !self.is_open_to_debtor(op) {
             Err(Reject::OwesWithdrawal)
         } else {
-            self.run_permitted(request, op, call_before)
+            self.run_permitted(request, (op, role), call_before)
         };
-        if let (Op::Call(call), Ok(()), Some(Role::Trader)) = (op, result, role)
-            && self.rules().serves_funds()
-        {
-            self.slow.note_traders_call(self.allows_traders_call(account, call));
-        }
         if matches!(op, Op::Admin(_) | Op::SetViewer { .. } | Op::Permit { .. } | Op::Manage { .. })
         {
             self.note_decisions(result_at);
@@ -295,7 +310,7 @@ impl Machine {
     fn run_permitted(
         &mut self,
         request: &Request,
-        op: &Op,
+        (op, role): (&Op, Option<Role>),
         call_before: CallId,
     ) -> Result<(), Reject> {
         let (account, key) = (request.account, request.id.key);
@@ -326,11 +341,29 @@ impl Machine {
                 }
                 self.note_holding_markets();
             }
-            Op::Call(_) | Op::Grant { .. } | Op::Manage { .. } => {
+            Op::Call(_) => self.queue_call(request, op, role)?,
+            Op::Grant { .. } | Op::Manage { .. } => {
                 self.run_op(account, op, None)?;
                 self.slow.note_signer((account, key), op);
             }
             _ => self.run_op(account, op, None)?,
+        }
+        Ok(())
+    }
+
+    /// Runs a customer's [`Op::Call`] that its key may send, and that has been counted.
+    pub(crate) fn queue_call(
+        &mut self,
+        &Request { account, id, .. }: &Request,
+        op: &Op,
+        role: Option<Role>,
+    ) -> Result<(), Reject> {
+        self.run_op(account, op, None)?;
+        self.slow.note_signer((account, id.key), op);
+        if let (Op::Call(call), Some(Role::Trader)) = (op, role)
+            && self.rules().serves_funds()
+        {
+            self.slow.note_traders_call(self.allows_traders_call(account, call));
         }
         Ok(())
     }
@@ -379,6 +412,10 @@ impl Machine {
                 if matches!(**action, Manage::HandOver(Some(_)) | Manage::Announce(_)) {
                     self.exchange.controls().check_milder(account, AccountStatus::NoWithdrawals)?;
                 }
+                if let Manage::HandOver(Some(heir)) = **action {
+                    self.check_takes_gifts(heir)?;
+                }
+                let out = &mut self.outbox.open.raw;
                 self.slow.manage([account, *program], action, &mut self.exchange, out)?
             }
             Op::Grant { program, grant } => {
@@ -386,7 +423,7 @@ impl Machine {
             }
             Op::AddKey(grant) => {
                 self.count_family_check(account);
-                if grant.role == Role::Owner {
+                if matches!(grant.role, Role::Owner | Role::Risk) {
                     self.check_no_sub_account(account)?;
                 }
                 let id = self.add_key(account, **grant)?;
@@ -398,6 +435,13 @@ impl Machine {
                 self.keys.check_revocable(key, rules)?;
                 self.end_key(key);
             }
+            Op::SetFirmLimits { account: target, changes } => {
+                if !op.is_kill() {
+                    self.exchange.count_family_walk(account)?;
+                }
+                self.change_firm_limits(account, *target, changes)?
+            }
+            Op::VetoRecovery => self.stop_recovery(account, account)?,
             Op::OpenSubAccount(name) => self.open_sub_account(account, name)?,
             Op::ApproveAgent(agent) => self.approve_agent(account, agent)?,
             Op::Permit { permission, allowed } => self.permit(account, *permission, *allowed)?,
@@ -432,7 +476,7 @@ impl Machine {
                 self.slow.note_withdrawal(account);
             }
             Op::Admin(admin) => self.administer(account, op, admin)?,
-            _ => self.exchange.apply_in_full(account, op, out),
+            _ => _ = self.exchange.apply_in_full(account, op, out),
         }
         if matches!(op, Op::Admin(_) | Op::Withdraw(_)) && self.rules().keeps_ledger() {
             self.tell_venue(account, op, reference, result_at);

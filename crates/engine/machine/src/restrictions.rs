@@ -25,7 +25,8 @@ impl Machine {
         {
             return Err(Reject::AccountRestricted);
         }
-        self.check_active(account)
+        self.check_active(account)?;
+        self.exchange.controls().check_unblocked(account)
     }
 
     pub(crate) fn set_status(
@@ -39,6 +40,9 @@ impl Machine {
             self.slow.cancel_calls_of(&self.exchange.controls().with_sub_accounts(account));
         }
         self.exchange.set_status(account, status, &mut self.outbox.open.raw);
+        if status < AccountStatus::ReduceOnly {
+            self.stop_closing(account);
+        }
         Ok(())
     }
 

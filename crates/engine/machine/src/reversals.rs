@@ -1,7 +1,7 @@
 //! Takes a wrong deposit back. See `docs/operators/customers.md`.
 //!
-//! Only a reversal writes to the custody feed, and it adds what the closes have collected since the last. A line
-//! of a close could not be told from its repeat after a restore.
+//! The custody feed gets one line, for the whole deposit. What the customer cannot give up at once is a debt, which
+//! the closes collect.
 
 use crate::Machine;
 use crate::movements::Run;
@@ -9,7 +9,7 @@ use crate::side_table::{Letter, SIDE_TABLES};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
 
-/// What the reversals of one deposit have taken back. It is positive.
+/// How much of one deposit its reversals have reported to custody. It is positive.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RecoveredRow(Atoms);
 
@@ -18,11 +18,12 @@ impl Row for RecoveredRow {
     type Key = (Letter<b'r'>, Reference);
 }
 
-/// What an account still owes of a deposit, from a reversal that fell short until the next.
+/// What an account still owes of a deposit, after a reversal that fell short.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RestRow {
     owed: Atoms,
-    /// The key that made that reversal alone under safeguards, and on which day.
+    /// The key that made that reversal alone under safeguards, and on which day. It matters only for a rest
+    /// that rules 6 left unreported.
     by: Option<(KeyId, u64)>,
 }
 
@@ -120,16 +121,18 @@ impl Machine {
             family.sort_by_key(|it| *it != account);
         }
         let (key, wanted) = ((Letter, (account, deposit.clone())), self.uncollected(deposit)?);
-        if self.customers.rests.contains_key(&key) {
+        let was_owed = self.customers.rests.contains_key(&key);
+        if was_owed {
             self.customers.rests.set(key.clone(), None);
             self.exchange.add_owed(account, -wanted);
             self.withdrawals.note_taken(wanted - due);
         }
         let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
         let left = wanted - self.exchange.take_back(&family, wanted, reason, out);
-        family.into_iter().for_each(|it| self.slow.note_withdrawal(it));
+        family.iter().for_each(|&it| self.slow.note_withdrawal(it));
+        let is_whole = self.rules().reverses_whole_deposits();
+        let told = if is_whole { due } else { (due - left).max(Atoms::ZERO) };
         // A restore counts all as reported, since it cannot tell how much of that the feed has shown.
-        let told = (due - left).max(Atoms::ZERO);
         self.add_recovered(deposit, if run == Run::Again { due } else { told });
         self.withdrawals.note_taken(due - left - told);
         if run == Run::Again || self.rules().pursues_reversals() {
@@ -138,9 +141,13 @@ impl Machine {
         if left > Atoms::ZERO && self.rules().pursues_reversals() {
             self.customers.rests.set(key, Some(RestRow { owed: left, by: None }));
         }
+        if is_whole && !was_owed {
+            family[1..].iter().for_each(|&other| self.add_surety(other, left));
+        }
         self.emit(AccountId::VENUE, Event::Unrecovered(left.into()));
-        let step = CustodyStepKind::Reversed { under };
-        if !self.tell_custody((account, deposit.clone()), told, step, run) {
+        let (step, is_news) =
+            (CustodyStepKind::Reversed { under }, told > Atoms::ZERO || !is_whole);
+        if is_news && !self.tell_custody((account, deposit.clone()), told, step, run) {
             self.withdrawals.note_taken(told);
         }
         Ok(account)

@@ -73,6 +73,9 @@ impl Machine {
         let keys = self.keys.live(master).map(|(_, grant)| Arrival::Key(account, grant));
         self.customers.arrivals.extend(keys);
         self.emit(master, Event::AccountOpened(account));
+        if self.rules().records_masters() {
+            self.tell_memo(Memo::SubAccount { account, master });
+        }
         Ok(())
     }
 
@@ -88,6 +91,7 @@ impl Machine {
         amount: Atoms,
     ) -> Result<(), Reject> {
         self.check_customer(to)?;
+        self.check_takes_gifts(to)?;
         self.check_no_sub_account(from)?;
         if from == to {
             return Err(Reject::NotPermitted);
@@ -120,14 +124,24 @@ impl Machine {
         self.check_active(from)?;
         self.exchange.count_op(sender)?;
         self.exchange.send_transfer(from, amount)?;
-        self.slow.note_withdrawal(from);
         self.emit(sender, Event::Done);
+        self.finish_transfer([from, to], amount, reason);
+        Ok(())
+    }
+
+    /// Call it once the exchange has taken the money from its sender.
+    pub(crate) fn finish_transfer(
+        &mut self,
+        [from, to]: [AccountId; 2],
+        amount: Atoms,
+        reason: fn(AccountId) -> TransferReason,
+    ) {
+        self.slow.note_withdrawal(from);
         self.emit(from, Event::Transfer { amount: (-amount).into(), reason: reason(to) });
         match self.rules().credits_transfers_at_once() {
             true => self.receive_money(to, amount, reason(from)),
             false => self.customers.arrivals.push(Arrival::Money(to, amount, reason(from))),
         }
-        Ok(())
     }
 
     fn receive_money(&mut self, account: AccountId, amount: Atoms, reason: TransferReason) {
@@ -151,6 +165,7 @@ impl Machine {
                 .for_each(|it| self.deliver(it));
         }
         self.cancel_calls_of_revoked();
+        self.cancel_calls_of_blocked();
     }
 
     fn deliver(&mut self, arrival: Arrival) {

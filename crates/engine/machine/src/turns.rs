@@ -1,35 +1,65 @@
-//! The first work of a close: held orders have their turns, and the updates that waited go out.
+//! The first work of a close: held orders have their turns, and each turn becomes an update.
 //!
-//! The exchange matches the turns in slices. Joining one slice with the answers that wait for it needs no
-//! exchange, so another thread does that while the next slice is matched.
+//! The exchange matches the turns in slices. Telling of one slice needs no exchange, so another thread does that while
+//! the next slice is matched. Where markets can match [side by side](crate::abreast), the shards tell instead.
 
-use crate::outbox::{Outbox, Told};
-use crate::queue::{Part, Queued};
-use crate::{Machine, streams::Streams};
+use crate::held_results::{HeldResult, Sender, senders};
+use crate::{Machine, joining::Join, outbox::Outbox, streams::Streams};
+use itertools::Itertools;
 use kestrel_exchange::Turns;
 use kestrel_types::*;
 
-/// A join that nothing runs beside hands its output on after so many parts of updates.
-const STEP_PARTS: usize = 2_048;
+/// When nothing runs beside the telling, its output is handed on after so many events.
+const STEP_EVENTS: usize = 2_048;
 
 impl Machine {
     /// Does a part of a close at `time`, whose output can then be taken. False if only the close
     /// itself is left. Calling it changes no result.
     pub fn work_towards_close(&mut self, time: Millis) -> bool {
         if !std::mem::replace(&mut self.is_closing, true) {
-            self.remove_held_orders_of_revoked();
+            self.remove_held_orders_of_revoked(time);
             self.end_overdue_leases(time);
+            if self.rules().keeps_deadlines_before_turns() {
+                self.exchange.fire_switches_due_by(time, &mut self.outbox.open.raw);
+                self.outbox.number_all_but(None, &mut self.streams);
+            }
+            self.bar_expired_orders(time);
         }
         self.run_slice()
+    }
+
+    /// Their fills would bear the close's time.
+    fn bar_expired_orders(&mut self, time: Millis) {
+        if !self.outbox.held.iter().any(|it| it.any_expires_before(time)) {
+            return;
+        }
+        let is_expired = |sender: &Sender| sender.expires.is_some_and(|expires| expires < time);
+        for turn in Vec::from_iter(senders(&self.outbox.held, &self.exchange).positions(is_expired))
+        {
+            self.exchange.bar_turn(turn, Reject::Expired);
+        }
     }
 
     /// Runs all that is held.
     pub(crate) fn run_held(&mut self) {
         while self.run_slice() {}
         self.is_closing = false;
+        self.restate_shrinks();
         self.outbox.waiting.rebooking.finish(&mut self.exchange);
         self.outbox.not_run.extend(self.outbox.waiting.finish());
         self.finish_held_requests();
+    }
+
+    /// Tells each replace that made a held order smaller what has become of that, in the order of the log.
+    fn restate_shrinks(&mut self) {
+        let mut all =
+            Vec::from_iter(self.outbox.held.iter_mut().flat_map(|it| it.restated.drain(..)));
+        all.sort_unstable_by_key(|(_, turn)| (turn.answer.ordinal, turn.place));
+        for (account, turn) in all {
+            self.outbox.number_all_but(None, &mut self.streams);
+            self.outbox.open.raw.events.push((account, Event::Turn(turn.into())));
+            self.outbox.number_own(account, None, &mut self.streams);
+        }
     }
 
     /// How many operations wait for the close.
@@ -37,26 +67,30 @@ impl Machine {
         self.exchange.turns_left() + self.held.ops()
     }
 
-    /// How often joining has read a fill. For tests.
-    pub fn fills_read_in_joining(&self) -> u64 {
-        self.outbox.waiting.rebooking.fills_read
-    }
-
     fn run_slice(&mut self) -> bool {
-        if self.outbox.waiting.queue.updates().is_empty() {
+        let has_turns = self.exchange.turns_left() + self.turns[0].left() > 0;
+        if !has_turns && self.outbox.waiting.updates().is_empty() {
             return self.run_held_requests();
         }
-        let rules = self.rules();
-        let [matched, next] = &mut *self.turns;
-        let mut join =
-            Join { outbox: &mut self.outbox, streams: &mut self.streams, turns: matched, rules };
-        if self.exchange.turns_left() == 0 {
-            join.run(STEP_PARTS);
+        let (rules, is_run_due) = (self.rules(), self.exchange.is_run_due());
+        if is_run_due && self.turns[0].left() == 0 {
+            self.run_abreast();
             return true;
         }
-        next.boxes().take_all(&mut join.outbox.open.raw.boxes);
-        self.workers.for_operations(2 * join.turns.left()).scope(|scope| {
-            scope.spawn(|| join.run(usize::MAX));
+        let (outbox, streams, [matched, next]) =
+            (&mut self.outbox, &mut self.streams, &mut *self.turns);
+        let mut tell =
+            |outbox: &mut Outbox, turns: &mut Turns, events_max| match rules.tells_turns_apart() {
+                true => Teller { outbox, streams, turns }.run(events_max),
+                false => Join { outbox, streams, turns, rules }.run(events_max),
+            };
+        if is_run_due || self.exchange.turns_left() == 0 {
+            tell(outbox, matched, STEP_EVENTS);
+            return true;
+        }
+        next.boxes().take_all(&mut outbox.open.raw.boxes);
+        self.workers.for_operations(2 * matched.left()).scope(|scope| {
+            scope.spawn(|| tell(outbox, matched, usize::MAX));
             self.exchange.match_turns(next);
         });
         self.outbox.open.raw.boxes.take_all(next.boxes());
@@ -65,107 +99,46 @@ impl Machine {
     }
 }
 
-struct Join<'a> {
+struct Teller<'a> {
     outbox: &'a mut Outbox,
     streams: &'a mut Streams,
     turns: &'a mut Turns,
-    rules: Rules,
 }
 
-impl Join<'_> {
-    /// Puts out the updates whose turns have been matched, until they have had so many parts.
-    fn run(&mut self, parts_max: usize) {
-        let mut parts = 0;
-        while let Some(next) = self.outbox.waiting.queue.updates().front()
-            && next.turns as usize <= self.turns.left()
-            && parts < parts_max
-        {
-            let update = self.outbox.waiting.queue.pop();
-            parts += update.parts as usize;
-            self.complete(update);
-            if self.outbox.waiting.queue.updates().is_empty() {
-                self.outbox.put_out_last();
-            }
+impl Teller<'_> {
+    /// Tells of the turns that have been matched, until they have had so many events.
+    fn run(&mut self, events_max: usize) {
+        self.outbox.number_all_but(None, self.streams);
+        let first = self.outbox.open.raw.events.len();
+        while self.turns.left() > 0 && self.outbox.open.raw.events.len() - first < events_max {
+            self.turns.look_ahead(None, |it| self.streams[it].prefetch(it));
+            self.tell_next();
         }
     }
 
-    /// Puts an update out, with what its held orders add to it.
     #[inline(always)]
-    fn complete(&mut self, update: Queued) {
-        let Some(head) = update.head else {
-            let Part::Encoded(_, run) = self.outbox.waiting.queue.pop_part() else {
-                unreachable!("a run is encoded")
-            };
-            return self.outbox.open.push_packed(run);
-        };
-        let (account, start) = (head.account, self.outbox.open.raw.events.len());
-        let mut last_turn = None;
-        for left in (0..update.parts).rev() {
-            let (first, turn_before) = (self.outbox.open.raw.events.len(), last_turn.take());
-            let event = match self.outbox.waiting.queue.pop_part() {
-                Part::Event(event) => event,
-                Part::Encoded(events, bytes) => {
-                    self.outbox.open.insert(start, events, bytes);
-                    continue;
-                }
-            };
-            if let (Some(result_at), Event::FilledSoFar(sum)) = (turn_before, &event)
-                && sum.removed.is_none()
-                && self.rules.sums_fills_before_turns()
-            {
-                self.outbox.open.raw.events.insert(result_at + 1, (account, event));
-                continue;
-            }
-            let has_turn = update.turns > 0 && self.turns.is_next_turn(&event);
-            self.outbox.open.raw.events.push((account, event));
-            if has_turn {
-                last_turn = Some(first);
-                let (market, trades) =
-                    (self.turns.next_market(), self.outbox.open.raw.trades.len());
-                self.take_turn(head, market, left == 0);
-                let Outbox { open, waiting, .. } = &mut *self.outbox;
-                let may_have_fills =
-                    open.raw.trades.len() > trades || waiting.put_out_early(&mut open.raw.events);
-                if !(may_have_fills && waiting.rebooking.has_waited((account, market))) {
-                    continue;
-                }
-            }
-            for (whose, event) in &mut self.outbox.open.raw.events[first..] {
-                if let (true, Event::Filled(fill)) = (*whose == account, event) {
-                    self.outbox.waiting.rebooking.tell(account, fill);
-                }
-            }
-        }
-        self.outbox.put_out_waiting(head, start);
+    fn tell_next(&mut self) {
+        let account = self.turns.next_account();
+        let held = self.outbox.held[account].pop();
+        let (result, first) = (self.turns.next_result(), self.outbox.open.raw.events.len());
+        self.begin(&held, result);
+        self.turns.take_turn_alone(held.untold, &mut self.outbox.open.raw);
+        let (ids, told) =
+            ([held.id, result.unwrap_or(held.id)], &self.outbox.open.raw.events[first..]);
+        self.outbox.held[account].follow_turn(account, ids, told);
+        self.outbox.number_own(account, None, self.streams);
     }
 
-    /// Adds the turn of the held order whose result has just been put out, perhaps as the last of its answer.
-    fn take_turn(
-        &mut self,
-        UpdateHead { account, seq, .. }: UpdateHead,
-        market: MarketId,
-        ends_answer: bool,
-    ) {
-        let Outbox { open, waiting, .. } = &mut *self.outbox;
-        let (first, heir) = (open.raw.events.len(), self.turns.next_heir());
-        self.turns.look_ahead(&waiting.rebooking, |it| self.streams[it].prefetch(it));
-        let own_end = self.turns.take_turn(&mut waiting.rebooking, &mut open.raw);
-        let is_other_removal = |at, event: &Event| match event {
-            Event::Removed { .. } => Some(at) != own_end,
-            Event::FilledSoFar(_) => Some(at + 1) != own_end,
-            _ => false,
+    #[inline(always)]
+    fn begin(&mut self, held: &HeldResult, result: Result<OrderId, Reject>) {
+        let HeldResult { id, place, sender: Sender { account, answer, .. }, .. } = *held;
+        let turn = Turn {
+            answer,
+            place,
+            order_id: result.unwrap_or(id),
+            rejected: result.err(),
+            remainder: None,
         };
-        // Otherwise another order could be told as removed before it is told as placed or filled.
-        let is_latest = ends_answer
-            && (first..).zip(&open.raw.events[first..]).any(|(at, it)| is_other_removal(at, &it.1))
-            && self.streams[account].last(account) == seq;
-        let is_answer = |at, (whose, event): &Told| {
-            *whose == account && (is_latest || !is_other_removal(at, event))
-        };
-        self.outbox.number_turn((first, market), is_answer, self.streams);
-        if let Some(heir) = heir {
-            let own = self.outbox.open.raw.events.extract_if(first.., |it| it.0 == account);
-            self.outbox.waiting.keep_early(heir, own.collect());
-        }
+        self.outbox.open.raw.events.push((account, Event::Turn(turn.into())));
     }
 }

@@ -121,6 +121,7 @@ impl Machine {
         self.check_active(account)
     }
 
+    /// The caller checks that the account may.
     pub(crate) fn request_withdrawal(
         &mut self,
         name @ (account, _): Name,
@@ -133,8 +134,6 @@ impl Machine {
             self.exchange.add_owed(account, amount);
             self.change_two_step(|it| it.requested_again += amount);
         } else {
-            self.check_may_withdraw(account, true)?;
-            self.exchange.count_op(account)?;
             let reason = TransferReason::WithdrawalRequested;
             self.exchange.withdraw(account, amount, reason, &mut self.outbox.open.raw)?;
             self.slow.note_withdrawal(account);
@@ -156,7 +155,8 @@ impl Machine {
         if run == Run::First {
             // What it owes may be this very request, which a restore has made again.
             self.withdrawals.check(self.exchange.owes(named.account))?;
-            self.check_active(named.account)?;
+            let barring = self.status_that_bars_payment(named.account);
+            self.exchange.controls().check_milder(named.account, barring)?;
         }
         self.answer_done(AccountId::VENUE, run);
         let (state, destination) =

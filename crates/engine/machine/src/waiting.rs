@@ -1,22 +1,30 @@
-//! The updates that wait for held orders' turns. See `docs/traders/rules.md`.
+//! The updates that wait for held orders' turns, under rules 5 and 6.
 //!
 //! An answer has its number from the start, and its account's stream has no gaps. So from an account's
 //! first held order to the close, all its updates wait here. Nothing here outlives a block.
 
 use crate::outbox::Told;
 use crate::piece::Piece;
-use crate::queue::{Part, UpdateQueue};
 use foldhash::HashMap;
 use kestrel_exchange::{HINT_DISTANCE, Rebooking, claim_appends, prefetch_all_of};
 use kestrel_types::*;
+use std::collections::VecDeque;
+
+/// An update that is made of the next so many events.
+#[derive(Clone, Copy)]
+pub(crate) struct Queued {
+    pub head: UpdateHead,
+    pub events: u32,
+    /// How many of those are results of held orders.
+    pub turns: u32,
+}
 
 #[derive(Default)]
 pub(crate) struct Waiting {
     /// A bit for each account whose updates wait.
     accounts: Vec<u64>,
-    /// Whether every account's do.
-    pub has_all: bool,
-    pub queue: UpdateQueue,
+    updates: VecDeque<Queued>,
+    events: VecDeque<Event>,
     last: LastUpdates,
     pub rebooking: Rebooking,
     /// For each replacement that has had its original's turn, its new id and what its answer has yet to tell.
@@ -39,8 +47,7 @@ impl Waiting {
     #[inline(always)]
     pub fn has(&self, account: AccountId) -> bool {
         let slot = account.slot();
-        self.has_all
-            || self.accounts.get(slot / 64).is_some_and(|bits| bits >> (slot % 64) & 1 == 1)
+        self.accounts.get(slot / 64).is_some_and(|bits| bits >> (slot % 64) & 1 == 1)
     }
 
     /// Has all of an account's updates wait from now on.
@@ -52,13 +59,28 @@ impl Waiting {
 
     #[inline(always)]
     pub fn push(&mut self, head: UpdateHead, turns: usize, events: impl Iterator<Item = Event>) {
+        let before = self.events.len();
         for event in events {
             if let Event::Filled(fill) = &event {
                 self.rebooking.note_waiting(head.account, fill);
             }
-            self.queue.push(Part::Event(event));
+            self.events.push_back(event);
         }
-        self.queue.end_update(head, turns as u32);
+        let events = (self.events.len() - before) as u32;
+        self.updates.push_back(Queued { head, events, turns: turns as u32 });
+    }
+
+    pub fn updates(&self) -> &VecDeque<Queued> {
+        &self.updates
+    }
+
+    /// Takes the next update if it needs at most so many turns. The caller must take its events next.
+    pub fn pop_within(&mut self, turns: usize) -> Option<Queued> {
+        self.updates.pop_front_if(|it| it.turns as usize <= turns)
+    }
+
+    pub fn pop_event(&mut self) -> Event {
+        self.events.pop_front().expect("each update has its events")
     }
 
     /// Keeps the events of a replacement's turn until its own answer is put out.
@@ -120,7 +142,7 @@ impl Waiting {
 
     /// Lets updates go out at once again. Gives the resends that have waited.
     pub fn finish(&mut self) -> impl Iterator<Item = NotRun> {
-        debug_assert!(self.queue.updates().is_empty() && self.last.events.is_empty());
+        debug_assert!(self.updates.is_empty() && self.last.events.is_empty());
         debug_assert!(self.early.is_empty());
         self.accounts.clear();
         self.not_run.drain(..)

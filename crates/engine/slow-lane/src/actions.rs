@@ -1,7 +1,7 @@
 //! Actions: a program's messages to the fast lane.
 
 use crate::host::Host;
-use kestrel_exchange::{Foresight, OutOfWork};
+use kestrel_exchange::{Foresight, OutOfWork, Outcome};
 use kestrel_types::*;
 use kestrel_vm::{OpResult, Traded, gas};
 
@@ -106,17 +106,15 @@ impl Host<'_> {
         let out = &mut self.block.output.raw;
         let first = out.events.len();
         // An error runs the call out of gas, which undoes all of it.
-        traded.work += self.exchange.act_in_call(account, op, OWN_WORK + left, out)? - OWN_WORK;
-        let mut events = out.events[first..].iter().map(|it| &it.1);
-        let result = match events.find(|it| matches!(it, Event::Gone(_) | Event::Rejected { .. })) {
-            Some(Event::Gone(_)) => OpResult::Gone,
-            Some(Event::Rejected { reason: Reject::Frozen, .. })
-                if self.snapshot.programs.read().exists(account) =>
-            {
+        let (outcome, work) = self.exchange.act_in_call(account, op, OWN_WORK + left, out)?;
+        traded.work += work - OWN_WORK;
+        let result = match outcome {
+            Outcome::Done => OpResult::Done,
+            Outcome::Gone => OpResult::Gone,
+            Outcome::Rejected(Reject::Frozen) if self.snapshot.programs.read().exists(account) => {
                 SKIPPED
             }
-            Some(&Event::Rejected { reason, .. }) => OpResult::Rejected(reason),
-            _ => OpResult::Done,
+            Outcome::Rejected(reason) => OpResult::Rejected(reason),
         };
         note_result(op, result, traded);
         self.collect_fills(account, None, first, traded);

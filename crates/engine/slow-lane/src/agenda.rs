@@ -9,7 +9,7 @@
 
 use crate::draft::{Hashed, Place};
 use crate::{Question, trace::*, writes::*};
-use crate::{prefetch, prefetch_bytes, queue::Queued, receipt::Ended, storage::*};
+use crate::{prefetch, prefetch_bytes, queue::Queued, race::Race, receipt::Ended, storage::*};
 use bytes::Bytes;
 use kestrel_exchange::{Arrival, Exchange};
 use kestrel_types::*;
@@ -108,6 +108,8 @@ pub(crate) enum Rest {
     Unplanned,
     /// It goes on from the [`Standing`] in its trace.
     InTrace,
+    /// So does it, unless it loses the race with this number among the agenda's.
+    Race(u32),
     Ended(Ended),
 }
 
@@ -149,6 +151,9 @@ impl Listed {
 pub(crate) struct Agenda {
     pub calls: Vec<Listed>,
     pub items: Vec<Item>,
+    pub races: Vec<Race>,
+    /// Whether the last of those to settle needed its trace, so that the next probably will.
+    pub races_need_traces: bool,
     pub amounts: Vec<i128>,
     pub others: Vec<Option<Bytes>>,
     /// Nothing is written to it before settling. The receipts of calls that end then follow the planned ones.
@@ -186,6 +191,11 @@ impl Agenda {
                 receipt: ended.receipt.copy(bytes, &mut self.receipts),
                 ..*ended
             }),
+            Some(_) if let Some((race, bytes)) = trace.race.as_deref() => {
+                self.hint_at(queued, trace, boundary);
+                self.races.push(race.copy(bytes, &mut self.receipts));
+                Rest::Race(self.races.len() as u32 - 1)
+            }
             Some(Standing::Parked(..) | Standing::Prepared(..)) => {
                 self.hint_at(queued, trace, boundary);
                 Rest::InTrace
@@ -312,12 +322,21 @@ impl Agenda {
     #[inline]
     pub fn prefetch_after(&self, index: usize, exchange: &mut Exchange) -> Option<usize> {
         exchange.expect_fills();
+        let needs_trace = |listed: &Listed| match listed.rest {
+            Rest::InTrace => true,
+            Rest::Race(_) => self.races_need_traces,
+            Rest::Unplanned | Rest::Ended(_) => false,
+        };
         let items = |listed: &Listed| {
-            let items = &self.items[listed.bounds[0] as usize..listed.bounds[2] as usize];
+            let end = listed.bounds[if needs_trace(listed) { 2 } else { 1 }];
+            let items = &self.items[listed.bounds[0] as usize..end as usize];
             &items[items.len().saturating_sub(ITEMS_AHEAD_MAX)..]
         };
         self.calls.get(index + 3 * STAGE).into_iter().for_each(prefetch);
         self.calls.get(index + 2 * STAGE).map(items).into_iter().for_each(prefetch);
+        if let Rest::Race(race) = self.calls[index].rest {
+            self.prefetch_races_after(race as usize, exchange);
+        }
         let (soon, writes) = (self.calls.get(index + STAGE)?, &self.writes);
         for item in items(soon) {
             match *item {
@@ -338,10 +357,18 @@ impl Agenda {
                 _ => item.account().into_iter().for_each(|it| exchange.prefetch_account(it)),
             }
         }
-        matches!(soon.rest, Rest::InTrace).then(|| {
+        needs_trace(soon).then(|| {
             exchange.prefetch_account(soon.sender);
             index + STAGE
         })
+    }
+
+    fn prefetch_races_after(&self, race: usize, exchange: &Exchange) {
+        let later = |stages: usize| self.races.get(race + 2 * stages);
+        later(4).into_iter().for_each(prefetch);
+        for step in 0..3 {
+            later(3 - step).inspect(|it| exchange.expect_liquidation(it.holder, it.market, step));
+        }
     }
 }
 

@@ -23,8 +23,10 @@ pub(crate) const RECEIPT_BYTES_MAX: usize = 16 << 20;
 /// Nor once so many calls have used this much. It bounds heavy computing, which every replica must
 /// repeat, and not a crowd of light calls.
 pub(crate) fn gas_max(calls: usize) -> Gas {
-    Gas(4_000_000_000).max(Gas(120_000 * calls as u64))
+    Gas(4_000_000_000).max(Gas(GAS_PER_CALL_MAX.0 * calls as u64))
 }
+
+pub(crate) const GAS_PER_CALL_MAX: Gas = Gas(250_000);
 
 /// A point between two calls, or within one.
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use crate::{agenda::*, block::*, draft::Place, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
-use kestrel_abi::{Figures, Totals};
+use kestrel_abi::{Figures, Totals, fund::CHARTER_TAG};
 use kestrel_exchange::Exchange;
 use kestrel_types::*;
 use kestrel_vm::{Appraisal, Direct, HostCall, Reply, Traded};
@@ -42,9 +42,25 @@ impl<'a> Host<'a> {
         self.block.rollback(self.exchange, self.before);
     }
 
-    /// Whether the call's sender owes, and is not the only one to gain money by it.
+    /// Whether somebody's debt keeps the call from committing.
     #[inline]
     pub fn is_barred_by_debt(&self, sender: AccountId) -> bool {
+        self.spends_debtors_money(sender) || self.pays_indebted_fund()
+    }
+
+    /// The venue would collect the money, and whoever paid in could not leave until all is paid.
+    #[inline]
+    fn pays_indebted_fund(&self) -> bool {
+        let is_fund =
+            |it| self.snapshot.storage.get(&StorageKey::new(it, &[CHARTER_TAG])).is_some();
+        self.exchange.owing().next().is_some()
+            && self.snapshot.rules.closes_indebted_funds()
+            && self.gainers().any(|it| self.exchange.owes(it) && is_fund(it))
+    }
+
+    /// Whether the call's sender owes, and is not the only one to gain money by it.
+    #[inline]
+    fn spends_debtors_money(&self, sender: AccountId) -> bool {
         self.exchange.owes(sender)
             && self.snapshot.rules.debts_bind_customers()
             && !self.gainers().eq([sender])
@@ -214,7 +230,18 @@ impl<'a> Host<'a> {
     fn appraise(&mut self, id: AccountId, with_positions: bool) -> Option<Box<Appraisal>> {
         let (totals, positions, worth) = self.block.appraiser.totals(self.exchange, id)?;
         let account = if with_positions { self.exchange.account(id).ok()? } else { totals };
+        let debt = self.debt_of(id);
+        let worth = Worth { worst: worth.worst - debt, best: worth.best - debt, ..worth };
         Some(Box::new(Appraisal { account, positions, worth }))
+    }
+
+    /// The part of an account's equity that is the venue's, and that no share or loan may be valued on.
+    #[inline]
+    fn debt_of(&self, account: AccountId) -> Atoms {
+        match self.snapshot.rules.nets_debts_for_programs() {
+            true => self.exchange.owed(account),
+            false => Atoms::ZERO,
+        }
     }
 
     #[inline]
@@ -276,9 +303,13 @@ impl Direct for Host<'_> {
 
     fn measure(&mut self, program: AccountId) -> (Figures, usize) {
         let place = self.cash_place(program);
-        let figures = self.block.appraiser.figures(self.exchange, program);
-        let cash = self.block.cash[place].value.0;
-        (Figures { cash, ..figures }, self.exchange.stake_count(program))
+        let mut figures = self.block.appraiser.figures(self.exchange, program);
+        figures.cash = self.block.cash[place].value.0;
+        let Atoms(debt) = self.debt_of(program);
+        figures.collateral -= debt;
+        figures.equity -= debt;
+        figures.worst -= debt;
+        (figures, self.exchange.stake_count(program))
     }
 
     fn limit_loss(&mut self, program: AccountId, limit: Atoms) {

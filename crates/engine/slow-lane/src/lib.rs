@@ -25,6 +25,7 @@ mod owners;
 mod plan;
 mod programs;
 mod queue;
+mod race;
 mod receipt;
 mod reducing;
 mod risk;

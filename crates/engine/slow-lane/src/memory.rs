@@ -86,6 +86,13 @@ impl Memory {
         }
     }
 
+    /// Each account that has paid a deposit, and the deployer for whom.
+    pub fn depositors(&self) -> impl Iterator<Item = (AccountId, AccountId)> {
+        self.rows.iter().flat_map(|(deployer, row)| {
+            row.reserved.iter().filter(|it| *it.1 > 0).map(|it| (*it.0, *deployer))
+        })
+    }
+
     pub fn deposits(&self) -> Atoms {
         deposit_for(self.reserved as i128)
     }

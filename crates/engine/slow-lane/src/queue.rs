@@ -61,6 +61,10 @@ pub(crate) struct Queued {
     pub customer: Option<AccountId>,
 }
 
+fn price(weight: u64, tenths: u64) -> u64 {
+    1 + weight / WEIGHT_PER_PRICE + tenths * tenths
+}
+
 pub(crate) fn fee(price: u64, gas: Gas, late: Gas) -> Atoms {
     let units = gas.0 + (LATE_PRICE_FACTOR - 1) * late.0;
     Atoms((price * units).div_ceil(GAS_PER_ATOM).into())
@@ -273,7 +277,14 @@ impl Queue {
     pub fn price(&self, customer: AccountId, rules: Rules) -> u64 {
         let tenths =
             if rules.prices_floods() { self.own_load(customer).tenths_of(LOADS_MAX[0]) } else { 0 };
-        1 + self.load.weight / WEIGHT_PER_PRICE + tenths * tenths
+        price(self.load.weight, tenths)
+    }
+
+    /// The most that any of the next so many calls can pay, if it finds room.
+    pub fn price_max(&self, calls: usize) -> u64 {
+        let bytes_max = BYTES_PER_CALL + (limits::INPUT_MAX + limits::CODE_MAX) as u64;
+        let more = calls as u64 * (gas::CALL_MAX.0 + WEIGHT_PER_BYTE * bytes_max);
+        price(self.load.weight + more, 10)
     }
 
     pub fn has_room_for(&self, call: &Queued, customer: AccountId, rules: Rules) -> bool {

@@ -36,6 +36,8 @@ pub(crate) struct Attempt<'a> {
     allowance: Allowance,
     /// Dry runs are how accounts read programs, so no debt or status bars one.
     pub is_dry_run: bool,
+    /// Whether it settled from the agenda alone.
+    pub is_quiet: bool,
     /// The item at which the plan was wrong, so that the call had to run again.
     pub missed: Option<usize>,
     /// The gas that it had used, if it was given up for that.
@@ -53,6 +55,7 @@ impl<'a> Attempt<'a> {
             queued,
             allowance,
             is_dry_run: false,
+            is_quiet: false,
             missed: None,
             overran: None,
             detour: None,
@@ -61,22 +64,27 @@ impl<'a> Attempt<'a> {
     }
 
     /// Settles the call, or gives false and leaves no trace of it if the allowance is too small.
-    /// It needs the trace's `standing` only if the rest of the call is there.
+    /// It asks for the trace's `standing` only if the rest of the call is there.
     #[inline]
-    pub fn settle(
+    pub fn settle<'s>(
         &mut self,
         listed: &Listed,
-        standing: Option<&mut Standing>,
+        standing: impl FnOnce() -> Option<&'s mut Standing>,
         has_expired: bool,
     ) -> bool {
         if listed.acts {
             self.host.prepare_to_act();
         }
         self.missed = listed.stops().find(|item| !self.host.confirm(*item));
-        let ended = match listed.rest {
-            Rest::Ended(ended) if self.missed.is_none() => Some(ended),
-            _ => self.run(standing),
+        let planned = match listed.rest {
+            _ if self.missed.is_some() => None,
+            Rest::Ended(ended) => Some(ended),
+            Rest::Race(race) => self.host.lose(race),
+            Rest::InTrace | Rest::Unplanned => None,
         };
+        self.is_quiet = planned.is_some();
+        let is_in_trace = matches!(listed.rest, Rest::InTrace | Rest::Race(_));
+        let ended = planned.or_else(|| self.run(is_in_trace.then(standing).flatten()));
         let Some(mut ended) = ended else {
             self.host.rollback();
             return false;

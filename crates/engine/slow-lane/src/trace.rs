@@ -1,6 +1,6 @@
 //! What planning leaves for settling: the answers that it assumed, and how far they took the call.
 
-use crate::{receipt::*, storage::StorageKey};
+use crate::{race::Race, receipt::*, storage::StorageKey};
 use bytes::Bytes;
 use kestrel_exchange::Arrival;
 use kestrel_types::*;
@@ -110,6 +110,8 @@ pub(crate) struct Trace {
     pub keys_ahead: Vec<(StorageKey, bool)>,
     /// The first order that it seems set to place.
     pub order_ahead: Option<Arrival>,
+    /// The liquidation that it is about to ask for, with the bytes that its receipts lie in.
+    pub race: Option<Box<(Race, Vec<u8>)>>,
 }
 
 impl Standing {

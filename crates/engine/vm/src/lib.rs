@@ -39,7 +39,7 @@ pub use meter::Meter;
 pub use recording::{RecordedCall, Recorder, Recording};
 pub use request::Intent;
 pub use risk::{RiskAction, RiskReply};
-pub use run::{Context, Direct, Entry, Output, Run, Step};
+pub use run::{Context, Direct, Entry, LostRace, Output, Run, Step};
 pub use values::draft_value;
 
 /// Every size and depth that a program must stay within.

@@ -69,7 +69,7 @@ impl Recorder {
         let (Some(op), Some(frame)) = (op_of(raw), frames.last()) else { return };
         let mut recording = self.0.lock();
         let call = match request {
-            Request::Context | Request::Fetch | Request::MulDiv(_) => return,
+            Request::Context | Request::Pad(_) | Request::Fetch | Request::MulDiv(_) => return,
             Request::Host { call, .. } => Some(call.clone()),
             Request::Call { program, .. } => Some(HostCall::Code(*program)),
             Request::Abort(_) => {

@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, TryFromBytes};
 /// What a program asks for. Only `Call` and `Host` reach the driver.
 pub enum Request {
     Context,
+    Pad(Gas),
     Owner,
     Fetch,
     Script,
@@ -76,7 +77,10 @@ pub fn decode(
         Ok::<_, Revert>(AccountId(query.account))
     };
     let call = match op {
-        abi::Op::Context => return Ok(Request::Context),
+        abi::Op::Context => {
+            let total = u64::read_from_bytes(head).ok().filter(|_| rules.pads_gas());
+            return Ok(total.map_or(Request::Context, |it| Request::Pad(Gas(it))));
+        }
         abi::Op::Owner => match u32::read_from_bytes(head) {
             Ok(program) if rules.has_owners() => HostCall::Ownership(AccountId(program)),
             _ => return Ok(Request::Owner),

@@ -4,6 +4,7 @@
 //! [`Workers`]. The thread that does so, the *lead*, works on them too. A task must never wait for another
 //! task to start, because there may be only one thread.
 
+pub mod path;
 mod pool;
 #[cfg(target_os = "linux")]
 mod seats;
@@ -150,9 +151,14 @@ impl Workers {
             }
             Kind::Pool(Threads { pool, threads, .. }) => {
                 let tasks = Vec::from_iter(tasks.into_iter().map(|task| Mutex::new(Some(task))));
-                share(pool, *threads, tasks.len(), &|index| {
-                    let task = tasks[index].lock().take();
-                    task.map(&run);
+                path::Round::run(*threads, |round| {
+                    share(pool, *threads, tasks.len(), &|index| {
+                        let Some(task) = tasks[index].lock().take() else { return };
+                        match round {
+                            Some(round) => round.time(|| run(task)),
+                            None => run(task),
+                        }
+                    });
                 });
             }
         }

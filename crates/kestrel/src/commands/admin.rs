@@ -4,8 +4,10 @@ use super::key::parse_public_key;
 use super::new_key::{self, Opening};
 use super::reference::{self, ReferenceArg};
 use super::*;
+use crate::actions::percent;
+
 use crate::sending::Naming;
-use kestrel_net::ClusterConfig;
+use kestrel_net::{ClusterConfig, remark};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -107,6 +109,10 @@ pub enum AdminCommand {
     },
     #[command(flatten)]
     Operator(operators::OperatorCommand),
+    #[command(flatten)]
+    Recovery(recovery::RecoveryCommand),
+    #[command(flatten)]
+    Closing(closing::ClosingCommand),
     /// Show whether money has moved under a reference
     Reference {
         /// The reference
@@ -233,10 +239,12 @@ pub struct TermsArgs {
     /// The highest leverage
     #[arg(long)]
     pub(super) leverage_max: Option<u16>,
-    /// The margin below which programs may liquidate, such as 0.03
+    /// The margin below which programs may liquidate, such as 0.025. At listing it defaults to
+    /// 1 / (2 × the highest leverage), which Hyperliquid's clients assume
     #[arg(long, value_parser = parse_rate)]
     pub(super) maintenance: Option<Ppm>,
-    /// The margin below which the engine liquidates, such as 0.02
+    /// The margin below which the engine liquidates, such as 0.02. At listing it defaults to
+    /// 80% of the maintenance margin
     #[arg(long, value_parser = parse_rate)]
     pub(super) backstop: Option<Ppm>,
     /// The fee on liquidated value, such as 0.005
@@ -254,6 +262,12 @@ pub struct TermsArgs {
 }
 
 impl TermsArgs {
+    fn amend(self, market: &MarketInfo) -> Result<Admin> {
+        let terms = self.given(&market.spec)?;
+        remark_on_margin(terms, market.spec.terms);
+        Ok(Admin::Amend(Amendment::Terms { market: market.id, terms }))
+    }
+
     fn given(self, spec: &MarketSpec) -> Result<SomeTerms> {
         let Self { leverage_max, maintenance, backstop, liquidation_fee, .. } = self;
         let position_max = self.position_max.map(|text| spec.sizes().parse(&text)).transpose()?;
@@ -269,6 +283,22 @@ impl TermsArgs {
     }
 }
 
+/// A change of the highest leverage leaves the margin rates alone, since higher ones can liquidate positions.
+fn remark_on_margin(given: SomeTerms, old: MarketTerms) {
+    let new = given.over(old);
+    let implied = MarketTerms::implied_maintenance(new.leverage_max);
+    let changes_margin = given.leverage_max.is_some() || given.maintenance.is_some();
+    if changes_margin && new.maintenance != implied {
+        remark!(
+            "With a highest leverage of {}, Hyperliquid's clients will assume a maintenance margin of {}, \
+             and not {}. --maintenance changes it.",
+            new.leverage_max,
+            percent(implied),
+            percent(new.maintenance),
+        );
+    }
+}
+
 /// A new market and its first mark, from what a user has written.
 pub(super) fn listing(
     name: String,
@@ -280,7 +310,7 @@ pub(super) fn listing(
     let mut spec = MarketSpec { name, tick_value: 1, lot_decimals, terms: Default::default() };
     spec.tick_value = spec.prices().parse(tick).context("bad tick for such lots")?;
     anyhow::ensure!(spec.tick_value > 0, "the tick is zero");
-    spec.terms = terms.given(&spec)?.over(spec.terms);
+    spec.terms = MarketTerms::of_a_new_market(terms.given(&spec)?);
     let mark = Ticks(spec.prices().parse(mark).context("bad mark")?);
     Ok((spec, mark))
 }
@@ -429,6 +459,8 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         }
         AdminCommand::Import(args) => return import::run(&sender.client, args, output).await,
         AdminCommand::Operator(it) => return operators::run(&sender, it, &connect, output).await,
+        AdminCommand::Closing(it) => return closing::run(&sender, it, output).await,
+        AdminCommand::Recovery(it) => return recovery::run(&sender, it, output).await,
         AdminCommand::Accounts => return directory::accounts(&sender.client, output).await,
         AdminCommand::Programs => return directory::programs(&sender.client, output).await,
         AdminCommand::Withdrawals { change } => {
@@ -450,11 +482,7 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
             let (market, price) = priced(it)?;
             once(Admin::SettleMarket { market, price }).await
         }
-        AdminCommand::Terms { market, terms } => {
-            let market = markets.find(&market)?;
-            let terms = terms.given(&market.spec)?;
-            set(Admin::Amend(Amendment::Terms { market: market.id, terms })).await
-        }
+        AdminCommand::Terms { market, terms } => set(terms.amend(markets.find(&market)?)?).await,
         AdminCommand::FeeTiers { tier, .. } => return fees::set_table(&sender, tier, output).await,
         AdminCommand::FeeTier { account, tier } => {
             let tier = fees::check_tier(tier, &sender.client.fees(None).await?)?;
@@ -532,7 +560,7 @@ async fn send_price(
         market.status != MarketStatus::Settled,
         "the market is settled, so its price is final"
     );
-    sender.price(price, marks::is_wild(&sender.client, price)).await?.report(markets, output)?;
+    sender.price(price, marks::effect(&sender.client, price)).await?.report(markets, output)?;
     marks::warn_unless_mark(&sender.client, price).await;
     Ok(())
 }

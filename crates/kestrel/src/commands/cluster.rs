@@ -42,6 +42,9 @@ pub enum ClusterCommand {
     Activate {
         /// Their version [default: the newest that any node supports]
         rules: Option<u32>,
+        /// Go on although it has listed accounts or settings that the skipped releases treat otherwise
+        #[arg(long)]
+        accept_changes: bool,
     },
     /// Step the venue's time to that of the voters' clocks, forward or back. Check those first
     SetTime,
@@ -53,8 +56,8 @@ pub async fn run(command: ClusterCommand, plain: Plain) -> Result<()> {
         ClusterCommand::Wait { replica, at_most } => {
             return upgrade::wait(replica, Duration::from_secs(at_most.into()), plain).await;
         }
-        ClusterCommand::Activate { rules } => {
-            return upgrade::activate(rules.map(Rules), plain).await;
+        ClusterCommand::Activate { rules, accept_changes } => {
+            return upgrade::activate(rules.map(Rules), accept_changes, plain).await;
         }
         ClusterCommand::SetTime => return set_time::run(plain).await,
         ClusterCommand::HandOver { to, hold: LEAD_HOLD_S } => Control::HandOver { to },

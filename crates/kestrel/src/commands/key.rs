@@ -23,7 +23,7 @@ pub enum KeyCommand {
         /// A public key in hex, or a 0x address for the Hyperliquid API
         #[arg(value_parser = parse_public_key)]
         public: PublicKey,
-        /// owner or trader; on the venue's account, operator or oracle; on any, reader
+        /// owner, trader or risk; on the venue's account, operator or oracle; on any, reader
         #[arg(long, default_value = "trader", value_parser = parse_word::<Role>)]
         role: Role,
     },
@@ -34,6 +34,8 @@ pub enum KeyCommand {
         /// Its number in `kestrel key list`
         id: KeyId,
     },
+    /// Stop the operator from giving your account a new owner. `kestrel account` shows whether it is about to
+    Veto,
 }
 
 pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Result<()> {
@@ -54,6 +56,7 @@ pub async fn run(command: KeyCommand, Plain { output, connect }: Plain) -> Resul
         }
         KeyCommand::Add { public, role } => Op::AddKey(KeyGrant { key: public, role }.into()),
         KeyCommand::Revoke { id } => Op::RevokeKey(id),
+        KeyCommand::Veto => return recovery::veto(&connect, output).await,
     };
     let sender = match (Sender::trader(&connect).await, &op) {
         (Err(error), Op::RevokeKey(id)) => {

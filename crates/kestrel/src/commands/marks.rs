@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::output::{facts, money, or_dash, table, word};
+use crate::sending::PriceEffect;
 
 /// Rates are fractions, so 0.25 is 25%. What is not given stays as it is.
 #[derive(clap::Args)]
@@ -98,12 +99,18 @@ pub async fn warn_unless_mark(client: &Client, (market, price): (MarketId, Ticks
     }
 }
 
-/// Whether a price could confirm a jump, or is far enough from the mark to start one by itself.
-pub async fn is_wild(client: &Client, (market, price): (MarketId, Ticks)) -> Result<bool> {
+pub async fn effect(client: &Client, (market, price): (MarketId, Ticks)) -> Result<PriceEffect> {
     let MarksInfo { guards, markets } = ask!(client, Query::Marks, Reply::Marks(it) => it);
-    let is_far = |mark: u32| {
-        i64::from(price.0.abs_diff(mark)) * 1_000_000 > i64::from(mark) * i64::from(guards.jump.0)
+    let Some(MarkInfo { mark, jump, .. }) = markets.into_iter().find(|it| it.market == market)
+    else {
+        return Ok(PriceEffect::Tame);
     };
-    let is_wild = |it: &MarkInfo| it.mark != price && (it.jump.is_some() || is_far(it.mark.0));
-    Ok(markets.iter().any(|it| it.market == market && is_wild(it)))
+    let step = price.0.abs_diff(mark.0);
+    let is_far = i64::from(step) * 1_000_000 > i64::from(mark.0) * i64::from(guards.jump.0);
+    let confirms = jump.is_some_and(|it| price.0.abs_diff(it.0) <= step);
+    Ok(match (jump == Some(price), is_far || confirms) {
+        (true, _) => PriceEffect::RepeatsJump,
+        (false, true) => PriceEffect::Wild,
+        (false, false) => PriceEffect::Tame,
+    })
 }

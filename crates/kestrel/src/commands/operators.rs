@@ -83,6 +83,7 @@ pub async fn run(
         OperatorCommand::Approve { proposal, public_key } => {
             if let Some(waiting) = info.proposals.iter().find(|it| it.id == proposal) {
                 check_named(&waiting.op, public_key, sender, connect).await?;
+                closing::check_nothing_is_left(&sender.client, &waiting.op).await?;
             }
             let answered = sender.once(op(Admin::Approve(proposal))).await?;
             if let Some(Event::Approved(approved)) = answered.ack.update.events.last().cloned() {

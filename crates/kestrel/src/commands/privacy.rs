@@ -10,7 +10,7 @@ use kestrel_net::{ClusterConfig, remark};
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
     /// Make a token that only reads, and print it this once. One made with the operator's key reads
-    /// every account, and lets every wallet trade
+    /// every account
     New {
         /// Make a trade token, with which a bot's wallet can also trade
         #[arg(long, conflicts_with = "owner")]
@@ -18,6 +18,10 @@ pub enum TokenCommand {
         /// Make an owner token, with which your owner wallets can also move money and approve agents
         #[arg(long)]
         owner: bool,
+        /// Make a trade token whose WebSockets need only one logon. Their later orders, cancels and modifies are
+        /// not verified, so whoever can write to such a socket can trade
+        #[arg(long, conflicts_with = "owner")]
+        one_logon: bool,
     },
     /// List the ids and kinds of the tokens that still count. JSON has only the ids
     List {
@@ -51,10 +55,9 @@ pub enum ViewerCommand {
 pub async fn token(command: TokenCommand, Plain { output, connect }: Plain) -> Result<()> {
     let sender = Sender::trader(&connect).await?;
     match command {
-        TokenCommand::New { trade, owner } => {
-            let account = sender.key.account;
-            let kind = TokenKind::asked(trade || account == AccountId::VENUE, owner);
-            new_token(&sender, (account, kind), &connect, output).await
+        TokenCommand::New { trade, owner, one_logon } => {
+            let kind = if one_logon { TokenKind::Logon } else { TokenKind::asked(trade, owner) };
+            new_token(&sender, (sender.key.account, kind), &connect, output).await
         }
         TokenCommand::List { owner } => {
             let mut tokens = live_tokens(&sender).await?;
@@ -83,8 +86,8 @@ pub async fn new_token(
     output: Output,
 ) -> Result<()> {
     anyhow::ensure!(
-        kind != TokenKind::Owner || account != AccountId::VENUE,
-        "the venue's account has no owner token"
+        kind == TokenKind::Read || account != AccountId::VENUE,
+        "the operator's tokens only read; a bot needs a token of its own account"
     );
     match ask_for_token(sender, (account, kind), async { Ok(()) }, connect).await? {
         (answered, Some(token)) => answered.settle_after(|| output.print(&token, || token.text())),
@@ -209,7 +212,11 @@ async fn ask_for_token(
 async fn live_tokens(sender: &Sender) -> Result<Vec<(KeyId, TokenKind)>> {
     let keys = ask!(sender.client, Query::Keys(sender.key.account), Reply::Keys(it) => it);
     let tokens = keys.into_iter().filter(|(_, it)| it.role == Role::Reader);
-    Ok(tokens.map(|(id, it)| (id, TokenKind::of_key(it.key))).collect())
+    let kind_of = |key| match sender.key.account {
+        AccountId::VENUE => TokenKind::Read,
+        _ => TokenKind::of_key(key),
+    };
+    Ok(tokens.map(|(id, it)| (id, kind_of(it.key))).collect())
 }
 
 pub async fn viewer(command: ViewerCommand, Plain { output, connect }: Plain) -> Result<()> {

@@ -70,13 +70,21 @@ pub async fn run(command: ShowCommand) -> Result<()> {
             // A viewer may not ask.
             let withheld = withheld(&client, Some(account.id)).await.unwrap_or_default();
             let vaults = &vault::holdings(&client, account.id).await?;
-            let shown = WithVaults { rest: WithWithheld { rest: &account, withheld }, vaults };
+            let owed = owed(&client, account.id).await;
+            let rest = WithWithheld { rest: &account, withheld };
+            let shown = WholeAccount { rest, owed, vaults };
+            recovery::warn_of_pending(&client, account.id).await;
             let status = restriction(&client, account.id).await;
             status.inspect(|it| {
                 kestrel_net::remark!("The operator has set this account to {}.", word(it))
             });
+            if client.firm_limits(account.id).await.is_ok_and(|it| it.is_blocked()) {
+                kestrel_net::remark!(
+                    "A kill switch has blocked this account. See `kestrel risk show`."
+                );
+            }
             common.output.print(&shown, || {
-                let text = account_text(&account, withheld, &markets);
+                let text = account_text(&account, [owed, withheld], &markets);
                 if vaults.is_empty() {
                     text
                 } else {
@@ -122,11 +130,13 @@ struct WithWithheld<T> {
     withheld: Option<Atoms>,
 }
 
-/// An account, and its holdings if it has any.
+/// An account, and its debt and its holdings if it has any.
 #[derive(serde::Serialize)]
-struct WithVaults<'a, T> {
+struct WholeAccount<'a, T> {
     #[serde(flatten)]
     rest: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owed: Option<Atoms>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     vaults: &'a [vault::Holding],
 }
@@ -135,6 +145,15 @@ struct WithVaults<'a, T> {
 async fn restriction(client: &Client, account: AccountId) -> Option<AccountStatus> {
     client.rules().await.ok().filter(|it| it.has_sub_accounts())?;
     Some(client.profile(account).await.ok()?.status).filter(|it| *it != AccountStatus::Active)
+}
+
+/// What an account owes, unless that is nothing or the caller may not know.
+async fn owed(client: &Client, account: AccountId) -> Option<Atoms> {
+    client.rules().await.ok().filter(|it| it.pulls_debtors_quotes())?;
+    let (_, Reply::Owed(amount)) = client.query(Query::Owed(account)).await.ok()? else {
+        return None;
+    };
+    (amount > Atoms::ZERO).then_some(amount)
 }
 
 async fn withheld(client: &Client, account: Option<AccountId>) -> Result<Option<Atoms>> {
@@ -178,7 +197,11 @@ fn book_table(book: &BookLevels, markets: &Markets) -> String {
     table([&markets.name(book.market), "price", "size"], rows)
 }
 
-fn account_text(account: &AccountInfo, withheld: Option<Atoms>, markets: &Markets) -> String {
+fn account_text(
+    account: &AccountInfo,
+    [owed, withheld]: [Option<Atoms>; 2],
+    markets: &Markets,
+) -> String {
     let totals = facts([
         ("account", account.id.to_string()),
         ("collateral", money(account.collateral)),
@@ -186,6 +209,7 @@ fn account_text(account: &AccountInfo, withheld: Option<Atoms>, markets: &Market
         ("initial margin", money(account.initial_margin)),
         ("maintenance margin", money(account.maintenance_margin)),
         ("withdrawable", money(account.withdrawable)),
+        ("owes", or_dash(owed.map(money))),
         ("withheld for debt", or_dash(withheld.map(money))),
         // A viewer is told of none.
         ("open orders", or_dash(Some(account.open_orders).filter(|count| *count > 0))),

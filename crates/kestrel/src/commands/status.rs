@@ -3,7 +3,8 @@
 use super::*;
 use crate::output::{or_dash, table, word};
 use kestrel_console::{
-    FundPosition, Load, Market, Sight, Trouble, Verdict, common_boundary, hash_at, outage, troubles,
+    FundPosition, Load, Market, Sight, Trouble, Verdict, common_boundary, hash_at, outage,
+    role_among, troubles,
 };
 use kestrel_types::{client_wire::ClusterStatus, node_wire::ReplicaStatus, span_text};
 use std::{collections::BTreeMap, time::Duration};
@@ -113,15 +114,16 @@ fn line(Trouble { name, replicas, detail, .. }: &Trouble) -> String {
     format!("\nTROUBLE {name}{whose}: {detail}")
 }
 
-/// The replicas, with their hashes at the newest boundary that most of them have reached.
+/// The replicas, with their hashes at the newest boundary that all have reached who keep up.
 pub fn replica_table(replicas: &[(NodeId, Option<ReplicaStatus>)]) -> String {
-    let shared = common_boundary(&Vec::from_iter(replicas.iter().flat_map(|(_, status)| status)));
+    let all = Vec::from_iter(replicas.iter().flat_map(|(_, status)| status));
+    let shared = common_boundary(&all);
     let rows = replicas.iter().map(|(id, status)| {
         let status = status.as_ref();
         let hash = status.and_then(|it| hash_at(it, shared?));
         [
             id.to_string(),
-            status.map_or("unreachable".into(), |it| word(it.role)),
+            status.map_or("unreachable".into(), |it| word(role_among(it, &all))),
             or_dash(status.map(|it| it.pulse.term)),
             or_dash(status.map(|it| it.pulse.executed.number)),
             or_dash(status.and_then(ReplicaStatus::lag_ms)),

@@ -113,7 +113,7 @@ async fn print(
         }
         range.common.output.print(&Json { block, item: &item }, || {
             let place = format!("{:>6}  block {}  ", item.place().1, block.id.number);
-            let lines = lines(&item, markets).into_iter().map(|line| place.clone() + &line);
+            let lines = lines(&item, markets).into_iter().map(|line| format!("{place}{line}"));
             lines.collect::<Vec<_>>().join("\n")
         })?;
     }

@@ -98,6 +98,9 @@ impl Survey {
         let waiting = match newest(&nodes).filter(|newest| *newest > active) {
             None => String::new(),
             Some(rules) => match lacking(&nodes, rules) {
+                None if active < Rules::OLDEST_SERVED => format!(
+                    "; rules {rules} are waiting for `kestrel cluster activate`, and until then every request is refused"
+                ),
                 None => format!("; rules {rules} are waiting for `kestrel cluster activate`"),
                 Some(names) => format!("; rules {rules} are waiting for {names} to support them"),
             },
@@ -177,9 +180,34 @@ pub async fn wait(only: Option<NodeId>, patience: Duration, plain: Plain) -> Res
 }
 
 /// Activates these rules, or the newest that any node supports. Running it again does no harm.
-pub async fn activate(wanted: Option<Rules>, plain: Plain) -> Result<()> {
+pub async fn activate(wanted: Option<Rules>, accepts_changes: bool, plain: Plain) -> Result<()> {
+    if !accepts_changes {
+        check_skipped_steps(&plain.connect).await?;
+    }
     let outcome = unless_interrupted(ask_until_active(wanted, plain)).await?;
     outcome.ok_or_else(|| InDoubt::harmless("interrupted"))?
+}
+
+/// An operator who has rolled through each release has followed its steps then.
+async fn check_skipped_steps(connect: &ConnectArgs) -> Result<()> {
+    let survey = Survey::take(connect).await?;
+    if survey.0.iter().flat_map(|it| &it.1).any(|it| it.rules >= Rules::OLDEST_SERVED) {
+        return Ok(());
+    }
+    let client = connect.connect_operator().await?;
+    let active = client.rules().await?;
+    if active >= Rules::OLDEST_SERVED {
+        return Ok(());
+    }
+    let ask = async |query| Ok(client.query(query).await?.1);
+    let affected = kestrel_node::skipped_steps::affected(&ask, active).await?;
+    anyhow::ensure!(
+        affected.is_empty(),
+        "nothing was activated, since the releases after rules {active} change these:\n  {}\n\
+         The changelog's steps for each release say what to do. Then add --accept-changes",
+        affected.join("\n  ")
+    );
+    Ok(())
 }
 
 async fn ask_until_active(wanted: Option<Rules>, Plain { output, connect }: Plain) -> Result<()> {

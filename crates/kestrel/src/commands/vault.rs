@@ -179,7 +179,7 @@ impl Vault {
 impl Holding {
     fn new(vault: AccountId, shares: i128, standing: Result<Standing>) -> Self {
         let note = match &standing {
-            Ok(it) => (it.is_sure == 0).then(|| "a mark is in doubt".into()),
+            Ok(it) => (it.is_sure == 0).then(|| "a mark is in doubt, or a lender is paused".into()),
             Err(why) => Some(why.to_string()),
         };
         let standing = standing.ok();

@@ -161,7 +161,7 @@ fn describe(info: &WithdrawalsInfo) -> String {
     if info.pending != Atoms::ZERO {
         text += &format!("\nrequests for {} are pending", money(info.pending));
     }
-    if info.taken_again != Atoms::ZERO {
+    if info.taken_again > Atoms::ZERO {
         text += &format!("\nreversals and restores have taken {} again", money(info.taken_again));
     }
     for (account, owed) in &info.owed {

@@ -25,8 +25,14 @@ impl Sandbox {
         replica_args: Vec<String>,
         local_accounts: bool,
     ) -> Result<Self> {
-        let options =
-            Options { dir, replica_args, local_accounts, ..Options::new(std::env::current_exe()?) };
+        let gateway_args = vec!["--sandbox".into(), "--fix".into()];
+        let options = Options {
+            dir,
+            replica_args,
+            gateway_args,
+            local_accounts,
+            ..Options::new(std::env::current_exe()?)
+        };
         let mut sandbox = Self { cluster: LocalCluster::start(options)? };
         sandbox.cluster.leader().await?;
         stock::stock(&sandbox).await?;

@@ -1,4 +1,4 @@
-//! The token in a sandbox's URLs, which reads every account.
+//! The token in a sandbox's URLs, which reads every account, and there also trades for it.
 
 use super::Sandbox;
 use anyhow::Result;

@@ -26,6 +26,9 @@ pub struct UpArgs {
     /// Back up all the time, to a folder or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     backup_to: Option<Location>,
+    /// Write every order, change, fill and removal to a folder or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    order_records: Option<Location>,
     /// How much of the archive each replica keeps, in MiB [default: 1024]
     #[arg(long)]
     archive_mib: Option<u64>,
@@ -65,7 +68,9 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     let archive = args.archive_mib.map(|mib| format!("--archive-mib={mib}"));
     let backup = args.backup_to.clone().map(Location::absolute).transpose()?;
     let backup = backup.map(|place| format!("--backup-to={place}"));
-    let replica_args = records.chain(archive).chain(backup).collect();
+    let orders = args.order_records.clone().map(Location::absolute).transpose()?;
+    let orders = orders.map(|place| format!("--order-records={place}"));
+    let replica_args = records.chain(archive).chain(backup).chain(orders).collect();
     let mut sandbox =
         Sandbox::open(Some(args.dir.clone()), replica_args, args.local_accounts).await?;
     let token = if args.local_accounts { None } else { token(&sandbox).await? };
@@ -77,11 +82,17 @@ async fn serve(args: &UpArgs, endpoints: &std::path::Path) -> Result<()> {
     let trading = traffic::trading(&sandbox).await?;
     let config = sandbox.cluster.config();
     let urls = Vec::from_iter(config.gateways.iter().map(|it| format!("http://{}{path}", it.http)));
-    let addresses =
-        json!({"http": urls[0], "all_http": urls, "cluster": config.path(), "vault": stock::VAULT});
+    let fix = Vec::from_iter(config.gateways.iter().map(kestrel_fix::usual_address));
+    let addresses = json!({"http": urls[0], "all_http": urls, "fix": fix, "cluster": config.path(), "vault": stock::VAULT});
     kestrel_net::write_secret(endpoints, &format!("{addresses:#}\n"))?;
     // A reader that has gone is no reason to stop the venue.
     _ = say!("{}", welcome(&sandbox, &urls[0]));
+    let rules = sandbox.client(config.operator_key()).await?.rules().await?;
+    if rules < kestrel_types::Rules::OLDEST_SERVED {
+        kestrel_net::remark!(
+            "It has rules {rules}, and takes no request until `kestrel cluster activate`."
+        );
+    }
     tokio::select! {
         Some(outcome) = async { Some(oracle?.await) } => outcome,
         outcome = trading, if args.traffic => outcome,
@@ -133,12 +144,15 @@ fn welcome(sandbox: &Sandbox, url: &str) -> String {
     let (pids, dir) = (Vec::from_iter(pids).join(", "), config.dir.display());
     let (file, second_key) = (config.path(), config.account_key(kestrel_types::AccountId(2)));
     let (file, second_key) = (file.display(), second_key.display());
+    let fix = config.gateways.iter().map(|it| kestrel_fix::usual_address(it).to_string());
+    let fix = Vec::from_iter(fix).join(", ");
     let name = std::env::args().next().unwrap_or("kestrel".into());
     format!(
         "The venue is up ({state}): markets BTC, ETH and SOL, accounts 1 to 8, and vault {vault}.
 
   Console                      {url}
   Hyperliquid API              {url}
+  FIX 4.4                      {fix}
   Wallets for bots             {dir}/accounts.json
   Process ids                  {pids}
 

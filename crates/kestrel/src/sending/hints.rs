@@ -1,6 +1,13 @@
 //! What a command adds to a rejection whose code serves many causes, or names no flag.
 
+use kestrel_client::{ClientError, ReadError};
 use kestrel_types::*;
+
+/// The same for the error with which a command ends.
+pub fn hint_for(error: &anyhow::Error) -> Option<&'static str> {
+    matches!(error.downcast_ref(), Some(ClientError::Read(ReadError::NotPermitted)))
+        .then_some("To read a sub-account with its master's key, add --as-account and its number.")
+}
 
 pub fn hint(op: &Op, reason: Reject) -> Option<&'static str> {
     match reason {
@@ -12,6 +19,21 @@ pub fn hint(op: &Op, reason: Reject) -> Option<&'static str> {
             "The account, its master and its sub-accounts must all have room for the key, and none may \
              have revoked it or have it in another role.",
         ),
+        Reject::Blocked | Reject::MarketNotAllowed | Reject::OrderTooLarge => {
+            Some("`kestrel risk show` lists the firm's kill switches and limits.")
+        }
+        Reject::NeedsSafeguards => Some("`kestrel admin safeguards` turns them on."),
+        Reject::KeyTooNew => Some(
+            "A key's age counts from when it had the custody role with safeguards on. `kestrel admin \
+             recoveries ACCOUNT` shows the delay.",
+        ),
+        Reject::AlreadyInUse if matches!(op, Op::Admin(it) if matches!(**it, Admin::Recover { .. })) => {
+            Some("The account has a pending recovery, or it or a sub-account has had that key.")
+        }
+        Reject::TiedToProgram => Some("`kestrel admin closing ACCOUNT` names them."),
+        Reject::NotTwoStep if matches!(op, Op::Admin(_)) => {
+            Some("A closing pays through custody, so run `kestrel admin withdrawals two-step on`.")
+        }
         Reject::NotPermitted => why_not_permitted(op),
         _ => None,
     }
@@ -32,7 +54,13 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
             }
             Admin::GrantOwner { .. } | Admin::GrantReader { .. } => {
                 "That takes the custody role, and a customer's account that is no sub-account and has no \
-                 owner but wallets."
+                 owner but wallets. For a lost key, see `kestrel admin recover`."
+            }
+            Admin::Recover { .. } => {
+                "That takes the custody role, and a customer's account that is no sub-account."
+            }
+            Admin::CloseAccount(_) => {
+                "That takes both the custody and the risk role, and a customer's account that is no sub-account."
             }
             _ => ROLES,
         },
@@ -50,6 +78,11 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
         Op::RevokeKey(_) => {
             "That takes an owner's key. A master's owners and tokens are revoked in the master."
         }
+        Op::SetFirmLimits { .. } => {
+            "That takes an owner's or a risk key of the master, without --as-account. Name the account \
+             after the command."
+        }
+        Op::VetoRecovery => "That takes an owner's key.",
         Op::OpenSubAccount(_) => "That takes an owner's key, and a sub-account can open none.",
         _ => return None,
     })

@@ -17,6 +17,7 @@ mod unsettled;
 
 pub use answered::Answered;
 pub use doubt::{InDoubt, control};
+pub use hints::hint_for;
 pub use money::{Naming, new_reference};
 pub use note::Note;
 pub use unsettled::Sent;
@@ -54,6 +55,16 @@ enum Guard {
     Reference,
     /// By a note of its own, which only this place has.
     Pending,
+}
+
+/// What a price would do to its market's mark.
+pub enum PriceEffect {
+    /// It would become the mark, or stand against a jump.
+    Tame,
+    /// It could start or confirm a jump.
+    Wild,
+    /// A jump to this very price waits, which an earlier run may have started however long ago.
+    RepeatsJump,
 }
 
 /// A request to send.
@@ -143,19 +154,27 @@ impl Sender {
     }
 
     /// Sends a price: once if it is wild, since a second sending would confirm a slip of the finger.
-    /// `is_wild` is awaited when an earlier run's request can no longer start a jump.
+    /// `effect` is awaited when an earlier run's request can no longer start a jump.
     pub async fn price(
         &self,
         price: (MarketId, Ticks),
-        is_wild: impl Future<Output = Result<bool>>,
+        effect: impl Future<Output = Result<PriceEffect>>,
     ) -> Result<Answered> {
         let op = Op::SetPrices(vec![price]);
         // One that an outage held up would pass for fresh.
         let within = Some(Limits::default().price_age_max);
+        let mut is_old = false;
         if let Ok(Some(note)) = self.unsettled(&op).take(|_, sent| sent.key == self.key.id) {
             self.close_quietly(&note, Guard::Note).await?;
+            is_old = note.content.is_stale();
         }
-        match self.settles.is_some() || is_wild.await? {
+        let may_be_a_retry = self.settles.is_some()
+            || match effect.await? {
+                PriceEffect::Tame => false,
+                PriceEffect::Wild => !is_old,
+                PriceEffect::RepeatsJump => true,
+            };
+        match may_be_a_retry {
             true => self.once_within(op, within).await,
             false => self.again(op, within).await,
         }

@@ -16,6 +16,8 @@ fn a_wrong_deposit_is_taken_back_and_the_feed_and_the_statements_balance() {
          sub-account deposit SUB 6000 asAnn => transferred 6000 from account ANN to SUB
          sub-account withdraw SUB 1000 asAnn => transferred 1000 from account SUB to ANN
          sub-account list asAnn => SUB hedging 5000 5000
+         statement SUB asAnn !> add --as-account
+         fills SUB asAnn !> add --as-account
          order buy 1 SOL 100 asAnn --as-account SUB => accepted
          withdraw 30500 --to DE02 --reference rent-7 asAnn => requested 30500 from account ANN to DE02
          admin account ANN frozen => set account ANN to frozen
@@ -24,6 +26,8 @@ fn a_wrong_deposit_is_taken_back_and_the_feed_and_the_statements_balance() {
          admin withdrawals pending => ANN rent-7 30500 DE02
          admin withdrawals confirm ANN rent-7 !> restricted this account
          admin reverse wire-1187 --reference undo => 30000 of the deposit could not be recovered
+         account asAnn --as-account SUB => owes 30000
+         records custody ~> 100000 of deposit wire-1187 is reversed for account ANN
          admin withdrawals void ANN rent-7 => is voided
          admin reverse wire-1187 --reference undo => a repeat
          admin reverse wire-1187 => the whole deposit has been recovered

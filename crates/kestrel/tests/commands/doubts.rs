@@ -255,7 +255,7 @@ fn a_venue_on_the_first_rules_takes_money_once_and_settles_a_doubt_across_its_ac
         up.doubt("withdraw 5", Fault::AnswerLost(Signal::KILL));
         up.doubt(open, Fault::AnswerLost(Signal::KILL));
         up.play(&format!(
-            "cluster activate => rules 6
+            "cluster activate --accept-changes => rules 7
              withdraw 5 => a repeat
              {open} => account 13 opened
              account --key ann.key => collateral 60"
@@ -592,6 +592,35 @@ fn a_price_that_looked_tame_is_not_sent_again_once_it_is_wild() {
          admin price BTC 60000 => a repeat",
     );
     assert!(up.json("marks")["markets"][0]["jump"].is_null());
+}
+
+#[test]
+fn an_old_note_holds_back_only_the_price_of_the_jump_that_it_may_have_started() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let leave_old_note = |price: u32| {
+        let (line, full_disk) =
+            (format!("admin price BTC {price}"), std::fs::File::create("/dev/full"));
+        assert!(!outcome(kestrel(up.dir, &line).stdout(full_disk.unwrap()).output().unwrap()).0);
+        for file in std::fs::read_dir(dir.path().join("kestrel-data/keys")).unwrap().flatten() {
+            if file.file_name().to_string_lossy().starts_with("unsettled-") {
+                let text = std::fs::read(file.path()).unwrap();
+                let mut note: serde_json::Value = serde_json::from_slice(&text).unwrap();
+                note["content"]["made"] = 1.into();
+                std::fs::write(file.path(), note.to_string()).unwrap();
+            }
+        }
+    };
+    up.play("admin guards --jump-wait-ms 60000 => done");
+    leave_old_note(64_999);
+    up.play("admin price BTC 65000 => done");
+    leave_old_note(6_500);
+    up.play(
+        "admin price BTC 6500 !> 10 minutes
+         admin price BTC 64999 => done
+         marks => BTC fresh 64999
+         admin price BTC 6500 => a jump must be sent again",
+    );
 }
 
 #[test]

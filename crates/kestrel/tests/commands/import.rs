@@ -26,6 +26,14 @@ fn an_import_is_checked_whole_and_adds_nothing_twice() {
          admin import markets markets.csv => 0 added; 2 already there
          admin terms DOGE --maker-fee=-0.0001 => maker fee -0.01%, taker fee 0.05%",
     );
+    write("levered.csv", "name,lot_decimals,tick,mark,leverage_max\nOIL,2,0.1,70,50\n");
+    up.play(
+        "admin import markets levered.csv => 1 added
+         admin terms OIL --taker-fee 0.0004 => up to 50, maintenance 1%, backstop 0.8%
+         admin terms BTC --taker-fee 0.0004 => up to 20, maintenance 2.5%, backstop 2%
+         admin terms OIL --maintenance 0.015 => maintenance 1.5%, backstop 0.8%
+         admin import markets levered.csv => 0 added; 1 already there",
+    );
 
     let (count, deposits) = (up.total("accounts"), up.total("net_deposits"));
     write("accounts.csv", &accounts(0..4_000));
@@ -78,4 +86,35 @@ fn an_amount_is_credited_as_the_file_means_it_or_not_at_all() {
         up.play(&format!("admin import accounts accounts.csv {result}"));
     }
     assert_eq!(up.total("net_deposits"), deposits + 3_250_500_000);
+}
+
+#[test]
+fn what_a_spreadsheet_has_added_or_mangled_is_refused_with_its_cause() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let accounts = |reference| format!("reference,owner,deposit\n{reference},0x{:040x},7\n", 1);
+    let markets =
+        |last| format!("name,lot_decimals,tick,mark\nGOLD,2,0.1,2400\n{last},2,0.1,2400\n");
+    for (kind, text, cause) in [
+        ("accounts", accounts("1.23457E+11"), "line 2: `1.23457E+11` looks like a number that"),
+        ("accounts", accounts("\"1,23457E+11\""), "looks like a number that a spreadsheet"),
+        ("accounts", accounts("1e+15"), "looks like a number that a spreadsheet"),
+        ("accounts", accounts("#REF!"), "`#REF!` is a spreadsheet's error"),
+        ("accounts", accounts("Err:502"), "`Err:502` is a spreadsheet's error"),
+        ("accounts", accounts("'00123"), "begins with a spreadsheet's mark of text"),
+        ("accounts", accounts(r#""=""00123""""#), "begins with a spreadsheet's mark of text"),
+        ("markets", markets("Total"), "line 3: it looks like a row of totals"),
+        ("markets", markets("SUM:"), "line 3: it looks like a row of totals"),
+        ("markets", markets("#N/A"), "`#N/A` is a spreadsheet's error"),
+    ] {
+        std::fs::write(dir.path().join("rows.csv"), text).unwrap();
+        up.play(&format!("admin import {kind} rows.csv --dry-run !> {cause}"));
+    }
+    let latin = b"name,lot_decimals,tick,mark\nGOLD,2,0.1,2\xa0400\n";
+    std::fs::write(dir.path().join("rows.csv"), latin).unwrap();
+    up.play(
+        "admin import markets rows.csv !> line 2: the text is not UTF-8, and may be Windows-1252",
+    );
+    std::fs::write(dir.path().join("rows.csv"), accounts("12E45")).unwrap();
+    up.play("admin import accounts rows.csv --dry-run => 1 would be added");
 }

@@ -1,5 +1,6 @@
 //! The command line, as a user drives it against `kestrel up`.
 
+mod accounts;
 mod custody;
 mod doubts;
 mod fees;
@@ -13,6 +14,7 @@ mod oracle;
 mod outputs;
 mod owners;
 mod ports;
+mod risk;
 mod starts;
 mod tripwire;
 mod vault;
@@ -52,7 +54,11 @@ struct Up<'a> {
 
 impl<'a> Up<'a> {
     fn start(dir: &'a Path) -> Self {
-        let mut child = kestrel(dir, "up --no-oracle").stdout(Stdio::piped()).spawn().unwrap();
+        let mut child = kestrel(dir, "up --no-oracle")
+            .env("KESTREL_GATEWAY_OLDEST_RULES", "1")
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
         let nodes = lines.find_map(|line| Some(line.split_once("Process ids")?.1.to_owned()));
         assert!(lines.any(|line| line.contains("Ctrl-C")), "the venue did not start");

@@ -55,3 +55,17 @@ fn the_operator_lets_an_upgrade_go_on_without_a_frozen_depositor() {
         program show 13 ~> upgrades so far 1"#,
     );
 }
+
+#[test]
+fn what_is_public_of_a_program_takes_no_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    up.play(r#"program deploy --example lender {"credit_limit":"5000000000"} => program 13"#);
+    std::fs::remove_file(dir.path().join("kestrel-data/keys/account-1.key")).unwrap();
+    up.play(
+        "program show 13 => owner 1
+         program schema 13 => credit_limit
+         program place 99 => not in the queue
+         program slow 99 => no slow calls",
+    );
+}

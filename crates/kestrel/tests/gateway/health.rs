@@ -148,6 +148,7 @@ async fn a_gateway_that_is_frozen_shows_at_the_others() -> Result<()> {
     venue.cluster.pause(NodeName::Gateway(2))?;
     let shown = venue.until_trouble("gateway_down").await?;
     assert!(shown.status.contains("cannot trade through gateway 2"), "{}", shown.status);
+    assert_eq!(shown.metric(r#"kestrel_trouble{name="gateway_down",gateway="2"}"#), Some(1.0));
     venue.cluster.resume(NodeName::Gateway(2))?;
     venue.until_healthy().await.map(drop)
 }

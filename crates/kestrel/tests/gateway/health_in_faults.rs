@@ -29,6 +29,30 @@ impl Venue {
     }
 }
 
+/// Queues one call. Only a lack of a majority, as in an election, or an overload may delay that.
+async fn queue_a_call(client: &kestrel_client::Client) -> Result<()> {
+    use kestrel_client::ClientError::Refused;
+    use kestrel_types::client_wire::Refusal::{NoMajority, Overloaded, Unreachable};
+    loop {
+        match client.request(vec![Op::Call(probe::deploy(&[]).into())]).await {
+            Err(why @ Refused(NoMajority | Overloaded | Unreachable)) => eprintln!("a call: {why}"),
+            answer => return Ok(answer?.accepted().map(drop)?),
+        }
+        sleep(SECOND / 5).await;
+    }
+}
+
+/// Keeps a call in the queue, up to and through an outage, which may leave the last one in doubt.
+async fn keep_calling(client: &kestrel_client::Client) -> Result<()> {
+    loop {
+        if let Err(why) = queue_a_call(client).await {
+            eprintln!("the calls have stopped: {why}");
+            return std::future::pending().await;
+        }
+        sleep(SECOND / 5).await;
+    }
+}
+
 fn troubles(overview: &Value) -> &[Value] {
     overview["troubles"].as_array().unwrap()
 }
@@ -55,25 +79,47 @@ async fn a_calls_wait_shows_between_boundaries_and_grows_in_an_outage() -> Resul
     let mut venue = Venue::start(&[]).await?;
     let client = venue.client(Some(&venue.open_account().await?), None).await?;
     let followers = venue.followers().await?;
-    let calls = async {
-        while client.request(vec![Op::Call(probe::deploy(&[]).into())]).await.is_ok() {
-            sleep(SECOND / 5).await;
-        }
-        std::future::pending().await
-    };
-    let watch = async {
-        let wait = |it: &Value| it["call_wait_ms"].as_u64().unwrap_or(0);
-        let waits = Vec::from_iter(venue.overviews(5 * SECOND).await?.iter().map(wait));
-        ensure!(waits.iter().any(|ms| *ms > 1_000 && ms % 1_000 != 0), "{waits:?}");
+    // A kill blocks this task until the process is gone, and the venue serves until the second one.
+    let caller = client.clone();
+    tokio::spawn(async move { keep_calling(&caller).await });
+    let wait = |it: &Value| it["call_wait_ms"].as_u64().unwrap_or(0);
+    let waits = Vec::from_iter(venue.overviews(5 * SECOND).await?.iter().map(wait));
+    ensure!(waits.iter().any(|ms| *ms > 1_000 && ms % 1_000 != 0), "{waits:?}");
 
-        followers.into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(id)));
-        let shown = venue.until_trouble("calls_stuck").await?;
-        ensure!(
-            shown.metric("kestrel_call_wait_seconds") > Some(5.0) && wait(&shown.overview) > 5_000
-        );
+    tokio::time::timeout(PATIENCE, queue_a_call(&client)).await??;
+    followers.into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(id)));
+    let shown = venue.until_trouble("calls_stuck").await?;
+    ensure!(shown.metric("kestrel_call_wait_seconds") > Some(5.0) && wait(&shown.overview) > 5_000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_cut_off_is_no_second_leader_and_the_outages_calls_are_not_stuck()
+-> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    let client = venue.client(Some(&venue.open_account().await?), None).await?;
+    let (leader, [follower, _]) = (venue.cluster.leader().await?, venue.followers().await?);
+    venue.inject(leader, Fault::Isolate { for_ms: 600_000 }).await?;
+    for overview in venue.overviews(2 * SECOND).await? {
+        let states = overview["replicas"].as_array().unwrap().iter().map(|it| &it["state"]);
+        let leaders = Vec::from_iter(states.clone().filter(|it| it["role"] == "leader"));
+        assert!(leaders.len() <= 1, "{overview}");
+        let is_split =
+            states.clone().any(|it| it["term"] != leaders.first().unwrap_or(&it)["term"]);
+        assert!(!is_split || overview["verdict"]["tone"] != "good", "{overview}");
+    }
+
+    let watch = async {
+        venue.until_shown(|it| it.overview["queued_calls"].as_u64() > Some(0)).await?;
+        venue.cluster.pause(NodeName::Replica(follower))?;
+        venue.until_trouble("calls_stuck").await?;
+        venue.cluster.resume(NodeName::Replica(follower))?;
+        for overview in venue.overviews(2 * SECOND).await? {
+            assert_ne!(overview["verdict"]["headline"], "In trouble: calls stuck");
+        }
         Ok(())
     };
-    tokio::select! { never = calls => never, result = watch => result }
+    tokio::select! { never = keep_calling(&client) => never, result = watch => result }
 }
 
 #[tokio::test]

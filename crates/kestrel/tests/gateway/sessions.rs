@@ -1,4 +1,4 @@
-//! A client whose session is forgotten or ends, or whose gateway is of another release.
+//! A client whose session is forgotten or ends.
 
 use crate::venue::*;
 use anyhow::{Result, bail};
@@ -15,8 +15,6 @@ use tokio::{sync::watch, time::timeout};
 #[derive(Clone, Copy, PartialEq)]
 enum Relay {
     Pass,
-    /// Turns away a logon for a newer protocol than this, as an older gateway does.
-    Speak(u16),
     /// Loses the client's requests.
     LoseRequest,
     /// Loses only the one of this number.
@@ -57,20 +55,16 @@ async fn relay(mut near: TcpStream, mut far: TcpStream, mode: Relay) -> Result<(
             let mut body = vec![0; from_client.read_u32_le().await? as usize];
             from_client.read_exact(&mut body).await?;
             match (codec::decode(&body)?, mode) {
-                (ToGateway::Logon { version, .. }, Relay::Speak(newest)) if version > newest => {
-                    return anyhow::Ok(Goodbye::Version(newest));
-                }
                 (ToGateway::Request { .. }, Relay::LoseRequest) => {}
                 (ToGateway::Request { seq, .. }, Relay::Lose(lost)) if seq == lost => {}
                 (message, _) => to_gateway.write_all(&framed(&message)).await?,
             }
         }
     };
-    let bye = tokio::select! {
-        bye = upwards => bye?,
+    tokio::select! {
+        ended = upwards => ended,
         _ = tokio::io::copy(&mut from_gateway, &mut to_client) => bail!("the gateway has left"),
-    };
-    Ok(to_client.write_all(&framed(&FromGateway::Bye(bye))).await?)
+    }
 }
 
 fn framed(message: &impl serde::Serialize) -> Vec<u8> {
@@ -155,54 +149,6 @@ async fn a_request_in_doubt_is_told_when_its_session_ends() -> Result<()> {
     assert!(matches!(request.wait().await, Err(ClientError::InDoubt(_))));
     owner.run(Op::RevokeKey(KeyId(1))).await?;
     assert!(matches!(timeout(PATIENCE, request.wait()).await?, Err(ClientError::Ended(_))));
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_client_asks_each_gateway_only_what_that_one_knows() -> Result<()> {
-    let venue = Venue::start(&[]).await?;
-    let key = venue.open_account().await?;
-    let (mode, relay) = watch::channel(Relay::Speak(4));
-    let client = through_relay(&venue, &key, relay, PATIENCE).await?;
-    for now in [Relay::Speak(4), Relay::Pass, Relay::Speak(4)] {
-        mode.send_replace(now);
-        // Twice, since the first may be answered just before its connection ends.
-        client.rules().await.and(client.rules().await)?;
-        assert_eq!(client.status().await?.rules, Rules::NEWEST);
-        let asked = client.query(Query::Permissions(key.account)).await.err();
-        let sent = client
-            .run(Op::Permit { permission: Permission::UnboundActions, allowed: false })
-            .await
-            .err();
-        let is_old = now != Relay::Pass;
-        assert_eq!(asked, is_old.then_some(ClientError::Read(QueryError::RulesNotActive.into())));
-        assert_eq!(sent, is_old.then_some(ClientError::Refused(Refusal::RulesNotActive)));
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn only_a_client_of_protocol_5_is_sent_an_event_that_version_4_lacks() -> Result<()> {
-    let venue = Venue::start(&[]).await?;
-    let (key, other) = (venue.open_account().await?, venue.open_account().await?);
-    let (_mode, relay) = watch::channel(Relay::Speak(4));
-    let (old, new) = (
-        through_relay(&venue, &key, relay, PATIENCE).await?,
-        venue.client(Some(&key), None).await?,
-    );
-    let resize = |lots| {
-        vec![Op::Replace { order: OrderRef::Id(ClientOrderId(1)), price: Ticks(1_000), lots }]
-    };
-    new.run(order(1, Side::Buy, 1_000)).await?;
-    new.request(resize(Lots(9))).await?;
-    venue.client(Some(&other), None).await?.run(order(1, Side::Sell, 1_000)).await?;
-    for (client, count) in [(&old, 1), (&new, 2)] {
-        let live = client.request(resize(Lots(5))).await?.update;
-        assert_eq!(live.events.len(), count, "{live:?}");
-        let (stream, after) = (Stream::Account(key.account), live.head.seq.0 - 1);
-        let (_, stored) = client.subscribe(stream, Some(after)).await?.next().await?;
-        assert_eq!(stored, StreamItem::Update(live));
-    }
     Ok(())
 }
 

@@ -2,8 +2,8 @@
 
 use crate::venue::*;
 use anyhow::{Result, bail};
-use kestrel_client::{Notice, Updates};
-use kestrel_net::NodeName;
+use kestrel_client::{Notice, ReadError, Updates};
+use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 use std::collections::BTreeMap;
 use tokio::{net::TcpSocket, time::timeout};
@@ -45,6 +45,60 @@ async fn trades_and_a_book_resume_on_another_gateway_with_no_gap_or_repeat() -> 
     }
     assert_eq!(asks.into_values().filter(|it| it.lots > Lots(0)).collect::<Vec<_>>(), book.asks);
     assert_eq!(book.asks.len(), 11);
+    Ok(())
+}
+
+#[tokio::test]
+async fn marks_and_a_book_of_several_pages_are_watched_through_the_loss_of_a_gateway() -> Result<()>
+{
+    let mut venue = Venue::start(&[]).await?;
+    let maker = venue.client(Some(&venue.open_account().await?), None).await?;
+    let rival = venue.client(Some(&venue.open_account().await?), None).await?;
+    for batch in 0..11 {
+        let asks =
+            (0..1_000).map(|it| order(batch * 1_000 + it, Side::Sell, 1_001 + it as u32 % 3));
+        maker.request(asks.collect()).await?;
+    }
+    rival.run(order(0, Side::Sell, 1_001)).await?;
+    venue.cluster.kill(NodeName::Gateway(2));
+    let guest = venue.client(None, None).await?;
+    let refusals =
+        [guest.watch_orders(MARKET).await.err(), maker.watch_orders(MarketId(1)).await.err()];
+    let unknown = QueryError::Rejected(Reject::UnknownMarket).into();
+    assert_eq!(refusals, [ReadError::NotPermitted, unknown].map(|it| Some(it.into())));
+    let (mut marks, mut orders) = (guest.watch_marks().await?, maker.watch_orders(MARKET).await?);
+    venue.cluster.restart(NodeName::Gateway(2))?;
+    venue.client(Some(&venue.open_account().await?), Some(2)).await?;
+    let oracle =
+        venue.client(Some(&KeyFile::load(&venue.cluster.config().oracle_key())?), None).await?;
+
+    let (mut book, mut mark) = (OrderBook::default(), Ticks(0));
+    for round in 1..=4 {
+        if round == 3 {
+            venue.cluster.kill(NodeName::Gateway(1));
+        }
+        let price = Ticks(1_000 - round as u32);
+        oracle.run(Op::SetPrices(vec![(MARKET, price)])).await?;
+        let ops = vec![order(round, Side::Buy, 1_001), order(10 + round, Side::Sell, 1_002)];
+        let last = rival.request(ops).await?.head.id;
+        loop {
+            let (head, changes) = timeout(PATIENCE, orders.next()).await??;
+            book.apply(&changes);
+            if head.id >= last {
+                break;
+            }
+        }
+        let mut due = Vec::new();
+        for client in [&maker, &rival] {
+            let own = client.orders(client.key().unwrap().account).await?;
+            due.extend(own.iter().map(|it| (it.order.price, it.order_id)));
+        }
+        due.sort();
+        assert!(book.side(Side::Sell).map(|it| (it.price, it.id)).eq(due), "in round {round}");
+        while mark != price {
+            mark = timeout(PATIENCE, marks.next()).await??.1.marks[0].mark;
+        }
+    }
     Ok(())
 }
 

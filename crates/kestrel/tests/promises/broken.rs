@@ -54,6 +54,15 @@ async fn opens_with_every_order(name: &str, sound: &[u64]) {
     let orders = Query::Orders { account, after: OrderId(0), limit: PAGE_MAX };
     let (block, Reply::Orders(live)) = operator.query(orders).await.unwrap() else { panic!() };
     assert_eq!(Vec::from_iter(live.iter().map(|it| it.order.client_id.0)), told);
+    let activate = [
+        "cluster",
+        "activate",
+        "--accept-changes",
+        "--timeout=120",
+        "--cluster",
+        file.to_str().unwrap(),
+    ];
+    kestrel(&activate).await.unwrap();
     let deposit = Op::Admin(Admin::Deposit { account, amount: Atoms(1) }.into());
     assert_eq!(insist(&operator, vec![deposit]).await.unwrap().update.events[0], Event::Done);
 

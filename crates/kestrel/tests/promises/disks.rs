@@ -18,6 +18,15 @@ pub fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
+impl Venue {
+    /// Leaves its replicas as if they could not write beside their keys.
+    pub fn lose_founding_marks(&self) {
+        let files = fs::read_dir(self.cluster.config().keys_dir()).unwrap().flatten();
+        let marks = files.filter(|it| it.file_name().to_string_lossy().contains(".founded-"));
+        marks.for_each(|it| fs::remove_file(it.path()).unwrap());
+    }
+}
+
 /// Flips a bit near the start of every file in a folder.
 fn rot(folder: &Path) {
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {

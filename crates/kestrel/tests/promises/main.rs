@@ -26,6 +26,7 @@ mod statements;
 mod successors;
 mod threads;
 mod traffic;
+mod unversioned;
 mod upgrades;
 mod user;
 mod venue;

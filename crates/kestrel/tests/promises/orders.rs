@@ -42,6 +42,37 @@ async fn acknowledged_orders_and_fills_survive_killing_two_replicas() {
     assert!(venue.audit().await.trades > 0);
 }
 
+/// The processor time that the host has taken from this machine, in which no timer can fire.
+fn stolen() -> Duration {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap();
+    let ticks: u64 = stat.split_whitespace().nth(8).unwrap().parse().unwrap();
+    Duration::from_millis(10 * ticks)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times refusals by the wall clock, so `.ci/run` runs it alone"]
+async fn refusals_begin_within_two_seconds_of_losing_the_majority() {
+    let mut venue = Venue::open(&[RICH]).await;
+    let maker = venue.traders[0].clone();
+    maker.run(vec![place(1, Side::Sell, MARK, 1)]).await;
+    let victims = venue.replicas().await;
+    victims[2..].iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    let (lost, stolen_before) = (std::time::Instant::now(), stolen());
+
+    let mut answers = Vec::new();
+    let any_answer = async || {
+        let id = 2 + answers.len() as u64;
+        answers.push(tokio::spawn(maker.send(vec![place(id, Side::Sell, MARK, 1)])));
+        answers.iter().any(|answer| answer.is_finished()).then_some(())
+    };
+    until("a refusal", any_answer).await;
+    // The host took that from all cores together, and only a few of them matter here.
+    let took = lost.elapsed().saturating_sub((stolen() - stolen_before) / 8);
+    let answer = maker.send(vec![place(1 << 40, Side::Sell, MARK, 1)]).await;
+    assert!(matches!(answer, Err(ClientError::Refused(_))), "{answer:?}");
+    assert!(took.as_millis() <= 2_000, "{took:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn with_three_replicas_down_orders_are_refused_and_never_run() {
     let mut venue = Venue::open(&[RICH]).await;

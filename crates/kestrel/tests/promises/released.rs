@@ -79,6 +79,11 @@ async fn a_killed_cluster_of_the_fifth_release_opens_whole_with_a_deficit_open()
     opens_whole_and_activates(5).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_sixth_release_opens_whole_with_a_deficit_open() {
+    opens_whole_and_activates(6).await;
+}
+
 async fn opens_whole_and_activates(release: u32) {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = stopped_cluster(format!("{SAVED}/{release}").as_ref(), dir.path()).await;
@@ -123,11 +128,27 @@ async fn opens_whole_and_activates(release: u32) {
     check_levy().await;
     let funds = Funds::Withdraw(Atoms(1));
     let withdrawal = Op::Move(Movement { reference: "a".parse().unwrap(), funds }.into());
-    let refused = (release == 1).then_some(ClientError::Refused(Refusal::RulesNotActive));
+    let refused = (release < 6).then_some(ClientError::Refused(Refusal::RulesNotActive));
     assert_eq!(client.run(withdrawal.clone()).await.err(), refused);
+    let readiness = format!("http://{}/readyz", cluster.config().gateway(1).unwrap().http);
+    let says = async |words| {
+        let said = reqwest::get(&readiness).await.unwrap().text().await.unwrap();
+        said.contains(words).then_some(())
+    };
+    let expected = if release < 6 { "take no requests" } else { "ready" };
+    until("/readyz to say whether requests are taken", async || says(expected).await).await;
 
+    // These venues pay funding each second, which rules 5 turn into an hourly rate.
+    if release < 5 {
+        let activate = ["cluster", "activate", "--cluster", file.to_str().unwrap()];
+        let said = kestrel(&activate).await.unwrap_err();
+        assert!(said.contains("funding is paid every 1000 ms"), "{said}");
+        assert_eq!(client.rules().await, Ok(Rules(release)));
+        run("cluster activate --accept-changes").await;
+    }
     run("cluster activate").await;
     client.run(withdrawal).await.unwrap();
+    until("/readyz to say that they are", async || says("ready").await).await;
     let call = r#"program call 13 --example lender --spend 100 {"supply":{"amount":100000000}}"#;
     run(&format!("{call} --key {}", cluster.config().account_key(key.account).display())).await;
     assert_eq!(cash(&client).await, supplied(4));
@@ -160,4 +181,5 @@ async fn opens_whole_and_activates(release: u32) {
         cluster.kill(NodeName::Replica(id));
         Witness::for_folder(&cluster.data_dir(id)).unwrap().forget().unwrap();
     }
+    kestrel(&["verify", cluster.data_dir(NodeId(1)).to_str().unwrap()]).await.unwrap();
 }

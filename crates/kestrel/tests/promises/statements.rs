@@ -6,6 +6,7 @@ use crate::venue::*;
 use kestrel_local::Options;
 use kestrel_types::*;
 use serde_json::Value;
+use std::collections::BTreeMap;
 
 /// Five clocks that say noon, so that a test's days are its own to end.
 async fn venue_at_noon(deposits: &[Atoms]) -> (Venue, i64) {
@@ -113,6 +114,61 @@ async fn two_days_with_funding_isolated_margin_and_a_liquidation_add_up_to_the_a
     }
     let due = ["deposit", "fill", "funding", "liquidation-fee", "unrealised", "withdrawal"];
     assert!(due.iter().all(|kind| kinds.contains(*kind)), "{kinds:?}");
+
+    // Today's statements are checked against the venue's state, and earlier ones against balances.
+    let [first, second] = [0, 1].map(|day| date_of(first_day + Millis(day * DAY_MS)));
+    let so_far = files_of(&venue, &format!("--all --from {first} --json")).await.unwrap();
+    for id in 1..=3 {
+        let closing = so_far[&format!("{id}.jsonl")].lines().last().unwrap();
+        let closing: Value = serde_json::from_str(closing).unwrap();
+        assert_eq!(closing["equity"], equity(&venue, id).await[0].to_string(), "account {id}");
+    }
+    let owners = vec![PublicKey::Ed25519([7; 32])];
+    venue.set_time(ahead_ms + 2 * DAY_MS as i64).await;
+    set_mark(&venue, 9_451).await;
+    venue.operator.run(vec![admin(Admin::OpenAccount { owners, deposit: Atoms(50) })]).await;
+    files_of(&venue, &format!("--all --day {second} --json")).await.unwrap();
+    for period in [format!("--from {first} --to {second}"), format!("--day {second}")] {
+        let all = files_of(&venue, &format!("--all {period}")).await.unwrap();
+        // The fourth account was opened after the period.
+        assert_eq!(Vec::from_iter(all.keys()), ["1.csv", "2.csv", "3.csv"]);
+        for (id, (name, text)) in (1..).zip(&all) {
+            let own = files_of(&venue, &format!("{id} {period}")).await.unwrap();
+            assert_eq!(&own[name], text, "{period}");
+        }
+        assert_eq!(all["1.csv"].contains(",deposit,"), period.contains(&first));
+        assert!(all["3.csv"].contains(",liquidation-fee,"));
+    }
+
+    let holed = tempfile::tempdir().unwrap();
+    let [lineage, volume] = ["/_lineage.json", "/history-0/000000"]
+        .map(|it| hex::encode(venue.cluster.config().id) + it);
+    let store = venue.cluster.records_dir(NodeId(1));
+    std::fs::create_dir_all(holed.path().join(&volume)).unwrap();
+    std::fs::copy(store.join(&lineage), holed.path().join(&lineage)).unwrap();
+    for file in store.join(&volume).read_dir().unwrap() {
+        let (file, name) = file.map(|it| (it.path(), it.file_name())).unwrap();
+        if name.to_str().is_some_and(|it| it.ends_with("00.parquet") && !it.contains("00000001-")) {
+            std::fs::copy(file, holed.path().join(&volume).join(name)).unwrap();
+        }
+    }
+    let words = format!("--all --day {first} --records {}", holed.path().display());
+    let said = files_of(&venue, &words).await.unwrap_err();
+    assert!(said.contains("lacks block 1."), "{said}");
+}
+
+/// The files that the operator gets from `statement --out`, by name.
+async fn files_of(venue: &Venue, words: &str) -> Result<BTreeMap<String, String>, String> {
+    let (out, key) = (tempfile::tempdir().unwrap(), venue.cluster.config().operator_key());
+    let line = format!("statement {words} --out {} --key {}", out.path().display(), key.display());
+    let said = venue.command(&line).await?;
+    if words.contains("--all") && words.contains("--json") {
+        assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["through_gateway"], 0);
+    }
+    let read = |file: std::fs::DirEntry| {
+        (file.file_name().into_string().unwrap(), std::fs::read_to_string(file.path()).unwrap())
+    };
+    Ok(out.path().read_dir().unwrap().map(|it| read(it.unwrap())).collect())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -231,7 +287,7 @@ async fn a_fills_line_has_its_terms_and_its_orders_names_in_columns_of_their_own
     let [csv, json] = ["--csv", "--json"].map(|form| printed(&venue, 1, today, form));
     let (csv, json) = (csv.await, json.await);
     let rows = csv::Reader::from_reader(csv.as_bytes()).into_deserialize();
-    let mut rows = rows.map(|it| -> std::collections::BTreeMap<String, String> { it.unwrap() });
+    let mut rows = rows.map(|it| -> BTreeMap<String, String> { it.unwrap() });
     let row = rows.find(|it| it["kind"] == "fill").unwrap();
     let mut lines = json.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let line = lines.find(|it| it["kind"] == "fill").unwrap();
@@ -265,4 +321,45 @@ async fn the_insurance_fund_has_a_statement_with_the_positions_that_it_took_over
     assert!(fund.contains(",buy,0.1,") && fund.contains(",takeover,"), "{fund}");
     assert_eq!(statement(&venue, 3, today).await.1, [0, venue.totals().await.insurance.0]);
     assert_eq!(statement(&venue, 2, today).await.1, [0, equity(&venue, 2).await[0]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_family_gets_a_statement_for_each_account_and_bad_requests_are_refused() {
+    let (venue, _) = venue_at_noon(&[RICH; 2]).await;
+    let today = venue.operator.query(Query::Venue).await.0.time;
+    let opened = venue.traders[0].run(vec![Op::OpenSubAccount("=desk".into())]).await;
+    let Event::AccountOpened(desk) = opened[0] else { panic!("{opened:?}") };
+    let deposit = Admin::Deposit { account: desk, amount: Atoms(7_000_000) };
+    venue.operator.run(vec![admin(deposit)]).await;
+
+    let files = files_of(&venue, "1 --family").await.unwrap();
+    assert_eq!(Vec::from_iter(files.keys()), ["1.csv", &format!("{desk}.csv")]);
+    assert!(files[&format!("{desk}.csv")].contains(",closing,,,,,0,7,"), "{files:?}");
+
+    let (day, eve) = (date_of(today), date_of(Millis(today.0 - DAY_MS)));
+    for (words, reason) in [
+        (format!("{desk} --family"), "name its master, 1"),
+        (format!("1 --from {day} --to {eve}"), "`--to` is before `--from`"),
+    ] {
+        let said = files_of(&venue, &words).await.unwrap_err();
+        assert!(said.contains(reason), "{said}");
+    }
+    let (key, full) = (venue.cluster.config().operator_key(), venue.cluster.data_dir(NodeId(1)));
+    let line = format!("statement 1 --out {} --key {}", full.display(), key.display());
+    assert!(venue.command(&line).await.unwrap_err().contains("new or empty folder"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_list_of_accounts_has_each_once_although_many_keys_end_its_pages_early() {
+    let venue = Venue::open(&[]).await;
+    let open = |number: u8| {
+        let owners = Vec::from_iter((0..=number % 16).map(|it| PublicKey::Ed25519([it; 32])));
+        admin(Admin::OpenAccount { owners, deposit: Atoms(number.into()) })
+    };
+    let batches = (0..10).map(|_| venue.operator.run((0..250).map(open).collect()));
+    futures_util::future::join_all(batches).await;
+    let key = venue.cluster.config().operator_key();
+    let listed = venue.command(&format!("admin accounts --json --key {}", key.display())).await;
+    let listed: Vec<AccountSummary> = serde_json::from_str(&listed.unwrap()).unwrap();
+    assert!(listed.iter().map(|it| it.id.0).eq(0..=2_500));
 }

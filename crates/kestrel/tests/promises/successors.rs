@@ -66,6 +66,7 @@ async fn the_last_founder_founds_nothing_when_its_disk_is_lost_and_its_flag_was_
     let others = [4, 5].map(NodeId);
     venue.kill_all(&others);
     venue.cluster.wipe(last).unwrap();
+    venue.lose_founding_marks();
     venue.cluster.start_with(NodeName::Replica(last), &["--create"]).unwrap();
     venue.assert_nobody_leads().await;
     venue.start_all(&others);

@@ -17,7 +17,8 @@ pub const MARKET: MarketId = MarketId(0);
 pub const MARK: u32 = 10_000;
 pub const RICH: Atoms = Atoms(1 << 50);
 
-/// One cluster runs for every eight cores, so that the tests also pass on two.
+/// One cluster runs for every eight cores, so that `cargo test` also passes on two. Nextest gives
+/// each test a process of its own, and limits the clusters in `.config/nextest.toml`.
 static TURN: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(8)))
 });
@@ -75,7 +76,7 @@ impl Venue {
         });
         let oracle = connect(KeyFile::load(&config.oracle_key()).unwrap()).await;
 
-        let terms = MarketTerms::default();
+        let terms = MarketTerms { maintenance: Ppm(30_000), ..MarketTerms::default() };
         let spec = MarketSpec { name: "BTC".into(), tick_value: 1_000, lot_decimals: 3, terms };
         let keys: Vec<_> =
             (1..=deposits.len() as u32).map(|id| KeyFile::generate(AccountId(id))).collect();

@@ -69,11 +69,13 @@ impl HttpTrader {
         let account = self.user.account;
         self.user.run(vec![Op::cancel(ClientOrderId(0))]).await;
         let mut ran = BTreeMap::new();
-        for (_, item) in venue.whole_stream(Stream::Account(account)).await.into_values() {
-            if let StreamItem::Update(update) = item
-                && let Some(Answer { id, .. }) =
-                    update.head.answer.filter(|it| it.id.key == self.key)
-            {
+        let items = venue.whole_stream(Stream::Account(account)).await.into_values();
+        let updates = items.filter_map(|(_, item)| match item {
+            StreamItem::Update(update) => Some(update),
+            _ => None,
+        });
+        for update in with_whole_answers(updates) {
+            if let Some(Answer { id, .. }) = update.head.answer.filter(|it| it.id.key == self.key) {
                 assert!(ran.insert(id.session.0, (id, update)).is_none(), "{id:?} ran twice");
             }
         }

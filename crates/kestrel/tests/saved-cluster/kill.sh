@@ -6,10 +6,10 @@
 # Under rules 3 a levy is open too: account 15 has paid 400,000 of what a halted mark gave it. Under
 # later rules that deficit waits for its market to open.
 #
-# Folders `1` to `5` here are from the releases: those lists, each replica's archive, checkpoint, log
+# Folders `1` to `6` here are from the releases: those lists, each replica's archive, checkpoint, log
 # and records, and the keys of the operator, the oracle and account 5, which protect nothing.
 #
-# usage: kill.sh PATH_TO_KESTREL FOLDER    It exits with 75 if the calls settled before it saw them.
+# usage: kill.sh PATH_TO_KESTREL FOLDER    It exits with 75 if a call settled before the kill.
 set -eu
 binary=$(realpath "$1")
 kestrel() { "$binary" "$@"; }
@@ -65,3 +65,12 @@ for node in "${nodes[@]}"; do
 done
 sleep 1
 for id in {1..5}; do kestrel verify "kestrel-data/replica-$id" >"hashes-$id.txt"; done
+# A leader may have sealed the calls since they were seen, and only the logs can tell.
+for id in {1..5}; do
+    since_the_calls=$(kestrel log "kestrel-data/replica-$id" | sed -n '/"account":[567],/,$p')
+    if grep -q '"Seal".*"calls":[1-9]' <<<"$since_the_calls"; then
+        echo "The calls have settled." && exit 75
+    fi
+    [ -z "$since_the_calls" ] || is_logged=true
+done
+${is_logged:-false} || { echo "No log has the calls." && exit 1; }

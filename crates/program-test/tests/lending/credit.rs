@@ -249,3 +249,16 @@ fn a_pool_that_lends_to_everyone_writes_nobody_off_for_being_private() {
     world.try_run(world.maker, Command::Enforce { borrower: world.alice.0 });
     assert_about(world.value(world.supplier), 1_000_000);
 }
+
+#[test]
+fn a_line_is_not_covered_by_what_its_borrower_owes_the_venue() {
+    let (mut world, leaver) = lent();
+    let World { alice, maker, market, .. } = world;
+    world.drain(alice, 300_000);
+    world.move_funds("wire", Funds::Deposit { account: alice, amount: Atoms(10_000_000) });
+    world.venue.place(maker, market, Side::Sell, 25_000, 1_000);
+    world.venue.place(alice, market, Side::Buy, 25_000, 1_000);
+    world.move_funds("back", Funds::ReverseDeposit("wire".parse().unwrap()));
+    // Her own 300,000 leave 200,000 of the loan uncovered, and half of that is the leaver's.
+    assert_about(world.value(leaver), 900_000);
+}

@@ -5,6 +5,7 @@ mod credit;
 mod enforcing;
 mod fairness;
 mod fees;
+mod funds;
 mod leavers;
 mod liquidator;
 mod loans;

@@ -241,10 +241,47 @@ fn gas_does_not_tell_whether_a_credit_borrower_is_short_of_free_margin() {
 }
 
 #[test]
-fn known_gas_tells_that_a_credit_line_is_drawn_or_above_its_borrowers_equity() {
+fn gas_tells_neither_that_a_credit_line_is_drawn_nor_that_it_is_above_its_borrowers_equity() {
     let [unused, drawn, short] =
         [(0, 600_000), (500_000, 600_000), (500_000, 400_000)].map(|it| strangers_gas(it.0, it.1));
-    assert!(unused < drawn && drawn < short, "{unused:?}, {drawn:?}, {short:?}");
+    assert_eq!([drawn, short], [unused; 2]);
+}
+
+#[test]
+fn no_command_tells_by_its_gas_whether_a_line_is_drawn_watched_or_stands_on_a_pledge() {
+    let gas = |(is_watched, pledged, drawn, free): (bool, i128, i128, i128)| {
+        let mut world = World::new();
+        let World { alice, maker: stranger, supplier, .. } = world;
+        let other = world.venue.open_account(RICH);
+        world.open_secured_pool(&[other, alice]);
+        let holder = world.new_supplier(1_000);
+        world.pledge(supplier, 1_000);
+        if pledged > 0 {
+            world.pledge(alice, pledged);
+        }
+        if drawn > 0 {
+            world.run(alice, Command::Borrow { amount: drawn });
+        }
+        // The pool's cash is public, so another line draws the rest.
+        world.run(other, Command::Borrow { amount: 500_000 - drawn });
+        world.venue.send(alice, Op::SetViewer { viewer: world.pool, sees: is_watched });
+        world.drain(alice, free);
+        [
+            (stranger, Command::Enforceable { from: 0 }),
+            (stranger, Command::Enforce { borrower: alice.0 }),
+            (stranger, Command::Balance { account: stranger.0 }),
+            (stranger, Command::Supply { amount: 1_000 }),
+            (holder, Command::Withdraw { shares: 1_000_000 }),
+        ]
+        .map(|(sender, command)| {
+            let it = world.try_run(sender, command);
+            (it.gas, it.late_gas, it.outcome.is_ok())
+        })
+    };
+    let unused = gas((true, 0, 0, 600_000));
+    for case in [(false, 0, 0, 9), (true, 0, 400_000, 600_000), (true, 900_000, 400_000, 9)] {
+        assert_eq!(gas(case), unused, "{case:?}");
+    }
 }
 
 /// That of a call which looks at Alice's line, when she has drawn so much and has so much free margin.

@@ -22,7 +22,7 @@ fn whoever_deposited_just_before_a_thiefs_announcement_gets_out_with_everything(
         "an upgrade is under way, so no deposit is taken",
     );
     // An announcement must not be the owner's way to a short visit.
-    world.venue.pass_time(Millis(11 * HOUR));
+    world.venue.pass_time(Millis(23 * HOUR));
     world.refused(alice, redeem(shares), "the shares are in their lock-up");
     world.venue.pass_time(Millis(HOUR));
     assert_eq!(world.redeem(alice, shares).amount, 1_000_000);
@@ -88,9 +88,10 @@ impl World {
     /// Announces an upgrade, and says whether its delay runs.
     fn delay_runs(&mut self) -> bool {
         self.venue.announce(self.manager, self.vault, vault::WASM, &());
+        let whole = self.venue.ownership(self.vault).upgrade.unwrap().left;
         self.wait(Millis(2 * HOUR));
         self.venue.next_boundary();
-        self.venue.ownership(self.vault).upgrade.unwrap().left < DAY
+        self.venue.ownership(self.vault).upgrade.unwrap().left < whole
     }
 
     /// The vault is 2.95 times long. Gives Alice's shares, which are half of all.
@@ -148,16 +149,31 @@ fn an_upgrade_lifts_no_lock_up_of_its_owner() {
 }
 
 #[test]
-#[should_panic(expected = "it left after half of its lock-up")]
-fn known_an_owners_second_account_halves_its_lock_up() {
+fn an_announcement_shortens_nobodys_lock_up() {
     let mut world = World::new();
     world.deposit(world.alice, 1_000_000);
     let shares = world.deposit(world.bob, 1_000_000);
     world.venue.announce(world.manager, world.vault, vault::WASM, &());
-    world.venue.pass_time(Millis(13 * HOUR));
-    let left = world.try_run(world.bob, redeem(shares));
-    world.venue.manage(world.manager, world.vault, Manage::CallOff);
-    assert!(left.outcome.is_err(), "it left after half of its lock-up");
+    world.venue.pass_time(Millis(23 * HOUR));
+    world.refused(world.bob, redeem(shares), "the shares are in their lock-up");
+    world.venue.pass_time(Millis(HOUR));
+    let left = world.venue.ownership(world.vault).upgrade.unwrap().left;
+    assert!(left > Millis(23 * HOUR), "only {left} ms are left in which to leave");
+    assert_eq!(world.redeem(world.bob, shares).amount, 1_000_000);
+}
+
+#[test]
+fn an_upgrade_waits_for_a_restricted_holder_that_never_called_the_vault() {
+    for is_restricted in [false, true] {
+        let mut world = World::with(vault::WASM, vault::loose_terms);
+        let World { alice, bob: buyer, maker: lender, .. } = world;
+        let shares = world.deposit(alice, 1_000_000);
+        world.run(alice, Command::Pledge { lender: lender.0, shares });
+        world.run(lender, Command::Transfer { holder: alice.0, to: buyer.0, shares });
+        let account = if is_restricted { buyer } else { world.venue.open_account(RICH) };
+        world.venue.admin(Admin::SetAccountStatus { account, status: AccountStatus::Frozen });
+        assert_eq!(world.delay_runs(), !is_restricted);
+    }
 }
 
 #[test]

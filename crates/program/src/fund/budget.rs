@@ -4,7 +4,7 @@
 //! Losses are kept as parts of the fund's value when they were made, so that money which comes or
 //! goes changes no holder's bound. So every call that changes that value first counts them.
 
-use super::{Fund, State};
+use super::{Fund, State, net};
 use crate::math::Round;
 use crate::risk::{self, Figures};
 use crate::script::{Num, either};
@@ -50,7 +50,7 @@ impl Fund<'_> {
     /// How much of the loss budget is used, in parts per million of the fund's value.
     pub fn loss_used_ppm(&self, state: &State) -> Num {
         let (mut budget, now) = (state.budget, risk::measure_anyway());
-        self.count_losses(&mut budget, now, now.assets());
+        self.count_losses(&mut budget, now, net(now.assets()));
         (budget.opening.total + budget.closing.total).mul_div(1, PARTS_PER_PPM, Round::Up)
     }
 

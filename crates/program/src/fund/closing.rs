@@ -3,7 +3,7 @@
 //! The cost is the fall in the fund's real equity, so the value of those who stay does not fall.
 
 use super::limits::EXIT_BAND_MAX_PPM;
-use super::supply::{FINE_LOT_RATIO, Leaving, part_of};
+use super::supply::{FINE_LOT_RATIO, Leaving, part_of, worst_value};
 use super::{Exit, Fund, Redeemed, State, holders};
 use crate::Atoms;
 use crate::math::{MILLION, Round};
@@ -30,10 +30,10 @@ const CANNOT_TAKE: &str = "the sender cannot take its part of a position";
 impl Fund<'_> {
     /// Closes the shares' part, or that of as many as the exit allows, and says what to pay for them.
     pub(super) fn close(&self, mut state: State, leaving: &Leaving) -> (State, Redeemed) {
-        let Leaving { now, price, shares, exit, .. } = *leaving;
+        let Leaving { now, shares, exit, .. } = *leaving;
         let (arrears, mut ask) = (state.unclosed, self.ask(leaving));
         // Nothing can be taken from an account that is short of margin, even once their part is closed.
-        let is_tied = rarely(tied(now).above(price.assets().max(0)));
+        let is_tied = rarely(tied(now).above(now.assets().max(0)));
         if is_tied {
             ask.manner += manner::FREES;
         }
@@ -201,7 +201,7 @@ impl Fund<'_> {
         let lots = self.unwind(&Unwind { cost_max, specks_max, ..self.free_unwind(part) }).lots();
         require(lots.above(0), "nobody would trade at the mark");
         let (now, _) = self.look(state);
-        self.limit_losses(&state.budget, now.worst() + now.cash());
+        self.limit_losses(&state.budget, worst_value(now));
         lots
     }
 }

@@ -1,6 +1,7 @@
 //! The manager's trades, held to the fund's markets, leverage cap and loss budget.
 
-use super::{Fund, MARKETS, State, is_set};
+use super::supply::{is_sure, worst_value};
+use super::{Fund, MARKETS, State, is_set, net};
 use crate::math::Round;
 use crate::order::{self, Side};
 use crate::risk::{self, Figures, Traded};
@@ -162,8 +163,8 @@ impl Fund<'_> {
         let now = risk::measure_anyway();
         let budget = &mut state.budget;
         budget.counted += lost;
-        self.count_losses(budget, now, now.assets());
-        let (value, closing_loss) = (now.worst() + now.cash(), opens.select(0, lost));
+        self.count_losses(budget, now, net(now.assets()));
+        let (value, closing_loss) = (worst_value(now), opens.select(0, lost));
         budget.opening.add(lost - closing_loss, value);
         budget.closing.add(closing_loss, value);
         require(closing_loss.equals(0) | budget.closing.total.at_most(self.allowance), SPENT);
@@ -179,8 +180,9 @@ impl Fund<'_> {
     /// Whether each is kept. `docs/programs/examples.md` numbers them in this order.
     fn limits_on_new_risk(&self, state: &State, now: Figures, room: Num) -> [(Bool, &str); 8] {
         let (limits, time) = (&self.limits, self.context.time);
+        let doubt = if crate::loans::debts().are_known { IN_DOUBT } else { crate::loans::UNKNOWN };
         [
-            (now.is_sure(), IN_DOUBT),
+            (is_sure(now), doubt),
             (state.paused_until.at_most(time), "redemptions are waiting for the books"),
             (state.budget.opening.total.at_most(self.allowance), SPENT),
             (now.funding_due().at_most(room), "funding would pass the loss budget"),
@@ -192,8 +194,8 @@ impl Fund<'_> {
         ]
     }
 
-    /// Cash is no part of `equity` here, as it does not keep the account from being liquidated.
+    /// Cash is no part of `equity` here, as it does not keep the account from being liquidated. Loans are taken off it.
     pub(super) fn is_within_cap(&self, exposure: Num, equity: Num) -> Bool {
-        exposure.at_most(equity.ppm(self.limits.leverage_ppm, Round::Down))
+        exposure.at_most(net(equity).ppm(self.limits.leverage_ppm, Round::Down))
     }
 }

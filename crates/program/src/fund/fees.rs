@@ -5,7 +5,6 @@
 
 use super::{Fund, State, holders};
 use crate::math::Round;
-use crate::risk;
 use crate::script::{Cell, Num, Values, require};
 use crate::shares::Price;
 use alloc::string::ToString;
@@ -111,7 +110,7 @@ impl Fund<'_> {
     /// Gives the manager the fees that are due, as every deposit and redemption does too. It changes no
     /// share's value, so anyone may ask. Gives the shares minted, and is refused while marks are in doubt.
     pub fn collect_fees(&self, state: &mut State) -> Num {
-        self.mint_fees(state, risk::measure().assets())
+        self.mint_fees(state, self.assets())
     }
 
     /// Does that, and then sets the rates. Aborts if one would rise, or unless the manager sent the

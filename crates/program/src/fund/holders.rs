@@ -108,7 +108,7 @@ impl Fund<'_> {
     }
 
     pub(super) fn is_locked(&self, state: &State, debited: Num, price: impl Fn() -> Price) -> Bool {
-        // A deposit just before the announcement could otherwise be locked for all of the delay.
+        // Before rules 7, a deposit just before the announcement could otherwise be locked for all of the delay.
         // The owner needs no time to flee its own upgrade, and could call that off once it had left.
         let program = self.ownership();
         if program.is_upgrade_near() && program.owner != self.context.sender {

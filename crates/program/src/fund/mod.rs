@@ -4,6 +4,7 @@
 //!   is closed at the leaver's cost, so those who stay keep their value and their leverage.
 //! - [`Fund::trade`] and [`Fund::quote`] hold a manager to the [`Limits`]. Its [`Fees`] are minted as shares.
 //! - [`Fund::answer`] serves the [`Request`]s of the command line and the HTTP API.
+//! - What the program owes on its [`loans`] is taken off its value.
 //! - [`holders`] records who owns the shares, and until when they are locked.
 //!
 //! Call them within [`crate::script::finish`], after [`Fund::open`] and [`Fund::plan`].
@@ -27,8 +28,9 @@ pub use standard::{Moved, Request, intercept};
 pub use supply::{Exit, Redeemed, State};
 
 use crate::risk;
+use crate::script::Num;
 use crate::storage::Constant;
-use crate::{AccountId, Context, MarketId, Ticks, host, order::Side, read, require};
+use crate::{AccountId, Context, MarketId, Ticks, host, loans, order::Side, read, require};
 use alloc::{vec, vec::Vec};
 use core::cell::Cell;
 
@@ -98,8 +100,20 @@ impl<'a> Fund<'a> {
         CHARTER.init(&(manager, limits, fees.start()));
     }
 
-    /// Reads the terms, which never makes gas late.
+    /// Reads the terms, and asks any lenders what the fund owes. That makes gas late only after a
+    /// loan or a repayment in the same slow block.
     pub fn open(context: &'a Context) -> Self {
+        loans::debts();
+        Self::read_terms(context)
+    }
+
+    /// The same for a program that never borrows, whose calls save a read. A loan then aborts the call.
+    pub fn open_without_loans(context: &'a Context) -> Self {
+        loans::rule_out();
+        Self::read_terms(context)
+    }
+
+    fn read_terms(context: &'a Context) -> Self {
         let (manager, limits, charges_fees) = CHARTER.get();
         let (period, allowance) =
             (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));
@@ -134,6 +148,14 @@ impl<'a> Fund<'a> {
         let bits = MARKETS.get();
         let markets = (0..8 * bits.len() as MarketId).filter(|&market| is_set(&bits, market));
         Limits { markets: Some(markets.collect()), ..self.limits.clone() }
+    }
+}
+
+/// An amount of the account's, less what the fund owes. Without debts it takes no step.
+fn net(amount: Num) -> Num {
+    match loans::debts().total {
+        0 => amount,
+        owed => amount - owed,
     }
 }
 

@@ -1,6 +1,6 @@
 //! The standard requests, which the command line and the HTTP API send to any fund.
 
-use super::{Exit, Fees, Fund, State, holders};
+use super::{Exit, Fees, Fund, State, holders, net, supply::is_sure};
 use crate::math::Round;
 use crate::script::{self, Bytes, Cell, Num, Values, require};
 use crate::shares::Price;
@@ -118,9 +118,10 @@ impl Fund<'_> {
     /// Ends the call with the answer to [`Request::Standing`]. It is plain code.
     fn tell_standing(&self, state: &State) -> ! {
         let (sender, now) = (self.context.sender, risk::measure_anyway());
-        let (levy, all_shares) = self.after_fees(state, now.assets());
+        let assets = net(now.assets());
+        let (levy, all_shares) = self.after_fees(state, assets);
         // Money without shares goes to the manager, at the first price.
-        let price = Price::new(all_shares.above(0).select(now.assets(), 0), all_shares);
+        let price = Price::new(all_shares.above(0).select(assets, 0), all_shares);
         let due = if sender == self.manager { all_shares - state.shares } else { Num::ZERO };
         let free = holders::balance(sender) + due;
         let shares = free + holders::aside(sender);
@@ -128,7 +129,7 @@ impl Fund<'_> {
         let standing = Standing {
             magic: MAGIC,
             lock_up_ms: self.limits.lock_up_ms,
-            assets: now.assets().get(),
+            assets: assets.get(),
             price: price.value(SHARES_PRICED).get(),
             high_water_mark: if self.charges_fees {
                 levy.peak().value(SHARES_PRICED).get()
@@ -142,7 +143,7 @@ impl Fund<'_> {
             manager: self.manager,
             management_ppm: levy.management_ppm.get() as u32,
             performance_ppm: levy.performance_ppm.get() as u32,
-            is_sure: now.is_sure().get().into(),
+            is_sure: is_sure(now).get().into(),
             is_locked: is_locked.get().into(),
             is_upgrading: self.ownership().is_upgrading,
         };

@@ -1,11 +1,11 @@
 //! Issuing and redeeming shares. Whoever comes or goes bears the rounding and the cost.
 
-use super::{Fund, Trade, budget::Budget, holders};
-use crate::Atoms;
+use super::{Fund, Trade, budget::Budget, holders, net};
 use crate::math::Round;
 use crate::risk::{self, Figures, WHOLE};
 use crate::script::{self, Bool, Field, Num, Values, either, require, when};
 use crate::shares::Price;
+use crate::{Atoms, loans};
 use core::cell::Cell;
 
 /// A leaver's fraction of a lot may stay open if the fund is worth this many such lots.
@@ -72,15 +72,20 @@ impl State {
 impl Fund<'_> {
     /// What a share is worth at the marks of this moment, net of the fees that are due. It is refused while they are in doubt.
     pub fn price(&self, state: &State) -> Price {
-        let assets = risk::measure().assets();
+        let assets = self.assets();
         Price::new(assets, self.after_fees(state, assets).1)
+    }
+
+    /// What the fund is worth at the marks of this moment, net of its loans. It is refused while that is in doubt.
+    pub fn assets(&self) -> Num {
+        sure_assets(risk::measure())
     }
 
     /// The account and its assets, once the losses since the last call are counted. It is refused
     /// while in doubt.
     pub(super) fn look(&self, state: &mut State) -> (Figures, Num) {
         let now = risk::measure();
-        let assets = now.assets();
+        let assets = sure_assets(now);
         self.count_losses(&mut state.budget, now, assets);
         (now, assets)
     }
@@ -128,7 +133,7 @@ impl Fund<'_> {
             None => self.look(state),
             Some(Trade { after, .. }) => {
                 when(!after.is_sure(), || _ = risk::measure());
-                (after, after.assets())
+                (after, sure_assets(after))
             }
         };
         self.mint_fees(state, assets);
@@ -163,12 +168,24 @@ impl Fund<'_> {
         };
         script::take(self.context.program, (rest - cash.get()).max(0));
         script::pay(to, rest);
-        self.limit_losses(
-            &state.budget,
-            now.worst() + now.cash() - redeemed.cost - redeemed.amount,
-        );
+        self.limit_losses(&state.budget, worst_value(now) - redeemed.cost - redeemed.amount);
         redeemed
     }
+}
+
+fn sure_assets(now: Figures) -> Num {
+    require(loans::debts().are_known.into(), loans::UNKNOWN);
+    net(now.assets())
+}
+
+/// Whether the fund's value is known well enough to price a share.
+pub fn is_sure(now: Figures) -> Bool {
+    if loans::debts().are_known { now.is_sure() } else { false.into() }
+}
+
+/// What the fund is worth if every doubted mark is wrong against it.
+pub fn worst_value(now: Figures) -> Num {
+    net(now.worst() + now.cash())
 }
 
 /// A redemption before anything is closed.

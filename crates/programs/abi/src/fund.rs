@@ -10,10 +10,14 @@ pub const MAGIC: [u8; 8] = *b"\xffKfund\x00\x01";
 
 /// The storage key of a fund's terms.
 pub const CHARTER_TAG: u8 = 240;
+/// Where those have the lock-up, a `u64` of milliseconds.
+pub const LOCK_UP_AT: usize = 31;
 /// With an account's number, the key of the shares in its balance, as an `i128`.
 pub const BALANCES_TAG: u8 = 242;
 /// Likewise of those that it has pledged or queued.
 pub const ASIDE_TAG: u8 = 245;
+/// With [`MAGIC`], the key of the lenders that it owes: their count, and then each one's number, all as `u32`.
+pub const LENDERS_TAG: u8 = 249;
 
 /// The shares that one unit of money buys of a new fund. Prices are those of so many.
 pub const SHARES_PRICED: i128 = 1_000_000_000_000;

@@ -56,6 +56,8 @@ pub const NONE: i32 = -1;
 #[repr(u8)]
 pub enum Op {
     /// Replies with the [`Context`].
+    /// Since version 7 of the rules, a `u64` in `head` instead uses up gas until the call has used that much, and
+    /// replies with what it has used by then, an `i128`. Earlier rules pass over `head`.
     Context = 0,
     /// Replies with what is waiting: at first the call's input, later a reply that did not fit.
     Fetch = 1,

@@ -126,9 +126,9 @@ messages! {
     pub struct Appraisal {
         /// At the last marks.
         pub account: Account,
-        /// Its equity if every such mark is wrong against it.
+        /// Its equity if every such mark is wrong against it, less what it owes the venue.
         pub worst: Atoms,
-        /// Its equity if every one is wrong in its favour.
+        /// The same if every one is wrong in its favour.
         pub best: Atoms,
         /// The value of its cross positions at their marks, long and short alike.
         pub notional: Atoms,

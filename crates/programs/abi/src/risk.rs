@@ -21,7 +21,7 @@ messages! {
     pub struct Figures {
         /// Its cash, which is not in its equity.
         pub cash: Atoms,
-        /// Its collateral.
+        /// Its collateral, less what it owes the venue.
         pub collateral: Atoms,
         /// Collateral, plus unrealised profit and unpaid funding.
         pub equity: Atoms,

@@ -299,6 +299,12 @@ pub mod hedger {
     pub const WASM: &[u8] = include_bytes!("../wasm/hedger.wasm");
 }
 
+/// A fund that takes loans, for tests of the library.
+pub mod borrower {
+    /// The program.
+    pub const WASM: &[u8] = include_bytes!("../wasm/borrower.wasm");
+}
+
 /// A program for tests of the script library.
 pub mod reckoner {
     pub use kestrel_example_messages::reckoner::*;

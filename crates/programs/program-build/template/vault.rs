@@ -33,7 +33,7 @@ fn depositors_share_what_the_manager_earns() {
     venue.announce(manager, vault, &code, &());
     assert!(venue.finish_upgrade(vault).outcome.is_ok());
 
-    // The day of the upgrade costs a fee of 1.4. A call in JSON also tests the `schema!`.
+    // The two days of the upgrade cost a fee of 2.8. A call in JSON also tests the `schema!`.
     let redeem = json!({"redeem": {"shares": shares.to_string()}});
-    assert_eq!(venue.call_json(alice, vault, &redeem, Grant::default()), Ok(json!("50898")));
+    assert_eq!(venue.call_json(alice, vault, &redeem, Grant::default()), Ok(json!("50897")));
 }

@@ -80,12 +80,21 @@ pub struct Timing {
     pub piece_min: Duration,
     /// Between a block's first pieces.
     pub piece_max: Duration,
-    /// From a tenth block's close to the end of the leader's trial.
+    /// From a tenth block's close to the usual end of the leader's trial.
     pub settle_window: Duration,
-    /// From the end of the trial to the seal, if the executor does not report.
+    /// From that close's commit until the orders that waited have run, if calls need more than the usual time.
+    pub settle_window_max: Duration,
+    /// From the usual end to the seal, if the executor is stuck.
     pub seal_grace: Duration,
     /// The lag in execution up to which a replica counts as level.
     pub level: Duration,
+}
+
+impl Timing {
+    /// How long settling windows are.
+    pub fn windows(&self) -> kestrel_seal::Lengths {
+        kestrel_seal::Lengths { usual: self.settle_window, longest: self.settle_window_max }
+    }
 }
 
 impl Default for Timing {
@@ -98,6 +107,7 @@ impl Default for Timing {
             piece_min: ms(4),
             piece_max: ms(20),
             settle_window: ms(85),
+            settle_window_max: ms(145),
             seal_grace: ms(10),
             level: ms(300),
         }

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
 
 /// The most that a slow disk adds to a wait for votes.
-pub(crate) const SYNC_WAIT_MAX: Duration = Duration::from_millis(1_500);
+pub(crate) const SYNC_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Counts only the time in which this process ran. A replica that was itself starved or paused
 /// has learnt nothing about its peers from their silence.
@@ -146,8 +146,17 @@ impl Election {
     pub fn await_votes(&mut self, now: Duration) {
         let syncs = doubled(self.timing.election / 3, self.terms.saturating_sub(1));
         let own_sync = (now - self.term_began_at.unwrap_or(now)).min(SYNC_WAIT_MAX);
-        let slowest = own_sync.max(self.commits.vote_time(self.round_trip + self.timing.heartbeat));
+        let slowest = own_sync.max(self.vote_time());
         self.wait(now, syncs + slowest + self.round_trip);
+    }
+
+    /// How long the disks of a majority may take over their votes.
+    pub fn vote_time(&self) -> Duration {
+        self.commits.vote_time(self.round_trip + self.timing.heartbeat)
+    }
+
+    pub fn has_known_a_leader(&self) -> bool {
+        self.last_leader != NodeId(0)
     }
 
     fn wait(&mut self, now: Duration, least: Duration) {

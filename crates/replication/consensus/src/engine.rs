@@ -195,8 +195,26 @@ impl Engine {
         {
             self.discount(from);
         }
+        if let Says::Appended(index) = says
+            && term == self.term()
+        {
+            self.end_probing(from, index);
+        }
         let (message, bodies) = translate::inward(from, self.id(), term, says);
         self.step(message, bodies);
+    }
+
+    /// Takes the answer to a probe that went [without its entries](crate::probes). The crate passes over
+    /// one that does not advance the follower's log, and would probe on.
+    fn end_probing(&mut self, peer: NodeId, appended: u64) {
+        let leads = self.is_leader();
+        if let Some(progress) = self.raft.mut_prs().get_mut(peer.0).filter(|_| leads)
+            && progress.state == ProgressState::Probe
+            && (progress.matched, progress.next_idx - 1) == (appended, appended)
+        {
+            progress.become_replicate();
+            self.feed(peer);
+        }
     }
 
     /// Stops counting the vote or the acknowledgements of a peer that may have forgotten them.

@@ -3,18 +3,19 @@
 mod activation;
 
 use crate::{
-    Change, ChangeError, Config, Effect, Now, Timing, election::AwakeClock, engine::Engine,
-    lap::Lap, message::Health, sequencer::Sequencer,
+    Change, ChangeError, Config, Effect, Now, Timing,
+    election::{AwakeClock, SYNC_WAIT_MAX},
+    engine::Engine,
+    lap::Lap,
+    message::{EntryId, Health},
+    pipe::Pipe,
+    sequencer::Sequencer,
 };
 use kestrel_log::Body;
 use kestrel_types::{BlockNumber, EQUALLY_NEAR, Entry, Lineup, NodeId, Rules};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// How many times [`Timing::level`] a leader may lag before it makes way for a level follower.
-const LAG_TOLERANCE: u32 = 3;
-/// The least time from taking over, or a failed handover, to making way.
-const TENURE: Duration = Duration::from_secs(1);
 /// How long nothing may commit, though a majority answers, before no more requests are invited.
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
 /// And how long before it leaves the lead to one that may reach voters which it does not.
@@ -28,6 +29,7 @@ const COMMITS_KEPT: usize = 100;
 struct Follower {
     heard_at: Option<Duration>,
     health: Health,
+    has_told_health: bool,
     is_whole: bool,
     reading: bool,
     /// Whether its link has closed since it was last heard.
@@ -35,6 +37,8 @@ struct Follower {
     /// When it was last offered the lead, which it did not take.
     offered_at: Option<Duration>,
     storing: Lap,
+    /// The last entry that it is known to have received.
+    received: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -46,12 +50,17 @@ pub(crate) struct Handover {
     until: Duration,
     /// How far the successor's log goes.
     matched: u64,
+    /// When it was first heard to be syncing its own vote.
+    stands_since: Option<Duration>,
 }
 
 /// Its times are on the [`AwakeClock`].
 pub(crate) struct Leading {
     pub term: u64,
     pub sequencer: Sequencer,
+    pub pipe: Pipe,
+    /// How long an entry usually takes to commit.
+    pub commit_time: Duration,
     timing: Timing,
     followers: BTreeMap<NodeId, Follower>,
     /// When the followers' first answers are due. Until then none is silent.
@@ -63,7 +72,6 @@ pub(crate) struct Leading {
     commits: VecDeque<(u64, Duration)>,
     /// While this is set nothing is logged, so that the successor can get level.
     pub handover: Option<Handover>,
-    tenure_until: Duration,
     /// The members or the rules may change once this is committed: the last change of either, or
     /// this term's first entry.
     settled_index: u64,
@@ -83,6 +91,8 @@ impl Leading {
         Self {
             term: engine.term(),
             sequencer: Sequencer::new(config, tail.cursor, engine.executed, clock.elapsed),
+            pipe: Pipe::after(last),
+            commit_time: Duration::ZERO,
             timing: config.timing,
             followers: BTreeMap::new(),
             answers_due: clock.now + engine.distances.furthest_voter(engine.members()),
@@ -90,7 +100,6 @@ impl Leading {
             committed: (0, clock.now),
             commits: VecDeque::new(),
             handover: None,
-            tenure_until: clock.now + TENURE,
             settled_index: last,
             proof_index: 0,
             activating: None,
@@ -102,8 +111,32 @@ impl Leading {
     pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<(Health, bool)>) {
         let follower = self.followers.entry(from).or_default();
         (follower.heard_at, follower.is_lost) = (Some(now), false);
+        follower.has_told_health |= health.is_some();
         (follower.health, follower.is_whole) =
             health.unwrap_or((follower.health, follower.is_whole));
+    }
+
+    /// A follower waits for its disk, in this term and with this last entry.
+    pub fn heard_syncing(
+        &mut self,
+        engine: &Engine,
+        now: Duration,
+        from: NodeId,
+        (term, last): (u64, EntryId),
+    ) {
+        if term == self.term && last.term == term && engine.store().holds(last) {
+            let follower = self.followers.entry(from).or_default();
+            follower.received = follower.received.max(last.index);
+        }
+        // The successor cannot take back its term. If anything were logged meanwhile, it would depose
+        // this leader and then lose the election.
+        if let Some(handover) = self.handover.as_mut().filter(|it| it.to == from)
+            && term == self.term + 1
+            && now < *handover.stands_since.get_or_insert(now) + SYNC_WAIT_MAX
+        {
+            handover.until = now + handover.lasts;
+            self.heard(now, from, None);
+        }
     }
 
     pub fn lost(&mut self, peer: NodeId) {
@@ -121,7 +154,7 @@ impl Leading {
             && !engine.disk_is_behind()
             && self.majority_reach(engine, true, is_there)
             // A follower whose disk hangs still answers.
-            && now < self.committed.1 + self.timing.election / 2
+            && now < self.committed.1 + self.commit_time.max(self.timing.election / 2)
     }
 
     pub fn fetched(&mut self, peer: NodeId) {
@@ -166,6 +199,11 @@ impl Leading {
         self.followers[&self.successor(engine, now)?].health.lag
     }
 
+    /// What a follower last said of its lag, unless it has fallen silent.
+    pub fn told_lag(&self, id: NodeId, now: Duration) -> Option<Duration> {
+        self.followers.get(&id)?.health.lag.filter(|_| self.is_reachable(id, now))
+    }
+
     fn is_reachable(&self, id: NodeId, now: Duration) -> bool {
         let heard_at = self.followers.get(&id).and_then(|follower| follower.heard_at);
         heard_at.is_some_and(|at| now - at < self.timing.election / 2)
@@ -179,7 +217,7 @@ impl Leading {
         let near = engine.matched(id)
             >= self.settled_index.max(store.base().index).max(engine.covered)
             && lacks <= engine.limits.piece_bytes * READ_PIECES;
-        self.followers.get(&id)?.health.lag.filter(|_| near && self.is_reachable(id, now))
+        self.told_lag(id, now).filter(|_| near)
     }
 
     /// Whether a member stores entries soon after they commit. Nothing is logged while a successor
@@ -224,9 +262,8 @@ impl Leading {
         let round_trip = engine.distances.to(to).usual;
         let sync = follower.storing.vote_time(round_trip);
         let lasts = self.timing.election / 2 + 3 * round_trip + sync;
-        self.handover =
-            Some(Handover { to, lasts, until: now + lasts, matched: engine.matched(to) });
-        self.tenure_until = now + TENURE;
+        let (until, matched) = (now + lasts, engine.matched(to));
+        self.handover = Some(Handover { to, lasts, until, matched, stands_since: None });
         engine.hand_over(Some(to));
         Ok(())
     }
@@ -292,7 +329,7 @@ impl Leading {
         if self.handover.take_if(|it| clock.now >= it.until).is_some() {
             engine.hand_over(None);
         }
-        while self.handover.is_none() {
+        while self.handover.is_none() && self.awaited_founder(engine).is_none() {
             self.activate_if_due(engine, clock.now);
             let takes_requests = self.takes_requests(engine, clock.now);
             let Some(entry) = self.sequencer.next(now, takes_requests) else { break };
@@ -310,7 +347,11 @@ impl Leading {
         engine.broadcast();
         for (id, follower) in &mut self.followers {
             follower.storing.see(clock.now, engine.matched(*id), engine.store().last().index);
+            follower.received = follower.received.max(engine.matched(*id));
         }
+        let delivered = self.majority_reach(engine, engine.store().last().index, |it| it.received);
+        let round_trip = engine.distances.furthest_voter(engine.members());
+        self.pipe.see(clock.now, engine.store(), delivered, round_trip);
         self.read_for_laggards(engine);
         if clock.now >= self.heartbeat_at {
             self.heartbeat_at = clock.now + self.timing.heartbeat;
@@ -325,7 +366,6 @@ impl Leading {
                 engine.covered = engine.covered.max(covered);
             }
             engine.heartbeat();
-            self.make_way_if_unfit(engine, clock.now);
         }
     }
 
@@ -354,6 +394,7 @@ impl Leading {
     pub fn deadline(&self, engine: &Engine, clock: &AwakeClock) -> Duration {
         let next = match self.handover {
             Some(handover) => clock.when(handover.until),
+            None if self.awaited_founder(engine).is_some() => Duration::MAX,
             None => self.sequencer.deadline(self.takes_requests(engine, clock.now)),
         };
         next.min(clock.when(self.heartbeat_at))
@@ -372,19 +413,6 @@ impl Leading {
                     (on_disk.end - 1, engine.limits.piece_bytes * READ_PIECES);
                 engine.outbox.effects.push_back(Effect::Read { peer, from, through, max_bytes });
             }
-        }
-    }
-
-    /// A leader that cannot execute settles no calls, and one that cannot sync takes no orders.
-    fn make_way_if_unfit(&mut self, engine: &mut Engine, now: Duration) {
-        let level = self.timing.level;
-        let lags = engine.health.lag.is_none_or(|lag| lag > level * LAG_TOLERANCE);
-        if (lags || engine.disk_is_behind())
-            && now >= self.tenure_until
-            && self.successor_lag(engine, now).is_some_and(|lag| lag <= level)
-        {
-            // It is refused only while a handover is already under way.
-            let _ = self.hand_over(engine, now, None);
         }
     }
 }

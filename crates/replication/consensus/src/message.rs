@@ -4,6 +4,7 @@
 
 use crate::marks::Marks;
 use kestrel_log::{Incarnation, Incarnations, LogEntry, Membership, Position};
+use kestrel_types::LinkVersion;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -24,6 +25,22 @@ impl PeerMessage {
             Message::Raft { says: Says::SkipTo(_), .. }
                 | Message::Marked { says: Says::SkipTo(_), .. }
         )
+    }
+
+    /// Whether it is one of those that bring the log, which are best kept in order. Any other is small, and
+    /// should not wait behind them.
+    pub fn brings_log(&self) -> bool {
+        match &self.message {
+            Message::Raft { says, .. } | Message::Marked { says, .. } => {
+                matches!(says, Says::Append { .. } | Says::SkipTo(_))
+            }
+            message => matches!(message, Message::Lent { .. }),
+        }
+    }
+
+    /// The first version of a link that can carry it. On an earlier one it is lost, at no risk.
+    pub fn first_link(&self) -> LinkVersion {
+        LinkVersion(if matches!(self.message, Message::Syncing { .. }) { 7 } else { 0 })
     }
 }
 
@@ -54,6 +71,12 @@ pub(crate) enum Message {
         after: EntryId,
         through: EntryId,
         entries: Vec<LogEntry>,
+    },
+    /// Answers a heartbeat while the sender waits for its disk: the term and the entry that it has in memory.
+    /// It promises nothing, and only tells a slow disk from a slow link or a dead replica.
+    Syncing {
+        term: u64,
+        last: EntryId,
     },
 }
 

@@ -5,6 +5,7 @@ use crate::{
     Change, ChangeError, Committed, Config, Effect, Now, Overflow, PeerMessage, Start, Status,
     election::{AwakeClock, Election},
     engine::Engine,
+    handing_on::HandingOn,
     leading::Leading,
     marks::Marks,
     mending::{Loans, Mending},
@@ -42,6 +43,7 @@ pub struct Consensus {
     seen: (u64, Option<NodeId>),
     /// The last term that is known to have begun with a handover.
     handed_term: u64,
+    handing_on: HandingOn,
 }
 
 impl Consensus {
@@ -71,6 +73,7 @@ impl Consensus {
             ask_at: Duration::ZERO,
             seen: (engine.term(), None),
             handed_term: 0,
+            handing_on: HandingOn::default(),
             engine,
             config,
         };
@@ -116,6 +119,11 @@ impl Consensus {
                 }
                 if let Some(mending) = &mut self.mending {
                     mending.take(&mut self.engine, self.clock.now, from, (after, through), entries);
+                }
+            }
+            Message::Syncing { term, last } => {
+                if let Some(leading) = &mut self.leading {
+                    leading.heard_syncing(&self.engine, self.clock.now, from, (term, last));
                 }
             }
             Message::Report(asker, _) if asker != known.of(self.config.id) => {}
@@ -239,8 +247,12 @@ impl Consensus {
             Says::AskVote { ballot: Ballot::Handover, .. } => term,
             _ => 0,
         });
-        let follows = says.follows();
+        let (follows, is_heartbeat) = (says.follows(), matches!(says, Says::Heartbeat { .. }));
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
+        if is_heartbeat && !engine.outbox.is_synced() {
+            let syncing = Message::Syncing { term: engine.term(), last: engine.store().last() };
+            engine.outbox.send(from, syncing);
+        }
         if term == engine.term() {
             if from_leader {
                 // A store may show another run's blocks, and must not bar a follower for good.
@@ -310,6 +322,10 @@ impl Consensus {
             return;
         }
         tracing::info!(term, leader = leader.map(|id| id.0), "leadership changed");
+        let is_relieved = leader.is_none() && term == self.seen.0 + 1;
+        self.handing_on.term_until = (self.leading.as_ref())
+            .filter(|leading| is_relieved && leading.handover.is_some())
+            .map(|leading| (leading.term, self.clock.now + self.election.vote_time()));
         if self.leading.is_some() && leader.is_none() {
             self.election.heard_leader(self.clock.now, engine.id());
         } else if term != self.seen.0 && leader.is_none() {
@@ -324,6 +340,18 @@ impl Consensus {
     /// Whether the present term began with a handover, as far as this replica saw.
     pub fn was_handed_over(&self) -> bool {
         self.handed_term == self.engine.term()
+    }
+
+    /// The term that this replica has led, while slow disks store the votes for its chosen successor.
+    /// As long as a majority answers, gateways should go on waiting.
+    pub fn term_being_handed_on(&self) -> Option<u64> {
+        self.handing_on.term(&self.engine, self.clock.now, self.config.timing.election)
+    }
+
+    /// Notes that a peer has answered a question for which it needs no disk.
+    pub fn peer_answered(&mut self, now: Now, peer: NodeId) {
+        self.clock.advance(now.elapsed);
+        self.handing_on.answered(peer, self.clock.now);
     }
 
     /// Notes that a peer's connection closed, after its last message. If it led, the election
@@ -370,9 +398,17 @@ impl Consensus {
         leading.map_or(Ok(()), |leading| leading.sequencer.forward(requests))
     }
 
-    /// Whether to go on reading forwards. It turns false well before any would overflow.
+    /// Whether to go on reading forwards. It turns false once the links to a majority are full, and well
+    /// before any would overflow.
     pub fn has_room(&self) -> bool {
-        self.leading.as_ref().is_none_or(|leading| leading.sequencer.has_room())
+        self.leading.as_ref().is_none_or(|leading| {
+            leading.sequencer.has_room(leading.pipe.room(self.clock.now, self.engine.store()))
+        })
+    }
+
+    /// Whether this replica leads, and its log fills the links to a majority.
+    pub fn fills_links(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| leading.pipe.is_narrow(self.clock.now))
     }
 
     /// Reports how far an [`Effect::Trial`] has got.
@@ -435,6 +471,14 @@ impl Consensus {
     pub fn is_level(&self) -> bool {
         self.rejoin.is_none()
             && self.engine.health.lag.is_some_and(|lag| lag <= self.config.timing.level)
+    }
+
+    /// On the leader, how far a member's execution is behind, or `None` unless it is fit to lead.
+    pub fn lag_of(&self, id: NodeId) -> Option<Duration> {
+        match id == self.config.id {
+            true => self.engine.health.lag.filter(|_| !self.engine.disk_is_behind()),
+            false => self.leading.as_ref()?.told_lag(id, self.clock.now),
+        }
     }
 
     /// On a leader that is handing over, the voter that it has chosen.
@@ -509,6 +553,9 @@ impl Consensus {
         }
         self.mend();
         if self.turn().is_some_and(|turn| awake >= turn) {
+            if self.election.has_known_a_leader() {
+                tracing::debug!("stands for want of a leader");
+            }
             self.election.stood(awake);
             self.engine.stand();
         }
@@ -521,7 +568,8 @@ impl Consensus {
             self.pace.see(committed.time, now.elapsed);
         }
         if let Some(leading) = &mut self.leading {
-            leading.sequencer.pace = self.pace;
+            (leading.sequencer.pace, leading.commit_time) =
+                (self.pace, self.election.commits.usual());
             leading.tick(&mut self.engine, &self.clock, now);
             self.time_commits();
         }
@@ -612,12 +660,13 @@ impl Consensus {
         (*index, BlockNumber(cursor.block.0 + u64::from(cursor.begun && !cursor.at_boundary)))
     }
 
-    /// How far the log goes, if this replica votes. One in doubt may have lost what it once held.
+    /// How far the log is durable or committed, if this replica votes. One in doubt may have lost what it once held.
     pub fn reach(&self) -> Option<Reach> {
         let store = self.engine.store();
         let majority = store.newest_members().majority().max(self.engine.members().majority());
+        let block = store.last_block_through(self.engine.persisted().max(self.commit_index()));
         (self.rejoin.is_none() && self.engine.is_voter())
-            .then(|| Reach { block: store.last_block(), majority: majority as u8 })
+            .then_some(Reach { block, majority: majority as u8 })
     }
 
     /// Committed entries from index `from`, until they reach `max_bytes`.
@@ -650,8 +699,12 @@ impl Consensus {
             () if engine.members().voters.contains(&engine.id()) => ReplicaRole::Follower,
             () => ReplicaRole::Observer,
         };
+        let founder = leading.and_then(|leading| leading.awaited_founder(engine));
         let waiting_for = match &self.rejoin {
             Some(rejoin) => Some(rejoin.waiting_for(self.lacked_block())),
+            None if let Some(id) = founder => Some(format!(
+                "replica {id}, since a new cluster begins only with all of its voters"
+            )),
             None if leads || (!engine.is_leader() && self.election.is_loyal(awake)) => None,
             None if !engine.members().contains(engine.id()) => {
                 Some(crate::members::awaited_by_stranger(engine.members(), engine.id()))

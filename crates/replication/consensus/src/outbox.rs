@@ -132,6 +132,7 @@ impl Outbox {
             Message::Raft { .. } | Message::Marked { .. } => self.latest_promise,
             Message::Ask(_) | Message::Report(..) => self.latest,
             Message::Borrow { .. } | Message::Lent { .. } => self.latest,
+            Message::Syncing { .. } => 0,
         };
         let message = match message {
             Message::Raft { term, says } => {

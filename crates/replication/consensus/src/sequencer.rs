@@ -6,6 +6,7 @@
 mod pace;
 mod prices;
 mod stamps;
+mod waiting;
 
 pub(crate) use pace::Pace;
 
@@ -18,7 +19,8 @@ use kestrel_types::{
 };
 use prices::Prices;
 use stamps::Stamps;
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
+use waiting::Waiting;
 
 const BLOCK: Duration = Duration::from_millis(BLOCK_MS);
 /// Requests run at the time of the last close. Once that is this old, the next close goes first,
@@ -32,8 +34,7 @@ pub struct Sequencer {
     genesis: Genesis,
     /// As of the last entry in the log, committed or not.
     cursor: Cursor,
-    waiting: VecDeque<Packed<Request>>,
-    waiting_bytes: u64,
+    waiting: Waiting,
     prices: Prices,
     /// The earliest time for another `Requests` or `Settle` that is not full.
     piece_at: Duration,
@@ -44,28 +45,30 @@ pub struct Sequencer {
     /// What ended that trial, until it is logged.
     overrun: Option<Overrun>,
     awaits_time: bool,
+    /// Whether it has yet to learn the age of a boundary that the last leader left open.
+    inherits: bool,
     pub(crate) stamps: Stamps,
     pub(crate) pace: Pace,
 }
 
 impl Sequencer {
-    /// Takes over a log. An open boundary is sealed at once at the count that the log gives,
-    /// since this replica has tried no more, and the open block is closed.
+    /// Takes over a log. It finishes an open boundary, never below the count that the log gives,
+    /// and closes the open block at once.
     pub fn new(config: &Config, cursor: Cursor, executed: BlockNumber, now: Duration) -> Self {
         Self {
             timing: config.timing,
             limits: config.limits,
             genesis: config.genesis.clone(),
             cursor,
-            waiting: VecDeque::new(),
-            waiting_bytes: 0,
+            waiting: Waiting::default(),
             prices: Prices::default(),
             piece_at: now,
             close_at: now,
-            window: Window::new(config.timing.settle_window, config.timing.seal_grace, executed),
+            window: Window::new(config.timing.windows(), config.timing.seal_grace, executed),
             tried: 0,
             overrun: None,
             awaits_time: false,
+            inherits: cursor.settling.is_some(),
             stamps: Stamps::default(),
             pace: Pace::default(),
         }
@@ -83,18 +86,18 @@ impl Sequencer {
         entry
     }
 
-    pub(crate) fn has_room(&self) -> bool {
-        self.waiting_bytes < self.limits.backlog_bytes / 2
+    /// Whether to give it more, if the links have room for so many bytes.
+    pub(crate) fn has_room(&self, link_bytes: u64) -> bool {
+        self.waiting.bytes() < link_bytes.min(self.limits.backlog_bytes / 2)
     }
 
     /// Queues requests to be logged.
     pub fn forward(&mut self, requests: Packed<Request>) -> Result<(), Overflow> {
-        if self.waiting_bytes >= self.limits.backlog_bytes {
+        if self.waiting.bytes() >= self.limits.backlog_bytes {
             return Err(Overflow);
         }
         if !requests.is_empty() {
-            self.waiting_bytes += requests.bytes().len() as u64;
-            self.waiting.push_back(requests);
+            self.waiting.push(requests);
         }
         Ok(())
     }
@@ -108,7 +111,7 @@ impl Sequencer {
     ) -> Option<(Boundary, Offer)> {
         self.window.executed(now, executed);
         let (boundary, _) = self.cursor.settling.filter(|_| committed == self.cursor.block)?;
-        Some((boundary, self.window.open(now, committed)?))
+        Some((boundary, self.window.open(now)?))
     }
 
     /// Hears how far the trial has got.
@@ -128,7 +131,8 @@ impl Sequencer {
             _ if self.awaits_time => Duration::MAX,
             Some((_, logged)) if self.tried > logged => self.window.deadline().min(self.piece_at),
             Some(_) => self.window.deadline(),
-            None if takes_requests && !self.waiting.is_empty() => self.close_at.min(self.piece_at),
+            None if self.waiting.has_close() => Duration::ZERO,
+            None if takes_requests && self.waiting.has_next() => self.close_at.min(self.piece_at),
             None => self.close_at,
         }
     }
@@ -139,10 +143,22 @@ impl Sequencer {
         if self.awaits_time {
             return None;
         }
+        // A new cluster's grid begins with its first close, which may have waited for a voter.
+        if self.cursor.block == BlockNumber(0) {
+            self.close_at = now.elapsed;
+        }
         let due = |at: Duration| now.elapsed >= at;
         let least = self.pace.least_after(self.cursor.time, now.elapsed);
-        let is_overdue =
-            due(self.close_at) && now.wall.max(least) > self.cursor.time + CLOSE_AGE_MAX;
+        let close_age = Millis(now.wall.max(least).0.saturating_sub(self.cursor.time.0));
+        if self.cursor.settling.is_some() && due(self.close_at) && self.waiting.push_close() {
+            self.pass_grid_point(now.elapsed);
+        }
+        let is_close_due = due(self.close_at) || self.waiting.has_close();
+        let is_overdue = is_close_due && close_age > CLOSE_AGE_MAX;
+        if std::mem::take(&mut self.inherits) {
+            tracing::debug!("took over an open boundary");
+            self.window.inherit(now.elapsed, self.cursor.block, Duration::from_millis(close_age.0));
+        }
         let entry = if !self.cursor.begun {
             Entry::Genesis(Genesis { time: now.wall, ..self.genesis.clone() })
         } else if let Some((boundary, logged)) = self.cursor.settling {
@@ -161,24 +177,28 @@ impl Sequencer {
             Entry::Requests(self.prices.take())
         } else if takes_requests
             && !is_overdue
-            && !self.waiting.is_empty()
-            && (due(self.deadline(true)) || self.waiting_bytes >= self.limits.piece_bytes)
+            && self.waiting.has_next()
+            && (due(self.deadline(true)) || self.waiting.bytes() >= self.limits.piece_bytes)
         {
             let Some(piece) = self.piece(now.elapsed) else {
                 return self.next(now, takes_requests);
             };
             piece
-        } else if due(self.close_at) && self.prices.bytes() > 0 {
+        } else if is_close_due && self.prices.bytes() > 0 {
             Entry::Requests(self.prices.take())
-        } else if due(self.close_at) {
+        } else if is_close_due {
             // What has made way for it must not wait, or a slow leader would only ever close.
             self.piece_at =
                 now.elapsed + if is_overdue { Duration::ZERO } else { self.timing.piece_min };
+            if !self.waiting.pop_close(is_overdue) {
+                self.pass_grid_point(now.elapsed);
+            }
             self.close(now, least)
         } else {
             return None;
         };
         self.cursor.advance(&entry);
+        trace_boundary(&entry);
         Some(entry)
     }
 
@@ -186,9 +206,8 @@ impl Sequencer {
     fn piece(&mut self, now: Duration) -> Option<Entry> {
         let mut piece = Packer::default();
         while self.prices.bytes().max(piece.size() as u64) < self.limits.piece_bytes
-            && let Some(forward) = self.waiting.pop_front()
+            && let Some(forward) = self.waiting.pop()
         {
-            self.waiting_bytes -= forward.bytes().len() as u64;
             self.prices.sift(&forward, &mut piece);
         }
         // Each piece costs a sync on every replica, but only what is unmatched at the close delays
@@ -198,14 +217,28 @@ impl Sequencer {
         (piece.size() > 0).then(|| Entry::Requests(piece.take()))
     }
 
-    fn close(&mut self, now: Now, least: Millis) -> Entry {
-        // After a pause, skip the grid's missed points instead of closing a burst of blocks.
-        let missed = (now.elapsed - self.close_at).as_millis() / BLOCK.as_millis();
+    /// After a pause, it skips the grid's missed points instead of closing a burst of blocks.
+    fn pass_grid_point(&mut self, now: Duration) {
+        let missed = (now - self.close_at).as_millis() / BLOCK.as_millis();
         self.close_at += BLOCK * (missed as u32 + 1);
+    }
+
+    fn close(&mut self, now: Now, least: Millis) -> Entry {
         self.window.closed(now.elapsed);
         self.tried = 0;
         let block = BlockNumber(self.cursor.block.0 + 1);
         Entry::Close { block, time: self.stamps.next(&self.cursor, now, least) }
+    }
+}
+
+fn trace_boundary(entry: &Entry) {
+    match *entry {
+        Entry::Close { block, .. } if block.boundary().is_some() => {
+            tracing::debug!(%block, "logged a boundary's close");
+        }
+        Entry::Settle { calls, .. } => tracing::debug!(calls, "logged settled calls"),
+        Entry::Seal { calls, .. } => tracing::debug!(calls, "logged a seal"),
+        _ => {}
     }
 }
 
@@ -262,6 +295,46 @@ mod tests {
             });
             assert_eq!(Vec::from_iter(logged), [3, 4, 1, 2]);
         }
+    }
+
+    /// The log from a boundary's close until 50 ms after its seal, with a request every 40 ms.
+    fn after_a_window_of(length: u64) -> String {
+        let at = |ms| Now { elapsed: Duration::from_millis(ms), wall: Millis(10_000 + ms) };
+        let mut sequencer = after_a_block_at(Millis(9_900));
+        sequencer.cursor.block = BlockNumber(9);
+        let mut log = String::new();
+        for ms in 0..length + 50 {
+            if ms % 40 == 10 {
+                let id = RequestId { key: KeyId(0), session: SessionId(1), seq: ms };
+                let request =
+                    Request { account: AccountId(1), id, expires: None, ops: <_>::default() };
+                sequencer.forward([&request].into_iter().collect()).unwrap();
+            }
+            sequencer.open_trial(at(ms).elapsed, BlockNumber(10), BlockNumber(10));
+            let state = if ms < length { State::Settling } else { State::Done };
+            sequencer.settled(at(ms).elapsed, Boundary(1), Report { calls: 0, state });
+            for entry in std::iter::from_fn(|| sequencer.next(at(ms), true)) {
+                log += &match entry {
+                    Entry::Requests(it) => {
+                        it.iter().map(|it| format!("{} ", it.unwrap().id.seq)).collect()
+                    }
+                    Entry::Close { .. } => format!("close@{ms} "),
+                    _ => String::new(),
+                };
+            }
+        }
+        log
+    }
+
+    #[test]
+    fn closes_that_fall_due_in_a_window_keep_their_places_among_the_requests() {
+        assert_eq!(after_a_window_of(60), "close@0 10 50 90 close@100 ");
+        assert_eq!(after_a_window_of(140), "close@0 10 50 90 close@140 130 170 ");
+        assert_eq!(
+            after_a_window_of(340),
+            "close@0 close@340 10 50 90 close@340 130 170 close@340 210 250 290 330 370 "
+        );
+        assert_eq!(after_a_window_of(2_000).matches("close").count(), 6);
     }
 
     /// However slowly the leader wakes, it also logs the request.

@@ -142,7 +142,13 @@ impl Store {
 
     /// The last block that is whole, committed or not.
     pub fn last_block(&self) -> BlockId {
-        let closed = self.slots.iter().rev().find_map(|slot| match slot.entry.body {
+        self.last_block_through(u64::MAX)
+    }
+
+    /// The same, without the entries after an index.
+    pub fn last_block_through(&self, index: u64) -> BlockId {
+        let mut newest_first = self.slots.iter().rev().skip_while(|slot| slot.entry.index > index);
+        let closed = newest_first.find_map(|slot| match slot.entry.body {
             Body::Venue(Entry::Close { block, .. }) => Some((block, Lane::Fast)),
             Body::Venue(Entry::Seal { boundary, .. }) => Some((boundary.block(), Lane::Slow)),
             _ => None,

@@ -4,7 +4,7 @@ mod cluster;
 
 use cluster::Cluster;
 use kestrel_consensus::{Change, ChangeError, Start};
-use kestrel_types::{Entry, NodeId, Rules};
+use kestrel_types::{Entry, NodeId, Rules, node_wire::ReplicaRole};
 
 const NEW: Rules = Rules::NEWEST;
 
@@ -118,4 +118,36 @@ fn an_old_observer_cannot_become_a_voter_around_an_activation() {
         cluster.run(1);
     }
     assert_eq!(promote(&mut cluster), Err(ChangeError::Lacks(NodeId(6), NEW)));
+}
+
+#[test]
+fn a_cluster_that_is_founded_with_two_releases_starts_under_the_rules_of_both() {
+    let earlier = Rules(NEW.0 - 1);
+    for (old, away_ms) in (1..=5).flat_map(|old| [(old, 0), (old, 3_000)]) {
+        let mut cluster = Cluster::stopped(old);
+        for id in 1..=5 {
+            cluster.rules = if id == old { earlier } else { NEW };
+            cluster.start(id, Start::Create);
+        }
+        // It has answered the roll call, and then falls silent.
+        cluster.run_until(|it| (1..=5).all(|id| it.status(id).role != ReplicaRole::Rejoining));
+        cluster.isolate(&[old]);
+        cluster.run(away_ms);
+        if let Some(leader) = cluster.leader().filter(|_| away_ms > 0) {
+            let awaited = cluster.status(leader).waiting_for.unwrap();
+            assert!(awaited.starts_with(&format!("replica {old},")), "{awaited}");
+        }
+        cluster.heal();
+        cluster.run(1_000);
+        let activated = cluster.entries().filter_map(|(_, entry)| match entry {
+            Entry::Activate(rules) => Some(*rules),
+            _ => None,
+        });
+        assert_eq!(
+            Vec::from_iter(activated),
+            [earlier],
+            "with replica {old} of the earlier release"
+        );
+        cluster.assert_level(1..=5);
+    }
 }

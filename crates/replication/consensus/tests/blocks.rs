@@ -3,10 +3,10 @@
 mod cluster;
 
 use cluster::Cluster;
-use kestrel_consensus::{Effect, Overflow};
+use kestrel_consensus::{Effect, Overflow, Timing};
 use kestrel_seal::{Report, State, Window};
 use kestrel_types::{BlockNumber, Boundary, Entry, codec::Packer};
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 /// Runs until the leader asks for a trial, and returns the leader and its term.
 fn until_trial(cluster: &mut Cluster) -> (u64, u64) {
@@ -80,76 +80,103 @@ fn calls_settle_although_a_commit_takes_longer_than_the_window() {
     assert_eq!(after_tenth_close(&cluster)[0], "seal 2");
 }
 
-/// The milliseconds that an executor has for its trials, if it comes 250 ms after each commit,
-/// and reports `Done` at once or only at its deadline.
-fn windows_of_a_late_executor(runs_out_of_time: bool) -> Vec<u128> {
+/// The first three seals' counts, if the executor takes 100 ms for each block and `ms` more for its first.
+/// A trial settles one call.
+fn seals_with_an_executor_behind_by(ms: u64) -> Vec<u32> {
     let mut cluster = Cluster::new(6);
     let leader = cluster.leader().unwrap();
-    let (mut commits, mut trials) = (VecDeque::from([BlockNumber(0); 250]), Vec::new());
-    let mut running = None;
-    for _ in 0..7_000 {
+    let mut executed = cluster.process(leader).executed.cursor.block;
+    let mut next_at = cluster.now().elapsed + Duration::from_millis(100 + ms);
+    for _ in 0..6_000 {
         cluster.run(1);
         let (now, process) = (cluster.now(), cluster.process(leader));
-        commits.push_back(process.executed.cursor.block);
-        let executed = commits.pop_front().unwrap();
+        if now.elapsed >= next_at && executed < process.executed.cursor.block {
+            executed = BlockNumber(executed.0 + 1);
+            next_at = now.elapsed + Duration::from_millis(100);
+        }
         process.consensus.set_executed(executed);
-        if let Some(&Effect::Trial { term, boundary, offer }) = process.trials.last()
+        if let Some(&Effect::Trial { term, boundary, .. }) = process.trials.last()
             && executed >= boundary.block()
         {
             process.trials.clear();
-            trials.push(offer.deadline.saturating_sub(now.elapsed).as_millis());
-            let report = Report { calls: 0, state: State::Computing };
-            process.consensus.settled(now, term, boundary, report);
-            running = Some((term, boundary, offer.deadline));
-        }
-        if let Some((term, boundary, _)) =
-            running.take_if(|it| !runs_out_of_time || it.2 <= now.elapsed)
-        {
-            let report = Report { calls: u32::from(runs_out_of_time), state: State::Done };
-            process.consensus.settled(now, term, boundary, report);
+            process.consensus.settled(now, term, boundary, Report { calls: 1, state: State::Done });
         }
     }
-    trials
+    let seals = cluster.entries().filter_map(|(_, entry)| match entry {
+        Entry::Seal { calls, .. } => Some(*calls),
+        _ => None,
+    });
+    seals.take(3).collect()
 }
 
 #[test]
-fn an_executor_that_matching_keeps_behind_gets_every_third_window_whole() {
-    assert_eq!(windows_of_a_late_executor(false), [0, 0, 85, 0, 0, 85]);
+fn the_log_waits_for_an_executor_that_gains() {
+    assert_eq!(seals_with_an_executor_behind_by(250), [1; 3]);
 }
 
 #[test]
-fn a_late_executor_gets_every_window_whole_while_calls_are_left() {
-    assert_eq!(windows_of_a_late_executor(true), [0, 0, 85, 85, 85, 85]);
+fn an_executor_that_matching_keeps_far_behind_gets_every_third_window() {
+    assert_eq!(seals_with_an_executor_behind_by(800), [0, 0, 1]);
+}
+
+/// Cuts the leader off once all have executed the tenth block, and runs until there is another. Gives that and its term.
+fn depose(cluster: &mut Cluster, old: u64) -> (u64, u64) {
+    (1..=5).for_each(|id| cluster.process(id).consensus.set_executed(BlockNumber(10)));
+    cluster.isolate(&[old]);
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != old));
+    let leader = cluster.leader().unwrap();
+    (leader, cluster.status(leader).term)
 }
 
 #[test]
-fn a_new_leader_seals_at_the_logged_count_and_ignores_the_old_term() {
-    let mut cluster = Cluster::new(3);
-    let trial = until_trial(&mut cluster);
-    report(&mut cluster, trial, 4, false);
-    cluster.isolate(&[trial.0]);
-    report(&mut cluster, trial, 9, true);
-    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != trial.0));
-    let (leader, now, mut run) = (cluster.leader().unwrap(), cluster.now(), Packer::default());
-    run.push_raw(b"stale");
-    cluster.process(leader).consensus.forward(now, trial.1, run.take()).unwrap();
-    cluster.heal();
-    cluster.run(150);
-    assert_eq!(after_tenth_close(&cluster), ["settle 4", "seal 4", "close 11", "close 12"]);
-    cluster.assert_level(1..=5);
+fn a_new_leader_never_seals_below_the_logged_count_and_ignores_the_old_term() {
+    for tried in [None, Some(2)] {
+        let mut cluster = Cluster::new(3);
+        let old = until_trial(&mut cluster);
+        report(&mut cluster, old, 4, false);
+        cluster.isolate(&[old.0]);
+        report(&mut cluster, old, 9, true);
+        let (new, mut run) = (depose(&mut cluster, old.0), Packer::default());
+        run.push_raw(b"stale");
+        let now = cluster.now();
+        cluster.process(new.0).consensus.forward(now, old.1, run.take()).unwrap();
+        report(&mut cluster, (new.0, old.1), 9, true);
+        tried.into_iter().for_each(|calls| report(&mut cluster, new, calls, true));
+        cluster.heal();
+        cluster.run(600);
+        assert_eq!(
+            after_tenth_close(&cluster)[..4],
+            ["settle 4", "seal 4", "close 11", "close 12"]
+        );
+        assert!(cluster.committed_items().is_empty());
+        cluster.assert_level(1..=5);
+    }
 }
 
-/// A known issue.
 #[test]
-fn known_a_leader_that_dies_as_its_trial_begins_costs_every_call_a_boundary() {
+fn a_leader_that_dies_as_its_trial_begins_costs_no_call_its_boundary() {
     let mut cluster = Cluster::new(3);
     let (old, _) = until_trial(&mut cluster);
     cluster.run(10);
-    cluster.isolate(&[old]);
-    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != old));
-    cluster.heal();
+    depose(&mut cluster, old);
+    let trial = until_trial(&mut cluster);
+    report(&mut cluster, trial, 7, true);
     cluster.run(150);
-    assert_eq!(after_tenth_close(&cluster)[0], "seal 0");
+    assert_eq!(after_tenth_close(&cluster)[..2], ["seal 7", "close 11"]);
+}
+
+#[test]
+fn a_new_leader_tries_no_call_at_the_time_of_a_close_that_is_over_a_second_old() {
+    let mut cluster = Cluster::new(3);
+    let (old, _) = until_trial(&mut cluster);
+    cluster.run(10);
+    cluster.isolate(&[1, 2, 3, 4, 5]);
+    cluster.run(1_100);
+    cluster.heal();
+    let (new, _) = depose(&mut cluster, old);
+    cluster.run(150);
+    assert!(cluster.process(new).trials.is_empty());
+    assert_eq!(after_tenth_close(&cluster)[..2], ["seal 0", "close 11"]);
 }
 
 #[test]
@@ -194,12 +221,12 @@ fn without_a_time_nothing_is_logged_and_then_a_close_goes_before_the_requests() 
 
 #[test]
 fn no_call_is_tried_at_the_time_of_a_close_that_an_outage_held_up() {
-    let (length, block) = (Duration::from_millis(85), BlockNumber(10));
-    let mut window = Window::new(length, length, block);
+    let timing = Timing::default();
+    let mut window = Window::new(timing.windows(), timing.seal_grace, BlockNumber(10));
     let mut tried_after = |closed_at: u64, wait: u64| {
         let now = Duration::from_secs(closed_at + wait);
         window.closed(Duration::from_secs(closed_at));
-        let offer = window.open(now, block);
+        let offer = window.open(now);
         assert_eq!(window.is_over(now), offer.is_none());
         offer.is_some()
     };

@@ -87,8 +87,13 @@ fn an_election_ends_although_every_sync_is_slow() {
     cluster.run_until(|cluster| cluster.leader().is_some());
 }
 
+fn hand_over_to_any(cluster: &mut Cluster, leader: u64) {
+    let now = cluster.now();
+    cluster.process(leader).consensus.hand_over(now, None).unwrap();
+}
+
 #[test]
-fn a_level_replica_is_preferred_and_a_lagging_leader_makes_way() {
+fn a_level_replica_is_preferred_in_an_election_and_in_a_handover() {
     let mut cluster = Cluster::new(4);
     let [leader, second, third, fourth, level] = cluster.roles();
     cluster.node(second).lag = None;
@@ -99,19 +104,21 @@ fn a_level_replica_is_preferred_and_a_lagging_leader_makes_way() {
     assert_eq!(cluster.leader(), Some(level));
     cluster.node(level).lag = Some(Duration::from_secs(3));
     cluster.node(third).lag = Some(Duration::ZERO);
-    cluster.run(1_200);
+    cluster.run(100);
+    hand_over_to_any(&mut cluster, level);
+    cluster.run(100);
     assert_eq!(cluster.leader(), Some(third));
 }
 
 #[test]
-fn an_unfit_leader_offers_the_lead_to_another_if_the_first_cannot_take_it() {
+fn the_lead_is_not_offered_to_a_follower_whose_disk_hangs() {
     let mut cluster = Cluster::new(4);
     let [leader, followers @ ..] = cluster.roles();
     let slow = followers.into_iter().min().unwrap();
     cluster.node(slow).sync_ms = 5_000;
     cluster.run(1_000);
-    cluster.node(leader).lag = Some(Duration::from_secs(3));
-    cluster.run(3_000);
+    hand_over_to_any(&mut cluster, leader);
+    cluster.run(100);
     assert!(cluster.leader().is_some_and(|id| id != leader && id != slow));
 }
 
@@ -286,7 +293,7 @@ fn a_handover_on_slow_disks_reaches_its_successor_in_one_term() {
 }
 
 /// Hands over to a fast disk beside three slow ones, at each point of their syncs. Gives the
-/// milliseconds without a leader, and whether the successor then led the next term.
+/// milliseconds in which gateways saw no leader, and whether the successor then led the next term.
 fn hand_over_among_slow_disks(sync_ms: u64) -> impl Iterator<Item = (usize, bool)> {
     (0..10).map(move |tenth| {
         let mut cluster = Cluster::new(sync_ms);
@@ -298,9 +305,10 @@ fn hand_over_among_slow_disks(sync_ms: u64) -> impl Iterator<Item = (usize, bool
         cluster.process(leader).consensus.hand_over(now, Some(NodeId(successor))).unwrap();
         let is_leaderless = |_: &u64| {
             cluster.run(1);
-            cluster.leader().is_none()
+            let handed_on = cluster.process(leader).consensus.term_being_handed_on();
+            cluster.leader().is_none() && handed_on.is_none()
         };
-        let gap = (0..3_000).filter(is_leaderless).count();
+        let gap = (0..6_000).filter(is_leaderless).count();
         (gap, (cluster.leader(), cluster.status(leader).term) == (Some(successor), term + 1))
     })
 }
@@ -313,7 +321,10 @@ fn a_handover_to_a_fast_disk_waits_for_the_votes_of_slow_ones() {
 }
 
 #[test]
-fn known_handover_among_very_slow_disks_outlasts_a_gateways_patience() {
+fn a_handover_among_very_slow_disks_is_within_a_gateways_patience() {
     // A gateway holds requests for 700 ms.
-    assert!(hand_over_among_slow_disks(900).any(|(gap, _)| gap > 700));
+    for sync_ms in [400, 900, 1_500] {
+        let results = Vec::from_iter(hand_over_among_slow_disks(sync_ms));
+        assert!(results.iter().all(|(gap, has_led)| *gap < 100 && *has_led), "{results:?}");
+    }
 }

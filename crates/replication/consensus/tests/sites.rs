@@ -116,3 +116,23 @@ fn no_commit_waits_for_a_leader_to_read_a_backlog_that_is_larger_than_its_cache(
     cluster.run_until(|it| it.committed_items().len() == 5);
     assert_eq!((cluster.leader(), cluster.process(leader).reads), (Some(leader), before));
 }
+
+#[test]
+fn a_follower_that_missed_its_first_probes_is_fed_as_soon_as_it_answers_one() {
+    let mut cluster = Cluster::new(0);
+    let [leader, follower, ..] = cluster.roles();
+    // The leader learns that the follower has a hole, and its first probes are lost.
+    cluster.isolate(&[follower]);
+    cluster.run(150);
+    cluster.heal();
+    cluster.put_apart(&[leader], &[follower], 2);
+    let mut lost = 0;
+    cluster.forward(leader, &[7; 10_000]);
+    while lost < 4 {
+        cluster.run(1);
+        lost += cluster.lose_under_way(follower, 10_000);
+    }
+    let (since, wanted) = (cluster.ms, cluster.process(leader).executed.index);
+    cluster.run_until(|it| it.process(follower).executed.index >= wanted);
+    assert!(cluster.ms - since < 100, "it took {} ms", cluster.ms - since);
+}

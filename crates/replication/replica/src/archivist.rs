@@ -290,7 +290,7 @@ impl Archivist {
 
     fn prepare_skip(&mut self, now: impl Fn() -> Duration) -> Result<()> {
         if let Some(alike) = self.skipping.turn_to_log(&self.archive.reader(), now()) {
-            self.confirmations.add_now(&alike, &self.archive, now())?;
+            self.confirmations.add_now(&alike, &self.archive)?;
         }
         self.skipping.ask(now());
         Ok(())
@@ -461,7 +461,8 @@ impl Logic for Archivist {
             world.send(ToOrderer::Owes(debts));
         }
         self.tell_recorder(&holes, world);
-        self.confirmations.add(&self.board.archiving.get().offered, &self.archive, now)?;
+        let (offered, is_idle) = (&self.board.archiving.get().offered, self.executed.is_empty());
+        self.confirmations.add(offered, &self.archive, is_idle, || world.elapsed())?;
         self.resolve_doubts(world)?;
         self.give_up(&holes, now)?;
         self.sync(&holes, world)?;

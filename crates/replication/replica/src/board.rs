@@ -58,6 +58,8 @@ pub(crate) struct Sections {
     pub executing: Posted<Executing>,
     /// The publisher's last block.
     pub executed: Posted<BlockId>,
+    /// The publisher's too.
+    pub work: Posted<Option<crate::orderer::Work>>,
     pub archiving: Posted<Archiving>,
     pub space: Posted<Space>,
     /// The monitor's, since that stage goes on while the volume is full.

@@ -56,6 +56,8 @@ pub struct Config {
     pub refuses_to_wait_in_vain: bool,
     /// Whether its cluster's id has only just been drawn, so that no store can have records of it.
     pub is_new_venue: bool,
+    /// Where it notes that its cluster has been founded.
+    pub founding_mark: Option<crate::FoundingMark>,
     /// An injected fault that holds from the start: how far ahead it reads its wall clock.
     pub clock_error_ms: i64,
     /// The host's, by which it tells an outage from clocks that were set while it was down.
@@ -67,6 +69,8 @@ pub struct Config {
     pub keeps_candles: bool,
     /// Whether it keeps [`kestrel_records::Recent`] notes, which need the records. Every real replica does.
     pub notes_recent: bool,
+    /// Where it writes the audit trail of orders, if it does. That needs the records.
+    pub order_records: Option<kestrel_records::TrailConfig>,
 }
 
 /// Where a replica's permanent records are, and what they must have.
@@ -107,10 +111,12 @@ impl Config {
             allow_faults: false,
             refuses_to_wait_in_vain: false,
             is_new_venue: false,
+            founding_mark: None,
             clock_error_ms: 0,
             boot: None,
             stopwatch: None,
             keeps_candles: false,
+            order_records: None,
             notes_recent: false,
         }
     }

@@ -49,18 +49,22 @@ mod small_file;
 mod stage;
 mod wrong;
 
-pub use backup::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
+pub use backup::{
+    Ambiguous, BackupConfig, BackupPlace, Fence, Fetched, Sighting, Uncovered, Wanted,
+};
 pub use clock::Boot;
 pub use config::{Config, RecordsConfig};
 pub use executor::Evidence;
+pub use founding::FoundingMark;
 pub use kestrel_consensus::Now;
 pub use kestrel_machine::{LateChanges, LateMoney, Workers};
 pub use new_build::{
     Dispute, RULES_FILE, Ruling, admit_build, check_rules_unchanged, is_rules_file_sound,
+    share_fingerprints,
 };
 pub use offline::{Copied, Copying, Verified, checkpoint_position, goes_beyond, log_ends};
 pub use offline::{replay_to_end, verify, verify_reading};
-pub use peer::PeerMessage;
+pub use peer::{PeerMessage, Traffic};
 pub use recorder::DUE_FILE;
 pub use room::{BALLAST, make_room};
 pub use stage::{Input, Kind, LinkId, Stage, StageId, Wake, World};

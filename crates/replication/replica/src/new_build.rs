@@ -21,7 +21,7 @@ use kestrel_types::Rules;
 use std::sync::Arc;
 
 pub use dispute::{Dispute, Ruling};
-pub use fingerprints::{RULES_FILE, is_rules_file_sound};
+pub use fingerprints::{RULES_FILE, is_rules_file_sound, share_fingerprints};
 
 /// Fails if this build lacks a folder's rules, or gives them another meaning than the builds that
 /// ran on it. It changes nothing.

@@ -13,11 +13,13 @@ mod placement;
 mod screening;
 mod steering;
 mod timekeeper;
+mod wait;
 mod wholeness;
 
 pub(crate) use placement::Fitness;
 pub(crate) use screening::Screened;
 pub(crate) use steering::Mandate;
+pub(crate) use wait::Work;
 pub(crate) use wholeness::{Debts, Lack};
 
 use crate::{
@@ -63,6 +65,7 @@ pub(crate) enum ToOrderer {
     Stranded(NodeId),
     Distances(LinkId, Distances),
     Fitness(NodeId, Fitness),
+    Work(NodeId, Work),
     Mandate(NodeId, Mandate),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
@@ -78,8 +81,6 @@ pub(crate) enum ToOrderer {
     /// The log's index at the checkpoint, or 0 if that is damaged.
     Checkpointed(u64),
     Owes(Debts),
-    /// This voter settles much faster.
-    MakeWay(NodeId),
     /// With the seconds for which the successor is to keep the lead.
     HandOver(Caller, Option<NodeId>, u32),
     Change(Caller, Change),
@@ -146,7 +147,7 @@ impl Orderer {
             commands: Vec::new(),
             handovers: Vec::new(),
             changes: Vec::new(),
-            steering: Steering::new(board),
+            steering: Steering::new(board, config.consensus.timing.level),
             pulse: Pulse::default(),
             next_pulse: Duration::ZERO,
             reached_at: Duration::ZERO,
@@ -182,6 +183,9 @@ impl Orderer {
             && let Some(Forward { term, requests, .. }) = self.admission.pop()
         {
             self.consensus.forward(now, term, requests).expect("consensus has room");
+        }
+        if !self.consensus.has_room() {
+            self.admission.sort_out_urgent();
         }
     }
 
@@ -260,6 +264,8 @@ impl Orderer {
         let news = pulse != Pulse { lag_ms, ..self.pulse };
         if news || now.elapsed >= self.next_pulse {
             (self.pulse, self.next_pulse) = (pulse, now.elapsed + Duration::from_millis(PULSE_MS));
+            let handed_on = self.consensus.term_being_handed_on();
+            let pulse = handed_on.map_or(pulse, |term| Pulse { term, leads: true, ..pulse });
             world.to_all_links(FromReplica::Pulse(pulse));
         }
     }
@@ -357,6 +363,7 @@ impl Logic for Orderer {
 
     fn handle(&mut self, mail: ToOrderer, world: &mut dyn World) -> Result<()> {
         let now = world.now();
+        self.steering.gauge.runs(now.elapsed);
         match mail {
             ToOrderer::Peer(_, message)
                 if message.is_skip() && self.board.archiving.get().holds_skip =>
@@ -378,7 +385,12 @@ impl Logic for Orderer {
             ToOrderer::Fitness(from, fitness) => {
                 if let Some(tenure) = &mut self.steering.tenure {
                     let fitness = self.steering.fallen.amend(now.elapsed, from, fitness);
-                    tenure.placement.hear_follower(now.elapsed, from, fitness);
+                    tenure.placement.hear_fitness(now.elapsed, from, fitness);
+                }
+            }
+            ToOrderer::Work(from, work) => {
+                if let Some(tenure) = &mut self.steering.tenure {
+                    tenure.placement.hear_work(now.elapsed, from, work);
                 }
             }
             ToOrderer::Mandate(from, mandate) => {
@@ -414,11 +426,15 @@ impl Logic for Orderer {
             ToOrderer::Executed(Some(bytes)) => self.admission.executed(bytes),
             ToOrderer::Executed(None) => self.admission.forget_unexecuted(),
             ToOrderer::Tried { term, boundary, report } => {
+                if let Some(tenure) = &mut self.steering.tenure
+                    && matches!(report.state, kestrel_seal::State::Blocked(_))
+                {
+                    tenure.placement.trial_overran(now.elapsed);
+                }
                 self.consensus.settled(now, term, boundary, report);
             }
             ToOrderer::Checkpointed(index) => self.wholeness.checkpoint_index = index,
             ToOrderer::Owes(debts) => self.wholeness.debts = debts,
-            ToOrderer::MakeWay(to) => self.make_way_for_faster(to, world),
             ToOrderer::HandOver(caller, to, hold_s) => {
                 let cause = Cause::Operator { hold: Duration::from_secs(hold_s.into()) };
                 self.handovers.push((caller, Handover::new(to, now), cause));

@@ -32,31 +32,43 @@ pub(crate) const FETCH_POLL: Duration = Duration::from_millis(20);
 pub struct PeerMessage(pub(crate) Body);
 
 impl LinkMessage for PeerMessage {
-    /// What version 4 lacks leaves an empty frame, which is only a sign of life.
+    /// What a version lacks goes as an empty frame, which is only a sign of life.
     fn encode(&self, version: LinkVersion, out: &mut Vec<u8>) {
-        match &self.0 {
-            _ if version >= LinkVersion(5) => codec::encode_into(self, out),
-            Body::Fitness(_) | Body::Mandate(_) => {}
-            Body::SizedPart(ticket, piece, _) => {
-                codec::encode_into(&Body::Part(Some(*ticket), piece.clone()), out)
-            }
-            _ => codec::encode_into(self, out),
+        let first_link = match &self.0 {
+            Body::Consensus(message) => message.first_link(),
+            Body::Work(_) | Body::Planned(..) => LinkVersion(7),
+            _ => version,
+        };
+        if version >= first_link {
+            codec::encode_into(self, out);
         }
     }
 }
 
+/// Messages that may share a link. None should wait behind those of a later kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// Heartbeats, votes, acknowledgements and all else that is small.
+    Prompt,
+    /// The log, which can fill a link.
+    Log,
+    /// What is large and in no hurry.
+    Bulk,
+}
+
 impl PeerMessage {
-    /// Whether it is large and in no hurry, so that it should not share a link with the log.
-    pub fn is_bulk(&self) -> bool {
-        matches!(
-            self.0,
+    /// The link that it should take.
+    pub fn traffic(&self) -> Traffic {
+        match &self.0 {
+            Body::Consensus(message) if message.brings_log() => Traffic::Log,
+            Body::Addendum(_) | Body::Retake(_) => Traffic::Log,
             Body::State(..)
-                | Body::Blocks(..)
-                | Body::Entries(..)
-                | Body::Part(..)
-                | Body::SizedPart(..)
-                | Body::Slice(..)
-        )
+            | Body::Blocks(..)
+            | Body::Entries(..)
+            | Body::SizedPart(..)
+            | Body::Slice(..) => Traffic::Bulk,
+            _ => Traffic::Prompt,
+        }
     }
 }
 
@@ -71,8 +83,7 @@ pub(crate) enum Body {
     Entries(Ticket, Vec<LogEntry>),
     Reserved7(codec::Reserved),
     Holdings(kestrel_records::Holdings),
-    /// The ticket is always there.
-    Part(Option<Ticket>, PartPiece),
+    Reserved9(codec::Reserved),
     /// See [`crate::monitor::ToMonitor::Pace`].
     Pace(Boundary, u64),
     /// To the leader: a gateway that reaches the sender finds no leader.
@@ -85,10 +96,14 @@ pub(crate) enum Body {
     Fitness(crate::orderer::Fitness),
     /// From a leader to the successor that it has chosen.
     Mandate(crate::orderer::Mandate),
-    /// `Part`, with the size of the whole file.
+    /// A piece of a file of records, with the size of the whole file.
     SizedPart(Ticket, PartPiece, u64),
     /// To the leader, under rules 5: money of abandoned blocks, which the sender's state lacks.
     Retake(Box<Retake>),
+    /// To the leader, from link version 7 on: how long the sender has taken to execute.
+    Work(crate::orderer::Work),
+    /// The same: how many of a boundary's first calls the sender has planned.
+    Planned(Boundary, u32),
 }
 
 /// What a replica regularly tells the others about itself.

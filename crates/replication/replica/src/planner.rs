@@ -1,30 +1,25 @@
-//! Runs the next slow block's calls ahead, on as few cores as will finish in time.
+//! Runs the next slow block's calls ahead.
 //!
-//! Planning everything at once would take every core just when the orders that waited for the seal
-//! need one. So the first planner works until settling begins, and the others only while the plan is
-//! behind an even pace. Once settling has begun, they leave it the cores until it nearly runs out of plans.
+//! The first planner starts at the seal, and the others once the orders that waited for it have their answers. Once
+//! settling has begun, they leave it the cores until it nearly runs out of plans.
 //!
 //! Planners rest while blocks close, unless the plan would then miss its window. The matching thread takes thirty
-//! times as long for a call without a plan, so orders would lose far more. See `journal/late-plans.md`.
+//! times as long for a call without a plan, so orders would lose far more. They also give way to other threads,
+//! unless the queue would then grow. So a backlog gets every spare core. See `journal/late-plans.md`.
 
 use crate::{Result, stage::*};
 use kestrel_machine::Plan;
 use std::{ops::Range, time::Duration};
 
-/// After a boundary's close, when the other planners may start and when the plan should be done. By the first,
-/// the orders that waited for its seal have their answers.
-const PACE: Range<Duration> = Duration::from_millis(120)..Duration::from_millis(860);
-/// A plan that falls behind even this pace is late.
+/// After a boundary's close, when the other planners start.
+const START: Duration = Duration::from_millis(120);
+/// A plan that falls behind this pace is late.
 const LAST_PACE: Range<Duration> = Duration::from_millis(250)..Duration::from_millis(930);
 /// The same, after a plan that was still late at [`TOO_LATE`]. Rests that were taken early cannot be made up for.
-const PACE_AFTER_LATE: Range<Duration> = PACE.start..Duration::from_millis(800);
+const PACE_AFTER_LATE: Range<Duration> = START..Duration::from_millis(800);
 const TOO_LATE: Duration = Duration::from_millis(960);
 /// Planning beside settling slows it by a quarter, so that is worth it only up to this share of what is needed.
 const SHARE_BESIDE_SETTLING: f64 = 0.75;
-/// How much further behind the plan must be for each further planner to join.
-const STAGGER: Duration = Duration::from_millis(10);
-/// A plan has its rests shortened once a planner with this number would have to join. A rest sets it back by only three.
-const LATE: u32 = 10;
 const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
@@ -63,6 +58,12 @@ enum Effort {
     WithoutRest,
 }
 
+impl Effort {
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::StandBy | Self::WithoutRest)
+    }
+}
+
 /// How a plan stands, so long after its boundary's close.
 struct Outlook {
     age: Option<Duration>,
@@ -73,21 +74,30 @@ struct Outlook {
 }
 
 impl Outlook {
+    /// Whether settling may lack the plans that keep the queue from growing.
+    fn is_late(&self) -> bool {
+        self.effort_for(self.needed, 0).is_urgent()
+    }
+
     fn effort(&self, planner: u32) -> Effort {
+        // Planning beside settling slows that, so a backlog is no reason for it.
+        self.effort_for(if self.is_settling_near.is_some() { self.needed } else { 1.0 }, planner)
+    }
+
+    /// What it takes to plan this part in time.
+    fn effort_for(&self, part: f64, planner: u32) -> Effort {
         let due = |pace: Range<Duration>, age: Duration| {
             age.saturating_sub(pace.start).div_duration_f64(pace.end - pace.start).min(1.0)
         };
         let last_pace = if self.follows_late { PACE_AFTER_LATE } else { LAST_PACE };
-        let lacks = |share: f64| self.progress < self.needed * share;
-        let is_behind =
-            |age: Duration| self.progress < due(PACE, age.saturating_sub(STAGGER * planner));
+        let lacks = |share: f64| self.progress < part * share;
         match (self.is_settling_near, self.age) {
             (Some(true), _) => Effort::WithoutRest,
             (_, None) => Effort::BetweenRests,
             (Some(false), _) if lacks(SHARE_BESIDE_SETTLING) => Effort::WithoutRest,
             (Some(false), _) => Effort::StandBy,
             (None, Some(age)) if lacks(due(last_pace, age)) => Effort::WithoutRest,
-            (None, Some(age)) if planner == 0 || is_behind(age) => Effort::BetweenRests,
+            (None, Some(age)) if planner == 0 || age >= START => Effort::BetweenRests,
             _ => Effort::None,
         }
     }
@@ -131,10 +141,7 @@ impl Logic for Planner {
             || assignment.head_alone && assignment.plan.is_at_head();
         let outlook = assignment.outlook(now, self.too_late[0]);
         self.effort = outlook.effort(self.number);
-        if self.number == 0
-            && outlook.progress < 1.0
-            && outlook.effort(LATE) >= Effort::BetweenRests
-        {
+        if outlook.progress < 1.0 && outlook.is_late() {
             world.plan_is_late();
         }
         self.too_late[1] |= outlook.is_too_late();
@@ -146,7 +153,7 @@ impl Logic for Planner {
     }
 
     fn is_urgent(&self) -> bool {
-        matches!(self.effort, Effort::StandBy | Effort::WithoutRest)
+        self.effort.is_urgent()
     }
 }
 
@@ -189,8 +196,17 @@ mod tests {
     }
 
     #[test]
-    fn they_keep_their_rests_while_they_work_off_a_backlog() {
-        assert!(matches!(planned(3_000, 0.5, 3, false), (1_000.., 0)));
+    fn for_a_backlog_they_give_up_their_rests_but_go_on_giving_way() {
+        assert!(matches!(planned(2_300, 0.3, 3, false), (..1_000, 1..)));
+        let age = Some(Duration::from_millis(800));
+        let outlook = |progress| Outlook {
+            age,
+            progress,
+            needed: 0.3,
+            is_settling_near: None,
+            follows_late: false,
+        };
+        assert_eq!([0.2, 0.4].map(|it| outlook(it).is_late()), [true, false]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! It touches no disk, so a block's closing piece waits for nothing but the pieces before it.
 
+mod effort;
 mod feeds;
 mod journey;
 mod voucher;

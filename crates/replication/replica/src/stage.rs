@@ -40,7 +40,7 @@ pub trait World {
     fn close_committed(&mut self, _block: kestrel_types::BlockNumber) {}
     /// Says that a fast block's last piece has been sent.
     fn block_published(&mut self, _block: kestrel_types::BlockNumber) {}
-    /// Says that the next slow block's plan is well behind its pace.
+    /// Says that the next slow block's plan may miss its window.
     fn plan_is_late(&mut self) {}
     /// Says where a member can be reached.
     fn introduce(&mut self, _peer: NodeId, _address: &str) {}
@@ -206,6 +206,8 @@ stages! {
     Noter(ToNoter),
     /// Picks those out of the blocks.
     Sifter(ToSifter),
+    /// Writes the audit trail of orders.
+    TrailWriter(ToTrailWriter),
 }
 
 /// Names a stage within its replica.
@@ -260,19 +262,16 @@ impl Input {
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Stranded => ToOrderer::Stranded(from).into(),
             Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
+            Body::Work(work) => ToOrderer::Work(from, work).into(),
+            Body::Planned(boundary, calls) => ToExecutor::Planned(from, boundary, calls).into(),
             Body::Mandate(mandate) => ToOrderer::Mandate(from, mandate).into(),
             Body::Addendum(amends) => ToOrderer::PeersAddendum(amends).into(),
             Body::Retake(late) => ToOrderer::PeersRetake(late).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),
             Body::Ask(ticket, ask) => Asked { from, ticket, ask }.into(),
             Body::Holdings(holdings) => ToRecorder::Holdings(from, holdings).into(),
-            Body::Part(ticket, piece) => {
-                ToCopier::Answer(ticket.unwrap_or_default(), piece, None).into()
-            }
-            Body::SizedPart(ticket, piece, size) => {
-                ToCopier::Answer(ticket, piece, Some(size)).into()
-            }
-            Body::Reserved7(never) => match never {},
+            Body::SizedPart(ticket, piece, size) => ToCopier::Answer(ticket, piece, size).into(),
+            Body::Reserved7(never) | Body::Reserved9(never) => match never {},
             Body::State(ticket, reply) => ToCheckpointer::Answer(ticket, reply).into(),
             Body::Entries(ticket, entries) => ToCheckpointer::Entries(ticket, entries).into(),
             Body::Blocks(ticket, blocks) => ToArchivist::Answer(ticket, blocks).into(),

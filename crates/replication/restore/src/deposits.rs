@@ -96,60 +96,157 @@ fn made_good(deposit: &Custody) -> Option<AccountId> {
     rest.split(':').next()?.parse().ok().map(AccountId)
 }
 
-/// Each deposit once, but for those that the backup has, even in its last entries. With each comes whether it may be
-/// another history's, sent again.
-fn abandoned(findings: &Findings, repeated: &[Event]) -> Vec<(HistoryId, Custody, bool)> {
-    let Findings { deposits, kept_deposits: kept, .. } = findings;
-    let mut repeated = Vec::from_iter(repeated);
-    let (mut alike, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for (at, account, amount, reference) in kept.iter().chain(deposits) {
-        alike.entry((account, amount, reference.is_some())).or_default().push(at.0);
+/// What tells two deposits of one sum apart. The account does not, since a restore may have told the operator to send
+/// a deposit to another, or the first may have been the wrong one.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Likeness<'a> {
+    Named(&'a Reference),
+    NamedOf(AccountId),
+    UnnamedOf(AccountId),
+}
+
+/// Deposits by sum and likeness, each with its history and account.
+struct Likes<'a> {
+    all: BTreeMap<(Atoms, Likeness<'a>), BTreeSet<(HistoryId, AccountId)>>,
+    ending: &'a Ending,
+}
+
+impl<'a> Likes<'a> {
+    fn new(deposits: impl IntoIterator<Item = &'a PastDeposit>, ending: &'a Ending) -> Self {
+        use Likeness::*;
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for &((history, _), account, amount, ref reference) in deposits {
+            let own = match reference {
+                Some(reference) => vec![Named(reference), NamedOf(customer(account, ending))],
+                None => vec![UnnamedOf(customer(account, ending))],
+            };
+            for likeness in own {
+                all.entry((amount, likeness)).or_default().insert((history, account));
+            }
+        }
+        Self { all, ending }
     }
-    alike.values_mut().for_each(|it| it.sort());
+
+    /// Those that may be the same money as a deposit.
+    fn of(&self, deposit: &'a PastDeposit) -> impl Iterator<Item = (HistoryId, AccountId)> {
+        use Likeness::*;
+        let &((own, _), account, amount, ref reference) = deposit;
+        let customer = customer(account, self.ending);
+        let likenesses = [reference.as_ref().map_or(NamedOf(customer), Named), UnnamedOf(customer)];
+        let likes = likenesses.into_iter().filter_map(move |it| self.all.get(&(amount, it)));
+        likes.flatten().copied().filter(move |it| it.0 != own)
+    }
+}
+
+fn customer(account: AccountId, ending: &Ending) -> AccountId {
+    *ending.masters.get(&account).unwrap_or(&account)
+}
+
+/// An abandoned deposit.
+struct Listed {
+    history: HistoryId,
+    deposit: Custody,
+    /// What to say in place of any advice to send it, if it may be money that another history accounts for.
+    doubt: Option<&'static str>,
+    /// Another customer's account, to which another history sent it.
+    rival: Option<AccountId>,
+}
+
+const HAS_LIKE: &str = "do NOT send it unless custody's books have it twice, since an earlier history has its like, \
+                        and no two references tell them apart";
+const LIKE_IS_REVERSED: &str = "do NOT send it unless custody still holds that money, since another history \
+                                reversed its like";
+const SUM_DIFFERS: &str = "do NOT send it unless custody's books have this very sum, since another history has \
+                           another sum under its reference";
+
+/// The abandoned deposits that were reversed, each at the moment of its reversal.
+fn reversed(findings: &Findings) -> Vec<PastDeposit> {
+    let deposit = |((at, _), _, it): &PastMovement| match it.funds {
+        Funds::Deposit { account, amount } => {
+            Some((*at, account, amount, Some(it.reference.clone())))
+        }
+        _ => None,
+    };
+    findings.movements.iter().filter_map(deposit).collect()
+}
+
+fn listed(&((history, _), account, amount, ref reference): &PastDeposit) -> Listed {
+    let deposit = Custody { account, amount, reference: reference.clone() };
+    Listed { history, deposit, doubt: None, rival: None }
+}
+
+/// One of the sums may have been mistyped, and nothing shows which.
+fn references_of_several_sums<'a>(
+    deposits: impl Iterator<Item = &'a PastDeposit>,
+) -> BTreeSet<&'a Reference> {
+    let named = deposits.filter_map(|(.., amount, reference)| Some((reference.as_ref()?, amount)));
+    let mut first_sums = BTreeMap::new();
+    let differing = named.filter(|&(name, sum)| *first_sums.entry(name).or_insert(sum) != sum);
+    differing.map(|it| it.0).collect()
+}
+
+/// Each deposit once, but for those that the backup has, even in its last entries.
+fn abandoned(findings: &Findings, reversed: &[PastDeposit], ending: &Ending) -> Vec<Listed> {
+    let Findings { deposits, kept_deposits: kept, .. } = findings;
+    let standing = Likes::new(kept.iter().chain(deposits), ending);
+    let reversed = Likes::new(reversed, ending);
+    let disputed = references_of_several_sums(kept.iter().chain(deposits));
+    let (mut repeated, mut all) = (Vec::from_iter(&ending.repeated), Vec::new());
     let name = |(count, &(at, account, amount, ref reference)): (usize, &PastDeposit)| {
         // A backup's last entries run in blocks of the same numbers in each history.
         (account, amount, reference.clone().ok_or((at.1, count)))
     };
     let mut seen = BTreeSet::from_iter(kept.iter().map(|it| name((0, it))));
     let counted = deposits.chunk_by(|a, b| a == b).flat_map(|it| it.iter().enumerate());
-    for (_, ((history, _), account, amount, reference)) in
-        counted.filter(|it| seen.insert(name(*it)))
-    {
-        let deposit = Custody { account: *account, amount: *amount, reference: reference.clone() };
+    for (_, past) in counted.filter(|it| seen.insert(name(*it))) {
+        let Listed { history, deposit, .. } = listed(past);
         let is_it = |it: &&Event| matches!(it, Event::Custody(it) if **it == deposit);
         if let Some(at) = repeated.iter().position(is_it) {
             repeated.remove(at);
         } else {
-            // Two references tell two deposits apart.
-            let rivals = [false, reference.is_none()].map(|it| alike.get(&(account, amount, it)));
-            all.push((*history, deposit, rivals.into_iter().flatten().any(|it| it[0] < *history)));
+            let has_like = standing.of(past).any(|it| it.0 < history).then_some(HAS_LIKE);
+            let is_reversed = reversed.of(past).next().map(|_| LIKE_IS_REVERSED);
+            let sum_differs =
+                past.3.as_ref().filter(|it| disputed.contains(it)).map(|_| SUM_DIFFERS);
+            let doubt = has_like.or(is_reversed).or(sum_differs);
+            let is_anothers =
+                |it: &AccountId| customer(*it, ending) != customer(deposit.account, ending);
+            let rival = standing.of(past).map(|it| it.1).filter(is_anothers).last();
+            all.push(Listed { history, deposit, doubt, rival });
         }
     }
     all
 }
 
 /// The deposits with which a later history may have made a lost account good, under any reference.
-fn later_than(account: AccountId, all: &[(HistoryId, Custody, bool)]) -> Vec<&Custody> {
-    let own = all.iter().filter(|it| it.1.account == account).map(|it| it.0).max();
-    let is_later = |(history, it, _): &&(HistoryId, Custody, _)| {
-        own.map_or(it.account.generation() > account.generation(), |own| own < *history)
+fn later_than(account: AccountId, [all, reversed]: [&[Listed]; 2]) -> Vec<&Custody> {
+    let own = all.iter().filter(|it| it.deposit.account == account).map(|it| it.history).max();
+    let is_later = |Listed { history, deposit, .. }: &&Listed| {
+        own.map_or(deposit.account.generation() > account.generation(), |own| own < *history)
     };
-    all.iter().filter(is_later).map(|it| &it.1).filter(|it| made_good(it).is_none()).collect()
+    let standing = all.iter().filter(|it| made_good(&it.deposit).is_none());
+    let reversed =
+        reversed.iter().filter(|it| made_good(&it.deposit).is_none_or(|it| it == account));
+    standing.chain(reversed).filter(is_later).map(|it| &it.deposit).collect()
 }
 
 /// One line for each deposit that is abandoned, and what to do about those that cannot simply be sent again.
 pub fn describe_deposits(findings: &Findings, ending: &Ending) -> Vec<String> {
     let line =
         |it: &Custody, advice: &str| format!("{}, is abandoned; {advice}", it.describe_deposit());
-    let all = abandoned(findings, &ending.repeated);
+    let reversed = reversed(findings);
+    let all = abandoned(findings, &reversed, ending);
+    let reversed = Vec::from_iter(reversed.iter().map(listed));
     // It was worked out without a state.
     if ending.accounts.count() == 0 {
         let advice = "send it again, unless the custody feed shows it in the new history";
-        return all.iter().map(|it| line(&it.1, advice)).collect();
+        return all.iter().map(|it| line(&it.deposit, it.doubt.unwrap_or(advice))).collect();
     }
-    let deposits = all.iter().filter(|it| !it.2).map(|it| &it.1);
-    let (needless, deposits): (Vec<_>, Vec<_>) =
-        deposits.partition(|it| made_good(it).is_some_and(|it| ending.has_account(it)));
+    let sure = all.iter().filter(|it| it.doubt.is_none());
+    let (needless, due): (Vec<_>, Vec<_>) =
+        sure.partition(|it| made_good(&it.deposit).is_some_and(|it| ending.has_account(it)));
+    let [needless, deposits] =
+        [&needless, &due].map(|it| Vec::from_iter(it.iter().map(|it| &it.deposit)));
     let mut payments = payments(ending);
     let books = settle(&deposits, &mut payments, ending);
 
@@ -157,9 +254,12 @@ pub fn describe_deposits(findings: &Findings, ending: &Ending) -> Vec<String> {
     let used_up = BTreeSet::from_iter(redone.map(|it| &it.movement.reference));
     // Its customer's debts would not bind an account that is on its own.
     let master_of = |it| ending.masters.get(&it).filter(|_| !ending.accounts.has(it));
-    let advice = |deposit: &Custody| {
-        let to = master_of(deposit.account)
+    let advice = |Listed { deposit, rival, .. }: &Listed| {
+        let mut to = master_of(deposit.account)
             .map_or(String::new(), |it| format!(", but to account {it}, which was its master"));
+        to.extend(rival.map(|it| {
+            format!("; FIRST ask custody whose it is, since another history had it in account {it}")
+        }));
         if books.contains_key(&deposit.account) {
             "do NOT send it as it was".into()
         } else if deposit.reference.as_ref().is_some_and(|it| used_up.contains(it)) {
@@ -168,7 +268,7 @@ pub fn describe_deposits(findings: &Findings, ending: &Ending) -> Vec<String> {
             format!("send it again{to}")
         }
     };
-    let mut lines = Vec::from_iter(deposits.iter().map(|it| line(it, &advice(it))));
+    let mut lines = Vec::from_iter(due.iter().map(|it| line(&it.deposit, &advice(it))));
     let is_back = "do NOT send it, since the account that it made good is back";
     lines.extend(needless.iter().map(|it| line(it, is_back)));
     for (stand_in, back) in needless.iter().filter_map(|it| Some((it.account, made_good(it)?))) {
@@ -180,15 +280,14 @@ pub fn describe_deposits(findings: &Findings, ending: &Ending) -> Vec<String> {
             )
         }));
     }
-    let is_alike = "do NOT send it unless custody's books have it twice, since an earlier history has its like, \
-                    and no two references tell them apart";
-    lines.extend(all.iter().filter(|it| it.2).map(|it| line(&it.1, is_alike)));
+    lines.extend(all.iter().filter_map(|it| Some(line(&it.deposit, it.doubt?))));
 
     let listed =
-        BTreeSet::from_iter(all.iter().flat_map(|it| &it.1.reference).map(|it| it.as_str()));
+        BTreeSet::from_iter(all.iter().flat_map(|it| &it.deposit.reference).map(|it| it.as_str()));
     let mut later = BTreeMap::new();
     let mut make_good = |what: String, reference: String, (lost, to, sum): (_, Option<_>, _)| {
-        let later: &Vec<_> = later.entry(lost).or_insert_with(|| later_than(lost, &all));
+        let later: &Vec<_> =
+            later.entry(lost).or_insert_with(|| later_than(lost, [&all, &reversed]));
         let is_it = |it: &&&Custody| it.amount == sum && to.is_none_or(|to| it.account == to);
         let doubt = match later.iter().find(is_it) {
             _ if listed.contains(&*reference) => return None,
@@ -350,6 +449,94 @@ mod tests {
         ending.amended.reserved = 1..10;
         let said = describe(vec![past(0, 1, (LOST, 3), None)], vec![], ending);
         assert!(said[0].contains("but to account 1,"), "{said:?}");
+    }
+
+    #[test]
+    fn a_deposit_that_was_sent_again_to_another_account_is_advised_once() {
+        let (stranger, wire) = (AccountId(2), Some("wire"));
+        // Where a later history had the sum, the two references, and how many deposits are to be sent.
+        for (to, [first, second], to_send) in [
+            (ANN, [wire, wire], 1),
+            (stranger, [wire, wire], 1),
+            (ANN, [None, None], 1),
+            (ANN, [wire, None], 1),
+            (ANN, [wire, Some("other")], 2),
+            (stranger, [None, None], 2),
+        ] {
+            let [first, second] = [past(0, 1, (LOST, 3), first), past(1, 5, (to, 3), second)];
+            let advice = |deposits, kept| {
+                let mut ending = Ending { masters: [(LOST, ANN)].into(), ..Ending::default() };
+                ending.amended.reserved = 1..10;
+                let said = describe(deposits, kept, ending);
+                (said.len(), said.iter().filter(|it| it.contains("send it again")).count())
+            };
+            assert_eq!(advice(vec![first.clone(), second.clone()], vec![]), (2, to_send));
+            assert_eq!(advice(vec![second], vec![first]), (1, to_send - 1));
+        }
+    }
+
+    #[test]
+    fn neither_a_mistyped_sum_nor_its_correction_is_advised_unchecked() {
+        for to in [ANN, AccountId(2)] {
+            let typo = past(0, 1, (ANN, 500), Some("wire"));
+            let correction = past(1, 5, (to, 5), Some("wire"));
+            let doubted = |deposits, kept| {
+                let mut ending = Ending::default();
+                ending.amended.reserved = 1..10;
+                let said = describe(deposits, kept, ending);
+                Vec::from_iter(said.iter().map(|it| it.ends_with(SUM_DIFFERS)))
+            };
+            let other = past(1, 6, (ANN, 7), Some("other"));
+            let all = vec![typo.clone(), correction.clone(), other];
+            assert_eq!(doubted(all, vec![]), [false, true, true]);
+            assert_eq!(doubted(vec![correction], vec![typo]), [true]);
+        }
+    }
+
+    #[test]
+    fn a_deposit_is_not_advised_if_another_history_reversed_its_like() {
+        // The deposit that stands, the history that reversed `wire`, and whether the first is to be sent.
+        for (deposit, reverser, is_advised) in [
+            (past(0, 1, (AccountId(2), 3), Some("wire")), 1, false),
+            (past(2, 1, (AccountId(2), 3), Some("wire")), 1, false),
+            (past(0, 1, (ANN, 3), None), 1, false),
+            (past(0, 1, (ANN, 3), None), 0, true),
+            (past(0, 1, (ANN, 3), Some("other")), 1, true),
+            (past(0, 1, (ANN, 4), Some("wire")), 1, true),
+        ] {
+            let said = with_reversal(deposit, past(reverser, 5, (ANN, 3), Some("wire")));
+            assert_eq!(!said.contains("do NOT"), is_advised, "{said}");
+        }
+    }
+
+    #[test]
+    fn a_lost_account_is_not_made_good_again_with_a_sum_that_was_reversed() {
+        let reversed = past(1, 5, (AccountId(10), 3), Some("lost-account:9"));
+        let said = with_reversal(past(0, 1, (LOST, 3), Some("wire")), reversed);
+        let line = said.lines().find(|it| it.contains("open it again with 3"));
+        assert!(line.unwrap().contains("do NOT"), "{said}");
+    }
+
+    fn with_reversal(deposit: PastDeposit, (at, account, amount, name): PastDeposit) -> String {
+        let funds = Funds::Deposit { account, amount };
+        let movement = Movement { reference: name.unwrap(), funds };
+        let mut findings = Findings::default();
+        findings.movements.insert(((at, UpdateSeq(0)), AccountId::VENUE, movement));
+        findings.note_deposits(vec![deposit]);
+        let mut ending = Ending { accounts: AccountIds::venue_alone(), ..Ending::default() };
+        ending.amended.reserved = 1..3;
+        describe_deposits(&findings, &ending).join("\n")
+    }
+
+    #[test]
+    fn custody_decides_between_two_customers_that_histories_gave_one_deposit() {
+        for (to, is_asked) in [(AccountId(2), true), (ANN, false)] {
+            let deposits = [(0, LOST), (1, to)].map(|it| past(it.0, 1, (it.1, 3), Some("wire")));
+            let mut ending = Ending { masters: [(LOST, ANN)].into(), ..Ending::default() };
+            ending.amended.reserved = 1..10;
+            let said = describe(deposits.into(), vec![], ending);
+            assert_eq!(said[0].contains("another history had it in account"), is_asked, "{said:?}");
+        }
     }
 
     #[test]

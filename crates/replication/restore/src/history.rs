@@ -142,12 +142,16 @@ pub enum Claim {
     Reserved9(codec::Reserved),
     #[doc(hidden)]
     Reserved10(codec::Reserved),
+    #[doc(hidden)]
+    Reserved11(codec::Reserved),
+    #[doc(hidden)]
+    Reserved12(codec::Reserved),
+    /// It is of a history that it helped to restore, with [`Running::findings`].
+    Founded(Box<Running>, Box<Findings>),
     /// It has been restored, and waits for the other founders.
     Founder(Founder, Sequel),
     /// It was started with `--trust-disk`, and waits for the others that were.
     Trusted(Box<Trusted>),
-    /// It is of a history that it helped to restore, with [`Running::findings`].
-    Founded(Box<Running>, Box<Findings>),
 }
 
 impl From<Running> for Claim {
@@ -171,16 +175,9 @@ impl Claim {
     }
 }
 
-/// Founders of two releases would log different entries. So neither can decode the other's, and takes it for silent.
-impl LinkMessage for Claim {
-    fn decode(_: LinkVersion, bytes: &[u8]) -> Result<Self, codec::Malformed> {
-        match bytes {
-            // Release 0.5.0 tells its findings to every peer.
-            [10, founded @ ..] => Ok(Self::Running(codec::decode_prefix(founded)?.0)),
-            _ => codec::decode(bytes),
-        }
-    }
-}
+/// Founders of two releases would log different entries. So each release gives their claims new
+/// positions, cannot decode the other's, and takes it for silent.
+impl LinkMessage for Claim {}
 
 /// The history that an empty replica joins, given its peers' claims, or else what it waits for. It
 /// joins one that no peer's history outranks, unless a restore is about to begin another.

@@ -307,6 +307,17 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetAccountLimits { account, limits } => {
             (format!("the limits of account {account}"), serde_json::json!(limits))
         }
+        Admin::KeepFirmLimits { scope, limits } => {
+            let [order, position] =
+                [limits.order_max, limits.position_max].map(|it| it.map_or("none".into(), money));
+            let fields = json!({
+                "kill_switch": if limits.is_blocked { "on" } else { "off" },
+                "largest_order": order,
+                "largest_position": position,
+                "markets": limits.markets.as_ref().map_or(json!("all"), |it| json!(it)),
+            });
+            (format!("the firm's own limits for {scope}"), fields)
+        }
         Admin::SetAccountCeilings { account, ceilings } => {
             (format!("the ceilings of account {account}"), json!(ceilings))
         }

@@ -17,12 +17,21 @@ pub fn verdict(replica: &ReplicaStatus, all: &[&ReplicaStatus]) -> Option<bool> 
     replica.hashes.iter().filter_map(agrees).chain(own_word).min()
 }
 
-/// The latest of the boundaries for which the most replicas report a hash.
+/// The latest boundary that all have reached who keep up.
 pub fn common_boundary(all: &[&ReplicaStatus]) -> Option<Boundary> {
-    let boundaries = all.iter().flat_map(|replica| &replica.hashes).map(|(boundary, _)| *boundary);
-    boundaries.max_by_key(|&boundary| {
-        (all.iter().filter_map(|replica| hash_at(replica, boundary)).count(), boundary)
-    })
+    keeping_up(all).filter_map(last_boundary).min()
+}
+
+/// Those whose status is of the newest boundary, or of the one before. A replica's pulse can be newer
+/// than the rest of its status, and so does not tell.
+pub(crate) fn keeping_up<'a>(all: &[&'a ReplicaStatus]) -> impl Iterator<Item = &'a ReplicaStatus> {
+    let number = |replica: &ReplicaStatus| last_boundary(replica).map_or(0, |it| it.0);
+    let newest = all.iter().map(|it| number(it)).max().unwrap_or(0);
+    all.iter().copied().filter(move |it| number(it) + 1 >= newest)
+}
+
+fn last_boundary(replica: &ReplicaStatus) -> Option<Boundary> {
+    replica.hashes.last().map(|(boundary, _)| *boundary)
 }
 
 /// A replica's hash at a boundary, if it still reports that one.
@@ -53,6 +62,13 @@ mod tests {
             [Some(true), Some(true), Some(false), None]
         );
         assert_eq!(common_boundary(&all), Some(Boundary(2)));
+    }
+
+    #[test]
+    fn one_that_lags_does_not_hold_the_others_at_its_boundary() {
+        let ahead = replica(1, &[(1, 7), (2, 8), (3, 9), (4, 10)]);
+        let (level, lagging) = (replica(2, &[(1, 7), (2, 8), (3, 9)]), replica(3, &[(1, 7)]));
+        assert_eq!(common_boundary(&[&ahead, &level, &lagging]), Some(Boundary(3)));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod assets;
 mod capacity;
 mod failures;
 mod fund;
+mod lead;
 mod market;
 mod metrics;
 mod observer;
@@ -23,6 +24,7 @@ mod verdict;
 pub use agreement::{common_boundary, hash_at};
 pub use capacity::Load;
 pub use fund::FundPosition;
+pub use lead::role_among;
 pub use sight::{Market, Sight, ask_gateway};
 pub use trouble::{Trouble, outage, troubles};
 pub use verdict::{Tone, Verdict};
@@ -83,7 +85,7 @@ pub fn router(
 }
 
 async fn ready(State(observer): State<Arc<Observer>>) -> (StatusCode, String) {
-    match trouble::outage(&observer.handle.status()) {
+    match trouble::refusal(&observer.handle.status()) {
         None if observer.gets_no_answers() => (
             StatusCode::SERVICE_UNAVAILABLE,
             "the replicas answer too few of its reads in time\n".into(),

@@ -1,7 +1,7 @@
 //! Prometheus metrics of this gateway, and of the replicas as it sees them.
 
 use crate::observer::{Observer, Totals};
-use crate::{Load, Sight, Verdict, agreement, trouble};
+use crate::{Load, Sight, Verdict, agreement, lead, trouble};
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use kestrel_gateway_core::Latencies;
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
@@ -17,8 +17,7 @@ const BUCKETS_MS: [u64; 16] =
 type Labels = Vec<(&'static str, String)>;
 type Gauge<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_REPLICA: [Gauge<ReplicaStatus>; 13] = [
-    ("replica_leader", "1 if it leads, and hears a majority", |r| flag(r.pulse.leads)),
+const OF_REPLICA: [Gauge<ReplicaStatus>; 12] = [
     ("replica_voting", "1 if it counts towards a majority", |r| {
         flag(
             matches!(r.role, ReplicaRole::Leader | ReplicaRole::Follower)
@@ -104,10 +103,12 @@ impl Writer<'_> {
         let mut samples: BTreeMap<Labels, f64> =
             trouble::OF_THE_VENUE.iter().map(|(it, _)| (vec![name(it)], 0.0)).collect();
         for it in troubles {
-            let whose =
-                it.replicas.iter().map(|id| vec![name(&it.name), ("replica", id.to_string())]);
-            let nobodys = it.replicas.is_empty().then(|| vec![name(&it.name)]);
-            samples.extend(whose.chain(nobodys).map(|labels| (labels, 1.0)));
+            let replicas = it.replicas.iter().map(|id| ("replica", id.to_string()));
+            let gateways = sight.gateways_down.iter().filter(|_| it.name == trouble::GATEWAY_DOWN);
+            let nodes = replicas.chain(gateways.map(|id| ("gateway", id.to_string())));
+            let whose = Vec::from_iter(nodes.map(|node| vec![name(&it.name), node]));
+            let nobodys = whose.is_empty().then(|| vec![name(&it.name)]);
+            samples.extend(whose.into_iter().chain(nobodys).map(|labels| (labels, 1.0)));
         }
         let help = "1 for each trouble or alarm; `kestrel status` has the details";
         self.family("trouble", help, MetricType::Gauge, samples.into_iter())
@@ -175,6 +176,14 @@ impl Writer<'_> {
         self.family("replica_up", "1 if this gateway hears from it", MetricType::Gauge, up)?;
         let all = trouble::reachable(status);
         let label = |replica: &ReplicaStatus| vec![("replica", replica.id.to_string())];
+        let leader = lead::leader(&all).filter(|it| it.pulse.leads).map(|it| it.id);
+        let leads = all.iter().map(|r| (label(r), flag(Some(r.id) == leader)));
+        self.family(
+            "replica_leader",
+            "1 if it leads, and hears a majority",
+            MetricType::Gauge,
+            leads,
+        )?;
         for (name, help, value) in OF_REPLICA {
             self.family(name, help, MetricType::Gauge, all.iter().map(|r| (label(r), value(r))))?;
         }

@@ -1,7 +1,7 @@
 //! The JSON behind the console's page, but for its market. `web/types.d.ts` mirrors it.
 
 use crate::receipts::{PublicReceipt, public};
-use crate::{Load, Messages, Trouble, Verdict, agreement, trouble};
+use crate::{Load, Messages, Trouble, Verdict, agreement, role_among, trouble};
 use crate::{observer::Observer, throughput::Second};
 use kestrel_types::node_wire::{ReplicaRole, ReplicaStatus, SlowBlockCost};
 use kestrel_types::{decimal::Scale, *};
@@ -136,7 +136,7 @@ fn replica_state(
         common.and_then(|boundary| Some((boundary, agreement::hash_at(status, boundary)?)));
     let hash = shared.or(status.hashes.last().copied());
     ReplicaState {
-        role: status.role,
+        role: role_among(status, &trouble::reachable(cluster)),
         term: status.pulse.term,
         block: status.pulse.executed.number,
         lag_ms: status.lag_ms(),

@@ -39,11 +39,15 @@ impl Trouble {
     }
 }
 
+/// The trouble of [`Sight::gateways_down`].
+pub(crate) const GATEWAY_DOWN: &str = "gateway_down";
+
 type Check = fn(&Sight) -> Option<String>;
 
-pub(crate) const OF_THE_VENUE: [(&str, Check); 9] = [
+pub(crate) const OF_THE_VENUE: [(&str, Check); 10] = [
     ("no_leader", |it| no_leader(&it.status)),
     ("no_blocks", |it| no_blocks(&it.status)),
+    ("rules_too_old", |it| rules_too_old(&it.status)),
     ("no_answers", no_answers),
     ("no_room", |it| no_room(&it.status)),
     ("markets_closed", markets_closed),
@@ -56,7 +60,7 @@ pub(crate) const OF_THE_VENUE: [(&str, Check); 9] = [
 const AHEAD_OF_HARM: [(&str, Check); 5] = [
     ("fund_drained", |it| fund_drained(&it.status)),
     ("fund_draining", |it| fund_draining(&it.status)),
-    ("gateway_down", gateway_down),
+    (GATEWAY_DOWN, gateway_down),
     ("oracle_silent", |it| oracle_silent(&it.status)),
     ("rules_waiting", |it| rules_waiting(&it.status)),
 ];
@@ -88,9 +92,14 @@ pub fn troubles(sight: &Sight) -> Vec<Trouble> {
     troubles
 }
 
-/// Why a gateway cannot take orders, if it cannot.
+/// Why a gateway is out of touch with a running venue, if it is.
 pub fn outage(status: &ClusterStatus) -> Option<String> {
     no_leader(status).or_else(|| no_blocks(status))
+}
+
+/// Why a gateway refuses every request, if it does.
+pub(crate) fn refusal(status: &ClusterStatus) -> Option<String> {
+    outage(status).or_else(|| rules_too_old(status))
 }
 
 pub(crate) fn reachable(status: &ClusterStatus) -> Vec<&ReplicaStatus> {
@@ -120,10 +129,9 @@ pub(crate) fn listed(status: &ClusterStatus) -> BTreeMap<NodeId, Option<&Replica
 /// The status with the truest word on the call queue. A replica that has just restarted counts
 /// waits from then, and one that lags has calls which the others have settled.
 pub(crate) fn call_queue(status: &ClusterStatus) -> Option<&ReplicaStatus> {
-    let ahead = foremost(status)?.pulse.executed.number.0;
-    let level = reachable(status)
-        .into_iter()
-        .filter(|it| it.role != ReplicaRole::Diverged && it.pulse.executed.number.0 + 1 >= ahead);
+    let mut sound = reachable(status);
+    sound.retain(|it| it.role != ReplicaRole::Diverged);
+    let level = agreement::keeping_up(&sound);
     level.max_by_key(|it| (it.hindrance.is_none(), it.vitals.call_wait_ms))
 }
 
@@ -147,6 +155,9 @@ pub(crate) fn shortfall(replica: &ReplicaStatus, status: &ClusterStatus) -> Opti
         .then(|| format!("is {} behind", span_text(Millis(lag_ms))));
     let wait = awaited.as_ref().map(|what| format!("waits for {what}"));
     let wait = wait.or((!serves).then(|| "does not serve".into()));
+    let has_moved_on = |other: &&ReplicaStatus| other.pulse.term > replica.pulse.term;
+    let is_unaware = outage(status).is_none() && reachable(status).iter().any(has_moved_on);
+    let wait = wait.or(is_unaware.then(|| "has not heard of the last election".into()));
     let parts = Vec::from_iter(lag.into_iter().chain(wait));
     (!parts.is_empty()).then(|| format!("it {}", parts.join(", and ")))
 }
@@ -158,6 +169,13 @@ fn rules_waiting(status: &ClusterStatus) -> Option<String> {
     (rules > foremost.pulse.rules).then(|| {
         format!("every voter has rules {rules}, which wait for `kestrel cluster activate`")
     })
+}
+
+/// In an outage, the gateway may not have heard of the rules.
+fn rules_too_old(status: &ClusterStatus) -> Option<String> {
+    let rules = status.rules;
+    (rules < status.oldest_rules && outage(status).is_none())
+        .then(|| format!("rules {rules} take no requests, until `kestrel cluster activate`"))
 }
 
 fn no_leader(status: &ClusterStatus) -> Option<String> {
@@ -243,13 +261,15 @@ fn oracle_silent(status: &ClusterStatus) -> Option<String> {
 fn calls_stuck(status: &ClusterStatus) -> Option<String> {
     let ReplicaStatus { vitals, queued_calls, .. } = call_queue(status)?;
     let wait = span_text(Millis(vitals.call_wait_ms));
-    (vitals.call_wait_ms > CALL_WAIT_MAX_MS)
+    // Once an outage is over, the calls that waited through it are about to settle.
+    let served_ms =
+        vitals.call_wait_blocks.filter(|_| outage(status).is_none()).map(|it| it * BLOCK_MS);
+    (served_ms.unwrap_or(vitals.call_wait_ms) > CALL_WAIT_MAX_MS)
         .then(|| format!("the oldest of {queued_calls} queued calls has waited for {wait}"))
 }
 
 fn bad_debt(status: &ClusterStatus) -> Option<String> {
     let Vitals { has_bad_debt, fund, .. } = foremost(status)?.vitals;
-    // A replica of an earlier release tells no amount.
     let lack = Some(fund.withheld - fund.equity).filter(|it| it.0 > 0);
     let lack = lack.map_or("what `kestrel venue` shows".into(), money);
     has_bad_debt.then(|| format!("the venue is in debt: repay {lack} with `kestrel admin insure`"))
@@ -337,6 +357,8 @@ mod tests {
         assert_eq!(empty, "Bad Not taking orders: markets closed");
         let leaderless = verdict(|it, _| it.status.leader = None);
         assert_eq!(leaderless, "Bad Not taking orders: no leader has a majority");
+        let old = verdict(|it, _| it.status.oldest_rules.0 = it.status.rules.0 + 1);
+        assert!(old.starts_with("Bad Not taking orders: rules 1 take no requests"), "{old}");
         assert_eq!(verdict(|_, all| all[0].vitals.has_bad_debt = true), "Bad In trouble: bad debt");
     }
 
@@ -401,12 +423,39 @@ mod tests {
     }
 
     #[test]
+    fn calls_are_not_stuck_for_an_outage_that_is_over() {
+        let after = |blocks, head_age_ms| {
+            found(|status, all| {
+                (all[0].vitals.call_wait_ms, all[0].vitals.call_wait_blocks) =
+                    (9_000, Some(blocks));
+                status.head_age_ms = head_age_ms;
+            })
+        };
+        assert_eq!(after(20, 7_000), ["no_blocks", "calls_stuck"]);
+        assert_eq!(after(20, 0), [""; 0]);
+        assert_eq!(after(51, 0), ["calls_stuck"]);
+    }
+
+    #[test]
     fn a_replica_that_has_just_restarted_does_not_shorten_the_calls_wait() {
         assert_eq!(found(|_, all| all[1].vitals.call_wait_ms = 6_000), ["calls_stuck"]);
-        let lags = found(|_, all| {
-            (all[0].pulse.executed.number.0, all[1].vitals.call_wait_ms) = (5, 6_000)
+    }
+
+    #[test]
+    fn the_wait_that_a_replica_told_before_it_caught_up_does_not_count() {
+        let caught_up = found(|_, all| {
+            all[0].hashes.push((kestrel_types::Boundary(2), Default::default()));
+            all[1].vitals.call_wait_ms = 6_000;
         });
-        assert_eq!(lags, [""; 0]);
+        assert_eq!(caught_up, [""; 0]);
+    }
+
+    #[test]
+    fn a_replica_that_has_missed_an_election_is_behind_at_once() {
+        let elect = |_: &mut _, all: &mut [ReplicaStatus]| {
+            (all[0].pulse.term, all[1].pulse.term) = (9, 9);
+        };
+        assert_eq!(found(elect), ["replica_behind 3"]);
     }
 
     #[test]

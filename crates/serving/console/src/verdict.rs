@@ -31,8 +31,8 @@ pub struct Verdict {
 impl Verdict {
     /// Trading has to be seen: what cannot be read does not trade.
     pub fn new(sight: &Sight, troubles: &[Trouble]) -> Self {
-        let outage = trouble::outage(&sight.status);
-        let is_open = outage.is_none() && trouble::no_room(&sight.status).is_none();
+        let refusal = trouble::refusal(&sight.status);
+        let is_open = refusal.is_none() && trouble::no_room(&sight.status).is_none();
         let markets = sight.markets.as_deref().filter(|_| is_open).unwrap_or_default();
         let markets_trading = markets.iter().filter(|it| it.trades()).count();
         let trading = markets_trading > 0 && markets_trading == markets.len();
@@ -53,7 +53,7 @@ impl Verdict {
         };
         let is_held = troubles.iter().any(|it| it.name == "withdrawals_held");
         grave.extend(is_held.then(|| "withdrawals held".into()));
-        let headline = match outage.unwrap_or(grave.join(", ")) {
+        let headline = match refusal.unwrap_or(grave.join(", ")) {
             cause if cause.is_empty() => state,
             cause => format!("{state}: {cause}"),
         };

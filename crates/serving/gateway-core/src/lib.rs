@@ -13,12 +13,14 @@
 //! - A stream's items reach a client in order, with no gap or repeat.
 
 mod message;
+mod rebuilt;
 mod settings;
 mod shard;
 mod stats;
 mod uplink;
 
 pub use message::{Leadership, Route, ToShard, ToUplink};
+pub use rebuilt::{Changes, Rebuilt};
 pub use settings::Settings;
 pub use shard::{ConnId, Shard, Urgency};
 pub use stats::{Counters, Latencies, Stats};

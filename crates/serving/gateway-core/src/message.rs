@@ -21,7 +21,7 @@ pub struct Route {
     pub epoch: u64,
     /// Whether there is a leader.
     pub leadership: Leadership,
-    /// How far the leader's execution is behind its log, rounded down to a tenth of a second.
+    /// How long a request queues until the leader has executed it, rounded down to a tenth of a second.
     pub lag_ms: u32,
     /// Whether results that the leader has are waiting for a second replica.
     pub awaits_second: bool,

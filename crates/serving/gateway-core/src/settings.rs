@@ -30,6 +30,8 @@ pub struct Settings {
     pub recent_bytes_max: usize,
     /// The most items in one page of the archive's history.
     pub history_page: u32,
+    /// Under older rules than these it takes no request.
+    pub oldest_rules: kestrel_types::Rules,
     /// Names the gateway's binary, for the status.
     pub build: &'static str,
 }
@@ -49,6 +51,7 @@ impl Default for Settings {
             all_backlog_bytes_max: 256 << 20,
             recent_bytes_max: 128 << 20,
             history_page: kestrel_types::PAGE_MAX,
+            oldest_rules: kestrel_types::Rules::OLDEST_SERVED,
             build: "",
         }
     }

@@ -1,11 +1,16 @@
 //! The gateway as other parts of its process use it.
 
-use crate::local_shard::{Inbox, LocalInput, Output};
+use crate::codec::{Arrival, Codec, Wakers};
+use crate::inbox::{Inbox, Input};
+use crate::locals::{LocalInput, Output};
 use crate::shared::Shared;
 use kestrel_client::{Ack, ClientError};
 use kestrel_gateway_core::Stats;
 use kestrel_net::ClusterConfig;
+use kestrel_net::rustls::{ServerConfig, ServerConnection};
 use kestrel_types::{client_wire::*, *};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -27,12 +32,48 @@ type Result<T> = std::result::Result<T, ClientError>;
 #[derive(Clone)]
 pub struct Handle {
     shared: Arc<Shared>,
-    shard: Arc<Inbox>,
+    /// Those of all loops. The last has no sockets.
+    inboxes: Arc<[Arc<Inbox>]>,
+    /// The one that it goes through.
+    own: usize,
+    pub(crate) tls: Arc<ServerConfig>,
 }
 
 impl Handle {
-    pub(crate) fn new(shared: Arc<Shared>, shard: Arc<Inbox>) -> Self {
-        Self { shared, shard }
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        inboxes: Arc<[Arc<Inbox>]>,
+        tls: Arc<ServerConfig>,
+    ) -> Self {
+        Self { shared, own: inboxes.len() - 1, inboxes, tls }
+    }
+
+    /// Hands an HTTP connection over to a poll loop. Its codec is given a handle to that loop's shard, which
+    /// stays good after the socket has closed, and the bytes that followed the request.
+    pub fn adopt(
+        &self,
+        connection: hyper::upgrade::Upgraded,
+        codec: impl FnOnce(Self, Wakers, Vec<u8>) -> Box<dyn Codec> + Send + 'static,
+    ) {
+        let Some((tcp, tls, early)) = crate::http::take_apart(connection) else { return };
+        self.adopt_socket(tcp, tls, |handle, wakers| codec(handle, wakers, early));
+    }
+
+    pub(crate) fn adopt_socket(
+        &self,
+        tcp: std::net::TcpStream,
+        tls: Option<ServerConnection>,
+        codec: impl FnOnce(Self, Wakers) -> Box<dyn Codec> + Send + 'static,
+    ) {
+        static ADOPTED: AtomicUsize = AtomicUsize::new(0);
+        let own = ADOPTED.fetch_add(1, Relaxed) % (self.inboxes.len() - 1);
+        let handle = Self { own, ..self.clone() };
+        let codec = Box::new(|wakers| codec(handle, wakers));
+        self.inboxes[own].send(Input::Coded(Arrival { tcp, tls, codec }.into()));
+    }
+
+    pub(crate) fn send(&self, input: LocalInput) {
+        self.inboxes[self.own].send(Input::Local(input));
     }
 
     /// This gateway's number.
@@ -58,6 +99,11 @@ impl Handle {
     /// How far that is behind the venue.
     pub fn behind(&self) -> Duration {
         Duration::from_millis(self.shared.status.lock().behind().0)
+    }
+
+    /// Whether the loops that serve sockets are so busy that what can wait should.
+    pub fn is_pressed(&self) -> bool {
+        self.shared.pressure.is_on(self.shared.now(), self.inboxes.len() - 1)
     }
 
     /// The time at which a recent block's requests ran, which is that of the block before.
@@ -110,7 +156,7 @@ impl Handle {
         codec::encode_into(&(expires, &*ops), &mut body);
         let answered = (REQUEST_HEAD_BYTES + body.len() <= CLIENT_FRAME_BYTES_MAX).then(|| {
             let (answer, answered) = oneshot::channel();
-            self.shard.send(LocalInput::Request { id: (key, session, seq), ops, body, answer });
+            self.send(LocalInput::Request { id: (key, session, seq), ops, body, answer });
             answered
         });
         async move {
@@ -128,14 +174,15 @@ impl Handle {
 
     /// Has a sub-account's further requests draw on its master's share of the window.
     pub fn note_master(&self, account: AccountId, master: AccountId) {
-        self.shard.send(LocalInput::SubAccount { account, master });
+        let note = || Input::Local(LocalInput::SubAccount { account, master });
+        self.inboxes.iter().for_each(|inbox| inbox.send(note()));
     }
 
     /// Asks a question, to be answered as of block `at_least` or later.
     pub async fn query(&self, at_least: BlockId, query: Query) -> QueryResult {
         let message = ToGateway::Query { id: 0, at_least, query: Box::new(query) };
         let (output, replied) = oneshot::channel();
-        self.open(&message, Output::Once(output));
+        self.open(&message, Output::Once(Some(output)));
         match (Frames { bytes: replied.await.unwrap_or_default(), ..Frames::default() }).next() {
             Some(Ok(FromGateway::Reply { result, .. })) => result.map_err(|error| match error {
                 ReadError::Query(error) => error,
@@ -157,7 +204,7 @@ impl Handle {
     /// Looks up one of an account's live Ed25519 keys.
     pub async fn watch_key(&self, account: AccountId, key: [u8; 32]) -> Result<Option<KeyWatch>> {
         let ((output, mut pipe), (life, alive)) = (Pipe::new(), watch::channel(()));
-        self.shard.send(LocalInput::Watch { account, key, output, life });
+        self.send(LocalInput::Watch { account, key, output, life });
         match pipe.next().await {
             Ok(FromGateway::Welcome(Some(key))) => {
                 Ok(Some(KeyWatch { key, alive, _connection: Arc::new(pipe) }))
@@ -171,7 +218,7 @@ impl Handle {
     fn open(&self, message: &ToGateway, output: Output) {
         let mut frames = Vec::new();
         frame::put(message, &mut frames);
-        self.shard.send(LocalInput::Open { frames, output });
+        self.send(LocalInput::Open { frames, output });
     }
 }
 
@@ -212,7 +259,7 @@ impl KeyWatch {
     }
 }
 
-/// One write of the local shard, which is whole frames.
+/// One write of a shard, which is whole frames.
 #[derive(Default)]
 struct Frames {
     bytes: Vec<u8>,
@@ -234,25 +281,41 @@ impl Frames {
     }
 }
 
-/// The reading end of a lasting connection to the local shard.
-struct Pipe {
+/// The reading end of a lasting connection to a shard.
+pub(crate) struct Pipe {
     writes: mpsc::Receiver<Vec<u8>>,
     frames: Frames,
 }
 
 impl Pipe {
     fn new() -> (Output, Self) {
-        let (output, writes) = mpsc::channel(WRITES_QUEUED);
+        Self::with_room(WRITES_QUEUED)
+    }
+
+    pub fn with_room(writes: usize) -> (Output, Self) {
+        let (output, writes) = mpsc::channel(writes);
         (Output::Stream(output), Self { writes, frames: Frames::default() })
     }
 
+    /// The block that the last item was of.
+    pub fn marker(&self) -> BlockHead {
+        self.frames.marker
+    }
+
     async fn next(&mut self) -> std::result::Result<FromGateway, Goodbye> {
+        std::future::poll_fn(|cx| self.poll_next(cx)).await
+    }
+
+    pub fn poll_next(
+        &mut self,
+        cx: &mut Context,
+    ) -> Poll<std::result::Result<FromGateway, Goodbye>> {
         loop {
             if let Some(message) = self.frames.next() {
-                return message;
+                return Poll::Ready(message);
             }
             // Only a full channel keeps a goodbye from arriving.
-            self.frames.bytes = self.writes.recv().await.ok_or(Goodbye::SlowReader)?;
+            self.frames.bytes = ready!(self.writes.poll_recv(cx)).ok_or(Goodbye::SlowReader)?;
             self.frames.read = 0;
         }
     }

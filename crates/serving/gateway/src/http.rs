@@ -1,19 +1,24 @@
 //! Serves a router, over TLS unless the address is a loopback one.
 
+use crate::draining::{Drain, unless_draining};
 use crate::listener::{FILES_MAX, has_room_for};
 use crate::seats::{Place, Seated, Seats};
 use axum::extract::{ConnectInfo, connect_info::Connected};
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::serve::{IncomingStream, Listener};
-use axum::{Router, http::StatusCode, middleware::map_response, response::Response};
+use axum::{Router, http::StatusCode, response::Response};
+use hyper::upgrade::Upgraded;
+use hyper_util::{rt::TokioIo, server::conn::auto::upgrade::downcast};
 use kestrel_net::{
-    rustls::ServerConfig, tokio_rustls::TlsAcceptor, tokio_rustls::server::TlsStream,
+    rustls::ServerConfig, rustls::ServerConnection, tokio_rustls::TlsAcceptor,
+    tokio_rustls::server::TlsStream,
 };
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECTIONS_MAX: u64 = 16_384;
 const SOCKETS_MAX: u64 = 65_536;
 
@@ -27,17 +32,22 @@ pub fn sockets_max() -> usize {
     SOCKETS_MAX.min(*FILES_MAX / 5 * 3) as usize
 }
 
-/// Starts serving on the current runtime. After `stop` it takes no new request, and the task ends
-/// once the others have their answers.
+/// Starts serving on the current runtime. After `stop` it turns new requests away, and the task ends
+/// once those have ceased and the others have their answers.
 pub fn spawn(
     listener: std::net::TcpListener,
     tls: Option<Arc<ServerConfig>>,
     router: Router,
     stop: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<()>>> {
-    listener.set_nonblocking(true)?;
-    let tcp = PlainListener { tcp: TcpListener::from_std(listener)?, seats: Seats::default() };
-    let service = router.layer(map_response(note_socket));
+    let tcp = PlainListener::new(listener)?;
+    let drain = Arc::<Drain>::default();
+    let service = router.layer(from_fn_with_state(drain.clone(), unless_draining));
+    let stop = async move {
+        stop.await;
+        drain.run().await;
+    };
+    let service = service.layer(map_response(note_socket));
     let service = service.into_make_service_with_connect_info::<Place>();
     Ok(match tls {
         None => tokio::spawn(axum::serve(tcp, service).with_graceful_shutdown(stop).into_future()),
@@ -46,6 +56,22 @@ pub fn spawn(
             tokio::spawn(axum::serve(listener, service).with_graceful_shutdown(stop).into_future())
         }
     })
+}
+
+/// A connection that has left HTTP: its socket, its TLS, and the bytes that were read after its request.
+pub(crate) fn take_apart(
+    connection: Upgraded,
+) -> Option<(std::net::TcpStream, Option<ServerConnection>, Vec<u8>)> {
+    let (seated, tls, early) = match downcast::<TokioIo<Seated>>(connection) {
+        Ok(plain) => (plain.io.into_inner(), None, plain.read_buf),
+        Err(other) => {
+            let parts =
+                downcast::<TokioIo<TlsStream<Seated>>>(other).expect("it has two listeners");
+            let (seated, tls) = parts.io.into_inner().into_inner();
+            (seated, Some(tls), parts.read_buf)
+        }
+    };
+    Some((seated.into_std().ok()?, tls, early.into()))
 }
 
 async fn note_socket(ConnectInfo(place): ConnectInfo<Place>, response: Response) -> Response {
@@ -68,9 +94,16 @@ impl Connected<IncomingStream<'_, TlsListener>> for Place {
 }
 
 /// Keeps clients from taking the files that native clients and links need.
-struct PlainListener {
+pub(crate) struct PlainListener {
     tcp: TcpListener,
     seats: Seats,
+}
+
+impl PlainListener {
+    pub fn new(listener: std::net::TcpListener) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        Ok(Self { tcp: TcpListener::from_std(listener)?, seats: Seats::default() })
+    }
 }
 
 impl Listener for PlainListener {
@@ -128,7 +161,7 @@ mod tests {
     use super::*;
     use crate::seats::IDLE_TIMEOUT;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
+    use tokio::{net::TcpStream, sync::oneshot};
 
     /// Moves the clock by hand. Left paused, it would leap whenever a socket is waited for.
     async fn pass(time: Duration) {
@@ -143,6 +176,38 @@ mod tests {
         while !answer.ends_with(b"\r\n\r\n") {
             answer.push(client.read_u8().await.unwrap());
         }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_arrives_just_after_the_stop_is_told_that_it_had_no_effect() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, (stop, stopped)) = (listener.local_addr().unwrap(), oneshot::channel());
+        let (has_stopped, notice) = oneshot::channel();
+        let stopped = async {
+            stopped.await.unwrap();
+            has_stopped.send(()).unwrap();
+        };
+        let server = spawn(listener, None, Router::new(), stopped).unwrap();
+        let mut kept_open = TcpStream::connect(address).await.unwrap();
+        ask(&mut kept_open).await;
+        stop.send(()).unwrap();
+        notice.await.unwrap();
+        // Time stands still meanwhile, since the runtime never rests.
+        tokio::time::pause();
+        let busy = tokio::spawn(async {
+            loop {
+                tokio::task::yield_now().await;
+            }
+        });
+        for mut client in [kept_open, TcpStream::connect(address).await.unwrap()] {
+            let request = "POST /exchange HTTP/1.1\r\ncontent-length: 500000\r\n\r\n";
+            client.write_all((request.to_owned() + &" ".repeat(500_000)).as_bytes()).await.unwrap();
+            let mut answer = String::new();
+            client.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("no effect"), "{answer}");
+        }
+        busy.abort();
+        server.await.unwrap().unwrap();
     }
 
     #[tokio::test]

@@ -3,28 +3,40 @@
 //! - One thread runs the uplink and the links to the replicas.
 //! - One puts the queries that may have large replies, over links of its own.
 //! - One accepts native clients, and deals them to the shards.
-//! - Each shard has a thread with its own poll loop.
-//! - HTTP has a runtime with threads of its own, and its own shard, reached through a [`Handle`].
+//! - Each shard has a thread with its own poll loop, which serves native clients and those with a [`Codec`].
+//! - HTTP has a runtime with threads of its own, and one more such loop, reached through a [`Handle`].
 
+mod codec;
+mod coded;
 mod crowding;
+mod door;
+mod draining;
 mod handle;
 mod history;
 mod http;
+mod inbox;
+mod line;
 mod links;
 mod listener;
-mod local_shard;
+mod locals;
 mod members;
+mod natives;
+mod newcomers;
+mod pressure;
 mod seats;
 mod shard_thread;
 mod shared;
 mod socket;
 mod uplink_task;
 
+pub use codec::{Codec, Ending, Phase, Wakers};
 pub use crowding::network_of;
+pub use door::Visitor;
 pub use handle::{Handle, KeyWatch, StopNotice, Subscription};
 pub use http::{sockets_max, spawn as spawn_http};
 pub use kestrel_client::{Ack, ClientError};
 pub use kestrel_gateway_core::{Counters, Latencies, Stats};
+pub use line::{Line, LineLogon};
 pub use seats::Place as HttpConnection;
 
 use anyhow::{Context, Result};
@@ -32,7 +44,8 @@ use kestrel_gateway_core::Settings;
 use kestrel_net::{
     ClusterConfig, DEFAULT_CLUSTER_FILE, Linker, NodeName, build_name, stop_request,
 };
-use shard_thread::{Mailbox, ShardThread};
+use kestrel_types::Rules;
+use shard_thread::Setup;
 use shared::Shared;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::{runtime, sync::mpsc};
@@ -49,10 +62,10 @@ pub struct GatewayArgs {
     /// Which of its gateways to run
     #[arg(long)]
     pub id: u32,
-    /// Threads for native clients [default: half the cores, from 1 to 4]
+    /// Threads for native clients and WebSockets [default: half the cores, from 1 to 4]
     #[arg(long, env = "KESTREL_GATEWAY_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: Option<u8>,
-    /// Threads for HTTP and WebSockets. As many again check a backlog of signatures [default: the cores, up to 8]
+    /// Threads for HTTP, and for subscriptions' snapshots. As many again check a backlog of signatures [default: the cores, up to 8]
     #[arg(long, env = "KESTREL_GATEWAY_HTTP_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     pub http_threads: Option<u8>,
     /// Replicas to take the feed from at once. One halves the traffic; two hide a slow replica
@@ -70,11 +83,14 @@ pub struct GatewayArgs {
     /// Output that one client may leave unread before it is dropped
     #[arg(long, env = "KESTREL_GATEWAY_BACKLOG_KIB", value_name = "KIB", default_value_t = 32 << 10)]
     pub backlog_kib: u32,
+    /// Lets tests make data of earlier rules, whose known faults then reach clients
+    #[arg(long, env = "KESTREL_GATEWAY_OLDEST_RULES", hide = true, default_value_t = Rules::OLDEST_SERVED.0)]
+    pub oldest_rules: u32,
 }
 
 /// Runs a gateway until SIGTERM, after which it sends its clients to the others. `routes` builds
-/// what it serves over HTTP, and is called within that runtime.
-pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Result<()> {
+/// what it serves over HTTP, and is called within that runtime. It may also [listen](Handle::listen).
+pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> Result<axum::Router>) -> Result<()> {
     let config = ClusterConfig::load(&args.cluster)?;
     let own = config.gateway(args.id)?.clone();
     let linker = Linker::new(&config, NodeName::Gateway(args.id))?;
@@ -86,6 +102,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
             * 1024
             * Settings::default().share_period.as_secs() as usize,
         backlog_bytes_max: args.backlog_kib as usize * 1024,
+        oldest_rules: Rules(args.oldest_rules),
         build: build_name(),
         ..Settings::default()
     };
@@ -94,40 +111,41 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> axum::Router) -> Re
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(1, 4), usize::from);
-    let gather = Duration::from_micros(args.gather_us);
-    let native_tls = (!own.address.is_loopback()).then(|| tls.clone());
-    let shards = (0..threads)
-        .map(|index| {
-            ShardThread::spawn((index, threads), shared.clone(), native_tls.clone(), gather)
-        })
-        .collect::<Result<Vec<_>, _>>()
-        .context("cannot start the threads for clients")?;
-    let stop_accepting = listener::spawn(native, shards.clone())?;
-
     let http_runtime = runtime::Builder::new_multi_thread()
         .worker_threads(args.http_threads.map_or(cores.min(8), usize::from))
         .on_thread_start(|| kestrel_net::priority::Priority::Work.take())
-        // Answers are woken from other threads, and would otherwise wait while any socket has input.
+        // Answers are woken from other threads, and would otherwise wait while any connection has input.
         .global_queue_interval(2)
         .thread_name("http")
         .enable_all()
         .build()?;
-    let (to_local, local_inbox) = mpsc::unbounded_channel();
-    let local = local_shard::spawn(threads, shared.clone(), gather, local_inbox)?;
+    let setup = Setup {
+        shared: shared.clone(),
+        tls: (!own.address.is_loopback()).then(|| tls.clone()),
+        gather: Duration::from_micros(args.gather_us),
+        threads,
+        runtime: http_runtime.handle().clone(),
+    };
+    let inboxes = (0..=threads)
+        .map(|index| shard_thread::spawn(index, setup.clone()))
+        .collect::<Result<Vec<_>, _>>()
+        .context("cannot start the threads for clients")?;
+    let shards = &inboxes[..threads];
+    let stop_accepting = listener::spawn(native, shards.to_vec())?;
     let (request, http) = http_runtime.block_on(async {
-        let router = routes(Handle::new(shared.clone(), local));
+        let router = routes(Handle::new(shared.clone(), inboxes.as_slice().into(), tls.clone()))?;
         let tls = (!own.http.is_loopback()).then_some(tls);
         anyhow::Ok((stop_request()?, http::spawn(web, tls, router, stop_request()?)?))
     })?;
 
     tracing::info!(id = args.id, address = %own.address, http = %own.http, threads, build = build_name(), "gateway started");
-    let uplink = uplink_task::run(shared.clone(), linker, uplink_inbox, shards.clone(), to_local);
+    let uplink = uplink_task::run(shared.clone(), linker, uplink_inbox, inboxes.clone());
     let stop = async {
         request.await;
         tracing::info!("stopping on request");
         stop_accepting();
         shared.stop.send_replace(true);
-        let shards: Vec<_> = shards.iter().map(Mailbox::leave).collect();
+        let shards: Vec<_> = shards.iter().map(|it| it.leave()).collect();
         let gone = async {
             for has_left in shards {
                 _ = has_left.await;

@@ -27,26 +27,40 @@ pub(crate) async fn keep_up(
     uplink: ToTask,
 ) {
     let (node, uplink) = (replica.id, &uplink);
-    loop {
+    let open = || async {
         let reached = crate::history::furthest(node);
-        match linker.connect(node, &replica.address).await {
-            Ok((reader, _writer)) if shared.members.is_removed(node, &linker) => {
+        let (reader, writer) = linker.connect(node, &replica.address).await?;
+        Ok((reached, reader, writer))
+    };
+    let mut successor = None;
+    loop {
+        let link = match successor.take() {
+            Some(link) => Ok(link),
+            None => open().await,
+        };
+        match link {
+            Ok((_, reader, _writer)) if shared.members.is_removed(node, &linker) => {
                 hear_only_history(node, reader, &linker).await;
                 sleep(ASK_REMOVED_AFTER).await;
             }
-            Ok((reader, writer)) => {
+            Ok((reached, mut reader, writer)) => {
                 tracing::info!(replica = node.0, "link up");
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
-                let Err(error) = tokio::try_join!(
-                    read(node, reached, reader, &linker, &shared, uplink),
-                    write(node, writer, queue, uplink)
-                );
+                let renewal = reader.take_renewal();
+                let Err(error) = tokio::select! {
+                    ended = read(node, reached, reader, &linker, &shared, uplink) => ended,
+                    ended = write(node, writer, queue, uplink) => ended,
+                    link = renewal.successor(open) => {
+                        successor = Some(link);
+                        Err(io::Error::other("a newer link takes its place"))
+                    }
+                };
                 _ = uplink.send(UplinkInput::Down(node));
                 shared.members.lose(node, &linker);
                 tracing::warn!(replica = node.0, %error, "link down");
-                // Most likely a certificate has changed, and then all links end at once.
-                if error.kind() == io::ErrorKind::PermissionDenied {
+                // If certificates were retired, all links have ended at once.
+                if successor.is_some() || error.kind() == io::ErrorKind::PermissionDenied {
                     continue;
                 }
             }
@@ -96,7 +110,6 @@ async fn write(
             let reply = FromReplica::Reply { id, result: Err(QueryError::Unavailable) };
             _ = uplink.send(UplinkInput::Replica(node, reply));
         }
-        ToReplica::Distances(_) if writer.version < kestrel_types::LinkVersion(5) => {}
         message => writer.queue(&message),
     };
     while let Some(message) = queue.recv().await {

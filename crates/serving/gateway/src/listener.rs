@@ -1,6 +1,6 @@
 //! Accepts native clients, and deals them to the shards in turn.
 
-use crate::shard_thread::Mailbox;
+use crate::inbox::{Inbox, Input};
 use anyhow::{Context, Result};
 use kestrel_net::Address;
 use rustix::process::{Resource, getrlimit};
@@ -11,7 +11,7 @@ use std::{
     io,
     net::{Shutdown, TcpListener},
     os::fd::AsRawFd,
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     thread,
 };
 
@@ -49,14 +49,14 @@ pub(crate) fn bind(address: &Address) -> Result<TcpListener> {
 }
 
 /// Returns a function that stops it, so that later clients try another gateway at once.
-pub(crate) fn spawn(listener: TcpListener, shards: Vec<Mailbox>) -> io::Result<impl FnOnce()> {
+pub(crate) fn spawn(listener: TcpListener, shards: Vec<Arc<Inbox>>) -> io::Result<impl FnOnce()> {
     let socket = Socket::from(listener.try_clone()?);
     let accept = move || {
         kestrel_net::priority::Priority::Relay.take();
         let mut warned: Option<Instant> = None;
         for (stream, shard) in listener.incoming().zip(shards.iter().cycle()) {
             match stream.and_then(|stream| stream.set_nonblocking(true).map(|()| stream)) {
-                Ok(stream) if has_room_for(&stream) => shard.adopt(stream),
+                Ok(stream) if has_room_for(&stream) => shard.send(Input::Client(stream)),
                 Ok(_) if warned.is_some_and(|at| at.elapsed() < WARN_EVERY) => {}
                 Ok(_) => {
                     tracing::warn!("turning clients away: raise the limit on open files");

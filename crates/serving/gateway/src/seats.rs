@@ -2,7 +2,7 @@
 //!
 //! When there are too many, or their unfinished requests take too much memory, the one that has
 //! been at its request or idle for longest gives way. So holding connections keeps nobody out.
-//! A WebSocket needs no seat: its route counts it, bounds its memory and ends it when it falls silent.
+//! A WebSocket needs no seat: its route counts it and bounds its memory, and its loop ends it when it falls silent.
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -36,7 +36,6 @@ struct Seat {
 #[derive(Default)]
 struct Fate {
     has_given_way: AtomicBool,
-    is_socket: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -89,7 +88,7 @@ impl Seats {
         let seat = Seat { since, unanswered_bytes: 0, fate: fate.clone() };
         let place = Place(self.clone(), room.seats.insert(seat), peer);
         let timer = Box::pin(sleep(IDLE_TIMEOUT));
-        Seated { tcp, place, is_socket: false, fate, moved_at: since, timer }
+        Seated { tcp, _taken: Taken(place.clone()), place, fate, moved_at: since, timer }
     }
 }
 
@@ -104,9 +103,7 @@ impl Place {
     }
 
     pub(crate) fn give_up_for_socket(&self) {
-        if let Some(seat) = self.0.0.lock().clear(self.1) {
-            seat.fate.is_socket.store(true, SeqCst);
-        }
+        self.0.0.lock().clear(self.1);
     }
 
     fn change(&self, change: impl FnOnce(&mut Seat)) {
@@ -118,18 +115,27 @@ impl Place {
 pub(crate) struct Seated {
     tcp: TcpStream,
     pub place: Place,
-    /// Set once the answer that opens a WebSocket is written.
-    is_socket: bool,
+    _taken: Taken,
     fate: Arc<Fate>,
     moved_at: Instant,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Seated {
+    /// The first byte that a read will give.
+    pub async fn peek(&self) -> io::Result<u8> {
+        let mut byte = [0];
+        self.tcp.peek(&mut byte).await.map(|_| byte[0])
+    }
+
+    /// For a poll loop.
+    pub fn into_std(self) -> io::Result<std::net::TcpStream> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        self.tcp.into_std()
+    }
+
     fn pass<T>(&mut self, cx: &mut Context, io: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        if self.is_socket {
-            return io;
-        }
         self.fate.waker.register(cx.waker());
         if self.fate.has_given_way.load(SeqCst) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
@@ -142,9 +148,13 @@ impl Seated {
     }
 }
 
-impl Drop for Seated {
+/// Frees a seat when it is dropped.
+struct Taken(Place);
+
+impl Drop for Taken {
     fn drop(&mut self) {
-        self.place.0.0.lock().clear(self.place.1);
+        let Place(seats, key, _) = &self.0;
+        seats.0.lock().clear(*key);
     }
 }
 
@@ -156,7 +166,7 @@ impl AsyncRead for Seated {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         let read = Pin::new(&mut self.tcp).poll_read(cx, buffer);
-        if let (count @ 1.., false) = (buffer.filled().len() - before, self.is_socket) {
+        if let count @ 1.. = buffer.filled().len() - before {
             self.place.change(|seat| {
                 if seat.unanswered_bytes == 0 {
                     seat.since = Instant::now();
@@ -184,13 +194,8 @@ impl AsyncWrite for Seated {
         pieces: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.tcp).poll_write_vectored(cx, pieces);
-        if written.is_ready() && !self.is_socket {
+        if written.is_ready() {
             self.place.change(|seat| (seat.since, seat.unanswered_bytes) = (Instant::now(), 0));
-            self.is_socket = self.fate.is_socket.load(SeqCst);
-            if self.is_socket {
-                #[cfg(target_os = "linux")]
-                let _ = socket2::SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
-            }
         }
         self.pass(cx, written)
     }

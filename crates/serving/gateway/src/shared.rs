@@ -1,6 +1,6 @@
 //! What a gateway's threads have in common.
 
-use crate::{members::Reports, uplink_task::UplinkInput};
+use crate::{members::Reports, pressure::Pressure, uplink_task::UplinkInput};
 use kestrel_gateway_core::{Settings, Shard, Stats};
 use kestrel_net::ClusterConfig;
 use kestrel_types::{BlockHead, client_wire::ClusterStatus};
@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     /// The last [`BLOCKS_KEPT`] of those, newest first.
     pub recent_blocks: Mutex<VecDeque<BlockHead>>,
     pub members: Reports,
+    pub pressure: Pressure,
     /// Since the start, and since the last log line.
     pub stats: Mutex<(Stats, Stats)>,
     /// Set when the gateway is to stop, which it does once nobody watches this.
@@ -49,6 +50,7 @@ impl Shared {
             blocks,
             recent_blocks,
             members,
+            pressure: Pressure::default(),
             stats,
             stop,
             started,

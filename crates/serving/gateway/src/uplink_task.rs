@@ -2,7 +2,7 @@
 
 mod reader;
 
-use crate::{links, shard_thread::Mailbox, shared::Shared};
+use crate::{inbox::Inbox, links, shared::Shared};
 use kestrel_gateway_core::{Counters, ToShard, ToUplink, Uplink, UplinkEffect};
 use kestrel_net::{Linker, ReplicaConfig};
 use kestrel_types::{Chunk, NodeId, Unsupported, node_wire::*};
@@ -34,8 +34,7 @@ struct Task {
     uplink: Uplink,
     diallers: BTreeMap<NodeId, (ReplicaConfig, JoinHandle<()>)>,
     links: BTreeMap<NodeId, mpsc::Sender<ToReplica>>,
-    shards: Vec<Mailbox>,
-    local: mpsc::UnboundedSender<ToShard>,
+    shards: Vec<Arc<Inbox>>,
     own: ToTask,
     /// Takes the queries that nothing urgent waits for, unless this is it.
     reader: Option<ToTask>,
@@ -46,15 +45,14 @@ pub(crate) async fn run(
     shared: Arc<Shared>,
     linker: Linker,
     mut inbox: mpsc::UnboundedReceiver<UplinkInput>,
-    shards: Vec<Mailbox>,
-    local: mpsc::UnboundedSender<ToShard>,
+    shards: Vec<Arc<Inbox>>,
 ) -> Unsupported {
     tokio::spawn(log_stages(shared.clone()));
     tokio::spawn(watch_cluster_file(shared.clone(), linker.clone()));
     let uplink = Uplink::new(shared.now(), shared.id, &[], shared.settings);
     let (diallers, links) = (BTreeMap::new(), BTreeMap::new());
     let (own, reader) = (shared.to_uplink.clone(), None);
-    let mut task = Task { shared, linker, uplink, diallers, links, shards, local, own, reader };
+    let mut task = Task { shared, linker, uplink, diallers, links, shards, own, reader };
     task.reader = Some(reader::spawn(&task).expect("a thread can be started"));
     task.set_replicas(task.shared.config.replicas.clone());
     let loads = kestrel_net::priority::Loads::watch(JOBS).unwrap_or_default();
@@ -156,10 +154,7 @@ impl Task {
                 }
             }
             UplinkEffect::Redial(node) => drop(self.links.remove(&node)),
-            UplinkEffect::Shard(index, message) => match self.shards.get(index) {
-                Some(shard) => shard.post(message),
-                None => _ = self.local.send(message),
-            },
+            UplinkEffect::Shard(index, message) => self.shards[index].post(message),
             UplinkEffect::Broadcast(message) => {
                 self.shards.iter().for_each(|shard| shard.post(message.clone()));
                 match &message {
@@ -170,7 +165,6 @@ impl Task {
                     ToShard::FeedStart(block) => tracing::info!(?block, "feed started"),
                     _ => {}
                 }
-                _ = self.local.send(message);
             }
         }
     }

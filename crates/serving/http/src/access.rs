@@ -4,7 +4,7 @@ use crate::error::{ApiError, Result};
 use crate::{Api, Hex, TokenKind, exchange::Scope, shares::Party, tokens, venue::ask};
 use axum::extract::{ConnectInfo, FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
-use kestrel_gateway::{HttpConnection, KeyWatch};
+use kestrel_gateway::{Handle, HttpConnection, KeyWatch};
 use kestrel_types::*;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{net::IpAddr, net::SocketAddr, sync::Arc};
@@ -63,14 +63,19 @@ pub struct Sender {
     pub party: Party,
     /// What gave it that scope. It may have been revoked, even while the action was on its way.
     token: Option<tokens::Name>,
+    /// Which unbound actions it may bring for that scope.
+    pub may_bring: TokenKind,
 }
 
 impl Sender {
-    fn new(scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
-        let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
-            parts.extensions.get().expect("a gateway serves these routes");
-        let party = Party::of(scope, connection.peer(), forwarded_for(&parts.headers));
-        Self { scope, party, token }
+    fn new(api: &Api, scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
+        let is_local = || api.account_data.scope_of(&parts.headers) == Scope::Any;
+        let may_bring = match (scope, token) {
+            (Scope::Account(_), Some((_, key))) => TokenKind::of_key(PublicKey::Ed25519(key)),
+            (Scope::Any, Some(_)) if !is_local() => api.operators_tokens,
+            _ => TokenKind::Trade,
+        };
+        Self { scope, party: party_of(scope, parts), token, may_bring }
     }
 
     /// A sub-account's token draws on its master's share. While nobody can say whose it is, it has its own.
@@ -81,12 +86,6 @@ impl Sender {
             self.party = Party::Known(Scope::Account(master));
         }
         self
-    }
-
-    /// The kind of its token, if that is a customer's.
-    pub fn token_kind(&self) -> Option<TokenKind> {
-        let (_, key) = self.token.filter(|_| matches!(self.scope, Scope::Account(_)))?;
-        Some(TokenKind::of_key(PublicKey::Ed25519(key)))
     }
 
     /// Whether it has its scope from a token that counts no more.
@@ -109,9 +108,15 @@ fn forwarded_for(headers: &HeaderMap) -> Option<IpAddr> {
     last.parse().map(|it: SocketAddr| it.ip()).or(last.trim_matches(['[', ']']).parse()).ok()
 }
 
+fn party_of(scope: Scope, parts: &Parts) -> Party {
+    let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
+        parts.extensions.get().expect("a gateway serves these routes");
+    Party::of(scope, connection.peer(), forwarded_for(&parts.headers))
+}
+
 /// What a caller is until its token has been looked up.
 fn stranger(parts: &Parts) -> Party {
-    Sender::new(Scope::Named, None, parts).party
+    party_of(Scope::Named, parts)
 }
 
 async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<tokens::Name>> {
@@ -138,7 +143,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             api: api.clone(),
             sight,
             has_read_as_owner: Arc::default(),
-            sender: Sender::new(scope, token, parts).of_customer(api).await,
+            sender: Sender::new(api, scope, token, parts).of_customer(api).await,
         })
     }
 }
@@ -157,7 +162,7 @@ impl FromRequestParts<Arc<Api>> for Sender {
                     live => live.map(|_| Scope::Any)?,
                 }
             }
-            Some((account, key)) if api.venue.present_rules().await?.shares_addresses() => {
+            Some((account, key)) => {
                 let (account, key) = (Some(account), PublicKey::Ed25519(key));
                 let is_new = api.venue.directory.known(account, key).is_none();
                 let _permit = is_new.then(|| api.strangers.take(stranger(parts))).transpose()?;
@@ -165,9 +170,8 @@ impl FromRequestParts<Arc<Api>> for Sender {
                 let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
                 Scope::Account(key.account)
             }
-            _ => Scope::Named,
         };
-        Ok(Self::new(scope, token, parts).of_customer(api).await)
+        Ok(Self::new(api, scope, token, parts).of_customer(api).await)
     }
 }
 
@@ -197,7 +201,7 @@ impl Caller {
         let (Sight::Token(pass, _), venue) = (&self.sight, &self.api.venue) else {
             return Err(ApiError::Hidden);
         };
-        if program == AccountId::VENUE || !venue.rules().await?.has_owners() {
+        if program == AccountId::VENUE {
             return Err(ApiError::Hidden);
         }
         self.has_read_as_owner.store(true, Relaxed);
@@ -206,6 +210,18 @@ impl Caller {
             Err(error) if !matches!(error.of_query(), Some(QueryError::Rejected(_))) => Err(error),
             _ => Err(ApiError::Hidden),
         }
+    }
+
+    /// Its token's key in the token's own account, or the copy of that in a sub-account.
+    pub async fn token_in(&self, account: AccountId) -> Option<KeyId> {
+        let (Sight::Token(pass, (own, key)), venue) = (&self.sight, &self.api.venue) else {
+            return None;
+        };
+        if *own == account {
+            return Some(pass.key.id);
+        }
+        venue.master_of(account).await.ok()?.filter(|master| master == own)?;
+        Some(venue.key(Some(account), PublicKey::Ed25519(*key)).await.ok()??.id)
     }
 
     /// A gateway that shows every account still shows nobody else a program's storage.
@@ -283,6 +299,12 @@ impl Caller {
             }
         }
         Ok(())
+    }
+
+    /// A watch of its token, if it has one, for what is read through another handle than the venue's.
+    pub async fn watch_through(&self, handle: &Handle) -> Result<Option<KeyWatch>> {
+        let Sight::Token(_, (account, key)) = self.sight else { return Ok(None) };
+        handle.watch_key(account, key).await?.ok_or(ApiError::BadToken).map(Some)
     }
 
     /// Waits until the caller's token, if it has one, counts no more.

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 /// A call, for sending or for a dry run.
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct CallWire {
     program: Option<AccountId>,
     code: Option<HexBytes>,
@@ -56,9 +56,6 @@ impl CallWire {
         }
         let call = self.without_args()?;
         let schema = match &call.target {
-            _ if !venue.rules().await?.has_owners() => {
-                return invalid("`args` needs the venue's rules 5.");
-            }
             Target::Program(id) => {
                 ask!(venue, Query::Schema(*id), Reply::Schema { text, .. } => text)?.1
             }

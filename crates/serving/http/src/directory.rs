@@ -96,7 +96,7 @@ impl Venue {
         (account, nonce): Signing,
         address: PublicKey,
     ) -> Result<Option<KeyInfo>> {
-        match account.is_none() && self.rules().await?.finds_used_nonces() {
+        match account.is_none() {
             true => self.sole_holder(address, Some(Among::Signed(nonce))).await,
             false => self.key(account, address).await,
         }
@@ -117,11 +117,8 @@ impl Venue {
         Ok(ask!(self, Query::Keys(account), Reply::Keys(it) => it)?.1)
     }
 
-    /// An account's status, sub-accounts and agents. Before rules 5 it has none.
+    /// An account's status, sub-accounts and agents.
     pub async fn profile(&self, account: AccountId) -> Result<AccountProfile> {
-        if !self.rules().await?.has_sub_accounts() {
-            return Ok(AccountProfile::default());
-        }
         Ok(ask!(self, Query::Profile(account), Reply::Profile(it) => it)?.1)
     }
 
@@ -168,11 +165,10 @@ impl Venue {
         }
     }
 
-    /// Under earlier rules an address has one account, which this gives whatever `among` says.
     async fn holder(&self, key: PublicKey, among: Option<Among>) -> Result<Option<KeyInfo>> {
         let query = match among {
-            Some(among) if self.rules().await?.shares_addresses() => Query::Holder { key, among },
-            _ => Query::Key { account: None, key },
+            Some(among) => Query::Holder { key, among },
+            None => Query::Key { account: None, key },
         };
         match ask!(self, query, Reply::Key(it) => it) {
             Err(error) if error.rejection() == Some(Reject::UnknownKey) => Ok(None),

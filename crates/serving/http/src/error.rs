@@ -45,10 +45,16 @@ pub enum ApiError {
         .0.name()
     )]
     NeedsToken(TokenKind),
+    #[error(
+        "This socket has logged on with another wallet or account. Give each a socket of its own. This \
+         attempt had no effect."
+    )]
+    OtherWallet,
     #[error("Too many requests are waiting; this one had no effect.")]
     Busy,
     #[error(
-        "Too many of this signer's nonces lie in the future; set its clock. This had no effect."
+        "Too many of this signer's nonces lie in the future; set its clock. This action has not run, \
+         but may yet. Send the same body again until it is answered."
     )]
     Early,
     #[error("The answer may lie before {0}, and the venue has kept such things only since then.")]
@@ -107,12 +113,10 @@ impl ApiError {
             Self::Malformed(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Self::NotNow(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::Invalid(_) | Self::NotKept(_) | Self::TooMany(_) => StatusCode::BAD_REQUEST,
-            Self::Hidden => StatusCode::FORBIDDEN,
+            Self::Hidden | Self::OtherWallet => StatusCode::FORBIDDEN,
             Self::BadToken | Self::RevokedToken | Self::NeedsToken(_) => StatusCode::UNAUTHORIZED,
-            Self::Busy | Self::Early | Self::TooManyFollowed | Self::Behind => {
-                StatusCode::TOO_MANY_REQUESTS
-            }
-            Self::BeforeRestore | Self::Venue(ClientError::InDoubt(_)) => {
+            Self::Busy | Self::TooManyFollowed | Self::Behind => StatusCode::TOO_MANY_REQUESTS,
+            Self::BeforeRestore | Self::Early | Self::Venue(ClientError::InDoubt(_)) => {
                 StatusCode::GATEWAY_TIMEOUT
             }
             Self::Venue(ClientError::Read(ReadError::Query(

@@ -1,6 +1,6 @@
 //! Bytes as `0x` text.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error, de::Visitor};
 
 const ADDRESS_BYTES: usize = 20;
 /// Of the longest, which has 32 bytes.
@@ -41,8 +41,23 @@ impl<const N: usize> Serialize for Hex<N> {
 
 impl<'de, const N: usize> Deserialize<'de> for Hex<N> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (text, mut bytes) = (String::deserialize(deserializer)?, [0; N]);
-        let (mut digits, mut padded) = (digits(&text).as_bytes(), [b'0'; DIGITS_MAX]);
+        deserializer.deserialize_str(Digits)
+    }
+}
+
+/// Reads them where they lie.
+struct Digits<const N: usize>;
+
+impl<const N: usize> Visitor<'_> for Digits<N> {
+    type Value = Hex<N>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a string")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Hex<N>, E> {
+        let mut bytes = [0; N];
+        let (mut digits, mut padded) = (digits(text).as_bytes(), [b'0'; DIGITS_MAX]);
         if N != ADDRESS_BYTES && digits.len() < 2 * N {
             padded[2 * N - digits.len()..2 * N].copy_from_slice(digits);
             digits = &padded[..2 * N];
@@ -50,9 +65,9 @@ impl<'de, const N: usize> Deserialize<'de> for Hex<N> {
         // The first has no branch for each digit, and the second says what is wrong.
         if !base16ct::mixed::decode(digits, &mut bytes).is_ok_and(|it| it.len() == N) {
             hex::decode_to_slice(digits, &mut bytes)
-                .map_err(|error| D::Error::custom(format!("expected {N} bytes in hex: {error}")))?;
+                .map_err(|error| E::custom(format!("expected {N} bytes in hex: {error}")))?;
         }
-        Ok(Self(bytes))
+        Ok(Hex(bytes))
     }
 }
 

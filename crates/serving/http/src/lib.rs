@@ -9,12 +9,14 @@ mod coins;
 mod directory;
 mod error;
 mod exchange;
+mod firm_limits;
 #[cfg(fuzzing)]
 mod fuzzing;
 mod gather;
 mod hex_text;
 mod info;
 mod json;
+mod pages;
 mod past;
 mod progress;
 mod shapes;
@@ -71,7 +73,7 @@ const FOLLOWED_ORDERS_MAX: usize = 1_000_000;
 const UNREAD_BYTES_MAX: usize = 256 << 20;
 /// Subscriptions of all callers that have a coin or a cursor checked at once.
 const CHECKS_MAX: usize = 64;
-/// Sockets whose wallets have tables, of 52 KiB each. The others' signatures are recovered.
+/// Wallets that have tables, of 52 KiB each. The others' signatures are recovered.
 const TABLES_MAX: usize = 4_096;
 
 struct Api {
@@ -79,6 +81,7 @@ struct Api {
     broadcasts: ws::Broadcasts,
     public_reads: info::PublicReads,
     account_data: AccountData,
+    operators_tokens: TokenKind,
     tokens: tokens::Tokens,
     /// Requests that wait to learn whose their token is.
     strangers: Shares,
@@ -100,13 +103,15 @@ struct Api {
     subscription_checks: Semaphore,
 }
 
-/// Serves `/info`, `/exchange` and `/ws`, also under `/t/TOKEN`.
-pub fn router(handle: Handle, account_data: AccountData) -> Router {
+/// Serves `/info`, `/exchange` and `/ws`, also under `/t/TOKEN`. The operator's tokens count as tokens of
+/// the given kind for every account.
+pub fn router(handle: Handle, account_data: AccountData, operators_tokens: TokenKind) -> Router {
     let api = Api {
         venue: Venue::new(handle),
         broadcasts: ws::Broadcasts::start(),
         public_reads: <_>::default(),
         account_data,
+        operators_tokens,
         tokens: tokens::Tokens::default(),
         strangers: Shares::new(STRANGERS_MAX),
         reads: Shares::new(READS_MAX),
@@ -152,17 +157,11 @@ async fn post_exchange(
     if action.takes_lease() {
         return invalid("A cancel on disconnect must be posted on the socket that it is to watch.");
     }
-    let outcome = match action.runtime() {
-        Some(other) => {
-            let task = other.spawn(async move { action.run(&api, <_>::default()).await });
-            task.await.expect("a panic ends the process")
-        }
-        None => {
-            // Like a socket's action, it keeps its ticket while it waits for a thread, so that a backlog shows.
-            tokio::task::yield_now().await;
-            action.run(&api, <_>::default()).await
-        }
-    };
+    if action.is_checked_on_the_spot() {
+        // It keeps its ticket while it waits for a thread, so that a backlog shows.
+        tokio::task::yield_now().await;
+    }
+    let outcome = action.run(&api, None, <_>::default()).await;
     let body = Box::<str>::from(outcome?.body);
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
@@ -172,8 +171,5 @@ async fn open_socket(caller: Caller, request: Request) -> Result<Response> {
     ws::check_can_serve(&caller.api.venue)?;
     let permit = caller.api.sockets.take(caller.sender.party)?;
     let bytes = if is_public { PUBLIC_MESSAGE_BYTES_MAX } else { REQUEST_BYTES_MAX };
-    ws::open(request, async move |socket| {
-        ws::serve(caller, socket, bytes).await;
-        drop(permit);
-    })
+    ws::open(request, caller, permit, bytes)
 }

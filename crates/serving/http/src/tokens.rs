@@ -3,7 +3,7 @@
 //! A token is the secret of a read-only key, and the venue has only the public half. So no log,
 //! backup or replica holds a token, and a gateway only while it reads the request's path.
 //!
-//! The key of a read token or an owner token has a fixed beginning and then a hash of the token, in place
+//! The key of any but a trade token has a fixed beginning and then a hash of the token, in place
 //! of a public half. So lists can tell the kinds apart, and no token leads to one of another kind.
 
 use crate::error::{ApiError, Result};
@@ -26,16 +26,20 @@ pub type Name = (AccountId, [u8; 32]);
 /// Which of its account's unbound actions a token lets in. Each can do all that those before it can.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TokenKind {
-    /// None.
+    /// None. The operator's tokens count as this kind, except in a sandbox.
     Read,
-    /// Those that move no money and grant no right. The operator's tokens are of this kind.
+    /// Those that move no money and grant no right.
     Trade,
+    /// The same. A socket that it opens also needs only one logon, and then no signature for its orders. That
+    /// spares a gateway a third of its work, but whoever can write to such a socket can trade. So it is for
+    /// makers who reach the gateway over TLS, with nothing in between. See `journal/one-logon-for-a-socket.md`.
+    Logon,
     /// All.
     Owner,
 }
 
 impl TokenKind {
-    const ALL: [Self; 3] = [Self::Read, Self::Trade, Self::Owner];
+    const ALL: [Self; 4] = [Self::Read, Self::Trade, Self::Logon, Self::Owner];
 
     /// The least kind that can do what is asked for.
     pub fn asked(trade: bool, owner: bool) -> Self {
@@ -57,6 +61,7 @@ impl TokenKind {
         match self {
             Self::Read => "read",
             Self::Trade => "trade",
+            Self::Logon => "logon",
             Self::Owner => "owner",
         }
     }
@@ -65,6 +70,7 @@ impl TokenKind {
         match self {
             Self::Read => Some(b"kestrel\x01"),
             Self::Trade => None,
+            Self::Logon => Some(b"kestrel\x02"),
             Self::Owner => Some(b"kestrel\0"),
         }
     }
@@ -87,6 +93,7 @@ impl Token {
         let (kind, secret) = match rest.split_once('-') {
             None => (TokenKind::Trade, rest),
             Some(("read", secret)) => (TokenKind::Read, secret),
+            Some(("logon", secret)) => (TokenKind::Logon, secret),
             Some(("owner", secret)) => (TokenKind::Owner, secret),
             Some(_) => return None,
         };

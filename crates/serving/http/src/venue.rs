@@ -3,6 +3,7 @@
 use crate::directory::{Directory, account_address};
 use crate::error::{ApiError, Result, invalid};
 use crate::info::{Days, RecentDays};
+use crate::pages::Pages;
 use crate::past::FirstSizes;
 use crate::progress::{Progress, Reads};
 use crate::shares::{Party, Share, Shares};
@@ -21,10 +22,7 @@ const LONG_LISTS_MAX: usize = 4;
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Look-ups of signers and listings at once. Thousands of actions could otherwise take all places for queries.
 const LOOK_UPS_MAX: usize = 1_024;
-/// Reads of one account's archive at once. Each is a connection of its own to the gateway's logic,
-/// which would otherwise let others wait behind all of them.
-const PAGES_MAX: usize = 32;
-/// Accounts share those places if their numbers are equal modulo this.
+/// Accounts share their [`Pages`] and their [`Pen`] if their numbers are equal modulo this.
 const PAGE_QUEUES: usize = 1_024;
 /// Levels on each side of a book.
 pub const BOOK_DEPTH: u32 = 20;
@@ -95,7 +93,7 @@ pub struct Venue {
     pub first_sizes: FirstSizes,
     pub long_lists: Shares,
     look_ups: Arc<Semaphore>,
-    pages: Vec<Arc<Semaphore>>,
+    pages: Vec<Pages>,
     pens: Vec<Pen>,
 }
 
@@ -116,7 +114,7 @@ impl Venue {
             long_lists: Shares::new(LONG_LISTS_MAX),
             look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
             pens: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pen::default())),
-            pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Semaphore::new(PAGES_MAX).into())),
+            pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pages::default())),
         }
     }
 
@@ -150,18 +148,23 @@ impl Venue {
     }
 
     async fn query_from(&self, block: BlockId, query: Query) -> Result<(BlockHead, Reply)> {
-        let _turn = match query {
+        let pages = match query {
             Query::Activity { account, .. }
             | Query::Stories { account, .. }
             | Query::History { stream: Stream::Account(account), .. } => {
-                Some(turn_at(&self.pages[account.0 as usize % PAGE_QUEUES]).await?)
+                Some(&self.pages[account.0 as usize % PAGE_QUEUES])
             }
             _ => None,
+        };
+        let _turn = match pages {
+            Some(pages) => Some(in_time(pages.turn(&query)).await?),
+            None => None,
         };
         let (start, at_least) = (Instant::now(), block.max(*self.newest.lock()));
         loop {
             match self.handle.query(at_least, query.clone()).await {
                 Ok((head, reply)) => {
+                    pages.inspect(|it| it.note(&query, reply.rows()));
                     let mut newest = self.newest.lock();
                     *newest = head.id.max(*newest);
                     return Ok((head, reply));
@@ -277,24 +280,6 @@ impl Venue {
         }
     }
 
-    /// The rules in force now, for deciding whether an action has to name its account. A gateway that
-    /// was paused or cut off has yet to hear of an activation, so until there is one the replicas are asked.
-    pub async fn present_rules(&self) -> Result<Rules> {
-        let heard = self.rules().await?;
-        if heard.shares_addresses() {
-            return Ok(heard);
-        }
-        let (_turn, start) = (self.look_up_turn().await?, Instant::now());
-        let (_, rules) = ask!(self, Query::Rules, Reply::Rules(it) => it)?;
-        while self.rules().await? < rules {
-            if start.elapsed() > PATIENCE {
-                return Err(ClientError::Read(QueryError::Unavailable.into()).into());
-            }
-            tokio::time::sleep(RETRY_GAP).await;
-        }
-        Ok(rules)
-    }
-
     /// Gives a refusal that the rules `heard` may have caused, unless this gateway may have missed an
     /// activation. The same action may then have run through another.
     pub async fn confirm_refusal(&self, heard: Rules, refusal: ApiError) -> ApiError {
@@ -314,13 +299,12 @@ impl Venue {
 
     /// A turn at the gateway's memory.
     pub async fn long_list_turn(&self, party: Party) -> Result<Share> {
-        let waited = tokio::time::timeout(TURN_PATIENCE, self.long_lists.wait(party));
-        waited.await.or(Err(ApiError::Busy))
+        in_time(self.long_lists.wait(party)).await
     }
 
     /// A turn to look up what no cache has. An earlier turn may have brought it meanwhile.
     pub async fn look_up_turn(&self) -> Result<OwnedSemaphorePermit> {
-        turn_at(&self.look_ups).await
+        in_time(self.look_ups.clone().acquire_owned()).await?.or(Err(ApiError::Busy))
     }
 
     /// The best bids and asks, each level with its number of orders, as of a block or later.
@@ -352,9 +336,8 @@ impl Venue {
     }
 }
 
-async fn turn_at(places: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    let waited = tokio::time::timeout(TURN_PATIENCE, places.clone().acquire_owned());
-    waited.await.ok().and_then(|it| it.ok()).ok_or(ApiError::Busy)
+async fn in_time<T>(turn: impl Future<Output = T>) -> Result<T> {
+    tokio::time::timeout(TURN_PATIENCE, turn).await.or(Err(ApiError::Busy))
 }
 
 /// Rows that keep a turn until they are dropped.

@@ -142,6 +142,13 @@ impl ClusterConfig {
         found.with_context(|| format!("the cluster file has no replica {id}"))
     }
 
+    /// How many replicas have this one's host, counting itself.
+    pub fn on_host_of(&self, id: NodeId) -> usize {
+        let Ok(ReplicaConfig { address: own, .. }) = self.replica(id) else { return 1 };
+        let shares = |it: &Address| it.host == own.host || it.is_loopback() && own.is_loopback();
+        self.replicas.iter().filter(|it| shares(&it.address)).count()
+    }
+
     /// The replicas that may have been promoted in place of one that the file no longer lists.
     pub fn successors(&self) -> Vec<NodeId> {
         let is_gone = |name: &NodeName| match name {

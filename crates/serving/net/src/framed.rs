@@ -1,5 +1,6 @@
 //! Framed messages over asynchronous streams.
 
+use crate::renewal::{NOTICE, Renewal, Showing};
 use bytes::{Buf, Bytes, BytesMut};
 use kestrel_types::{LinkMessage, LinkVersion, frame};
 use std::{future, io, pin::Pin, time::Duration};
@@ -15,6 +16,7 @@ pub struct FrameReader<R> {
     stream: R,
     buffer: BytesMut,
     pub(crate) lapse: Lapse,
+    pub(crate) renewal: Renewal,
     /// The longest frame that it accepts.
     pub bytes_max: usize,
     /// How long a read waits for any byte, before it fails with [`io::ErrorKind::TimedOut`].
@@ -30,9 +32,24 @@ pub struct FrameReader<R> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads frames of at most `bytes_max` from `stream`.
     pub fn new(stream: R, bytes_max: usize, version: LinkVersion) -> Self {
-        let lapse = Box::pin(future::pending());
+        let (lapse, renewal) = (Box::pin(future::pending()), Renewal::default());
         let (buffer, silence_max, caller_address, is_visit) = Default::default();
-        Self { stream, buffer, lapse, bytes_max, silence_max, version, caller_address, is_visit }
+        Self {
+            stream,
+            buffer,
+            lapse,
+            renewal,
+            bytes_max,
+            silence_max,
+            version,
+            caller_address,
+            is_visit,
+        }
+    }
+
+    /// What tells when to replace the link. It can be taken once.
+    pub fn take_renewal(&mut self) -> Renewal {
+        Renewal { own: self.renewal.own.take(), notice: self.renewal.notice.clone() }
     }
 
     /// The next frame's body. The end of the stream is an error. So is the end of the other end's
@@ -42,7 +59,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             let body = frame::first(&self.buffer, self.bytes_max).map_err(invalid)?;
             if let Some(length) = body.map(<[u8]>::len) {
                 self.buffer.advance(frame::HEADER_BYTES);
-                return Ok(self.buffer.split_to(length).freeze());
+                let body = self.buffer.split_to(length).freeze();
+                if body != NOTICE {
+                    return Ok(body);
+                }
+                self.renewal.notice.notify_one();
+                continue;
             }
             self.buffer.reserve(READ_BYTES_MIN);
             let count = tokio::select! {
@@ -75,10 +97,11 @@ async fn pass(time: Option<Duration>) {
 }
 
 /// Writes frames, gathering them until a flush.
-#[derive(Debug)]
 pub struct FrameWriter<W> {
     stream: W,
     buffer: Vec<u8>,
+    /// Set at the end that was dialled, until it has told of a new certificate.
+    pub(crate) showing: Option<Showing>,
     /// The version in which messages leave.
     pub version: LinkVersion,
 }
@@ -86,7 +109,7 @@ pub struct FrameWriter<W> {
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Writes frames to `stream`.
     pub fn new(stream: W, version: LinkVersion) -> Self {
-        Self { stream, buffer: Vec::new(), version }
+        Self { stream, buffer: Vec::new(), showing: None, version }
     }
 
     /// Adds a message to the next flush.
@@ -106,6 +129,9 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Writes all that is queued. If this is cancelled, the stream is no longer usable.
     pub async fn flush(&mut self) -> io::Result<()> {
+        if self.showing.take_if(Showing::has_new_certificate).is_some() {
+            frame::put_with(&mut self.buffer, |out| out.extend_from_slice(NOTICE));
+        }
         self.stream.write_all(&self.buffer).await?;
         self.buffer.clear();
         self.stream.flush().await

@@ -4,6 +4,7 @@
 
 use crate::credentials::{Current, Shown, follow_files};
 use crate::hello::{Hello, refused};
+use crate::renewal::{NOTICE_SINCE, Showing};
 use crate::*;
 use anyhow::{Context, Result, anyhow};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ReplicaStatus, ToReplica};
@@ -120,7 +121,8 @@ impl Linker {
             let hello = Hello { versions, name: self.name, file: shown.file, address, is_visit };
             let version = hello::call(&mut tls, hello, to).await?;
             let (mut reader, writer) = split(tls.into(), version);
-            reader.lapse = Box::pin(lapse(self.changes(), (to, theirs), Some(shown)));
+            reader.lapse = Box::pin(lapse(self.changes(), (to, theirs)));
+            reader.renewal.own = Some(Showing::new(self.changes(), shown));
             Ok((reader, writer))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(|error| name_refusal(error, to))
@@ -128,7 +130,8 @@ impl Linker {
 
     /// Accepts a link, and returns the name that the caller proved.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(NodeName, LinkReader, LinkWriter)> {
-        let (acceptor, from) = (self.credentials().tls.1.clone(), tcp.peer_addr()?.ip());
+        let (shown, from) = (self.credentials().shown(), tcp.peer_addr()?.ip());
+        let acceptor = self.credentials().tls.1.clone();
         let handshake = async {
             tcp.set_nodelay(true)?;
             let mut tls = TlsAcceptor::from(acceptor).accept(tcp).await?;
@@ -144,8 +147,9 @@ impl Linker {
                 }
                 false
             });
-            let (mut reader, writer) = split(tls.into(), version);
-            reader.lapse = Box::pin(lapse(self.changes(), (name, theirs), None));
+            let (mut reader, mut writer) = split(tls.into(), version);
+            reader.lapse = Box::pin(lapse(self.changes(), (name, theirs)));
+            writer.showing = (version >= NOTICE_SINCE).then(|| Showing::new(self.changes(), shown));
             (reader.caller_address, reader.is_visit) = (address, is_visit);
             Ok((name, reader, writer))
         };
@@ -176,22 +180,14 @@ impl Linker {
     }
 }
 
-/// Waits until the other end has lost its rights. A link that this node dialled also ends once what
-/// it has `shown` is out of date, so that none is left to cut when its old certificate is retired.
+/// Waits until the other end has lost its rights.
 async fn lapse(
     mut credentials: watch::Receiver<Credentials>,
     (name, theirs): (NodeName, Certificate),
-    shown: Option<Shown>,
 ) -> String {
     loop {
-        {
-            let now = credentials.borrow_and_update();
-            if let Err(why) = now.judge(name, &theirs) {
-                return format!("{why:#}");
-            }
-            if shown.as_ref().is_some_and(|shown| *shown != now.shown()) {
-                return format!("{} has a new certificate or cluster file", now.name);
-            }
+        if let Err(why) = credentials.borrow_and_update().judge(name, &theirs) {
+            return format!("{why:#}");
         }
         // A link may outlive its linker.
         if let Ok(Err(_)) = timeout(EXPIRY_CHECK_EVERY, credentials.changed()).await {

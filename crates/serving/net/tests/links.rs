@@ -88,3 +88,17 @@ fn a_site_whose_loss_leaves_no_majority_is_warned_of_however_its_name_is_typed()
     assert!(warning(&["a", "a", "b", "c"]).unwrap().is_some());
     assert!(warning(&[" "]).is_err());
 }
+
+#[test]
+fn replicas_share_a_host_if_it_has_one_name_or_is_this_machine() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = cluster(&dir);
+    let first = config.replicas[0].clone();
+    let hosts = ["127.0.0.1", "localhost", "a.example", "a.example", "b.example"];
+    config.replicas = Vec::from_iter((1..).zip(hosts).map(|(id, host)| {
+        let mut replica = first.clone();
+        (replica.id, replica.address.host) = (NodeId(id), host.into());
+        replica
+    }));
+    assert_eq!([1, 3, 5].map(|id| config.on_host_of(NodeId(id))), [2, 2, 1]);
+}

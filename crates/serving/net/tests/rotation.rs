@@ -2,7 +2,7 @@
 
 use kestrel_net::*;
 use kestrel_types::{Millis, NodeId};
-use std::{fs, path::Path};
+use std::{cell::Cell, fs, path::Path, time::Duration};
 use tokio::net::TcpListener;
 
 const ONE: NodeName = NodeName::Replica(NodeId(1));
@@ -178,4 +178,42 @@ async fn known_wrong_clock_cuts_off_a_node_whose_own_certificate_is_newer() {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     one.set_venue_time(Millis(now - 100 * 86_400_000));
     link(&two, &one).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_link_carries_on_until_its_successor_is_up_whichever_end_is_renewed() {
+    for renewed in [ONE, TWO] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut authority = released(&dir);
+        let [caller, called] = [ONE, TWO].map(|name| linker(&authority, name));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = Address::loopback(listener.local_addr().unwrap().port());
+        let accept = async { called.accept(listener.accept().await.unwrap().0).await };
+        let (dialled, accepted) = tokio::join!(caller.connect_to(TWO, &address), accept);
+        let ((mut reader, _writer), (_, _reader, mut writer)) =
+            (dialled.unwrap(), accepted.unwrap());
+
+        tokio::spawn(if renewed == ONE { &caller } else { &called }.follow_files());
+        authority.renew(&[renewed], 30).unwrap();
+
+        let is_dialling = Cell::new(false);
+        let never_opens = || {
+            is_dialling.set(true);
+            std::future::pending::<std::io::Result<()>>()
+        };
+        let successor = reader.take_renewal().successor(never_opens);
+        let pings = async {
+            let mut while_dialling = 0;
+            while while_dialling < 3 {
+                while_dialling += u32::from(is_dialling.get());
+                writer.send(&()).await.unwrap();
+                assert!(reader.next_frame().await.unwrap().is_empty());
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            () = successor => unreachable!(),
+            done = tokio::time::timeout(Duration::from_secs(60), pings) => done.unwrap(),
+        }
+    }
 }

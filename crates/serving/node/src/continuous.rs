@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_disk::{RECORDS_FOLDER, RealDisk};
 use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Location, Store};
-use kestrel_replica::{BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
+use kestrel_replica::{Ambiguous, BackupConfig, BackupPlace, Fetched, Uncovered, Wanted};
 use kestrel_types::{DAY_MS, HistoryId, Millis, NodeId};
 use std::{path::Path, sync::Arc};
 use tempfile::TempDir;
@@ -63,6 +63,8 @@ impl ContinuousArgs {
 /// A continuous backup, for reading.
 pub(crate) struct Continuous {
     pub place: BackupPlace,
+    /// Its newest history when it was opened. The one that a restore begins may ship before that has ended.
+    pub last: HistoryId,
     /// In a drill, the id of the cluster that its moments are laid out for.
     pub drill: Option<String>,
 }
@@ -79,8 +81,10 @@ impl Continuous {
     /// Unless the place holds something else.
     pub fn at(place: &Location) -> Result<Option<Self>> {
         let place = BackupPlace(Store::top(&place.clone().absolute()?)?);
-        let is_other = place.0.has(IDENTITY_FILE).unwrap_or(true) || place.histories()?.is_empty();
-        Ok((!is_other).then_some(Self { place, drill: None }))
+        if place.0.has(IDENTITY_FILE).unwrap_or(true) {
+            return Ok(None);
+        }
+        Ok(place.histories()?.pop().map(|last| Self { place, last, drill: None }))
     }
 
     pub fn histories(&self) -> Result<Vec<HistoryId>> {
@@ -130,6 +134,13 @@ impl Continuous {
 }
 
 fn explain(error: anyhow::Error) -> anyhow::Error {
+    if let Some(&Ambiguous { pass, jump }) = error.downcast_ref() {
+        let [pass, jump] = [pass, jump].map(show_time);
+        return anyhow!(
+            "{error}. Give --at {pass} for the block that ran then, or --at {jump} for the last \
+             one before the jump"
+        );
+    }
     let Some(Uncovered { before, after }) = error.downcast_ref() else { return error };
     let nearest = Vec::from_iter(before.iter().chain(after).map(|time| show_time(*time)));
     match nearest.is_empty() {

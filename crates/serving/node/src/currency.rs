@@ -44,7 +44,7 @@ impl Source<'_> {
         let Heard { answers, .. } = onlooker::ask(self.data, &owner, self.cluster)?;
         let own = answers.iter().find(|it| it.id == owner.replica).map(|it| it.history);
         let alike = answers.iter().filter(|it| own.is_none_or(|own| it.history == own));
-        let pulses = Vec::from_iter(alike.filter_map(|it| it.pulse.as_ref()));
+        let pulses = Vec::from_iter(alike.map(|it| &it.pulse));
         // The next block may be under way, with requests that are acknowledged.
         let block = pulses.iter().map(|it| it.executed.number.0 + 2).max().unwrap_or(0);
         let time = if pulses.iter().any(|it| it.leads) { Millis::ZERO } else { now };
@@ -65,16 +65,7 @@ impl Source<'_> {
         }
         let Heard { answers, obstacle } = onlooker::ask(self.data, &owner, self.cluster)?;
         let (history, end) = (copy.lineage.history(), copy.end.cursor.block);
-        for onlooker::Answer { id, history: theirs, pulse } in &answers {
-            let Some(pulse) = pulse else {
-                if *theirs != history {
-                    continue;
-                }
-                return Ok(Some(format!(
-                    "its replica has stopped, and the venue may have gone on without it: replica {id} \
-                     runs an earlier release, which does not say how far it is"
-                )));
-            };
+        for onlooker::Answer { id, history: theirs, pulse, .. } in &answers {
             let block = pulse.executed.number;
             if *theirs == history && (pulse.leads || block > end) {
                 return Ok(Some(format!(

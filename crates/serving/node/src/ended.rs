@@ -47,9 +47,7 @@ fn most_have_stopped(place: &BackupPlace, cluster: &ClusterConfig, owner: &Owner
     let mut stopped = 0;
     for (replica, answer) in replicas.iter().zip(onlooker::visit_all(&linkers, &replicas)?) {
         match answer {
-            Ok(it)
-                if histories.contains(&it.history) && it.pulse.is_none_or(|it| it.has_state()) =>
-            {
+            Ok(it) if histories.contains(&it.history) && it.pulse.has_state() => {
                 bail!("its venue still runs: replica {} is at {}. {ADVICE}", it.id, replica.address)
             }
             // A firewall may refuse too, but not between the hosts of the restored venue.

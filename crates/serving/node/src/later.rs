@@ -58,7 +58,7 @@ pub(crate) fn operators(cluster: &ClusterConfig) -> BTreeSet<PublicKey> {
 
 /// Replays a folder, and gives `each` all its blocks, as far as they can be read. With a piece come its history, and
 /// the last block that the folder knows to be committed.
-fn replay(
+pub(crate) fn replay(
     path: &Path,
     cluster: &str,
     mut each: impl FnMut((HistoryId, BlockId), &Chunk),
@@ -131,9 +131,11 @@ pub(crate) fn keep_notes(path: &Path, cluster: &str, store: &Store) -> Result<()
 
 /// The same for a replica's own folder, if that has been given up. The replica stops either way.
 pub(crate) fn keep_notes_if_abandoned(data: &Path, cluster: &str, store: &Store) {
-    if matches!(folder::identity(data), Ok((_, Some(folder::Kind::Abandoned { .. }))))
-        && let Err(error) = keep_notes(data, cluster, store)
-    {
+    if !matches!(folder::identity(data), Ok((_, Some(folder::Kind::Abandoned { .. })))) {
+        return;
+    }
+    crate::order_records::keep_last_orders(data, cluster, None);
+    if let Err(error) = keep_notes(data, cluster, store) {
         tracing::error!(
             "{error:#}; keep the folder, and name it with --abandoned at a later start"
         );

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
 use kestrel_net::{announce, remark, say};
 use kestrel_records::Location;
-use kestrel_replica::{Copied, Copying, DUE_FILE, RULES_FILE, Verified};
+use kestrel_replica::{Copied, Copying, DUE_FILE, RULES_FILE, Sighting, Verified};
 use kestrel_types::{Boundary, Millis, StateHash};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -127,6 +127,9 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             let lack = SavedRecords::make(&args.data, backup, places, (copied, verified))?;
             copied.lacks.extend(lack);
             job.accept(&copied.lacks)?;
+            if let Some(sighting) = Sighting::inherited_from(&RealDisk::read_only(from)) {
+                sighting.write_to_backup(&RealDisk::new(to)?)?;
+            }
             Ok(Kind::Backup { files: checksums(to)?, lacks: copied.lacks.clone() })
         })
     };

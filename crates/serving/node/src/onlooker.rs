@@ -4,17 +4,14 @@ use crate::folder::Owner;
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_net::{CLUSTER_FILE_NAME, ClusterConfig, Linker, NodeName, ReplicaConfig};
-use kestrel_restore::Claim;
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, Pulse, ToReplica};
-use kestrel_types::{HistoryId, Lineage, LinkVersion, NodeId};
+use kestrel_types::{HistoryId, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{io, time::Duration};
 
 /// Has a data folder's [`Whereabouts`].
 const WHEREABOUTS_FILE: &str = "cluster.json";
-/// On older links a replica's visit passes for a peer's link.
-const VISITS_FROM: LinkVersion = LinkVersion(5);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where a replica last ran.
@@ -51,8 +48,9 @@ pub(crate) fn moved_from(data: &Path) -> Option<PathBuf> {
 pub(crate) struct Answer {
     pub id: NodeId,
     pub history: HistoryId,
-    /// None from release 0.4.0, which tells that only to a tool's certificate.
-    pub pulse: Option<Pulse>,
+    pub pulse: Pulse,
+    /// If its venue has a continuous backup, or has lost one.
+    pub backup_lag_ms: Option<u64>,
 }
 
 /// What came of asking every replica.
@@ -130,11 +128,6 @@ pub(crate) fn visit_all(
 async fn visit(linker: &Linker, replica: &ReplicaConfig) -> io::Result<Answer> {
     let ask = async {
         let (mut reader, mut writer) = linker.visit(replica.id, &replica.address).await?;
-        if reader.version < VISITS_FROM && linker.name() != NodeName::Tool {
-            let history =
-                reader.receive::<Claim>().await?.begun().ok_or(io::ErrorKind::NotFound)?.id;
-            return Ok(Answer { id: replica.id, history, pulse: None });
-        }
         let lineage = match reader.receive().await? {
             FromReplica::History(lineage) => lineage,
             // It waits for a history to begin.
@@ -147,8 +140,8 @@ async fn visit(linker: &Linker, replica: &ReplicaConfig) -> io::Result<Answer> {
                 let Ok(ControlReply::Status(status)) = result else {
                     return Err(io::ErrorKind::InvalidData.into());
                 };
-                let (id, history, pulse) = (replica.id, lineage.history(), Some(status.pulse));
-                return Ok(Answer { id, history, pulse });
+                let (id, history, pulse) = (replica.id, lineage.history(), status.pulse);
+                return Ok(Answer { id, history, pulse, backup_lag_ms: status.backup_lag_ms });
             }
         }
     };

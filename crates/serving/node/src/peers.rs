@@ -1,7 +1,7 @@
 //! Links to the other replicas. They may lose messages, which every protocol above tolerates.
 //!
-//! A replica sends only on links that it dialled, and has two to each peer, so that a transfer's
-//! large frames never sit in front of the log's.
+//! A replica sends only on links that it dialled, and has one to each peer for each kind of
+//! [`kestrel_replica::Traffic`]. So a heartbeat never sits behind the log, nor the log behind a transfer.
 
 use crate::history::History;
 use crate::outbox::{Drain, Outbox, outbox};
@@ -28,8 +28,8 @@ const OVERLAP: Duration = Duration::from_secs(1);
 
 struct Peer {
     address: Address,
-    live: Outbox,
-    bulk: Outbox,
+    /// By their kind of traffic.
+    links: [Outbox; 3],
 }
 
 /// Where replicas are, apart from what the cluster file says.
@@ -103,23 +103,22 @@ impl Peers {
         peers.retain(|id, peer| wanted.get(id) == Some(&peer.address));
         for (id, address) in wanted {
             peers.entry(id).or_insert_with(|| {
-                let link = || {
+                let link = |()| {
                     let (outbox, drain) = outbox(QUEUE_BYTES_MAX, LinkVersions::SPOKEN.newest);
                     let (linker, history) = (self.linker.clone(), self.history.clone());
                     self.runtime.spawn(dial(linker, history, id, address.clone(), drain));
                     outbox
                 };
-                Peer { live: link(), bulk: link(), address }
+                Peer { links: [(); 3].map(link), address }
             });
         }
     }
 
     pub fn send(&self, to: NodeId, message: &PeerMessage) {
-        if let Some(peer) = self.peers.read().get(&to).filter(|_| !self.is_isolated()) {
-            let link = if message.is_bulk() { &peer.bulk } else { &peer.live };
-            if !link.send(message) {
-                tracing::trace!(peer = %to, address = %peer.address, "dropped a message");
-            }
+        if let Some(peer) = self.peers.read().get(&to).filter(|_| !self.is_isolated())
+            && !peer.links[message.traffic() as usize].send(message)
+        {
+            tracing::trace!(peer = %to, address = %peer.address, "dropped a message");
         }
     }
 
@@ -183,23 +182,34 @@ async fn dial(
     address: Address,
     mut drain: Drain,
 ) {
+    let open = || async {
+        let (mut reader, mut writer) = linker.connect(id, &address).await?;
+        history.meet((id, crate::history::End::Calling), &mut reader, &mut writer).await?;
+        Ok((reader, writer))
+    };
+    let mut successor = None;
     loop {
-        let link = async {
-            let (mut reader, mut writer) = linker.connect(id, &address).await?;
-            history
-                .meet((id, crate::history::End::Calling), &mut reader, &mut writer)
-                .await
-                .map(|()| (reader, writer))
+        let link = match successor.take() {
+            Some(link) => Ok(link),
+            None => open().await,
         };
-        match link.await {
+        match link {
             Ok((mut reader, writer)) => {
-                let ended = tokio::select! {
-                    ended = drain.write_to(writer, Some(PING_EVERY)) => ended,
-                    ended = until_silent(&mut reader) => ended,
+                let renewal = reader.take_renewal();
+                let is_replaced = tokio::select! {
+                    _ = drain.write_to(writer, Some(PING_EVERY)) => false,
+                    // The peer's certificate may have been retired before it had said that it has another.
+                    ended = until_silent(&mut reader) => {
+                        ended.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+                    }
+                    link = renewal.successor(open) => {
+                        successor = Some(link);
+                        true
+                    }
                 };
-                if ended.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {
-                    // A certificate has changed. If the peer were left without a link even for a
-                    // moment, it would take this replica for dead and call an election.
+                if is_replaced {
+                    // If the peer were left without a link even for a moment, it would take this
+                    // replica for dead and call an election.
                     tokio::spawn(async move {
                         tokio::time::sleep(OVERLAP).await;
                         drop(reader);
@@ -210,7 +220,7 @@ async fn dial(
             Err(error) => complain(&error),
         }
         // What is queued from here on stays: a peer that has just started may have asked for it
-        // over the other link.
+        // over another link.
         if !drain.discard() {
             return;
         }

@@ -3,7 +3,7 @@
 use crate::folder::Owner;
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
-use kestrel_records::{Cold, Location, Store};
+use kestrel_records::{Cold, Hosts, Location, Store};
 use kestrel_replica::RecordsConfig;
 use kestrel_types::{BlockId, BlockNumber, DAY_MS, Lineage, Millis};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,10 @@ pub(crate) struct RecordsArgs {
     /// For how many days records stay in that folder too, while it has room
     #[arg(long, value_name = "DAYS", default_value_t = 7, requires = "cold_records")]
     cold_after: u16,
+    /// Declare that a cheaper folder which replicas share outlives the loss of any two disks. Without
+    /// this they keep all their files too. A bucket, or a folder for each replica, needs no flag
+    #[arg(long, requires = "cold_records")]
+    cold_is_durable: bool,
     /// Give up the records before this block that no replica has, so that this one counts as
     /// ready without them. The alarm `records_short` names the block
     #[arg(long, value_name = "BLOCK", default_value_t = 0, hide_default_value = true)]
@@ -33,7 +37,7 @@ pub(crate) struct RecordsArgs {
 }
 
 impl RecordsArgs {
-    fn places(&self, data: &Path) -> Result<Places> {
+    pub fn places(&self, data: &Path) -> Result<Places> {
         let own = self.records.clone().map_or_else(|| beside(data), Ok)?;
         let stores = [own].into_iter().chain(self.cold_records.clone());
         let stores = stores.map(Location::absolute).collect::<Result<_>>()?;
@@ -63,7 +67,8 @@ impl RecordsArgs {
             ensure!(!is_own, "--cold-records names the replica's own folder");
             let after = Millis(u64::from(self.cold_after) * DAY_MS);
             let cold = open(cold)?.alone(&owner.cluster)?;
-            store = store.with_cold(Cold { store: cold, after }, owner.replica);
+            let cold = Cold { store: cold, after, is_durable: self.cold_is_durable };
+            store = store.with_cold(cold, owner.replica);
         }
         let given_up_before =
             BlockId { number: BlockNumber(self.records_lost_before), ..BlockId::FIRST };
@@ -104,6 +109,15 @@ impl Places {
 /// The replicas' addresses, by which stores tell a venue from one that was restored elsewhere.
 pub(crate) fn hosts_of(cluster: &kestrel_net::ClusterConfig) -> Vec<String> {
     cluster.replicas.iter().map(|it| it.address.to_string()).collect()
+}
+
+/// Keeps them those of the cluster file in force.
+pub(crate) async fn follow_hosts(linker: kestrel_net::Linker, hosts: Hosts) {
+    let mut changes = linker.changes();
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
+        hosts.set(hosts_of(linker.credentials().config()));
+    }
 }
 
 /// That of a path, or of the nearest folder above it that exists.

@@ -1,8 +1,9 @@
 //! The `kestrel replica` command.
 
+use crate::order_records::keep_last_orders;
 use crate::{
     folder,
-    history::{self, History, Settler, Stores},
+    history::{self, History, Remnant, Settler, Stores},
     later,
     links::{Compression, Links},
     listener::listen,
@@ -20,7 +21,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Doubt, Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
-use kestrel_replica::{Config, Error, Input, Kind, RecordsConfig, Stage, Workers};
+use kestrel_replica::{Config, Error, FoundingMark, Input, Kind, RecordsConfig, Stage, Workers};
 use kestrel_restore::{Claim, Flags, Standing};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
 use std::num::NonZeroUsize;
@@ -43,7 +44,7 @@ pub struct ReplicaArgs {
     /// Its data folder. An empty one is rebuilt from the other replicas
     #[arg(long)]
     data: PathBuf,
-    /// Found a new cluster, once every voter is up. Has no effect on a folder with a log
+    /// Found a new cluster, once every voter is up. A cluster is founded only once
     #[arg(long)]
     create: bool,
     /// The caller has only just written the cluster file, so the founding need not ask the records
@@ -69,8 +70,11 @@ pub struct ReplicaArgs {
     #[command(flatten)]
     records: RecordsArgs,
     #[command(flatten)]
+    order_records: crate::order_records::OrderRecordsArgs,
+    #[command(flatten)]
     backup: crate::continuous::ContinuousArgs,
-    /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8]
+    /// Threads that run calls ahead of settling [default: three in four cores, from 2 to 8. Replicas on
+    /// one host share its cores]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
     /// Threads that accept, match and book orders. Replicas may differ in this [default: half the
@@ -113,7 +117,9 @@ impl ReplicaArgs {
             consensus.limits.retain_entries = entries;
         }
         Config {
-            planners: self.planners.map_or((cores() * 3 / 4).clamp(2, 8), usize::from),
+            planners: self
+                .planners
+                .map_or(planners(cores(), cluster.on_host_of(self.id)), usize::from),
             load_threads: load_threads(),
             checkpoint_boundaries: self.checkpoint_every,
             build: build_name().into(),
@@ -123,6 +129,10 @@ impl ReplicaArgs {
             allow_faults: self.allow_faults,
             refuses_to_wait_in_vain: true,
             is_new_venue: self.new_venue,
+            founding_mark: Some(FoundingMark {
+                disk: Arc::new(RealDisk::read_only(&cluster.keys_dir())),
+                name: format!("replica-{}.founded-{}", self.id, hex::encode(cluster.id)),
+            }),
             clock_error_ms: self.clock_error_ms.unwrap_or(0),
             boot: this_boot(),
             stopwatch: Some(elapsed),
@@ -157,7 +167,7 @@ impl ReplicaArgs {
         later::keep_notes_if_abandoned(&self.data, &owner.cluster, &records.store);
         history::observer::clear_if_abandoned(&self.data, owner).with_context(in_folder)?;
         let (lock, standing) = folder::claim(&self.data, owner).with_context(in_folder)?;
-        records.store.hosts = crate::records::hosts_of(cluster);
+        records.store.hosts.set(crate::records::hosts_of(cluster));
         records.store.host = Some(cluster.replica(self.id)?.address.to_string());
         self.make_room(cluster, &records).with_context(in_folder)?;
         self.records.note(&self.data).with_context(in_folder)?;
@@ -214,8 +224,13 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// A planner that waits for a core holds up the calls behind its own, so more than fit only plan less.
+fn planners(cores: usize, replicas: usize) -> usize {
+    (cores * 3 / 4 / replicas).clamp(2, 8)
+}
+
 pub(crate) fn load_threads() -> usize {
-    cores().min(4)
+    cores().min(6)
 }
 
 /// Passes SIGTERM on to the stages, once the result holds them. Until then the replica has nothing
@@ -243,7 +258,12 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
     let in_folder = || args.cannot_use_folder();
     let owner = folder::Owner::new(&cluster, args.id);
+    let is_new_disk = !args.create && !args.data.join(folder::IDENTITY_FILE).exists();
     let (_lock, standing, mut records) = args.take_folder(&cluster, &owner)?;
+    let order_records =
+        args.order_records.config(&owner, &args.records.places(&args.data)?.stores)?;
+    let trail = order_records.as_ref().map(|it| &it.store);
+    args.abandoned.iter().for_each(|it| keep_last_orders(it, &owner.cluster, trail));
     let backup = args.backup.config(&cluster, &args.data, &owner)?;
 
     let settler = Settler {
@@ -270,16 +290,21 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
     let mut config = args.config(&cluster, &records);
+    config.order_records = order_records;
     let history = running.begun.id;
     let stores = Stores { history, records: records.store.clone(), backup: backup.clone() };
     let (ended, end) = unbounded();
-    stores.watch(&address.to_string(), &ended)?;
+    let remnant = Arc::new(Remnant::new(args.id, linker.clone()));
+    stores.watch(&address.to_string(), remnant.clone(), &ended)?;
     end.try_recv().unwrap_or(Ok(()))?;
+    if is_new_disk && backup.is_none() {
+        crate::hearsay::ask_about_backup(&args.data, &cluster, args.id, &linker)?;
+    }
     config.backup = backup;
     config.consensus.first_entry = running.begun.first_entry();
     let [workers, hashers] = args.pools().context("cannot start the engine's threads")?;
     (config.workers, config.hashers) = (workers.clone(), hashers.clone());
-    let rest = Arc::<Rest>::default();
+    let rest = Rest::start()?;
     config.rest = Arc::new({
         let rest = rest.clone();
         move || rest.take(Rester::Background)
@@ -291,6 +316,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let history = Arc::new(History::new(
         (args.data.clone(), owner.clone()),
         (running, linker.clone()),
+        remnant,
         ended.clone(),
     ));
     let wiring = Arc::new(Wiring {
@@ -305,6 +331,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     });
     let follower = wiring.clone();
     runtime.spawn(async move { follower.peers.follow_files().await });
+    runtime.spawn(crate::records::follow_hosts(linker.clone(), records.store.hosts.clone()));
     runtime.spawn(listen(door, linker, wiring.clone()));
     started.get_or_init(|| wiring.clone());
     let replica = wiring.clone();

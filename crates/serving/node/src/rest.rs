@@ -4,11 +4,12 @@
 //! protect that work: it still shares its core's other hardware thread, and Linux stops looking for
 //! an idle core once the machine is nearly full. So stages whose work can wait rest between their
 //! steps and within long ones, where they hold no lock.
+//! Between rests they [give way](kestrel_net::priority::give_way), which also covers steps that are under way.
 //! See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 const REST_MAX: Duration = Duration::from_millis(25);
 /// The block after a boundary may still have all its orders to match.
@@ -26,12 +27,18 @@ const GAP_MIN: Duration = Duration::from_millis(BLOCK_MS * 4 / 5);
 /// From a boundary's close, the time in which calls settle and the orders that waited for them run.
 const BOUNDARY: Duration = Duration::from_millis(BLOCK_MS);
 const BOUNDARY_GAP_MIN: Duration = GAP_MIN.saturating_mul(BLOCKS_PER_BOUNDARY as u32);
+/// A replica is level with the venue for so long after a close that gateways await.
+const LEVEL: Duration = Duration::from_millis(2 * BLOCK_MS);
+/// How long a planner's word lasts that its plan is late.
+const LATE: Duration = Duration::from_millis(BLOCK_MS);
+/// How the names of the threads begin that give way.
+const GIVING_WAY: [&str; 7] =
+    ["planner", "keeper", "hasher", "archivist", "recorder", "charter", "checkpointer"];
 
 /// Who rests.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rester {
-    /// Settling may be waiting for it, so it rests only for closes. While its plan is late, it rests only
-    /// from a commit until the block has left.
+    /// Settling may be waiting for it, so it rests only for closes.
     Planner,
     Background,
 }
@@ -53,6 +60,24 @@ pub(crate) struct Rest {
 }
 
 impl Rest {
+    /// It decides from now on which threads of the process give way.
+    pub fn start() -> std::io::Result<Arc<Self>> {
+        let rest = Arc::<Self>::default();
+        let asked = rest.clone();
+        kestrel_net::priority::give_way(move |name| {
+            asked.gives_way(name, crate::wiring::elapsed())
+        })?;
+        Ok(rest)
+    }
+
+    /// None does while the replica catches up, since its background threads then set its pace. Nor while a
+    /// plan is late, which needs the keeper's view as well as its planners.
+    fn gives_way(&self, thread: &str, now: Duration) -> bool {
+        let is_level = self.since_commit(now) < LEVEL;
+        let is_late = micros(now) < self.plan_late_until.load(Relaxed);
+        is_level && !is_late && GIVING_WAY.iter().any(|it| thread.starts_with(it))
+    }
+
     pub fn close_committed(&self, block: BlockNumber, now: Duration) {
         // One that takes its peers' changes publishes nothing, and its archivist sets its pace.
         let is_awaited = block.0 <= self.published.load(Relaxed) + 2;
@@ -78,7 +103,7 @@ impl Rest {
     }
 
     pub fn plan_is_late(&self, now: Duration) {
-        self.plan_late_until.store(micros(now + REST_AFTER_BOUNDARY_MAX), Relaxed);
+        self.plan_late_until.store(micros(now + LATE), Relaxed);
     }
 
     /// Runs a step of the matching thread.
@@ -113,9 +138,7 @@ impl Rest {
     fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
         let mut ends_at = self.ends_at.load(Relaxed);
         let since_commit = self.since_commit(now);
-        let is_hurried =
-            rester == Rester::Planner && micros(now) < self.plan_late_until.load(Relaxed);
-        if self.has_left_soon.load(Relaxed) && !is_hurried {
+        if self.has_left_soon.load(Relaxed) {
             if NEXT_CLOSE.contains(&since_commit) {
                 return Some(LINGER);
             } else if since_commit < REST_MAX {
@@ -141,16 +164,13 @@ mod tests {
 
     /// The milliseconds of rest in a second, if closes come so often and take so long.
     fn rested_ms(every_ms: u64, takes_ms: u64) -> usize {
-        rested_ms_of(Rester::Background, true, every_ms, takes_ms)
+        rested_ms_of(Rester::Background, every_ms, takes_ms)
     }
 
-    fn rested_ms_of(rester: Rester, plan_is_late: bool, every_ms: u64, takes_ms: u64) -> usize {
+    fn rested_ms_of(rester: Rester, every_ms: u64, takes_ms: u64) -> usize {
         let rest = Rest::default();
         let rests = |ms: &u64| {
             let now = Duration::from_millis(*ms);
-            if plan_is_late {
-                rest.plan_is_late(now);
-            }
             if ms.is_multiple_of(every_ms) {
                 rest.close_committed(BlockNumber(ms / every_ms), now);
             }
@@ -165,12 +185,22 @@ mod tests {
     #[test]
     fn a_rest_begins_ahead_of_its_close_and_ends_soon_after_its_block() {
         assert_eq!(rested_ms(100, 6), 10 * (6 + 6 + 4 + 8));
-        assert_eq!(rested_ms_of(Rester::Planner, false, 100, 6), rested_ms(100, 6));
+        assert_eq!(rested_ms_of(Rester::Planner, 100, 6), rested_ms(100, 6));
     }
 
     #[test]
-    fn late_planners_rest_only_while_the_block_is_in_their_replica() {
-        assert_eq!(rested_ms_of(Rester::Planner, true, 100, 6), 100);
+    fn background_threads_give_way_while_the_replica_is_level_and_its_plan_on_time() {
+        let (rest, ms) = (Rest::default(), Duration::from_millis);
+        let giving_way =
+            |at| ["executor", "hasher-1", "planner"].map(|it| rest.gives_way(it, ms(at)));
+        rest.close_committed(BlockNumber(500), ms(900));
+        assert_eq!(giving_way(950), [false; 3]);
+        rest.block_published(BlockNumber(500), ms(990));
+        rest.close_committed(BlockNumber(501), ms(1_000));
+        assert_eq!(giving_way(1_010), [false, true, true]);
+        rest.plan_is_late(ms(1_020));
+        let later = [1_030, 1_130, 1_200].map(giving_way);
+        assert_eq!(later, [[false; 3], [false, true, true], [false; 3]]);
     }
 
     #[test]

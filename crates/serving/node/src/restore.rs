@@ -10,17 +10,18 @@ use crate::{
     currency,
     records::{beside, hosts_of},
     replica::load_threads,
+    wiring::now,
 };
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
 use kestrel_records::{Abandoned, Location, Notes, Store};
-use kestrel_replica::{BackupPlace, Verified};
+use kestrel_replica::{BackupPlace, Sighting, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
 };
-use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId, PastDeposit};
+use kestrel_types::{AccountId, BlockId, Boundary, HistoryId, Millis, NodeId, PastDeposit, Rules};
 use std::{collections::BTreeSet, io::Write, path::PathBuf, sync::Arc};
 
 /// Fill a replica's empty data folder from a backup, to begin a new history
@@ -69,13 +70,12 @@ pub struct RestoreArgs {
     /// has paid are taken again, and keys that it has revoked stay so. May be repeated
     #[arg(long, value_name = "FOLDER")]
     abandoned: Vec<PathBuf>,
-    /// Stay under the backup's rules, to go back to an earlier release. They carry less over, and the rest is
+    /// Stay under the backup's rules, to go back to the last release. They carry less over, and the rest is
     /// listed [default: activate the newest, if there is anything to carry over]
     #[arg(long)]
     keep_rules: bool,
-    /// With --keep-rules and rules 1 to 4, go on although no later folder tells what else was paid or revoked.
-    /// Otherwise withdrawals are held instead, and their release asks for this
-    #[arg(long)]
+    /// Changes nothing: withdrawals are held, and it is their release that asks for this
+    #[arg(long, hide = true)]
     accept_unknown: bool,
     /// Take what a damaged or partial backup has
     #[arg(long)]
@@ -129,13 +129,11 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
         })
     };
     let made = restore().context(in_backup)?;
-    if let Some(backup) = continuous.filter(|_| !args.drill)
-        && let Err(why) = BackupPlace(backup.place.0.shared_by(args.id.0))
-            .fence(&hosts_of(&ClusterConfig::load(&args.cluster)?))
-    {
-        remark!(
-            "cannot leave word for the old replicas, so see to it that they never run again: {why:#}"
-        );
+    let venue = Owner::new(&ClusterConfig::load(&args.cluster)?, args.id).cluster;
+    args.abandoned.iter().for_each(|it| crate::order_records::keep_last_orders(it, &venue, None));
+    if !args.drill {
+        args.inherit_sighting(continuous.as_ref())?;
+        continuous.map(|it| args.leave_word(it)).transpose()?;
     }
     let shown = report("restored", &made);
     let voters = made.1.end.membership.voters.iter().map(NodeId::to_string).collect::<Vec<_>>();
@@ -171,6 +169,30 @@ impl RestoreArgs {
         Ok((Local::fetch(&self.from, continuous.as_ref(), self.at)?, continuous))
     }
 
+    /// Tells the new replica that its venue had a continuous backup, if any source shows that.
+    fn inherit_sighting(&self, continuous: Option<&Continuous>) -> Result<()> {
+        let place = continuous.map(|it| it.place.0.location().to_string());
+        let own = place.map(|it| Sighting::hearsay(&it, "its restore", now().wall));
+        let mut folders = self.abandoned.iter().chain([&self.backup]);
+        let inherited =
+            || folders.find_map(|it| Sighting::inherited_from(&RealDisk::read_only(it)));
+        if let Some(sighting) = own.or_else(inherited) {
+            sighting.write(&RealDisk::new(&self.data)?);
+        }
+        Ok(())
+    }
+
+    /// Tells the old replicas of the restore.
+    fn leave_word(&self, Continuous { place, last, .. }: Continuous) -> Result<()> {
+        let hosts = hosts_of(&ClusterConfig::load(&self.cluster)?);
+        if let Err(why) = BackupPlace(place.0.shared_by(self.id.0)).fence(last, &hosts) {
+            remark!(
+                "cannot leave word for the old replicas, so see to it that they never run again: {why:#}"
+            );
+        }
+        Ok(())
+    }
+
     /// How the folder, which has been filled, will begin its history.
     fn standing(
         &self,
@@ -182,6 +204,12 @@ impl RestoreArgs {
         let disk = Arc::new(RealDisk::read_only(&self.data));
         let log = Outline::read(disk.clone())?;
         let mut sequel = Sequel::of_restore(&mut origin, &log);
+        ensure!(
+            !self.keep_rules || state.end.cursor.rules >= Rules::OLDEST_SERVED,
+            "the backup is of rules {}, and --keep-rules needs at least rules {}. Restore without it",
+            state.end.cursor.rules,
+            Rules::OLDEST_SERVED
+        );
         let restored = Restored { state, log: &log, after: origin.block(), cluster: &venue };
 
         let mut found = self.read_records(&restored, cluster)?;
@@ -194,7 +222,8 @@ impl RestoreArgs {
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
         sequel.findings.keeps_rules = self.keep_rules;
-        let ending = plan((disk, &log), &sequel.findings, HistoryId::ORIGINAL, load_threads())?;
+        let ending =
+            plan((disk.clone(), &log), &sequel.findings, HistoryId::ORIGINAL, load_threads())?;
         ensure!(
             !ending.amended.orphans.contains(&AccountId::VENUE),
             "every operator's key that it has was revoked later, and the cluster file names no new one. \
@@ -205,26 +234,29 @@ impl RestoreArgs {
         {
             writeln!(std::io::stderr(), "{line}").context("cannot print what it leaves to you")?;
         }
+        if self.drill {
+            // A bot that still had its live token here could carry an action from one venue to the other.
+            sequel.findings.amends.revoked.extend(&ending.tokens);
+            remark!("a drill starts with all tokens revoked, so make new ones there");
+        }
         let own = state.end.cursor.rules;
-        if ending.rules > own {
+        if own < Rules::OLDEST_SERVED {
+            remark!(
+                "the backup is of rules {own}, under which no venue serves, so the restore activates rules \
+                 {}. Follow the changelog's steps for each release since",
+                ending.rules
+            );
+            for change in crate::skipped_steps::affected_in(disk, &state.end)? {
+                remark!("before you start the replicas, mind that under those rules {change}");
+            }
+        } else if ending.rules > own {
             remark!(
                 "the backup is of rules {own}, and the restore activates rules {} to carry everything \
                  over, unless most voters' old folders show that nothing needs them. So every node must run \
-                 this build. To go back to an earlier release instead, \
+                 this build. To go back to the last release instead, \
                  restore with --keep-rules, which lists what is then lost. Starting a founder with \
                  --rules keeps them too",
                 ending.rules
-            );
-        } else if !ending.rules.holds_withdrawals() {
-            ensure!(
-                ending.unknown_after.is_none() || self.accept_unknown || self.partial,
-                "no later folder tells how the venue ended, and rules {} cannot hold withdrawals. Name the \
-                 newest data folder with --abandoned. If none is left, add --accept-unknown",
-                ending.rules
-            );
-            remark!(
-                "only this build can begin the history. To go back to an earlier release, first run this \
-                 one until the venue serves"
             );
         }
         Ok(Standing::Waiting(origin, sequel))
@@ -234,7 +266,8 @@ impl RestoreArgs {
     fn check_hosts(&self, place: &Location, cluster: &ClusterConfig, venue: &str) -> Result<()> {
         let place = place.clone().absolute()?;
         let mut store = Store::new(&place, venue)?;
-        (store.hosts, store.goes_with_data) = (hosts_of(cluster), place == beside(&self.data)?);
+        store.hosts.set(hosts_of(cluster));
+        store.goes_with_data = place == beside(&self.data)?;
         store.host = Some(cluster.replica(self.id)?.address.to_string());
         store.check_is_not_others()
     }
@@ -252,7 +285,7 @@ impl RestoreArgs {
     ) -> BTreeSet<PastDeposit> {
         let own = state.lineage.history();
         let all = found.flows.deposits().into_iter().chain(found.findings.deposits.clone());
-        let others = BTreeSet::from_iter(all.filter(|it| it.0.0 != own).map(|it| (it.1, it.2)));
+        let others = BTreeSet::from_iter(all.filter(|it| it.0.0 != own).map(|it| it.2));
         if !others.is_empty() {
             match later::deposits_in(&self.backup, cluster) {
                 Ok(more) => noted.extend(more),
@@ -261,10 +294,8 @@ impl RestoreArgs {
                 }
             }
         }
-        noted.retain(|&(at, account, amount, _)| {
-            at <= (own, *after)
-                && state.lineage.keeps(at.0, at.1)
-                && others.contains(&(account, amount))
+        noted.retain(|&(at, _, amount, _)| {
+            at <= (own, *after) && state.lineage.keeps(at.0, at.1) && others.contains(&amount)
         });
         noted
     }

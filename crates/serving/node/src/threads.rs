@@ -82,6 +82,7 @@ fn rester(kind: Kind) -> Option<Rester> {
         Kind::Planner => Some(Rester::Planner),
         Kind::Keeper | Kind::Archivist | Kind::Recorder | Kind::Charter => Some(Rester::Background),
         Kind::Checkpointer | Kind::LogShipper | Kind::BaseShipper => Some(Rester::Background),
+        Kind::TrailWriter => Some(Rester::Background),
         _ => None,
     }
 }

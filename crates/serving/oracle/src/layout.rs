@@ -9,7 +9,7 @@ use serde_json::Value;
 use serde_json_path::{JsonPath, LocatedNode, PathElement};
 use std::collections::HashMap;
 
-/// The most channels that one connection may announce.
+/// The most channels that one connection may announce, and the most prices that are kept of it.
 const CHANNELS_MAX: usize = 100_000;
 
 #[derive(clap::Args)]
@@ -46,6 +46,9 @@ pub(crate) struct Layout {
     /// The symbols of this connection's channels.
     #[arg(skip)]
     channels: HashMap<String, String>,
+    /// Each symbol's last price on this connection, unless a later one may have gone unread.
+    #[arg(skip)]
+    prices: HashMap<String, String>,
 }
 
 /// Flags of the second release, each of which fails with what to write now.
@@ -99,28 +102,60 @@ impl Place {
     }
 
     /// Gives what is here for each quote of one message, which is searched only once.
-    fn reader<'a>(&'a self, message: &'a Value) -> impl Fn(&LocatedNode) -> Option<String> + 'a {
-        let shared = if let Self::InMessage(path) = self { scalar(path, message) } else { None };
+    fn reader<'a>(&'a self, message: &'a Value) -> impl Fn(&LocatedNode) -> Found + 'a {
+        let shared = if let Self::InMessage(path) = self { scalar(path, message) } else { ABSENT };
         move |quote| match self {
             Self::InQuote(path) => scalar(path, quote.node()),
-            Self::InBoth(rest) => scalar(&json::onward(quote.location(), rest).ok()?, message),
+            Self::InBoth(rest) => match json::onward(quote.location(), rest) {
+                Ok(path) => scalar(&path, message),
+                Err(_) => Err(Lack::Odd),
+            },
             Self::InMessage(_) => shared.clone(),
-            Self::Key => quote.location().last().and_then(PathElement::as_name).map(Into::into),
+            Self::Key => {
+                let key = quote.location().last().and_then(PathElement::as_name);
+                key.map(Into::into).ok_or(Lack::Absent)
+            }
         }
     }
 }
+
+/// The text or number at a path.
+type Found = Result<String, Lack>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lack {
+    Absent,
+    /// It matches several values, or one of another type.
+    Odd,
+}
+
+const ABSENT: Found = Err(Lack::Absent);
 
 fn from_message(text: &str) -> Result<JsonPath> {
     Ok(JsonPath::parse(text.trim())?)
 }
 
-/// The text or number at a path, if it matches exactly one.
-fn scalar(path: &JsonPath, within: &Value) -> Option<String> {
-    match path.query(within).exactly_one().ok()? {
-        Value::String(text) => Some(text.trim().to_owned()),
-        Value::Number(number) => Some(number.to_string()),
-        _ => None,
+fn scalar(path: &JsonPath, within: &Value) -> Found {
+    match path.query(within).at_most_one() {
+        Ok(Some(Value::String(text))) => Ok(text.trim().to_owned()),
+        Ok(Some(Value::Number(number))) => Ok(number.to_string()),
+        Ok(None) => ABSENT,
+        _ => Err(Lack::Odd),
     }
+}
+
+/// Notes the price that a stream's row has, or gives the last one for a row that leaves it out.
+fn carry(prices: &mut HashMap<String, String>, symbol: &Found, price: &Found) -> Option<String> {
+    match (symbol, price) {
+        (Ok(symbol), Err(Lack::Absent)) => return prices.get(symbol).cloned(),
+        (Err(_), Err(Lack::Absent)) => {}
+        (Ok(symbol), Ok(price)) if prices.len() < CHANNELS_MAX => {
+            prices.insert(symbol.clone(), price.clone());
+        }
+        (Ok(symbol), _) => _ = prices.remove(symbol),
+        (Err(_), _) => prices.clear(),
+    }
+    None
 }
 
 impl Layout {
@@ -137,6 +172,7 @@ impl Layout {
     pub fn quotes(&mut self, message: &Message) -> Vec<Result<Quote, Skip>> {
         if message.may_repeat {
             self.channels.clear();
+            self.prices.clear();
         }
         let cut_off = |text| Reason::CutOff.because(format!("{} has no line end", excerpt(text)));
         if !self.is_json() {
@@ -157,24 +193,25 @@ impl Layout {
             {
                 Err(cut_off(text))
             }
-            Ok(json) => Some(self.quotes_in(json))
+            Ok(json) => Some(self.quotes_in(json, message.end == End::Frame))
                 .filter(|quotes| !quotes.is_empty())
                 .ok_or_else(|| Reason::NoQuote.because(excerpt(text))),
             Err(error) => {
+                self.prices.clear();
                 Err(Reason::Unreadable.because(format!("{} is not JSON: {error}", excerpt(text))))
             }
         };
         quotes.unwrap_or_else(|skip| vec![Err(skip)])
     }
 
-    fn quotes_in(&mut self, message: Value) -> Vec<Result<Quote, Skip>> {
+    fn quotes_in(&mut self, message: Value, is_stream: bool) -> Vec<Result<Quote, Skip>> {
         let list = Value::Array(vec![message]);
         if self.only.as_ref().is_some_and(|only| only.query(&list).is_empty()) {
             return Vec::new();
         }
         let message = &list[0];
         if let [id, symbol] = &self.channel[..]
-            && let Some((id, symbol)) = scalar(id, message).zip(scalar(symbol, message))
+            && let (Ok(id), Ok(symbol)) = (scalar(id, message), scalar(symbol, message))
             && self.channels.len() < CHANNELS_MAX
         {
             self.channels.insert(id, symbol);
@@ -186,16 +223,21 @@ impl Layout {
                 let quote = excerpt(&node.node().to_string());
                 Reason::NoQuote.because(format!("{what} in {quote}"))
             };
-            let price = price.as_ref().and_then(|read| read(node));
-            let price = price.ok_or_else(|| lacks("no single price"))?;
-            let symbol = symbol.as_ref().map_or(self.fixed_symbol.clone(), |read| read(node));
-            let mut symbol = symbol.ok_or_else(|| lacks("no single symbol"))?;
+            let price = price.as_ref().map_or(ABSENT, |read| read(node));
+            let fixed = self.fixed_symbol.clone().ok_or(Lack::Absent);
+            let name = symbol.as_ref().map_or(fixed, |read| read(node));
+            // Such a stream may send a row whole only once, and then the fields that change.
+            let may_carry = is_stream && time.is_some();
+            let carried = may_carry.then(|| carry(&mut self.prices, &name, &price)).flatten();
+            let is_carried = carried.is_some();
+            let price = price.ok().or(carried).ok_or_else(|| lacks("no single price"))?;
+            let mut symbol = name.map_err(|_| lacks("no single symbol"))?;
             if !self.channel.is_empty() {
                 let announced = self.channels.get(&symbol).cloned();
                 symbol = announced.ok_or_else(|| lacks("a channel that was not announced"))?;
             }
-            let time = time.as_ref().map(|read| read(node).ok_or_else(|| lacks("no single time")));
-            Ok(Quote { symbol, price, time: time.transpose()? })
+            let time = time.as_ref().map(|read| read(node).map_err(|_| lacks("no single time")));
+            Ok(Quote { symbol, price, time: time.transpose()?, is_carried })
         };
         let whole = JsonPath::default();
         self.quotes.as_ref().unwrap_or(&whole).query_located(message).iter().map(read).collect()

@@ -11,13 +11,16 @@ pub(crate) struct Quote {
     pub symbol: String,
     pub price: String,
     pub time: Option<String>,
+    /// Whether the source gave only the time, and the price is the last that it gave on this connection.
+    pub is_carried: bool,
 }
 
 impl Quote {
     /// Reads `SYMBOL PRICE`, with or without a `TIME`. A blank line or a comment gives nothing.
     pub fn from_line(line: &str) -> Option<Result<Self, Skip>> {
         let quote = |symbol: &str, price: &str, time: Option<&str>| {
-            Ok(Self { symbol: symbol.into(), price: price.into(), time: time.map(Into::into) })
+            let (symbol, price, time) = (symbol.into(), price.into(), time.map(Into::into));
+            Ok(Self { symbol, price, time, is_carried: false })
         };
         let unreadable =
             |why| Err(Reason::Unreadable.because(format!("{} {why}", excerpt(line.trim()))));

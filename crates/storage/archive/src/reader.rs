@@ -1,14 +1,14 @@
 //! Reading whole blocks, a stream's history, and the first answer to a request.
 
 use crate::page::damaged;
-use crate::scan::{Key, Step, Trail};
+use crate::scan::{Filter, Key, Step, Trail};
 use crate::segment::Segment;
 use crate::shelf::Shelf;
 use crate::{Blocks, Catalogue};
 use kestrel_disk::Disk;
 use kestrel_types::*;
 use parking_lot::RwLock;
-use std::{cmp::Ordering, io, ops::Range, sync::Arc};
+use std::{cmp::Ordering, io, ops::ControlFlow, ops::Range, sync::Arc};
 
 /// Keeps a reply well within a client's frame, however large its items are.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
@@ -232,7 +232,24 @@ impl ArchiveReader {
         if request.last < request.first.max(UpdateSeq(1)) {
             return Ok(None);
         }
-        answer(self.find_answer(request))
+        let found = answer(self.find_answer(request))?;
+        found.map(|(head, first)| Ok((head, self.with_turns(head.id, first)?))).transpose()
+    }
+
+    /// Makes an answer whole, from its account's later updates of that block.
+    fn with_turns(&self, block: BlockId, first: Update) -> Result<Update, QueryError> {
+        if first.held_orders() == 0 {
+            return Ok(first);
+        }
+        let (blocks, times) = (block..block.next(), Millis::ZERO..=Millis(u64::MAX));
+        let UpdateHead { account, answer: request, .. } = first.head;
+        let filter = Filter { account, topics: None, blocks, times, newest_first: false };
+        let (mut joiner, mut whole) = (Joiner::default(), None);
+        self.each_update(&filter, |_, update| {
+            whole = Some(update).filter(|it| it.cause() == request).and_then(|it| joiner.take(it));
+            if whole.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        whole.ok_or(QueryError::Unavailable)
     }
 
     fn find_answer(&self, request: NotRun) -> Found<Option<(BlockHead, Update)>> {

@@ -51,6 +51,13 @@ pub struct HardState {
     pub awaits_mending: bool,
 }
 
+impl HardState {
+    /// Whether it is that of an empty disk, whose replica has yet to hear of a term and so has promised nothing.
+    fn is_blank(&self) -> bool {
+        self.term == 0 && self.doubt == Doubt::Lost && !self.awaits_mending
+    }
+}
+
 /// How far a disk can be trusted to hold all that its replica promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {

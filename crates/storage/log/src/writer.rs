@@ -175,10 +175,11 @@ impl Log {
         }
         self.current.file.sync()?;
         self.last_batch += 1;
-        self.witness.note(
-            Mark { salt: self.current.salt, batch: self.last_batch },
-            state.incarnations.of(self.options.node),
-        )?;
+        // A log that stands in for an unmounted volume must leave that one its witness.
+        if !state.is_blank() {
+            let mark = Mark { salt: self.current.salt, batch: self.last_batch };
+            self.witness.note(mark, state.incarnations.of(self.options.node))?;
+        }
         self.publish(writes, spans);
 
         self.recent_bytes += (end - self.offset) as u64;

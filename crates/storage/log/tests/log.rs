@@ -99,9 +99,12 @@ fn a_crash_at_any_step_keeps_each_finished_write_and_is_never_taken_for_damage()
         }
         let (contents, finding) = machine.contents(1);
         assert!([expected(done), expected(done + 1)].contains(&contents), "seed {changes}");
-        assert_eq!(finding, if power { Finding::Unwitnessed } else { Finding::Witnessed });
+        // Nothing is noted of a log until it has a term.
+        let vouched = |is_noted| if is_noted { Finding::Witnessed } else { Finding::Unwitnessed };
+        assert_eq!(finding, vouched(!power && done > 0));
         machine.disk.lose_power();
-        assert_eq!(machine.contents(2), (contents, Finding::Witnessed), "seed {changes}");
+        let finding = vouched(contents.term > 0);
+        assert_eq!(machine.contents(2), (contents, finding), "seed {changes}");
     }
 }
 
@@ -309,13 +312,29 @@ fn a_real_folder_is_vouched_for_until_its_witness_is_forgotten() {
     let witness = || Witness::for_folder(folder.path()).unwrap();
     let open = |seed| {
         let disk = Arc::new(kestrel_disk::RealDisk::new(folder.path()).unwrap());
-        let (_, found) = Log::open(disk, witness(), Options::new(NodeId(1), seed)).unwrap();
+        let (mut log, found) = Log::open(disk, witness(), Options::new(NodeId(1), seed)).unwrap();
+        let state = HardState { term: 1, ..found.state };
+        log.write(&[Write { state, ..Write::default() }]).unwrap();
         found.finding
     };
     assert_eq!([open(0), open(1)], [Finding::Blank, Finding::Witnessed]);
     witness().forget().unwrap();
     assert_eq!(open(2), Finding::Unwitnessed);
     witness().forget().unwrap();
+}
+
+#[test]
+fn a_log_in_an_empty_mount_point_outdates_the_volume_only_once_it_has_a_term() {
+    for (term, finding) in [(0, Finding::Witnessed), (1, Finding::Behind)] {
+        let volume = Machine::after(5);
+        let mount_point = Machine { disk: SimDisk::new(1), ..volume.clone() };
+        for seed in 1..3 {
+            let (mut log, found) = mount_point.open(seed).unwrap();
+            let state = HardState { term, ..found.state };
+            log.write(&[Write { state, ..Write::default() }]).unwrap();
+        }
+        assert_eq!(volume.contents(3).1, finding);
+    }
 }
 
 #[test]

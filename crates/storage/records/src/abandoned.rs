@@ -296,7 +296,9 @@ impl Abandoned {
 
     fn read_listed(&mut self, store: &Store) -> Result<()> {
         let survey = Survey::of(store, &self.lineage)?;
-        survey.shown.iter().for_each(|it| self.flows.note_lineage(it));
+        let descents = crate::tidy::descents(store)?;
+        let known = survey.shown.iter().chain(&descents).chain([&self.lineage]);
+        known.for_each(|it| self.flows.note_lineage(it));
         let odd = survey.odd.values().flatten().copied();
         // What earlier restores abandoned, they have made amends for.
         let (history, after) = (self.lineage.history(), self.after);

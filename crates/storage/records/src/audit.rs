@@ -15,6 +15,19 @@ impl Records {
         Ok(rows)
     }
 
+    /// The rows from a block to the end of its file or `until`, by subject, and the block after them.
+    /// None unless the store has a whole file with that block.
+    pub fn rows_of_one_file(
+        &self,
+        first: BlockId,
+        until: Option<BlockId>,
+    ) -> Result<Option<(Vec<Row>, BlockId)>> {
+        let part = self.holder(first).filter(|part| !part.is_partial);
+        let Some(kept) = part.and_then(|part| part.kept(&self.lineage)) else { return Ok(None) };
+        let end = until.map_or(kept.end, |until| until.min(kept.end));
+        Ok(Some((self.rows_in(first..end)?, end)))
+    }
+
     pub(crate) fn each_row_in(
         &self,
         blocks: Range<BlockId>,

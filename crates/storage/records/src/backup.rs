@@ -11,6 +11,7 @@ use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, Lineage, Millis};
 use object_store::GetRange;
 use std::ops::Range;
+use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The end of a part's file has the checksum of its footer, and that has those of all the rest.
@@ -60,13 +61,13 @@ impl Extent {
         Ok(found)
     }
 
-    /// Of its files that begin after a block: the blocks of those that lie wholly after a time, and
+    /// Of its files that begin after a block: the blocks of those that lie wholly outside some times, and
     /// the first block of the last one that does not. A file that is damaged or partial tells nothing.
     pub fn split_at(
         &self,
         store: &Store,
         after: BlockId,
-        time: Millis,
+        wanted: &RangeInclusive<Millis>,
     ) -> Result<(Blocks, Option<BlockId>)> {
         let survey = Survey::of(store, &self.lineage)?;
         let mut files = Vec::from_iter(survey.chosen(&self.lineage));
@@ -74,15 +75,19 @@ impl Extent {
         let times = store.at_once(&files, |file| {
             unless_lost(TableFile::open(store, file.name()).and_then(|it| it.times()))
         })?;
-        let (mut later, mut last) = (Blocks::new(), None);
+        let (mut outside, mut last) = (Blocks::new(), None);
         for (file, times) in files.iter().zip(times) {
             match times {
-                Some([earliest, _]) if earliest <= time => last = last.max(Some(file.part.first)),
-                Some(_) => later.extend(file.part.kept(&self.lineage)),
+                Some([earliest, latest])
+                    if earliest <= *wanted.end() && *wanted.start() <= latest =>
+                {
+                    last = last.max(Some(file.part.first));
+                }
+                Some(_) => outside.extend(file.part.kept(&self.lineage)),
                 None => {}
             }
         }
-        Ok((later, last))
+        Ok((outside, last))
     }
 
     /// Says what is wrong with a backup's store, apart from files that fail their checksums. One that

@@ -55,7 +55,7 @@ impl Batch {
         self.times = Some([earliest.min(head.time), latest.max(head.time)]);
         for update in block.iter().flat_map(|chunk| chunk.updates.iter_whole()) {
             let update = update?;
-            let UpdateHead { account, answer, .. } = update.head;
+            let (account, answer) = (update.head.account, update.cause());
             each_record(head, update, |subject, record| {
                 let counterparty = self.pair(account, &record.event);
                 self.entries.push(Entry { subject, at: self.encoded.len(), counterparty });

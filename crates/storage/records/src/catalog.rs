@@ -145,6 +145,8 @@ pub struct Records {
     pub(crate) cold_failure: Mutex<Option<String>>,
     /// When the step of moving began that is under way.
     pub(crate) moving_since: Mutex<Option<Duration>>,
+    /// Whether files stay although there is a cheaper store, which would be their only copy.
+    pub(crate) keeps_all: AtomicBool,
     /// Whether the catalog may no longer be what the stores have.
     pub(crate) must_list: AtomicBool,
     /// Without one, a read starts no thread and takes as long as it needs.
@@ -168,6 +170,7 @@ impl Records {
             nowhere,
             cold_failure,
             moving_since,
+            keeps_all: false.into(),
             must_list,
             stopwatch,
             register: None,

@@ -2,13 +2,16 @@
 //!
 //! That store gets every file as soon as it is made, so it is whole by itself, and the replica's
 //! own keeps only the recent ones. A file leaves that only once its copy has been read back.
+//!
+//! That must not leave fewer copies. A folder is one disk unless the operator says otherwise, so if
+//! replicas share it, each keeps all its files.
 
 use crate::catalog::{Catalog, Records};
-use crate::part::{Part, Volume};
+use crate::part::{Part, Volume, before};
 use crate::recorder::{OWNER, check_cold_answers};
 use crate::store::{Store, unless_lost};
 use anyhow::{Result, anyhow, bail, ensure};
-use kestrel_types::{BLOCK_MS, Lineage, Millis};
+use kestrel_types::{BLOCK_MS, Lineage, Millis, NodeId};
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// A step that has neither ended nor failed for this long counts as a failure.
@@ -20,12 +23,18 @@ pub struct Cold {
     pub store: Store,
     /// How long a file stays in the replica's own store, while that has room.
     pub after: Millis,
+    /// Whether the operator has declared that it keeps several copies, as a bucket does.
+    pub is_durable: bool,
 }
+
+/// Has a file for each replica that uses a cheaper folder.
+const USERS: &str = "_users";
 
 enum Step {
     Copy(Part),
     Move(Part),
     MoveIndex(Volume),
+    TakeBack(Part),
 }
 
 impl Records {
@@ -34,7 +43,9 @@ impl Records {
     pub fn move_next(&self, is_short_of_room: bool, now: Duration) -> bool {
         self.await_cold(now);
         self.in_cold(false, now, |cold| {
-            cold.check(self).and_then(|()| cold.step(self, is_short_of_room))
+            cold.check(self)?;
+            crate::hosts::follow(&cold.store, &self.store.hosts, &self.lineage)?;
+            cold.step(self, is_short_of_room)
         })
     }
 
@@ -78,6 +89,23 @@ impl Cold {
         format!("cannot move its records to {}: {error:#}", self.store.location())
     }
 
+    /// Lets the other replicas see that this one uses it.
+    pub(crate) fn enrol(&self, replica: NodeId) -> Result<()> {
+        if self.store.is_folder() {
+            self.store.create(&format!("{USERS}/{replica}"), "replica\n".into())?;
+        }
+        Ok(())
+    }
+
+    /// Whether replicas that moved their files there would leave them all on one disk.
+    fn is_one_shared_disk(&self) -> Result<bool> {
+        if self.is_durable || !self.store.is_folder() {
+            return Ok(false);
+        }
+        let users = self.store.names_in(USERS)?;
+        Ok(users.iter().filter(|it| it.parse::<u64>().is_ok()).count() > 1)
+    }
+
     /// Fails unless it is still the store that was listed.
     pub(crate) fn check(&self, records: &Records) -> Result<()> {
         // A file would be read back from itself, and then removed.
@@ -102,9 +130,25 @@ impl Cold {
 
     fn step(&self, records: &Records, is_short_of_room: bool) -> Result<bool> {
         let Records { store, lineage, catalog, .. } = records;
-        let next = catalog.read().as_ref().and_then(|it| self.next(it, lineage, is_short_of_room));
+        let keeps_all = self.is_one_shared_disk()?;
+        if keeps_all != records.keeps_all.swap(keeps_all, Relaxed) && keeps_all {
+            tracing::warn!(
+                "keeping all its records, since replicas share the cheaper folder. If that has \
+                 several copies of each file, add --cold-is-durable"
+            );
+        }
+        let free_bytes = store.free_bytes();
+        let next = catalog.read().as_ref().and_then(|catalog| match keeps_all {
+            true => uncopied(catalog, lineage).or_else(|| {
+                // Old files get at most half of the volume, which leaves the operator time to act.
+                let has_room = free_bytes > Some(catalog.own_bytes) && !is_short_of_room;
+                newest_moved(catalog, lineage).filter(|_| has_room)
+            }),
+            false => self.next(catalog, lineage, is_short_of_room),
+        });
         let name = match next {
             None => return Ok(false),
+            Some(Step::TakeBack(part)) => return take_back(records, part),
             Some(Step::Copy(part) | Step::Move(part)) => part.name(),
             Some(Step::MoveIndex(volume)) => volume.index_name(lineage),
         };
@@ -133,7 +177,7 @@ impl Cold {
                 Some(Step::Copy(part)) => catalog.cold.insert(part.blocks()),
                 Some(Step::Move(part)) => catalog.own.remove(part.blocks()),
                 Some(Step::MoveIndex(volume)) => _ = catalog.own_indexes.remove(&volume),
-                None => {}
+                Some(Step::TakeBack(_)) | None => {}
             }
         });
         Ok(true)
@@ -144,13 +188,37 @@ impl Cold {
         let is_old =
             |part: &Part| is_short_of_room || part.end.number.0 + self.after.0 / BLOCK_MS <= newest;
         let oldest = || catalog.holder(catalog.own.first()?.start, lineage).filter(is_old);
-        let uncopied = || {
-            let block = catalog.own.iter().find_map(|run| catalog.cold.gaps(run).next())?.start;
-            catalog.holder(block, lineage)
-        };
         let is_moved = |volume: &&Volume| !catalog.own.overlaps(&volume.blocks());
         (oldest().map(Step::Move))
-            .or_else(|| uncopied().map(Step::Copy))
+            .or_else(|| uncopied(catalog, lineage))
             .or_else(|| catalog.own_indexes.first().filter(is_moved).copied().map(Step::MoveIndex))
     }
+}
+
+fn uncopied(catalog: &Catalog, lineage: &Lineage) -> Option<Step> {
+    let block = catalog.own.iter().find_map(|run| catalog.cold.gaps(run).next())?.start;
+    catalog.holder(block, lineage).map(Step::Copy)
+}
+
+/// Files come back newest first, so that the replica's own stay one run.
+fn newest_moved(catalog: &Catalog, lineage: &Lineage) -> Option<Step> {
+    let moved = catalog.covered.iter().rev().find_map(|run| catalog.own.gaps(run).last())?;
+    catalog.holder(before(moved.end), lineage).map(Step::TakeBack)
+}
+
+/// Gives the replica's own store a file that only the cheaper one has, as after a lost disk.
+fn take_back(records: &Records, part: Part) -> Result<bool> {
+    let name = part.name();
+    // The recorder replaces a file that fails this.
+    let Some(bytes) = unless_lost(records.read(&name, |file| file.verify()))? else {
+        return Ok(false);
+    };
+    records.store.create(&name, records.store.read_whole(&name)?)?;
+    records.change(|catalog, lineage| {
+        if catalog.holder(part.first, lineage) == Some(part) {
+            catalog.own.extend(part.kept(lineage));
+            catalog.own_bytes += bytes;
+        }
+    });
+    Ok(true)
 }

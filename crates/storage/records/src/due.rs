@@ -10,7 +10,7 @@ use crate::part::Span;
 use crate::recorder::Source;
 use kestrel_archive::Blocks;
 use kestrel_types::{BlockId, NodeId};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 /// No venue gets this far.
 const LAST_SPAN: Span = Span(1 << 50);
@@ -20,7 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Due {
     pub blocks: Blocks,
-    heard: BTreeSet<NodeId>,
+    /// Each with whether it knew that all blocks from some point on need records.
+    heard: BTreeMap<NodeId, bool>,
+    /// Whether the rules needed records at the last update.
+    all_keep_records: bool,
     level_since: Option<Duration>,
     /// Whether its disk is new, and it has heard of the past only from others like it.
     pub is_new: bool,
@@ -34,7 +37,8 @@ impl Due {
     }
 
     pub fn hear(&mut self, from: NodeId, holdings: &crate::Holdings) {
-        self.heard.insert(from);
+        let has_no_end = holdings.due.last().is_some_and(|run| run.end >= LAST_SPAN.start());
+        *self.heard.entry(from).or_default() |= has_no_end;
         self.is_new &= holdings.is_of_new_disk();
         self.add(&holdings.has);
         self.add(&holdings.due);
@@ -52,7 +56,14 @@ impl Due {
         if source.all_keep_records {
             self.blocks.insert(recordable..LAST_SPAN.start());
         }
-        let heard = source.voters.iter().filter(|id| self.heard.contains(id)).count();
+        // Word from before an activation says nothing of the blocks that were recorded after it.
+        if std::mem::replace(&mut self.all_keep_records, source.all_keep_records)
+            != source.all_keep_records
+        {
+            self.is_informed = false;
+        }
+        let words = source.voters.iter().filter_map(|id| self.heard.get(id));
+        let heard = words.filter(|has_no_end| **has_no_end || !source.all_keep_records).count();
         let has_waited = now >= *self.level_since.get_or_insert(now) + PATIENCE;
         let may_be_alone = has_waited && !source.all_keep_records;
         // With no gap left to judge, as in a new venue, there is nothing that it could be told.

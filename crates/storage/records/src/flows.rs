@@ -34,10 +34,10 @@ impl Flows {
         }
     }
 
-    /// Whether a history may have an earlier block.
-    fn may_keep(&self, history: HistoryId, at: Moment) -> bool {
+    /// Whether a history is known to have an earlier block. A guess could hide a deposit and its reversal alike.
+    fn keeps(&self, history: HistoryId, at: Moment) -> bool {
         let own = self.lineages.iter().find(|it| it.0.iter().any(|fork| fork.history == history));
-        at.0 == history || own.is_none_or(|it| it.keeps(at.0, at.1))
+        at.0 == history || own.is_some_and(|it| it.keeps(at.0, at.1))
     }
 
     /// Takes an event of an account, with the request that its update answers.
@@ -156,7 +156,7 @@ impl Flows {
         let all = self.to_redo.iter().filter_map(|(place, _, it)| {
             let Funds::ReverseDeposit(name) = &it.funds else { return None };
             let mut earlier = deposits.range((name, Moment::default())..=(name, place.0));
-            let (_, change) = earlier.rfind(|((_, at), _)| self.may_keep(place.0.0, *at))?;
+            let (_, change) = earlier.rfind(|((_, at), _)| self.keeps(place.0.0, *at))?;
             Some(((*change, name), *place))
         });
         all.collect()
@@ -273,7 +273,7 @@ mod tests {
     fn a_reversal_means_no_deposit_of_a_history_that_its_own_does_not_come_from() {
         let wire = moved(Funds::Deposit { account: OWNER, amount: Atoms(5) }, "wire");
         let reversal = moved(Funds::ReverseDeposit("wire".parse().unwrap()), "1");
-        for (forks, listed, redone) in [(vec![8], 1, 1), (vec![4, 8], 0, 2), (vec![], 0, 2)] {
+        for (forks, listed, redone) in [(vec![8], 1, 1), (vec![4, 8], 0, 2), (vec![], 1, 1)] {
             let mut flows = Flows::default();
             let fork = |it| Fork { history: HistoryId(it), after: BlockId::FIRST };
             flows.note_lineage(&Lineage(forks.into_iter().map(fork).collect()));

@@ -7,11 +7,28 @@ use crate::store::{Store, unless_lost};
 use crate::tidy::{MARKER, of_version_3, shown};
 use anyhow::{Result, ensure};
 use kestrel_types::{HistoryId, Lineage};
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 /// Has the addresses of the replicas whose history a store shows, one a line.
 pub const HOSTS: &str = "_hosts";
 /// Begins a further line there, with the time at which their folder was made.
 const BORN: &str = "born ";
+
+/// Replicas' addresses, which change while a venue runs. Its clones change with it.
+#[derive(Clone, Default)]
+pub struct Hosts(Arc<Mutex<Vec<String>>>);
+
+impl Hosts {
+    /// Replaces them.
+    pub fn set(&self, hosts: Vec<String>) {
+        *self.0.lock() = hosts;
+    }
+
+    pub(crate) fn get(&self) -> Vec<String> {
+        self.0.lock().clone()
+    }
+}
 
 /// Whether two lists of addresses share most of the shorter one. A drill may keep fewer of the venue's, and
 /// both can still run.
@@ -36,10 +53,13 @@ impl Noted {
     fn is_of_others(&self, store: &Store, own: &[String]) -> bool {
         let born = self.0.lines().find_map(|it| it.strip_prefix(BORN)?.parse::<u128>().ok());
         let is_copy = born.zip(store.birth()).is_some_and(|(born, birth)| born != birth);
-        // Only its own replica notes anything in a folder, at its start. The others may have moved since.
-        let is_own =
-            store.is_folder() && self.0.lines().any(|it| Some(it) == store.host.as_deref());
-        !(is_own || self.has_most(own) || self.0.is_empty() || is_copy || store.goes_with_data)
+        if is_copy || store.goes_with_data || self.0.is_empty() {
+            return false;
+        }
+        // Only its own replica notes anything in a folder. The others may have moved while that was down.
+        let has_own_replica = self.0.lines().any(|it| Some(it) == store.host.as_deref());
+        let is_own_folder = store.is_folder() && has_own_replica;
+        !is_own_folder && !self.has_most(own)
     }
 }
 
@@ -51,7 +71,8 @@ impl Noted {
 struct OfOthers;
 
 /// Notes that the replicas at these addresses use a store, unless others keep another history there.
-pub(crate) fn claim(store: &Store, own: &[String], lineage: &Lineage) -> Result<()> {
+pub(crate) fn claim(store: &Store, own: &Hosts, lineage: &Lineage) -> Result<()> {
+    let own = &own.get()[..];
     let noted = Noted::read(store)?;
     if !noted.has_most(own) && !store.is_folder() && shown(store)?.is_none() {
         ensure!(
@@ -71,20 +92,29 @@ pub(crate) fn claim(store: &Store, own: &[String], lineage: &Lineage) -> Result<
     let birth = store.birth().filter(|_| !own.is_empty());
     let lines = own.iter().cloned().chain(birth.map(|it| format!("{BORN}{it}")));
     let file = Vec::from_iter(lines).join("\n");
-    if noted.0 == file { Ok(()) } else { store.replace(HOSTS, file.into()) }
+    if noted.0 != file {
+        store.replace(HOSTS, file.into())?;
+    }
+    store.claimed_for.set(own.into());
+    Ok(())
+}
+
+/// Claims a store again if the addresses have changed, so that a later restore finds those of its time.
+pub(crate) fn follow(store: &Store, own: &Hosts, lineage: &Lineage) -> Result<()> {
+    if store.claimed_for.get() == own.get() { Ok(()) } else { claim(store, own, lineage) }
 }
 
 impl Store {
     /// Fails if replicas use it that lack most of its [`Self::hosts`]. It writes nothing.
     pub fn check_is_not_others(&self) -> Result<()> {
-        ensure!(!Noted::read(self)?.is_of_others(self, &self.hosts), OfOthers);
+        ensure!(!Noted::read(self)?.is_of_others(self, &self.hosts.get()), OfOthers);
         Ok(())
     }
 
     /// A replica notes what it knows before its recorder has claimed the store.
     pub(crate) fn check_takes_notes(&self) -> Result<()> {
         self.check_is_alone()?;
-        if self.hosts.is_empty() { Ok(()) } else { self.check_is_not_others() }
+        if self.hosts.get().is_empty() { Ok(()) } else { self.check_is_not_others() }
     }
 
     /// A history that was restored from this one without the replica at an address, and that has taken
@@ -108,9 +138,9 @@ mod tests {
     /// Three of the five replicas that it has noted are gone.
     fn outdated() -> Store {
         let disk = std::sync::Arc::new(kestrel_disk::SimDisk::new(0));
-        let mut store = Store::on_disk(disk, "records");
+        let store = Store::on_disk(disk, "records");
         store.replace(HOSTS, "a\nb\nc\nd\ne".into()).unwrap();
-        store.hosts = ["d", "e", "x", "y", "z"].map(String::from).into();
+        store.hosts.set(["d", "e", "x", "y", "z"].map(String::from).into());
         store
     }
 
@@ -121,11 +151,5 @@ mod tests {
             store.host = Some(host.into());
             assert_eq!(store.check_is_not_others().is_ok(), is_own);
         }
-    }
-
-    /// A cheaper store may be shared, so it is not told which replica asks.
-    #[test]
-    fn known_a_replicas_own_cheaper_store_passes_for_anothers_once_most_are_replaced() {
-        assert!(outdated().check_is_not_others().is_err());
     }
 }

@@ -14,6 +14,7 @@
 //! - `survey`, `tidy`, `recent`, `abandoned`, `flows` and `payouts` serve restores, `cold` moves old files away, and `backup` and `shipper` copy them.
 //! - `reader` finds one subject's records, with the help of `index` and `summary`, and `audit` whole blocks.
 //! - `scan` goes through all blocks, in the archive or the store, and `chart` sums their trades up as candles.
+//! - `trail` writes every order to a store of its own, if the operator asks for that.
 
 mod abandoned;
 #[cfg(test)]
@@ -48,6 +49,7 @@ mod summary;
 mod survey;
 mod table;
 mod tidy;
+mod trail;
 
 pub use abandoned::Abandoned;
 pub use backup::Extent;
@@ -55,7 +57,7 @@ pub use catalog::Records;
 pub use chart::Chart;
 pub use cold::Cold;
 pub use flows::Flows;
-pub use hosts::are_same_hosts;
+pub use hosts::{Hosts, are_same_hosts};
 pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};
@@ -67,3 +69,4 @@ pub use register::{REGISTER_FILE, Register};
 pub use schema::Row;
 pub use shipper::Shipper;
 pub use store::{Store, unless_lost};
+pub use trail::{Remains, Trail, TrailConfig};

@@ -274,13 +274,12 @@ mod tests {
     #[test]
     fn a_store_takes_no_note_from_replicas_at_other_addresses() {
         let folder = tempfile::tempdir().unwrap();
-        let mut store =
-            Store::new(&folder.path().to_str().unwrap().parse().unwrap(), "venue").unwrap();
+        let store = Store::new(&folder.path().to_str().unwrap().parse().unwrap(), "venue").unwrap();
         store.replace(crate::hosts::HOSTS, "east".into()).unwrap();
         let deposits = [(Moment::default(), AccountId(1), Atoms(1), None)].into();
         let notes = Notes { deposits, ..Notes::default() };
         for (host, is_kept) in [("west", false), ("east", true)] {
-            store.hosts = vec![host.into()];
+            store.hosts.set(vec![host.into()]);
             assert_eq!(notes.keep(&store).is_ok(), is_kept);
         }
     }

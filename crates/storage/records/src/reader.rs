@@ -210,7 +210,7 @@ impl Search<'_> {
         let topics = Topic::covering(kinds);
         let filter = Filter { account, topics, blocks, times: from..=to, newest_first };
         let scanned = archive.each_update(&filter, |head, update| {
-            let (key, mut found) = (update.head.answer.map(|it| it.id.key), Vec::new());
+            let (key, mut found) = (update.cause().map(|it| it.id.key), Vec::new());
             each_record(head, update, |owner, record| {
                 if owner == subject
                     && RecordKind::of(&record.event).is_some_and(|it| kinds.contains(it))

@@ -10,7 +10,7 @@ use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_types::*;
 use std::ops::Range;
 
-const READ_BYTES: u64 = 1 << 20;
+pub const READ_BYTES: u64 = 1 << 20;
 
 /// A trade, as both the archive and the store know it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

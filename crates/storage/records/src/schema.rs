@@ -100,8 +100,8 @@ pub const ROLES: Words<FillKind> = Words(&[
     (FillKind::Settled, "settled"),
     (FillKind::Takeover, "takeover"),
 ]);
-const SIDES: Words<Side> = Words(&[(Side::Buy, "buy"), (Side::Sell, "sell")]);
-const LANES: Words<Lane> = Words(&[(Lane::Fast, "fast"), (Lane::Slow, "slow")]);
+pub const SIDES: Words<Side> = Words(&[(Side::Buy, "buy"), (Side::Sell, "sell")]);
+pub const LANES: Words<Lane> = Words(&[(Lane::Fast, "fast"), (Lane::Slow, "slow")]);
 
 /// One record, with what only the operator may see.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ mod folder;
 mod listing;
 mod neighbours;
 
-use crate::{Cold, batch::is_alike, location::Location, part::Part, table::TableFile};
+use crate::{Cold, Hosts, batch::is_alike, location::Location, part::Part, table::TableFile};
 use anyhow::{Context, Result};
 use bucket::Bucket;
 use bytes::Bytes;
@@ -30,7 +30,9 @@ pub struct Store {
     /// Whether it is a folder on another volume than its replica's data.
     pub has_own_volume: bool,
     /// The replicas' addresses, which tell a venue from a drill that was restored elsewhere.
-    pub hosts: Vec<String>,
+    pub hosts: Hosts,
+    /// Those that this process has last noted there.
+    pub(crate) claimed_for: Hosts,
     /// That of its own replica.
     pub host: Option<String>,
     /// Whether it is in the place that goes with its replica's data folder, and so is no other venue's.
@@ -83,29 +85,25 @@ impl Store {
                     .into(),
             ),
         };
-        Ok(Self {
-            home,
-            location: location.clone(),
-            cold: None,
-            place: None,
-            has_own_volume: false,
-            hosts: Vec::new(),
-            host: None,
-            goes_with_data: false,
-        })
+        Ok(Self::at(home, location.clone()))
     }
 
     /// A folder of any disk, such as a simulated one.
     pub fn on_disk(disk: Arc<dyn Disk>, folder: &str) -> Self {
         let location = Location::Folder(folder.into());
         let home = Home::Folder(Folder { disk, root: folder.into(), writer: None });
+        Self::at(home, location)
+    }
+
+    fn at(home: Home, location: Location) -> Self {
         Self {
             home,
             location,
             cold: None,
             place: None,
             has_own_volume: false,
-            hosts: Vec::new(),
+            hosts: Hosts::default(),
+            claimed_for: Hosts::default(),
             host: None,
             goes_with_data: false,
         }

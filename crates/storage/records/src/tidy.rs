@@ -24,6 +24,16 @@ pub fn given_up(store: &Store) -> Result<BTreeSet<HistoryId>> {
     Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
 }
 
+/// Has a file with the descent of each of those, named after the last history of that descent.
+const DESCENTS: &str = "_descents";
+
+/// Where they came from. Releases before 0.7.0 did not keep that.
+pub fn descents(store: &Store) -> Result<Vec<Lineage>> {
+    let read = |name: &String| unless_lost(store.read_own(&format!("{DESCENTS}/{name}")));
+    let files = store.at_once(&store.names_in(DESCENTS)?, read)?;
+    Ok(files.iter().flatten().filter_map(|json| serde_json::from_slice(json).ok()).collect())
+}
+
 /// The history that a store shows, unless it is blank or only version 3 has used it.
 pub fn shown(store: &Store) -> Result<Option<Lineage>> {
     let json = unless_lost(store.read_own(MARKER))?;
@@ -76,7 +86,9 @@ pub fn tidy(store: &Store, lineage: &Lineage, can_replace: impl Fn(Part) -> bool
     }
     let left = survey.shown.iter().flat_map(|it| &it.0).filter(|fork| !lineage.0.contains(fork));
     let left = BTreeSet::from_iter(left.map(|fork| fork.history));
-    if !left.is_empty() {
+    if let Some(old) = survey.shown.as_ref().filter(|_| !left.is_empty()) {
+        let name = format!("{DESCENTS}/{}", old.history().0);
+        store.replace(&name, serde_json::to_vec(old)?.into())?;
         store.replace(GIVEN_UP, serde_json::to_vec(&(&given_up(store)? | &left))?.into())?;
     }
     if is_new {

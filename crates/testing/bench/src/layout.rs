@@ -1,6 +1,7 @@
 //! How a scenario is spread over gateways, machines, processes and threads.
 
 use crate::scenario::Scenario;
+use crate::workload::Workload;
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,12 @@ const WATCHERS_PER_GROUP: u32 = 50;
 pub struct Part {
     pub number: u32,
     pub of: u32,
+}
+
+impl Part {
+    pub fn has_bystanders(self, scenario: &Scenario) -> bool {
+        self.number == 1 && !scenario.bystanders().is_empty()
+    }
 }
 
 impl std::str::FromStr for Part {
@@ -45,29 +52,41 @@ impl std::fmt::Display for Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub part: Part,
-    /// From 0, among its part's threads.
+    /// From 0, among its part's threads. The bystanders' thread comes after those.
     pub thread: u32,
     pub threads: u32,
 }
 
 impl Share {
+    /// Whether this thread has the bystanders, and no other client.
+    pub fn is_of_bystanders(&self) -> bool {
+        self.thread == self.threads
+    }
+
     /// Which of `count` clients are this thread's. Dealing them out in turn spreads the busy ones.
     pub fn among(&self, count: u32) -> impl Iterator<Item = u32> + use<> {
+        let count = if self.is_of_bystanders() { 0 } else { count };
         (self.first()..count).step_by(self.stride() as usize)
+    }
+
+    /// This thread's senders, in order.
+    pub fn senders(&self, workload: &Workload) -> Vec<u32> {
+        let ranks = workload.scenario.bystanders();
+        let stands_by =
+            |&sender: &u32| ranks.contains(&workload.rank_if_bot(sender).unwrap_or(sender));
+        match self.is_of_bystanders() {
+            true => (0..workload.senders()).filter(stands_by).collect(),
+            false => self.among(workload.senders()).filter(|sender| !stands_by(sender)).collect(),
+        }
     }
 
     /// Which of `count` watchers are this thread's. The last threads, whose makers are the least
     /// busy, get the first groups.
     pub fn watchers(&self, count: u32) -> impl Iterator<Item = u32> + use<> {
         let size = WATCHERS_PER_GROUP;
-        let groups =
-            Self { thread: self.threads - 1 - self.thread, ..*self }.among(count.div_ceil(size));
+        let thread = (self.threads - 1).checked_sub(self.thread).unwrap_or(self.thread);
+        let groups = Self { thread, ..*self }.among(count.div_ceil(size));
         groups.flat_map(move |group| group * size..count.min((group + 1) * size))
-    }
-
-    /// A client's place in [`Share::among`], if it is this thread's.
-    pub fn place_of(&self, client: u32) -> Option<usize> {
-        (client % self.stride() == self.first()).then(|| (client / self.stride()) as usize)
     }
 
     /// Its number among the threads of all parts.
@@ -85,6 +104,8 @@ impl Share {
 pub struct Layout {
     pub processes: u32,
     pub threads_each: u32,
+    /// Whether one more process, of one thread, has the bystanders.
+    pub has_bystanders: bool,
 }
 
 impl Layout {
@@ -95,15 +116,19 @@ impl Layout {
         let by_rate = scenario.phases.iter().map(|phase| {
             // An action and its answers are text, and cost about twice as much.
             let requests = phase.requests_per_s() * (1.0 + scenario.web_share) + phase.calls_per_s;
-            let [_, burst_ms, factor] = phase.burst.0;
-            let factor = if burst_ms > 0.0 { factor.max(1.0) } else { 1.0 };
-            factor * (requests / REQUESTS_PER_THREAD).max(phase.ops_per_s / OPS_PER_THREAD)
+            phase.burst_factor()
+                * (requests / REQUESTS_PER_THREAD).max(phase.ops_per_s / OPS_PER_THREAD)
         });
         let by_rate = by_rate.fold(0.0, f64::max) / f64::from(part.of);
         let needed = by_rate.max(f64::from(connections) / CONNECTIONS_PER_THREAD).ceil() as u32;
         let processes = connections.div_ceil(CONNECTIONS_PER_PROCESS);
         let threads = threads.unwrap_or(needed.min(cores)).max(1);
-        Self { processes, threads_each: threads.div_ceil(processes) }
+        let has_bystanders = part.has_bystanders(scenario);
+        Self { processes, threads_each: threads.div_ceil(processes), has_bystanders }
+    }
+
+    pub fn all_processes(self) -> u32 {
+        self.processes + u32::from(self.has_bystanders)
     }
 
     pub fn threads(self) -> u32 {
@@ -113,11 +138,9 @@ impl Layout {
     /// The shares of one process's threads.
     pub fn shares(self, part: Part, process: u32) -> impl Iterator<Item = Share> {
         let threads = self.threads();
-        (process..threads).step_by(self.processes as usize).map(move |thread| Share {
-            part,
-            thread,
-            threads,
-        })
+        let numbers =
+            if process < self.processes { process..threads } else { threads..threads + 1 };
+        numbers.step_by(self.processes as usize).map(move |thread| Share { part, thread, threads })
     }
 }
 
@@ -134,20 +157,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_client_has_one_thread_even_if_machines_differ() {
-        let scenario = Scenario::parse("makers = 100000").unwrap();
+    fn every_client_has_one_thread_and_bystanders_a_process_even_if_machines_differ() {
+        let scenario = Scenario::parse("makers = 100000\n[[fault]]\ntarget = 'makers'").unwrap();
+        let workload = Workload::new(scenario.clone());
         let (mut all, mut watchers) = (Vec::new(), Vec::new());
         for (number, cores) in [(1, 2), (2, 32), (3, 5)] {
             let part = Part { number, of: 3 };
             let layout = Layout::new(&scenario, part, cores, None);
-            for process in 0..layout.processes {
+            for process in 0..layout.all_processes() {
                 let before = all.len();
                 for share in layout.shares(part, process) {
                     watchers.extend(share.watchers(4_321));
-                    for (place, client) in share.among(scenario.makers).enumerate() {
-                        assert_eq!(share.place_of(client), Some(place));
-                        all.push(client);
-                    }
+                    all.extend(share.senders(&workload));
+                }
+                if process == layout.processes {
+                    assert!(all[before..].iter().copied().eq(99_000..100_000));
                 }
                 assert!(all.len() - before <= CONNECTIONS_PER_PROCESS as usize);
             }

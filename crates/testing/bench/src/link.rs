@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 /// The version of these messages.
-pub const LINK_VERSION: u32 = 3;
+pub const LINK_VERSION: u32 = 5;
 
 /// A load thread's first message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct Hello {
 pub enum ToLead {
     /// What it measured and checked since the last one.
     Progress(Box<Progress>),
+    /// It needs to hear of time zero this long before, to sign its bots' actions.
+    Needs(Duration),
     /// It has done all that the last cue allowed.
     Reached,
     /// It cannot go on.
@@ -57,6 +59,8 @@ pub enum Cue {
     Start { after: Duration, programs: Programs },
     /// The leader is partway through settling, as the fault with this index was waiting for.
     MidSettle(usize),
+    /// Only with `after_faults_s`: that time is up, and the load ends.
+    Enough,
     /// Nothing has changed since this block, nor will. There are this many accounts.
     Quiet { since: BlockId, accounts: u32 },
     /// The lead has everything.

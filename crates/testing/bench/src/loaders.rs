@@ -39,7 +39,7 @@ impl Loaders {
             command.arg("--").arg(&args.scenario);
             Process::spawn(command, &logs.path().join(format!("{number}.log")))
         };
-        let processes = (0..layout.processes).map(spawn).collect::<Result<_>>();
+        let processes = (0..layout.all_processes()).map(spawn).collect::<Result<_>>();
         Ok(Self { processes: processes.context("cannot start a load process")?, _logs: logs })
     }
 

@@ -27,16 +27,29 @@ pub struct Roster {
     senders: u32,
     holders: u32,
     operator: Identity,
+    /// The cluster's id.
+    venue: Vec<u8>,
 }
 
 impl Roster {
     pub fn new(workload: &Workload, config: &ClusterConfig) -> Result<Self> {
-        Ok(Self::with_key(workload, &KeyFile::load(&config.operator_key())?))
+        let operator = KeyFile::load(&config.operator_key())?;
+        Ok(Self { venue: config.id.to_vec(), ..Self::with_key(workload, &operator) })
+    }
+
+    /// An account's own address.
+    pub fn address_of(&self, account: AccountId) -> kestrel_http::Hex<20> {
+        kestrel_http::account_address(&self.venue, account)
     }
 
     pub fn with_key(workload: &Workload, operator: &KeyFile) -> Self {
         let operator = Identity { account: AccountId::VENUE, key: operator.signing_key() };
-        Self { senders: workload.senders(), holders: workload.scenario.holders, operator }
+        Self {
+            senders: workload.senders(),
+            holders: workload.scenario.holders,
+            operator,
+            venue: Vec::new(),
+        }
     }
 
     /// A maker, a flaky account or a bot.

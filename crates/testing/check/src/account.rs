@@ -13,6 +13,10 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) struct Account {
     id: AccountId,
     pub cursor: Cursor,
+    /// The updates from an answer on that lacks turns, with when each came. They are judged once none does.
+    unjudged: Vec<(Millis, BlockHead, Update)>,
+    joiner: Joiner,
+    whole: BTreeMap<UpdateSeq, Update>,
     pub requests: Requests,
     pub orders: Orders,
     references: References,
@@ -45,6 +49,8 @@ struct Position {
     last_taken: (TradeSeq, BlockId),
     /// The last update to tell of such a trade, with the latest that it has.
     last_answered: (UpdateSeq, TradeSeq),
+    /// The latest held order to have traded in its own turn: its block, its request's ordinal and its place.
+    last_turn: (BlockId, u32, u32),
 }
 
 /// An order that an update has just made smaller. If it is held it keeps its turn, so its trades may be earlier than
@@ -52,6 +58,10 @@ struct Position {
 struct KeptTurn {
     order: ClientOrderId,
     last_trade: TradeSeq,
+}
+
+fn bought(fill: &Fill) -> i128 {
+    i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 }
 }
 
 impl Position {
@@ -90,6 +100,9 @@ impl Account {
         Self {
             id,
             cursor: Cursor::after(after),
+            unjudged: Vec::new(),
+            joiner: Joiner::default(),
+            whole: BTreeMap::new(),
             requests: Requests::default(),
             orders: if after == 0 { Orders::none() } else { Orders::default() },
             references: References::default(),
@@ -106,17 +119,46 @@ impl Account {
         }
     }
 
-    pub fn update(&mut self, at: Millis, block: BlockHead, update: &Update, all: &mut Summary) {
+    pub fn update(&mut self, at: Millis, block: BlockHead, update: Update, all: &mut Summary) {
+        if let Some((_, open, first)) = self.unjudged.first().filter(|it| it.1.id != block.id) {
+            let detail =
+                format_args!("{open:?} has ended, but some turn after {first:?} is missing");
+            all.verdict.flag(Rule::Durable, detail);
+            self.joiner = Joiner::default();
+        }
+        if update.is_part() {
+            self.whole.extend(self.joiner.take(update.clone()).map(|it| (it.head.seq, it)));
+        }
+        self.unjudged.push((at, block, update));
+        if self.joiner.is_idle() {
+            let mut ready = std::mem::take(&mut self.unjudged);
+            for (at, block, update) in ready.drain(..) {
+                let whole = self.whole.remove(&update.head.seq);
+                self.judge(at, block, [&update, whole.as_ref().unwrap_or(&update)], all);
+            }
+            self.unjudged = ready;
+        }
+    }
+
+    /// `whole` is the update with its turns, if it is an answer.
+    fn judge(
+        &mut self,
+        at: Millis,
+        block: BlockHead,
+        [update, whole]: [&Update; 2],
+        all: &mut Summary,
+    ) {
         let (head, stream) = (update.head, Stream::Account(self.id));
         if !self.cursor.advance(stream, head.seq.0, block.id, &mut all.verdict) {
             return;
         }
         let ordinal = head.answer.map(|answer| answer.ordinal);
         all.blocks.see(block, ordinal, &mut all.verdict);
-        let is_action = self.socket.as_mut().is_some_and(|it| it.update(block, update, all));
+        let is_action =
+            self.socket.as_mut().is_some_and(|it| it.update(block, [update, whole], all));
         let answer = head.answer.filter(|_| !is_action);
         if let Some(answer) = answer
-            && let Some(sent) = self.requests.answered(answer.id, block, update, &mut all.verdict)
+            && let Some(sent) = self.requests.answered(answer.id, block, whole, &mut all.verdict)
         {
             all.acknowledged(sent, at, block);
         }
@@ -127,6 +169,7 @@ impl Account {
             self.references.answered(update, &mut all.verdict);
         }
         let mut kept = None;
+        self.follow_turn(block.id, update, &mut all.verdict);
         for event in &update.events {
             match *event {
                 Event::Replaced { client_id: order, price, lots, .. } => {
@@ -186,6 +229,36 @@ impl Account {
         }
     }
 
+    /// In one market, held orders trade in the order of their arrival.
+    fn follow_turn(&mut self, block: BlockId, update: &Update, verdict: &mut Verdict) {
+        let Some(&Turn { answer: Answer { ordinal, .. }, place, .. }) = update.turn() else {
+            return;
+        };
+        let fill = update.events.iter().find_map(|it| match it {
+            Event::Filled(fill) => Some(fill),
+            _ => None,
+        });
+        if let Some(fill) = fill {
+            let this = (block, ordinal, place);
+            let last = std::mem::replace(&mut self.position_before(fill).last_turn, this);
+            let account = self.id;
+            require!(
+                verdict,
+                Durable,
+                last < this,
+                "account {account}: {this:?} traded after {last:?}"
+            );
+        }
+    }
+
+    fn position_before(&mut self, fill: &Fill) -> &mut Position {
+        let unseen =
+            if self.balance.is_some() { 0 } else { i128::from(fill.position.0) - bought(fill) };
+        self.positions
+            .entry(fill.market)
+            .or_insert(Position { lots: unseen, ..Position::default() })
+    }
+
     pub fn first_answer(
         &mut self,
         at: Millis,
@@ -201,7 +274,10 @@ impl Account {
 
     pub fn on_socket(&mut self, at: Millis, seen: OnSocket, all: &mut Summary) {
         match (seen, &mut self.socket) {
-            (OnSocket::Wallet(key), _) => self.socket = Some(Socket::new(self.id, key).into()),
+            (OnSocket::Wallet(key), _) => {
+                self.on_socket(at, OnSocket::Wallets(crate::Wallets::one(key)), all)
+            }
+            (OnSocket::Wallets(them), _) => self.socket = Some(Socket::new(self.id, them).into()),
             (seen, Some(socket)) => socket.see(at, seen, all),
             _ => {}
         }
@@ -218,12 +294,8 @@ impl Account {
         kept: Option<&mut KeptTurn>,
         all: &mut Summary,
     ) {
-        let signed = i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 };
-        let after = i128::from(fill.position.0);
-        let unseen = if self.balance.is_some() { 0 } else { after - signed };
-        let position = self.positions.entry(fill.market);
-        let position = position.or_insert(Position { lots: unseen, ..Position::default() });
-        let account = self.id;
+        let (account, signed, after) = (self.id, bought(fill), i128::from(fill.position.0));
+        let position = self.position_before(fill);
         if fill.trade < position.last_taken.0 {
             let falls = (update.seq, fill.trade) < position.last_answered;
             all.overtaking.see_earlier_trade(block.number, kept.is_some() && falls);

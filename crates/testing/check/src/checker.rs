@@ -49,7 +49,7 @@ impl Checker {
             }
             Record::Update { block, update } => {
                 self.with(update.head.account, |account, all| {
-                    account.update(at, block, &update, all)
+                    account.update(at, block, update, all)
                 });
             }
             Record::FirstAnswer { block, update } => {

@@ -45,6 +45,6 @@ pub use history::{HistoryError, HistoryWriter, read_history};
 pub use record::Record;
 pub use reference::{Reference, output_of};
 pub use replay::{Incomplete, Replay};
-pub use socket::{FillRow, OnSocket, OrderRow, OrderState, Status, Statuses, TICK_PARTS};
+pub use socket::{FillRow, OnSocket, OrderRow, OrderState, Status, Statuses, TICK_PARTS, Wallets};
 pub use summary::Summary;
 pub use verdict::{Coverage, Rule, Verdict, Violation};

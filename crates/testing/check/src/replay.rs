@@ -22,7 +22,7 @@ const OVERRUN_MIN: Gas = Gas(10_000_000);
 pub struct Replay {
     genesis: Option<Genesis>,
     rules: BTreeMap<Boundary, Rules>,
-    wallets: BTreeMap<AccountId, KeyId>,
+    wallets: BTreeMap<AccountId, crate::Wallets>,
     sent: HashMap<(AccountId, RequestId), Request>,
     blocks: BTreeMap<BlockId, Seen>,
     /// By the last block before each.
@@ -39,6 +39,8 @@ struct Seen {
     /// Each with its answer's number.
     requests: BTreeMap<u32, ((AccountId, RequestId), UpdateSeq)>,
     items: Vec<StreamItem>,
+    /// Whole answers, as their senders got them.
+    answers: Vec<Update>,
     readings: Vec<(Query, Reply)>,
 }
 
@@ -63,21 +65,22 @@ impl Replay {
                 _ = self.sent.entry((request.account, request.id)).or_insert(request)
             }
             Record::Socket { account, seen: OnSocket::Wallet(key) } => {
-                _ = self.wallets.insert(account, key)
+                _ = self.wallets.insert(account, crate::Wallets::one(key))
+            }
+            Record::Socket { account, seen: OnSocket::Wallets(wallets) } => {
+                _ = self.wallets.insert(account, wallets)
             }
             Record::Socket { account, seen: OnSocket::Posted { nonce, ops } } => {
-                let key = self.wallets.get(&account).copied().unwrap_or_default();
-                let id = RequestId { key, session: SessionId(nonce), seq: 1 };
+                let wallets = self.wallets.get(&account).copied();
+                let id = wallets.unwrap_or(crate::Wallets::one(KeyId::default())).request(nonce);
                 self.sent.insert((account, id), Request { account, id, expires: None, ops });
             }
             Record::Block(block) => _ = self.seen(block),
-            Record::Update { block, update } | Record::FirstAnswer { block, update } => {
-                self.add_mark(&update);
-                let seen = self.seen(block);
-                if let Some(Answer { id, ordinal }) = update.head.answer {
-                    seen.requests.insert(ordinal, ((update.head.account, id), update.head.seq));
-                }
-                seen.items.push(StreamItem::Update(update));
+            Record::Update { block, update } => {
+                self.seen_with(block, &update).items.push(StreamItem::Update(update))
+            }
+            Record::FirstAnswer { block, update } => {
+                self.seen_with(block, &update).answers.push(update)
             }
             Record::Trade { block, trade, .. } => {
                 self.seen(block).items.push(StreamItem::Trade(trade))
@@ -99,20 +102,30 @@ impl Replay {
         }
     }
 
-    /// A gateway ends a wallet's action with a cancel of no order, whose id only the answer shows.
+    /// Notes which request of a block an update answers.
+    fn seen_with(&mut self, block: BlockHead, update: &Update) -> &mut Seen {
+        self.add_mark(update);
+        let seen = self.seen(block);
+        if let Some(Answer { id, ordinal }) = update.head.answer {
+            seen.requests.insert(ordinal, ((update.head.account, id), update.head.seq));
+        }
+        seen
+    }
+
+    /// A gateway ends a wallet's action with a cancel or two of no order, whose ids only the answer shows.
     fn add_mark(&mut self, update: &Update) {
         let account = update.head.account;
         if let Some(Answer { id, .. }) = update.head.answer
-            && self.wallets.get(&account) == Some(&id.key)
+            && self.wallets.get(&account).is_some_and(|it| it.number(id).is_some())
             && let Some(action) = self.sent.get_mut(&(account, id))
-            && let Some(
-                [
-                    Event::Gone(OrderRef::Id(mark)) | Event::Rejected { client_id: Some(mark), .. },
-                    ..,
-                ],
-            ) = update.per_op().nth(action.ops.len())
         {
-            action.ops.push(Op::cancel(*mark));
+            let marks =
+                update.per_op().skip(action.ops.len()).map_while(|result| match result[0] {
+                    Event::Gone(OrderRef::Id(mark))
+                    | Event::Rejected { client_id: Some(mark), .. } => Some(Op::cancel(mark)),
+                    _ => None,
+                });
+            action.ops.extend(marks.take(2));
         }
     }
 
@@ -143,6 +156,7 @@ impl Replay {
                 true => model.restore(&Entry::Branch(history)),
                 false => model.restore(&Entry::Fork(history)),
             };
+            let answers = seen.whole_answers();
             for ordinal in (0..count).filter(|_| id.lane == Lane::Fast) {
                 let lacking = || Incomplete::Request { block: id.number, ordinal };
                 let (request, seq) = seen.requests.get(&ordinal).ok_or_else(lacking)?;
@@ -154,7 +168,12 @@ impl Replay {
                 if let Some((_, amends)) = amends.take_if(|it| session.time() > it.0.time()) {
                     model.restore(amends);
                 }
-                model.request(self.sent.get(request).ok_or_else(lacking)?);
+                let sent = self.sent.get(request).ok_or_else(lacking)?;
+                if let (Reference::Model(model), Some(answer)) = (&mut model, answers.get(&ordinal))
+                {
+                    model.skip_unseen_ids(sent, answer);
+                }
+                model.request(sent);
             }
             restore.into_iter().for_each(|history| begin(&mut model, history));
             amends.into_iter().for_each(|(_, amends)| model.restore(amends));
@@ -231,10 +250,22 @@ fn pass_unseen_blocks(
 
 impl Seen {
     fn events(&self) -> impl Iterator<Item = &Event> {
-        self.items.iter().flat_map(|item| match item {
+        let items = self.items.iter().flat_map(|item| match item {
             StreamItem::Update(update) => &update.events[..],
             _ => &[],
-        })
+        });
+        items.chain(self.answers.iter().flat_map(|it| &it.events))
+    }
+
+    /// By ordinal, as far as clients have seen them.
+    fn whole_answers(&self) -> BTreeMap<u32, Update> {
+        let updates = self.items.iter().filter_map(|item| match item {
+            StreamItem::Update(update) => Some(((update.head.account, update.head.seq), update)),
+            _ => None,
+        });
+        let streamed = with_whole_answers(BTreeMap::from_iter(updates).into_values().cloned());
+        let all = streamed.into_iter().chain(self.answers.iter().cloned());
+        all.filter_map(|it| Some((it.head.answer?.ordinal, it))).collect()
     }
 
     fn receipts(&self) -> impl Iterator<Item = &Receipt> {
@@ -257,6 +288,15 @@ impl Seen {
     ) {
         let (head, due) = (self.head, block.head);
         require!(verdict, Model, head == due, "clients saw {head:?}; the model gives {due:?}");
+        let whole = with_whole_answers(block.updates.iter().cloned());
+        let whole: HashMap<_, _> =
+            whole.iter().map(|it| ((it.head.account, it.head.seq), it)).collect();
+        for got in &self.answers {
+            verdict.coverage.updates_replayed += 1;
+            let due = whole.get(&(got.head.account, got.head.seq));
+            let same = due.is_some_and(|due| ids.same(got, due));
+            require!(verdict, Model, same, "{head:?}: got {got:?}; the model gives {due:?}");
+        }
         let items = (block.updates.into_iter().map(StreamItem::Update))
             .chain(block.trades.into_iter().map(StreamItem::Trade))
             .chain(block.books.into_iter().map(StreamItem::Book));

@@ -93,5 +93,6 @@ fn is_of_an_order(event: &Event) -> bool {
             | Triggered { .. }
             | Queued { .. }
             | Done
+            | Held { .. }
     )
 }

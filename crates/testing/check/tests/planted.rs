@@ -274,7 +274,7 @@ fn the_trades_of_an_answer_rise_unless_a_smaller_order_kept_its_turn_under_rules
 }
 
 #[test]
-fn an_answer_may_have_several_trades_that_came_before_a_held_orders() {
+fn only_before_rules_7_may_an_answer_have_trades_that_came_before_a_held_orders() {
     // The first order is held. The market then stops holding, so the second trades at once.
     let mut story = Story::default();
     for (seq, trades, held) in [(1, &[3][..], 0), (2, &[1, 2], 1)] {
@@ -292,7 +292,42 @@ fn an_answer_may_have_several_trades_that_came_before_a_held_orders() {
         let answer = Some((seq, seq as u32 - 1));
         story.add("", 200, update(fast(2), (TAKER, seq), answer, events.collect()));
     }
+    assert!(story.verdicts()[0].broke(Rule::Durable));
+    story.add("", 0, Record::Rules { since: Boundary(0), rules: Rules(6) });
     assert!(!story.verdicts()[0].broke(Rule::Durable));
+}
+
+#[test]
+fn held_orders_trade_and_are_told_in_turn() {
+    let is_sound = |turns: &[(u64, u64)]| {
+        let (mut story, bid) = (Story::default(), |seq| order(seq, Side::Buy, 100, 1));
+        for seq in 1..=2 {
+            let ops = [Op::place(bid(seq))].into();
+            story.add(
+                "",
+                100,
+                Record::Sent(Request { account: TAKER, id: id(seq), expires: None, ops }),
+            );
+            let events = vec![placed(bid(seq)), Event::Held { orders: 1 }];
+            story.add("", 200, update(fast(2), (TAKER, seq), Some((seq, seq as u32 - 1)), events));
+        }
+        for (&(seq, trade), nth) in turns.iter().zip(1..) {
+            let answer = Answer { id: id(seq), ordinal: seq as u32 - 1 };
+            let turn =
+                Turn { answer, place: 0, order_id: OrderId(9), rejected: None, remainder: None };
+            let fill =
+                Fill { client_id: Some(bid(seq).client_id), ..fill(trade, Side::Buy, 1, 0, nth) };
+            let events = vec![Event::Turn(turn.into()), Event::Filled(fill.into())];
+            story.add("", 200, update(fast(2), (TAKER, 2 + nth as u64), None, events));
+        }
+        let next = 3 + turns.len() as u64;
+        story.add("", 300, update(fast(3), (TAKER, next), None, vec![Event::Done]));
+        !story.verdicts()[0].broke(Rule::Durable)
+    };
+    assert!(is_sound(&[(1, 1), (2, 2)]));
+    assert!(!is_sound(&[(1, 2), (2, 1)]), "the later trade is told first");
+    assert!(!is_sound(&[(2, 1), (1, 2)]), "the later order trades first");
+    assert!(!is_sound(&[(1, 1)]), "a turn is missing");
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn check(records: Vec<Record>) -> Result<Verdict, Incomplete> {
 #[test]
 fn a_right_history_replays_whole() {
     let verdict = check(history()).unwrap();
-    assert_eq!((verdict.violations, verdict.coverage.updates_replayed), (vec![], 9));
+    assert_eq!((verdict.violations, verdict.coverage.updates_replayed), (vec![], 10));
 }
 
 #[test]
@@ -267,9 +267,9 @@ fn an_exit_must_wait_for_its_entry_and_a_moved_stop_has_its_new_trigger() {
 }
 
 #[test]
-fn a_takers_fills_may_be_out_of_order_only_under_rules_that_hold_single_orders() {
+fn a_takers_fills_may_be_out_of_order_only_under_rules_5_and_6() {
     for rules in Rules::supported() {
-        let mut venue = two_offers(rules);
+        let mut venue = two_offers(Rules(6));
         venue.send(3, place(Side::Buy));
         let is_taken = |it: &&Record| matches!(it, Record::Update { update, .. } if update.head.answer.is_some());
         let mut again = venue.records.iter().rfind(is_taken).unwrap().clone();
@@ -284,6 +284,7 @@ fn a_takers_fills_may_be_out_of_order_only_under_rules_that_hold_single_orders()
             (fill.trade, fill.position) = (TradeSeq(trade), NetLots(seq as i64));
             checker.observe(Millis(0), again.clone());
         }
-        assert_eq!(checker.finish().broke(Rule::Durable), !rules.holds_orders(), "{rules:?}");
+        let is_excused = rules.holds_orders() && !rules.tells_turns_apart();
+        assert_eq!(checker.finish().broke(Rule::Durable), !is_excused, "{rules:?}");
     }
 }

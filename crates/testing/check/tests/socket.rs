@@ -186,3 +186,15 @@ fn each_planted_fault_is_named() {
         }
     }
 }
+
+#[test]
+fn each_action_of_several_wallets_has_its_own_key_and_nonce() {
+    let wallets = kestrel_check::Wallets { first: KeyId(2), count: 3.try_into().unwrap() };
+    let ids = [29, 30, 31, 32].map(|number| wallets.request(number));
+    assert_eq!(ids.map(|id| (id.key.0, id.session.0)), [(4, 9), (2, 10), (3, 10), (4, 10)]);
+    assert_eq!(ids.map(|id| wallets.number(id)), [29, 30, 31, 32].map(Some));
+    assert_eq!(
+        [1, 5].map(|key| wallets.number(RequestId { key: KeyId(key), ..ids[0] })),
+        [None; 2]
+    );
+}

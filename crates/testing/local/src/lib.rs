@@ -21,6 +21,10 @@ const FOUNDING_FILE_NAME: &str = "founding";
 /// The same for a copy of a cluster's folder, which begins a new history.
 const TRUSTING_FILE_NAME: &str = "trusting";
 
+/// The loopback address in its IPv6 spelling. It is reached only from this machine, but gateways and
+/// clients skip TLS only for the usual spellings.
+const LOOPBACK_WITH_TLS: &str = "::ffff:127.0.0.1";
+
 /// A cluster for trying things out should not take most of its machine's disk.
 const ARCHIVE_MIB: &str = "1024";
 
@@ -43,6 +47,8 @@ pub struct Options {
     pub gateway_args: Vec<String>,
     /// Whether callers on this machine read every account over HTTP without a token.
     pub local_accounts: bool,
+    /// Whether a new cluster's gateways speak TLS to clients, as they would on a network.
+    pub tls: bool,
 }
 
 impl Options {
@@ -57,7 +63,15 @@ impl Options {
             replica_args: Vec::new(),
             gateway_args: Vec::new(),
             local_accounts: true,
+            tls: false,
         }
+    }
+
+    /// The same, founded under these rules and serving under them, as their release did.
+    pub fn under(mut self, rules: u32) -> Self {
+        self.replica_args.push(format!("--rules={rules}"));
+        self.gateway_args.push(format!("--oldest-rules={rules}"));
+        self
     }
 
     /// The same, with replicas that accept injected faults.
@@ -79,6 +93,11 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
+    /// Undoes [`Options::under`], for the replicas that start from now on.
+    pub fn allow_newest_rules(&mut self) {
+        self.options.replica_args.retain(|it| !it.starts_with("--rules="));
+    }
+
     /// Replaces [`Options::replica_args`], for the replicas that start from now on.
     pub fn set_replica_args(&mut self, args: Vec<String>) {
         self.options.replica_args = args;
@@ -340,8 +359,12 @@ impl Drop for LocalCluster {
 }
 
 fn found(dir: &Path, options: &Options, ports: &PortLease) -> Result<ClusterConfig> {
-    let mut ports = ports.ports().map(Address::loopback);
-    let mut address = || ports.next().context("too many nodes for one local cluster");
+    let mut ports = ports.ports();
+    let mut port = || ports.next().context("too many nodes for one local cluster");
+    let mut address = || match options.tls {
+        true => Address::new(LOOPBACK_WITH_TLS, port()?),
+        false => port().map(Address::loopback),
+    };
     let gateways = (1..=options.gateways)
         .map(|id| Ok(GatewayConfig { id, http: address()?, address: address()?, site: None }))
         .collect::<Result<_>>()?;
@@ -349,7 +372,7 @@ fn found(dir: &Path, options: &Options, ports: &PortLease) -> Result<ClusterConf
         .map(|id| {
             Ok(ReplicaConfig {
                 id: NodeId(id),
-                address: address()?,
+                address: Address::loopback(port()?),
                 voter: id <= options.voters,
                 site: None,
             })

@@ -42,6 +42,9 @@ impl Model {
                 let barred =
                     self.slow.queue.iter().filter(|it| is_restricted && all.contains(&it.sender));
                 self.now.expiries.extend(barred.map(|it| (it.id, Millis(0))));
+                if matches!(status, AccountStatus::Active | AccountStatus::NoWithdrawals) {
+                    self.stop_closing(who);
+                }
             }
             Admin::CancelOrders { market, .. } => exchange.cancel_for_operator(who, market),
             Admin::SetAccountCeilings { ceilings, .. } => exchange.set_ceilings(who, ceilings),
@@ -60,6 +63,8 @@ impl Model {
         need(others.len() < 50, Reject::TableFull)?;
         let who = exchange.open_sub_account(master);
         exchange.tell(master, Event::AccountOpened(who));
+        let memo = Memo::SubAccount { account: who, master };
+        exchange.tell(AccountId::VENUE, Event::Memo(memo.into()));
         self.names.insert(who, name.into());
         self.permissions.insert((who, Permission::UnboundActions), false);
         self.deferred
@@ -122,7 +127,7 @@ impl Model {
         masters.any(|it| self.keys.live(who).contains(&(key, it.1)))
     }
 
-    pub(crate) fn add_key(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+    pub(crate) fn check_adding(&self, who: AccountId, grant: KeyGrant) -> Result<(), Reject> {
         self.keys.check_adding(who, grant)?;
         if let Some(master) = self.now.exchange.master(who) {
             need(
@@ -137,6 +142,11 @@ impl Model {
                 need(is_alike && !is_agent, Reject::AlreadyInUse)?;
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn add_key(&mut self, who: AccountId, grant: KeyGrant) -> Result<KeyId, Reject> {
+        self.check_adding(who, grant)?;
         let id = self.keys.grant(who, grant);
         self.pass_on(who, Deferred::Key(grant));
         Ok(id)
@@ -160,19 +170,20 @@ impl Model {
         }
     }
 
-    /// Whether a request has revoked a key or its master's, or taken an agent's name from it.
-    pub(crate) fn is_dismissed(&self, who: AccountId, key: KeyId) -> bool {
+    /// Whether a request has revoked a key or its master's, or it is an agent that a close at `time` revokes.
+    pub(crate) fn is_dismissed(&self, who: AccountId, key: KeyId, time: Millis) -> bool {
         let public = self.keys.public(who, key);
-        let has_lost_name = |who| {
+        let is_due = |until| until <= self.now.exchange.now.max(time);
+        let ends = |who| {
             self.agents_of(who)
                 .iter()
-                .any(|it| it.1.key == Some(public) && it.1.until == Some(Millis(0)))
+                .any(|it| it.1.key == Some(public) && it.1.until.is_some_and(is_due))
         };
         let is_coming = |it: &(AccountId, Deferred)| matches!(*it, (sub, Deferred::Revocation(key)) if sub == who && key == public);
         self.keys.role_of(who, key).is_none()
             || self.deferred.iter().any(is_coming)
-            || has_lost_name(who)
-            || self.now.exchange.master(who).is_some_and(has_lost_name)
+            || ends(who)
+            || self.now.exchange.master(who).is_some_and(ends)
     }
 
     pub(crate) fn do_what_waits(&mut self, time: Millis) {

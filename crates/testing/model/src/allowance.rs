@@ -16,6 +16,15 @@ pub struct Allowances(BTreeMap<AccountId, (u64, Millis)>);
 pub struct SessionsAhead(BTreeMap<AccountId, [u64; 2]>);
 
 impl SessionsAhead {
+    /// Keeps the time at which an allowance is whole again, for [`Self::count_inherited`].
+    pub fn inherit(&mut self, master: AccountId, whole_at: Millis) {
+        self.0.insert(master, [whole_at.0, 0]);
+    }
+
+    pub fn count_inherited(&mut self, now: Millis) {
+        self.0.values_mut().for_each(|used| used[0] = used[0].saturating_sub(now.0) / BLOCK_MS);
+    }
+
     pub fn has_left(&self, master: AccountId) -> bool {
         self.0.get(&master).is_none_or(|used| used[0] < 10_000)
     }
@@ -30,6 +39,11 @@ impl SessionsAhead {
 }
 
 impl Allowances {
+    pub fn inherit(&mut self, master: AccountId, Millis(whole_at): Millis) {
+        let empty_at = Millis(whole_at.saturating_sub(WHOLE));
+        self.0.insert(master, (WHOLE.saturating_sub(whole_at), empty_at));
+    }
+
     pub fn take(&mut self, master: AccountId, op: &Op, now: Millis) -> Result<(), Reject> {
         use Manage::*;
         match op {
@@ -37,6 +51,7 @@ impl Allowances {
             | Op::SetViewer { sees: true, .. }
             | Op::Grant { grant: Some(_), .. }
             | Op::ReserveMemory { bytes: 1.., .. } => {}
+            Op::SetFirmLimits { changes, .. } if **changes != [FirmChange::Blocked(true)] => {}
             Op::ApproveAgent(agent) if agent.key.is_some() => {}
             Op::Manage { action, .. }
                 if matches!(**action, Resume | HandOver(Some(_)) | SetDelay(_) | Announce(_)) => {}

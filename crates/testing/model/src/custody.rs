@@ -33,7 +33,9 @@ impl Model {
                     (self.pending(it)?.destination.clone(), &self.now.exchange);
                 if !again {
                     exchange.withdrawals.check(it.account)?;
-                    exchange.check_status(it.account, NoWithdrawals)?;
+                    let is_closing = self.being_closed().contains(&it.account);
+                    let barring = if is_closing { AccountStatus::Frozen } else { NoWithdrawals };
+                    exchange.check_status(it.account, barring)?;
                 } else if who == VENUE {
                     self.count_for_custodys_keys(sent);
                 }
@@ -68,6 +70,7 @@ impl Model {
             Funds::Transfer { to, amount } => {
                 need(self.has_transfers_left(who), Reject::TooManyTransfers)?;
                 self.check_customer(to)?;
+                self.check_takes_gifts(to)?;
                 need(to != who && self.now.exchange.master(who).is_none(), Reject::NotPermitted)?;
                 self.now.exchange.withdrawals.check(who)?;
                 self.pay(who, [who, to], amount.0, TransferReason::Transfer)?;
@@ -106,7 +109,7 @@ impl Model {
         to: &Destination,
         again: bool,
     ) -> Result<(), Reject> {
-        let RequestedWithdrawal { account, reference, amount } = withdrawal.clone();
+        let RequestedWithdrawal { account, amount, .. } = withdrawal;
         if again {
             self.now.exchange.withdrawals.request_again(account, amount.0);
         } else {
@@ -121,10 +124,15 @@ impl Model {
                 CustodyStepKind::Requested { destination: to.clone() },
             );
         }
+        self.note_request(withdrawal, to);
+        Ok(())
+    }
+
+    pub(crate) fn note_request(&mut self, withdrawal: RequestedWithdrawal, to: &Destination) {
+        let name = (withdrawal.account, withdrawal.reference.clone());
         let (block, state) = (self.open_block(), WithdrawalState::Pending);
         let request = WithdrawalRequest { withdrawal, destination: to.clone(), block, state };
-        self.now.exchange.withdrawals.requests.insert((account, reference), request);
-        Ok(())
+        self.now.exchange.withdrawals.requests.insert(name, request);
     }
 
     fn pending(&mut self, named: &RequestedWithdrawal) -> Result<&mut WithdrawalRequest, Reject> {
@@ -133,7 +141,7 @@ impl Model {
             .ok_or(Reject::NotPending)
     }
 
-    /// The account that a deposit credited, and what reversals have yet to recover.
+    /// The account that a deposit credited, and how much of it no reversal has reported.
     pub(crate) fn unrecovered(&self, deposit: &Reference) -> Result<(AccountId, i128), Reject> {
         let moved = self.moved_under(VENUE, deposit).ok_or(Reject::UnknownDeposit)?;
         let (Funds::Deposit { amount, .. } | Funds::OpenAccount { deposit: amount, .. }) =
@@ -155,27 +163,26 @@ impl Model {
         family.sort_by_key(|it| *it != account);
         self.operators.reversers.remove(deposit);
         let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
-        let collected = due - rest.unwrap_or(due);
         exchange.withdrawals.let_off(account, rest.unwrap_or(0));
-        exchange.withdrawals.taken_again -= collected;
-        let taken = collected
-            + exchange.gather(&family, due - collected, |exchange, who, amount| {
-                exchange.take_out(who, amount, TransferReason::DepositReversed)
-            });
-        exchange.tell(VENUE, Event::Unrecovered(Atoms(due - taken).into()));
-        exchange.withdrawals.debts.owe_venue(account, due - taken);
-        if taken < due {
-            exchange.withdrawals.rests.insert((account, deposit.clone()), due - taken);
+        let taken = exchange.gather(&family, rest.unwrap_or(due), |exchange, who, amount| {
+            exchange.take_out(who, amount, TransferReason::DepositReversed)
+        });
+        let left = rest.unwrap_or(due) - taken;
+        exchange.tell(VENUE, Event::Unrecovered(Atoms(left).into()));
+        exchange.withdrawals.debts.owe_venue(account, left);
+        if left > 0 {
+            exchange.withdrawals.rests.insert((account, deposit.clone()), left);
         }
-        // After a restore nothing is left to report, although something may be owed.
-        exchange.withdrawals.taken_again += taken.min(0);
-        let taken = taken.max(0);
-        *self.recovered.entry(deposit.clone()).or_default() += if again { due } else { taken };
-        let recovered =
-            RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(taken) };
-        match again {
-            true => self.now.exchange.withdrawals.taken_again += taken,
-            false => self.tell_custody(recovered, CustodyStepKind::Reversed { under }),
+        for &other in family[1..].iter().filter(|_| left > 0 && rest.is_none()) {
+            *exchange.withdrawals.debts.sureties.entry(other).or_default() += left;
+        }
+        exchange.withdrawals.taken_again += taken;
+        *self.recovered.entry(deposit.clone()).or_default() += due;
+        if due > 0 && !again {
+            exchange.withdrawals.taken_again -= due;
+            let all =
+                RequestedWithdrawal { account, reference: deposit.clone(), amount: Atoms(due) };
+            self.tell_custody(all, CustodyStepKind::Reversed { under });
         }
         Ok(account)
     }
@@ -254,9 +261,22 @@ impl Model {
         need(exchange.withdrawals.owed_by(from) == 0, Reject::WithdrawalsHeld)?;
         exchange.check_status(from, NoWithdrawals)?;
         exchange.admit_ops(sender, 1)?;
+        self.pay_unchecked([from, to], amount, reason)
+    }
+
+    /// Looks only at the money.
+    pub(crate) fn pay_unchecked(
+        &mut self,
+        [from, to]: [AccountId; 2],
+        amount: i128,
+        reason: fn(AccountId) -> TransferReason,
+    ) -> Result<(), Reject> {
+        let exchange = &mut self.now.exchange;
         exchange.check_can_pay(from, amount)?;
         exchange.credit(from, -amount, reason(to));
         exchange.credit(to, amount, reason(from));
+        exchange.note_away(from, amount);
+        exchange.note_away(to, -amount);
         Ok(())
     }
 }

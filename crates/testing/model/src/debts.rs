@@ -12,7 +12,7 @@ pub struct Debts {
     /// By payer and receiver: the amount, and whether it is internal.
     pub between: BTreeMap<Pair, (i128, bool)>,
     /// What each account's master and sub-accounts still owed to others, after the last collection.
-    sureties: BTreeMap<AccountId, i128>,
+    pub sureties: BTreeMap<AccountId, i128>,
 }
 
 impl Debts {
@@ -69,6 +69,14 @@ impl Debts {
 }
 
 impl Exchange {
+    /// What it pays its own family goes on to pay the debts for which it stands surety.
+    pub fn needed_to_clear(&self, who: AccountId) -> i128 {
+        let (debts, family) = (&self.withdrawals.debts, self.with_sub_accounts(self.head_of(who)));
+        let to_kin = family.iter().filter_map(|it| debts.between.get(&(who, *it)));
+        let surety = debts.sureties.get(&who).copied().unwrap_or(0);
+        self.withdrawals.owed_by(who) - surety.min(to_kin.map(|it| it.0).sum())
+    }
+
     /// Of two customers' debts, those of lower numbers are the last to be cancelled.
     pub fn cancel_circles_of_customers(&mut self) {
         let mut outward = self.withdrawals.debts.between.clone();
@@ -143,6 +151,7 @@ impl Exchange {
             let amount = self.gather(&[who], debt, |_, _, _| {});
             self.credit(who, -amount, reason(receiver));
             self.credit(receiver, amount, reason(who));
+            self.note_away(receiver, -amount);
             self.withdrawals.debts.lower(pair, amount);
             paid += amount;
         }

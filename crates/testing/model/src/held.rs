@@ -1,45 +1,29 @@
-//! What held orders' turns add to answers, as `docs/traders/rules.md` gives it.
+//! How held orders are told, as `docs/traders/native-api.md` gives it.
 
 use crate::Model;
 use kestrel_types::*;
-use std::collections::BTreeMap;
 
 impl Model {
-    pub(crate) fn remove_held_of_revoked(&mut self) {
-        for Update { head, events } in &self.open.updates {
-            if head.answer.is_some_and(|it| self.is_dismissed(head.account, it.id.key)) {
-                self.now.exchange.remove_held_among(events);
+    pub(crate) fn remove_held_of_revoked(&mut self, time: Millis) {
+        for (at, (account, answer)) in self.now.exchange.senders_of_held().into_iter().enumerate() {
+            if self.is_dismissed(account, answer.id.key, time) {
+                self.now.exchange.remove_held(at);
             }
         }
         self.publish();
     }
 
-    pub(crate) fn run_held(&mut self) {
-        let updates = self.open.updates.iter();
-        let last_told = updates.map(|it| (it.head.account, it.events.last().cloned())).collect();
-        for hold in self.now.exchange.take_turns(&last_told) {
-            let mut answers = self.open.updates.iter_mut().map(|update| &mut update.events);
-            let events = answers.find(|it| it.contains(&hold.first_result)).expect("it was told");
-            let at = events.iter().position(|it| *it == hold.first_result).expect("it is there");
-            let has_sum =
-                matches!(events.get(at + 1), Some(Event::FilledSoFar(it)) if it.removed.is_none());
-            let (mut told, behind) = (hold.events.into_iter(), at + 1 + usize::from(has_sum));
-            events[at] = told.next().expect("the result comes first");
-            events.insert_many(behind, told);
-        }
+    /// `time` is that of the close, if there is one.
+    pub(crate) fn run_held(&mut self, time: Option<Millis>) {
         self.publish();
-        self.book_fills_as_told();
-    }
-
-    fn book_fills_as_told(&mut self) {
-        let mut stakes = BTreeMap::<_, Vec<&mut Fill>>::new();
-        for Update { head, events } in &mut self.open.updates {
-            for event in events {
-                if let Event::Filled(fill) = event {
-                    stakes.entry((head.account, fill.market)).or_default().push(fill);
-                }
-            }
+        self.now.exchange.bar_turns(time);
+        for at in 0..self.now.exchange.hold_count() {
+            let (account, events) = self.now.exchange.give_turn(at);
+            self.update(account, None, events);
+            self.publish();
         }
-        stakes.into_iter().for_each(|((who, _), fills)| self.now.exchange.book_again(who, fills));
+        for (account, turn) in self.now.exchange.end_turns() {
+            self.update(account, None, vec![Event::Turn(turn.into())]);
+        }
     }
 }

@@ -218,7 +218,7 @@ impl<'a> Host<'a> {
                 }
             }
             (HostCall::Appraise { positions, .. }, Some((part, true))) => {
-                self.appraise(part, positions)
+                self.appraise(part, positions, 0)
             }
             (HostCall::Appraise { .. }, _) => Reply::Appraisal(None),
             (asked @ HostCall::RequireMargin { .. }, Some((_, true))) => self.answer(id, asked),
@@ -233,8 +233,9 @@ impl<'a> Host<'a> {
         }
     }
 
-    fn appraise(&self, mut account: AccountInfo, lists_positions: bool) -> Reply {
-        let (worth, positions) = (self.now.exchange.worth(&account), account.positions.len());
+    fn appraise(&self, mut account: AccountInfo, lists_positions: bool, debt: i128) -> Reply {
+        let (mut worth, positions) = (self.now.exchange.worth(&account), account.positions.len());
+        (worth.worst.0, worth.best.0) = (worth.worst.0 - debt, worth.best.0 - debt);
         account.positions.retain(|_| lists_positions);
         Reply::Appraisal(Some(Box::new(Appraisal { account, positions, worth })))
     }
@@ -311,7 +312,8 @@ impl<'a> Host<'a> {
             }
             HostCall::Appraise { account, positions } => {
                 let info = exchange.account_info(account);
-                info.map_or(Reply::Appraisal(None), |info| self.appraise(info, positions))
+                let debt = exchange.withdrawals.owed_by(account);
+                info.map_or(Reply::Appraisal(None), |info| self.appraise(info, positions, debt))
             }
             HostCall::Add { key, amounts, prunes } => {
                 Reply::Acted(self.add(id, key.to_vec().into(), &amounts, prunes))
@@ -463,7 +465,10 @@ impl<'a> Host<'a> {
             }
             RiskAction::Measure { sure } => {
                 let cash = self.now.programs[&id].cash;
-                RiskReply::measured(&Figures { cash, ..self.now.exchange.figures(id) }, sure)
+                let gross = self.now.exchange.figures(id);
+                let [collateral, equity, worst] = [gross.collateral, gross.equity, gross.worst]
+                    .map(|it| it - self.now.exchange.withdrawals.owed_by(id));
+                RiskReply::measured(&Figures { cash, collateral, equity, worst, ..gross }, sure)
             }
             RiskAction::LimitLoss(limit) => {
                 self.now.exchange.limit_loss(id, limit.0);

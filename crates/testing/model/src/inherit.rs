@@ -6,7 +6,7 @@
 use crate::{
     Model,
     owners::Title,
-    slow_lane::{Lanes, Program},
+    slow_lane::{Lanes, Program, Queued, SlowLane},
 };
 use bytes::Bytes;
 use kestrel_types::{record::Records, table::Key, *};
@@ -71,6 +71,9 @@ impl Model {
             assert!(key.0.is_empty() && value.0.is_empty(), "{whole_key:02x?} has more to it");
         }
         model.follow_generations(generation);
+        let restores = Vec::from_iter(model.restores.keys().copied());
+        model.numbering = crate::numbering::Numbering::after(&restores);
+        model.sessions_ahead.count_inherited(model.now.exchange.program_time());
         model.now.exchange.withdrawals.is_repeating =
             model.cutoffs.is_some() && model.restores.values().next_back() == Some(&None);
         model.number_first_updates(records);
@@ -91,7 +94,7 @@ impl Model {
                 let movement = Movement { reference, funds };
                 self.moved.push((sender, Moved { movement, account, block, repeat: false }));
             }
-            0x06 => self.now.exchange.inherit_lease(key.key(), value.next(), &self.keys),
+            0x06 => self.now.exchange.inherit_lease(key.key(), value.next()),
             0x07 => self.inherit_customers(key, value),
             0x08 => self.operators.inherit(key, value),
             0x09 => self.keys.inherit_band(key.key(), value.next()),
@@ -101,6 +104,8 @@ impl Model {
                 self.permissions.extend(allowed.into_iter().map(|it| ((who, it), true)));
             }
             0x0b => _ = self.restores.insert(key.key(), Some(value.next())),
+            // Notes that only decide what a later restore puts into its entries.
+            0x0c if matches!(key.0[0], 32 | 33) => _ = (key.rest(), value.rest()),
             0x0c => self.counted.push((self.inherit_right(key), value.next(), false)),
             0x0d => (self.cutoffs, self.amended) = (Some(value.next()), value.next()),
             0x0e => {
@@ -126,6 +131,17 @@ impl Model {
             }
             b'n' => _ = self.names.insert(key.key(), value.next()),
             b'r' => _ = self.recovered.insert(key.key(), value.next()),
+            b'u' => {
+                let name: (AccountId, Reference) = key.key();
+                let (owed, by) = value.next::<(i128, Option<(KeyId, u64)>)>();
+                self.operators.reversers.extend(by.map(|it| (name.1.clone(), it)));
+                self.now.exchange.withdrawals.rests.insert(name, owed);
+            }
+            b'x' => {
+                let (master, (changes, memos, _)) = (key.key(), value.next::<(_, _, Millis)>());
+                self.allowances.inherit(master, changes);
+                self.sessions_ahead.inherit(master, memos);
+            }
             letter => self.now.exchange.withdrawals.inherit(letter, key, value),
         }
     }
@@ -220,9 +236,7 @@ impl Model {
             0x8b => now.paused.extend(value.next::<bool>().then_some(key.key::<AccountId>())),
             0x8c => now.memory.inherit(key.key(), value.next()),
             0x8d => {
-                let call: CallId = key.key();
-                let queued = slow.queue.iter_mut().find(|it| it.id == call);
-                let queued = queued.expect("its record came first");
+                let queued = slow.inherited(key.key());
                 (queued.is_traders, queued.is_restricted) = (true, !value.next::<bool>());
             }
             0x90..=0x92 => now.inherited(key).title.inherit(table, value),
@@ -241,8 +255,35 @@ impl Model {
                 let (account, programs) = (key.key(), value.next::<Vec<_>>());
                 slow.called.extend(programs.into_iter().map(|program| (account, program)));
             }
+            0x97 => _ = now.givers.insert(key.key(), value.next()),
+            0x98 => {
+                let (announcer, signer): (AccountId, KeyId) = (key.key(), value.next());
+                now.inherited(key).title.inherit_announcer(announcer, signer);
+            }
+            0x99 => {
+                let (_, (call, _)): (AccountId, (_, i128)) = (key.key(), value.next());
+                slow.inherited(call).is_on_credit = true;
+            }
+            0x9a => _ = slow.unpaid.insert(key.key(), value.next()),
+            0x9b => {
+                let (_, call): (AccountId, CallId) = key.key();
+                slow.inherit_call(call, value.next());
+                slow.put_off.extend(slow.queue.pop_back());
+            }
+            0x9c => _ = slow.leads.insert(key.key(), value.next()),
+            0x9d => slow.inherited(key.key()).key = Some(value.next()),
+            0x9e => {
+                let (upgrade, is_waived) = (&mut now.inherited(key).title.upgrade, value.next());
+                upgrade.iter_mut().for_each(|it| it.is_waived = is_waived);
+            }
             _ => panic!("no release had table {table:#x}"),
         }
+    }
+}
+
+impl SlowLane {
+    fn inherited(&mut self, call: CallId) -> &mut Queued {
+        self.queue.iter_mut().find(|it| it.id == call).expect("its record came first")
     }
 }
 

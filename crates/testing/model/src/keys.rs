@@ -147,6 +147,7 @@ impl Key {
         let roles: &[Role] = match op {
             Op::Call(call) if call.grant.spend != Atoms::ZERO => &[Role::Owner],
             Op::Withdraw(_)
+            | Op::VetoRecovery
             | Op::SetViewer { .. }
             | Op::ReserveMemory { .. }
             | Op::Permit { .. } => &[Role::Owner],
@@ -164,6 +165,8 @@ impl Key {
                 &[Role::Owner]
             }
             Op::AddKey(_) | Op::RevokeKey(_) => &[Role::Owner, Role::Operator],
+            Op::SetFirmLimits { .. } => &[Role::Owner, Role::Risk],
+            Op::Cancel(_) | Op::CancelAll { .. } => &[Role::Owner, Role::Trader, Role::Risk],
             Op::SetPrices(_) => &[Role::Oracle],
             Op::Move(it)
                 if matches!(

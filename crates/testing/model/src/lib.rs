@@ -11,20 +11,24 @@
 
 mod accounts;
 mod allowance;
+mod closings;
 mod custody;
 mod debts;
 mod exchange;
+mod firms;
 mod held;
 mod host;
 mod inherit;
 mod keys;
 mod memory;
 mod movements;
+mod numbering;
 mod operations;
 mod operators;
 mod owners;
 mod permissions;
 mod queries;
+mod recoveries;
 mod restores;
 mod schedules;
 mod slow_lane;
@@ -61,6 +65,9 @@ pub struct Model {
     allowances: allowance::Allowances,
     sessions_ahead: allowance::SessionsAhead,
     operators: operators::Operators,
+    recoveries: recoveries::Recoveries,
+    /// Of the masters that are closed, or being closed.
+    closings: BTreeMap<AccountId, Closing>,
     /// What owners have allowed or denied.
     permissions: BTreeMap<(AccountId, Permission), bool>,
     /// What each sender has moved under a reference, oldest first.
@@ -80,6 +87,7 @@ pub struct Model {
     amended: Option<(Moment, usize, usize)>,
     /// The same of each history as it began, unless that was by a bare fork.
     restores: BTreeMap<HistoryId, Option<(Moment, usize, usize)>>,
+    numbering: numbering::Numbering,
     /// The histories that began in a generation after the first.
     renumbered: Vec<HistoryId>,
     /// The abandoned changes of rights that have counted.
@@ -114,6 +122,8 @@ impl Model {
             allowances: <_>::default(),
             sessions_ahead: <_>::default(),
             operators: operators::Operators::default(),
+            recoveries: <_>::default(),
+            closings: BTreeMap::new(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),
             recovered: BTreeMap::new(),
@@ -124,6 +134,7 @@ impl Model {
             cutoffs: None,
             amended: None,
             restores: BTreeMap::new(),
+            numbering: numbering::Numbering::after(&[]),
             renumbered: Vec::new(),
             counted: Vec::new(),
             lineup: None,
@@ -149,9 +160,10 @@ impl Model {
 
     /// Begins a new history, as a restore does.
     pub fn fork(&mut self, history: HistoryId) {
-        self.run_held();
+        self.run_held(None);
         self.now.exchange.fork(history);
         self.restores.insert(history, None);
+        self.numbering.unseen = 0;
         self.now.exchange.withdrawals.is_repeating = self.cutoffs.is_some();
         self.slow.last_call = history.floor();
     }
@@ -214,27 +226,13 @@ impl Model {
             |op: &Op| matches!(op, Op::Place { order, .. } if order.client_id.0 == u64::MAX);
         let is_numbered =
             Vec::from_iter(request.ops.iter().map(|op| is_wallets && asks_for_id(op)));
-        let mut request = request.clone();
-        for (at, op) in (0..).zip(&mut request.ops) {
-            let (first, ids) = match op {
-                Op::Place { order, .. } => (at, vec![&mut order.client_id]),
-                Op::Bracket(bracket) => (at + 1, bracket.ids_mut().collect()),
-                _ => continue,
-            };
-            for (at, client_id) in (first..).zip(ids) {
-                if client_id.0 == u64::MAX && self.keys.is_address(account, id.key) {
-                    let run = self.next_update(account) % ((1 << 42) - 11);
-                    client_id.0 = (1 << 52) + 1_024 * run + at;
-                }
-            }
-        }
-        let request = &request;
+        let request = &self.numbered(request);
         if let Some(op) = request.ops.first() {
             self.now.exchange.make_way(account, op);
             self.publish();
         }
         let begun = self.now.exchange.begin_request(request);
-        let (call_before, mut bracket) = (self.slow.last_call, begun);
+        let (call_before, mut bracket) = (self.slow.last_call, begun.map(drop));
         for (at, op) in request.ops.iter().enumerate() {
             if let [Op::Cancel(name), Op::Place { order, .. }, ..] = &request.ops[at..]
                 && is_numbered[at + 1]
@@ -265,9 +263,13 @@ impl Model {
             self.now.exchange.decline_if_rejected(account, op);
             self.now.exchange.use_up_order_ids(last);
         }
+        if begun == Ok(true) {
+            self.now.exchange.pull_late_quotes(account, id);
+        }
         self.now.exchange.end_request();
         let own = self.now.exchange.events.extract_if(.., |(who, _)| *who == account);
-        let own = own.map(|(_, event)| event).collect();
+        let mut own = own.map(|(_, event)| event).collect();
+        self.now.exchange.note_answer(request, Answer { id, ordinal }, &mut own);
         let update = UpdateSeq(self.next_update(account));
         self.keys.get(account, id.key).expect("it was admitted").answered(id.session, update);
         self.update(account, Some(Answer { id, ordinal }), own);
@@ -283,9 +285,12 @@ impl Model {
     pub fn close(&mut self, time: Millis) -> Block {
         assert_eq!(self.last.id.next().lane, Lane::Fast, "a boundary is open");
         self.sessions_ahead.close_block();
-        self.remove_held_of_revoked();
+        self.remove_held_of_revoked(time);
         self.now.exchange.end_leases(time);
-        self.run_held();
+        self.now.exchange.fire_dead_man_switches(time);
+        self.run_held(Some(time));
+        self.close_for_recoveries();
+        self.give_a_closing_its_turn();
         self.do_what_waits(time);
         let step_back = self.last.time.0.saturating_sub(time.0);
         self.now.expiries.values_mut().for_each(|at| at.0 = at.0.saturating_sub(step_back));

@@ -26,6 +26,14 @@ impl Memory {
         self.reserved.iter().filter(move |(key, _)| key.0 == deployer).map(|(_, bytes)| *bytes)
     }
 
+    /// The deployers for whom an account has paid.
+    pub fn paid_for_by(&self, who: AccountId) -> impl Iterator<Item = AccountId> {
+        self.reserved
+            .iter()
+            .filter(move |(key, bytes)| key.1 == who && **bytes > 0)
+            .map(|it| it.0.0)
+    }
+
     pub fn deposits(&self) -> i128 {
         self.reserved.values().map(|bytes| i128::from(*bytes) * DEPOSIT_PER_BYTE).sum()
     }

@@ -54,14 +54,22 @@ impl Model {
                 Reject::AccountRestricted,
             )?;
         }
+        if matches!(op, Op::Call(_)) {
+            exchange.check_unblocked(who)?;
+        }
         let is_sub_account = exchange.master(who).is_some();
         let (deposits, result_at) = (exchange.net_deposits, exchange.events.len());
         match op {
             Op::AddKey(grant) => {
-                need(!is_sub_account || grant.role != Role::Owner, Reject::NotPermitted)?;
+                let is_masters = matches!(grant.role, Role::Owner | Role::Risk);
+                need(!is_sub_account || !is_masters, Reject::NotPermitted)?;
                 let id = self.add_key(who, **grant)?;
                 self.now.exchange.tell(who, Event::KeyAdded(id));
             }
+            Op::SetFirmLimits { account, changes } => {
+                self.change_firm_limits(who, *account, changes)?
+            }
+            Op::VetoRecovery => self.stop_recovery([who, who], RecoveryStage::Vetoed)?,
             Op::OpenSubAccount(name) => self.open_sub_account(who, name)?,
             Op::ApproveAgent(agent) => self.approve_agent(who, agent)?,
             Op::RevokeKey(key) => {
@@ -77,8 +85,12 @@ impl Model {
             Op::Permit { permission, allowed } => self.permit(who, *permission, *allowed)?,
             Op::ExpireCall { call, at } => self.slow.expire(&mut self.now, who, *call, *at)?,
             Op::CancelOnDisconnect(lease) => {
-                let is_wallets = self.keys.is_address(who, request.id.key);
-                exchange.lease(who, request.id, lease.as_deref(), is_wallets)?;
+                exchange.lease(who, request.id, lease.as_deref())?;
+            }
+            Op::Disconnect { session, seq: 1.. }
+                if *session != request.id.session && self.keys.is_address(who, request.id.key) =>
+            {
+                exchange.replace_lease(who, request.id, *session);
             }
             Op::Disconnect { session, seq } => exchange.disconnect(who, request.id, *session, *seq),
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
@@ -91,17 +103,7 @@ impl Model {
             }
             Op::Admin(admin) => self.administer(admin)?,
             Op::Manage { program, action } => {
-                use Manage::*;
-                if !matches!(**action, Cancel(_) | CancelAll { .. } | SetDeadMan { .. } | Pause) {
-                    exchange.admit_ops(who, 1)?;
-                }
-                if matches!(**action, HandOver(Some(_)) | Announce(_)) {
-                    exchange.check_status(who, AccountStatus::NoWithdrawals)?;
-                }
-                self.manage(who, *program, action)?;
-                if let Announce(_) = **action {
-                    self.now.title(*program).announcer = Some(request.id.key);
-                }
+                self.manage_on_request(request, who, *program, action)?
             }
             Op::Grant { program, grant } => {
                 self.now.grant(who, *program, grant.as_deref().cloned())?;
@@ -143,6 +145,11 @@ impl Model {
             Admin::SetAccountStatus { account, .. }
             | Admin::CancelOrders { account, .. }
             | Admin::SetAccountCeilings { account, .. } => self.control(account, admin)?,
+            Admin::KeepFirmLimits { scope, ref limits } => {
+                self.check_customer(scope.account())?;
+                self.now.exchange.tell(AccountId::VENUE, Event::Done);
+                self.set_firm_limits(scope, limits.clone());
+            }
             Admin::WaiveExits { program } => {
                 let title =
                     &mut self.now.programs.get_mut(&program).ok_or(Reject::UnknownProgram)?.title;
@@ -154,9 +161,43 @@ impl Model {
                 self.now.delay_min = delay;
                 exchange.tell(AccountId::VENUE, Event::Done);
             }
+            Admin::Recover { .. } => exchange.tell(AccountId::VENUE, Event::Done),
+            Admin::CancelRecovery { account } => {
+                self.stop_recovery([AccountId::VENUE, account], RecoveryStage::Cancelled)?
+            }
+            Admin::SetRecoveryDelay(delay) => self.set_recovery_delay(delay)?,
+            Admin::CloseAccount(ref terms) => self.begin_closing(terms)?,
+            Admin::Deposit { account, .. } => {
+                self.check_not_closed(account)?;
+                self.now.exchange.execute(AccountId::VENUE, &op)
+            }
             Admin::SetOperator { key, ref roles } => self.set_operator(key, roles)?,
             Admin::SetSafeguards(safeguards) => self.set_safeguards(safeguards)?,
             _ => exchange.execute(AccountId::VENUE, &op),
+        }
+        Ok(())
+    }
+
+    fn manage_on_request(
+        &mut self,
+        request: &Request,
+        who: AccountId,
+        program: AccountId,
+        action: &Manage,
+    ) -> Result<(), Reject> {
+        use Manage::*;
+        if !matches!(*action, Cancel(_) | CancelAll { .. } | SetDeadMan { .. } | Pause) {
+            self.now.exchange.admit_ops(who, 1)?;
+        }
+        if matches!(*action, HandOver(Some(_)) | Announce(_)) {
+            self.now.exchange.check_status(who, AccountStatus::NoWithdrawals)?;
+        }
+        if let HandOver(Some(heir)) = *action {
+            self.check_takes_gifts(heir)?;
+        }
+        self.manage(who, program, action)?;
+        if let Announce(_) = *action {
+            self.now.title(program).announcer = Some(request.id.key);
         }
         Ok(())
     }

@@ -60,13 +60,16 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
     use Admin::*;
     let any_of: &[OperatorRole] = match admin {
         Approve(_) | Retract(_) => return true,
-        SetOperator { .. } | SetSafeguards(_) => return roles.len() == 4,
+        KeepFirmLimits { .. } => return false,
+        CloseAccount(_) => return roles.is_superset(&[OperatorRole::Custody, Risk].into()),
+        SetOperator { .. } | SetSafeguards(_) | SetRecoveryDelay(_) => return roles.len() == 4,
         OpenAccount { .. }
         | Deposit { .. }
         | FundInsurance(_)
         | WithdrawFees(_)
         | SetTwoStepWithdrawals { .. }
         | GrantOwner { .. }
+        | Recover { .. }
         | GrantReader { .. } => &[OperatorRole::Custody],
         ListMarket { .. }
         | SettleMarket { .. }
@@ -88,7 +91,7 @@ fn allows_action(roles: &OperatorRoles, admin: &Admin) -> bool {
         | PauseProgram { .. }
         | HoldWithdrawals { held: false } => &[Risk],
         SetStatus { .. } => &[Markets, Risk],
-        HoldWithdrawals { held: true } => &[OperatorRole::Custody, Risk],
+        HoldWithdrawals { held: true } | CancelRecovery { .. } => &[OperatorRole::Custody, Risk],
     };
     any_of.iter().any(|role| roles.contains(role))
 }
@@ -184,8 +187,11 @@ impl Model {
                 has_two || roles.len() < 4
             }
             Op::Admin(it)
-                if let Admin::GrantOwner { .. } | Admin::SetTwoStepWithdrawals { on: false } =
-                    **it =>
+                if let Admin::GrantOwner { .. }
+                | Admin::CloseAccount(_)
+                | Admin::Recover { .. }
+                | Admin::SetRecoveryDelay(_)
+                | Admin::SetTwoStepWithdrawals { on: false } = **it =>
             {
                 true
             }
@@ -210,6 +216,7 @@ impl Model {
     pub(crate) fn operate(&mut self, request: &Request, op: &Op) -> Result<(), Reject> {
         let (key, amount) = (request.id.key, self.amount_of(op));
         self.check_roles(key, op)?;
+        self.check_recovery(key, op)?;
         match op {
             Op::Move(it) if self.moved_under(VENUE, &it.reference).is_some() => {
                 return self.perform(request, op, None);
@@ -218,12 +225,15 @@ impl Model {
             _ if self.needs_approval(key, op) => return self.propose(key, op),
             _ => {}
         }
-        if self.run_for_operator(request, op)? && self.operators.safeguards.is_some() && amount > 0
-        {
-            let moved = if reversed(op).is_some() { amount - self.amount_of(op) } else { amount };
-            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + moved);
+        let is_guarded = self.run_for_operator(request, op)? && self.operators.safeguards.is_some();
+        let sets_operator =
+            matches!(op, Op::Admin(it) if matches!(**it, Admin::SetOperator { .. }));
+        if is_guarded && (sets_operator || matches!(op, Op::AddKey(_))) {
+            self.recoveries.added_alone = Some(self.open_block());
+        }
+        if is_guarded && amount > 0 {
+            let total = (self.now.exchange.now.0 / DAY_MS, self.moved_today(key) + amount);
             self.operators.totals.insert(key, total);
-            self.operators.reversers.extend(reversed(op).map(|it| (it.clone(), (key, total.0))));
         }
         Ok(())
     }
@@ -279,7 +289,10 @@ impl Model {
         let proposal = self.proposal(id)?;
         need(proposal.key != request.id.key, Reject::NeedsSecondKey)?;
         self.check_roles(request.id.key, &proposal.op)?;
+        self.check_recovery(proposal.key, &proposal.op)?;
+        self.check_recovery(request.id.key, &proposal.op)?;
         if self.run_for_operator(request, &proposal.op)? {
+            self.begin_recovery(&proposal, request.id.key);
             self.operators.proposals.retain(|it| it.id != id);
             self.now.exchange.tell(VENUE, Event::Approved(proposal.into()));
         }

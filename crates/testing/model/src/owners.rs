@@ -66,6 +66,13 @@ impl Title {
         }
     }
 
+    /// A record may be of an earlier announcement, or stand for an unknown key.
+    pub fn inherit_announcer(&mut self, account: AccountId, key: KeyId) {
+        if self.upgrade.as_ref().is_some_and(|it| it.queued.sender == account) {
+            self.announcer = Some(key).filter(|it| it.0 != u32::MAX);
+        }
+    }
+
     pub fn is_upgrade_queued(&self) -> bool {
         self.upgrade.as_ref().is_some_and(|it| it.left.0 == 0)
     }
@@ -77,6 +84,23 @@ impl Title {
 }
 
 impl Program {
+    pub fn is_fund(&self) -> bool {
+        self.storage.contains_key(&[240][..])
+    }
+
+    /// The free ones, and those that are pledged or queued.
+    pub fn shares_of(&self, user: AccountId) -> [i128; 2] {
+        [242, 245].map(|tag| {
+            let row = self.storage.get(&[&[tag][..], &user.0.to_le_bytes()].concat()[..]);
+            row.and_then(|it| it[..].try_into().ok()).map_or(0, i128::from_le_bytes)
+        })
+    }
+
+    fn lenders(&self) -> Vec<AccountId> {
+        let list = self.storage.get(&b"\xf9\xffKfund\x00\x01"[..]).map_or(&[][..], |it| &it[..]);
+        list.as_chunks().0.iter().skip(1).map(|it| AccountId(u32::from_le_bytes(*it))).collect()
+    }
+
     pub fn ownership(&self) -> Ownership {
         let Title { owner, is_old, is_paused, delay, upgrades, ref upgrade, .. } = self.title;
         Ownership {
@@ -214,12 +238,8 @@ impl Lanes {
 
 impl SlowLane {
     fn is_kept_in(&self, user: AccountId, id: AccountId, now: &Lanes) -> bool {
-        let storage = &now.programs[&id].storage;
-        let [free, aside] = [242, 245].map(|tag| {
-            let row = storage.get(&[&[tag][..], &user.0.to_le_bytes()].concat()[..]);
-            row.and_then(|it| it[..].try_into().ok()).map_or(0, i128::from_le_bytes)
-        });
-        let is_fund = storage.contains_key(&[240][..]);
+        let [free, aside] = now.programs[&id].shares_of(user);
+        let is_fund = now.programs[&id].is_fund();
         if now.exchange.check_status(user, AccountStatus::NoWithdrawals).is_err() {
             return !is_fund || free.saturating_add(aside) > 0;
         }
@@ -228,13 +248,16 @@ impl SlowLane {
 
     pub fn queue_upgrades(&mut self, now: &mut Lanes) {
         for id in now.program_ids() {
-            let was_paused = now.paused.contains(&id) || self.snapshot.paused.contains(&id);
+            let is_stopped = |it| now.paused.contains(&it) || self.snapshot.paused.contains(&it);
+            let was_paused = is_stopped(id);
+            let owes_paused_lender = now.programs[&id].lenders().into_iter().any(is_stopped);
             let is_active =
                 |it| now.exchange.check_status(it, AccountStatus::NoWithdrawals).is_ok();
             let may_upgrade = now.programs[&id].title.owner.is_some_and(is_active);
             let is_waived = now.title(id).upgrade.as_ref().is_some_and(|it| it.is_waived);
             let users = self.called.iter().filter(|it| it.1 == id);
             let all_can_leave = now.exchange.can_hand_all_over(id)
+                && !owes_paused_lender
                 && !users.into_iter().any(|it| self.is_kept_in(it.0, id, now));
             let (counts, time) = (
                 may_upgrade

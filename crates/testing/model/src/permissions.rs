@@ -45,7 +45,16 @@ impl Model {
 
     /// Whether a request may have a new nonce.
     pub(crate) fn takes_nonce_of(&self, Request { account, ops, .. }: &Request) -> bool {
-        matches!(ops.last(), Some(Op::Cancel(OrderRef::Id(id))) if id.0 % 1_024 == 1_022)
-            || self.allows(*account, Permission::UnboundActions)
+        let is_bound =
+            matches!(ops.last(), Some(Op::Cancel(OrderRef::Id(id))) if id.0 % 1_024 == 1_022);
+        let lacks_token = match ops[..] {
+            [.., Op::Cancel(OrderRef::Id(id)), _]
+            | [.., Op::Cancel(OrderRef::Id(id)), Op::Disconnect { seq: 0, .. }, Op::Cancel(_)] => {
+                id.0 >> 32 == 0x4b45_5354
+                    && self.keys.role_of(*account, KeyId(id.0 as u32)) != Some(Role::Reader)
+            }
+            _ => false,
+        };
+        !lacks_token && (is_bound || self.allows(*account, Permission::UnboundActions))
     }
 }

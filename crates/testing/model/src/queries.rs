@@ -8,11 +8,10 @@ impl Model {
     /// unknown subject, and for the kinds of question that the model leaves out.
     pub fn query(&self, query: &Query) -> Option<Reply> {
         let (exchange, programs) = (&self.now.exchange, &self.now.programs);
+        let known = |who| exchange.check_account(who).ok().map(|()| who);
         Some(match *query {
             Query::Account(who) => Reply::Account(exchange.less_its_share(who)?),
-            Query::Keys(who) => {
-                Reply::Keys(exchange.check_account(who).ok().map(|()| self.keys.live(who))?)
-            }
+            Query::Keys(who) => Reply::Keys(self.keys.live(known(who)?)),
             Query::Orders { account, after, limit } => {
                 exchange.check_account(account).ok()?;
                 let later = exchange.orders(account).into_iter().filter(|it| it.order_id > after);
@@ -52,11 +51,13 @@ impl Model {
                 from.map_or(Ok(()), |who| exchange.check_account(who)).ok()?;
                 Reply::Withheld(Atoms(exchange.withheld(from)))
             }
+            Query::Owed(who) => Reply::Owed(Atoms(exchange.needed_to_clear(known(who)?))),
             Query::Fees(who) => Reply::Fees(exchange.fees_info(who)?),
+            Query::Closing(who) => Reply::Closing(self.closing_info(known(who)?).into()),
+            Query::Recoveries(who) => Reply::Recoveries(self.recoveries.info(known(who)?)),
+            Query::FirmLimits(who) => Reply::FirmLimits(self.firm_info(who)?.into()),
             Query::Operators => Reply::Operators(self.operators_info()),
-            Query::Profile(who) => {
-                Reply::Profile(exchange.check_account(who).ok().map(|()| self.profile(who))?)
-            }
+            Query::Profile(who) => Reply::Profile(self.profile(known(who)?)),
             Query::WithdrawalRequest { account, ref reference } => {
                 exchange.check_account(account).ok()?;
                 Reply::WithdrawalRequests(Vec::from_iter(
@@ -128,7 +129,11 @@ impl Model {
                 Query::Memory(account),
                 Query::Maker(account),
                 Query::Keys(account),
+                Query::Closing(account),
+                Query::Recoveries(account),
                 Query::Withheld(Some(account)),
+                Query::Owed(account),
+                Query::FirmLimits(account),
                 Query::Permissions(account),
                 Query::Program(account),
                 orders,

@@ -78,7 +78,7 @@ impl Model {
 
     /// Ends a restore.
     pub fn restore(&mut self, entry: &Restore) {
-        self.run_held();
+        self.run_held(None);
         self.now.end_upgrades_and_grants();
         self.do_what_waits(self.now.exchange.now);
         let (accounts, exchange) = (self.now.exchange.account_ids().len(), &mut self.now.exchange);
@@ -101,7 +101,7 @@ impl Model {
 
     /// Books the money that has come to light since a restore.
     pub fn retake(&mut self, entry: &Retake) {
-        self.run_held();
+        self.run_held(None);
         let before = self.now.exchange.withdrawals.debts.with_sureties();
         self.book_again(&entry.movements, &entry.paid);
         let exchange = &mut self.now.exchange;
@@ -137,6 +137,8 @@ impl Model {
         self.restores.insert(exchange.history, self.amended);
         self.renumbered.extend((exchange.generation > 0).then_some(exchange.history));
         self.counted.extend(&amends.rights);
+        self.cancel_recoveries();
+        self.being_closed().into_iter().for_each(|it| self.stop_closing(it));
         self.make_amends(amends);
         self.keys.end_native_sessions();
         self.now.exchange.withdrawals.is_repeating = false;
@@ -228,7 +230,7 @@ impl Model {
     }
 
     fn make_amends(&mut self, amends: &Amends) {
-        self.run_held();
+        self.run_held(None);
         let (venue, exchange) = (AccountId::VENUE, &mut self.now.exchange);
         let mut lost = Vec::from_iter(amends.rights.iter().filter(|it| !it.2).map(|it| it.0));
         lost.retain(
@@ -276,7 +278,7 @@ impl Model {
             }
         }
         for number in self.now.exchange.market_ids().len() as u16..amends.markets as u16 {
-            let (name, terms) = (format!("ABANDONED-{number}"), MarketTerms::default());
+            let (name, terms) = (format!("ABANDONED-{number}"), MarketTerms::OF_A_PLACEHOLDER);
             let spec = MarketSpec { name, tick_value: 1, lot_decimals: 0, terms };
             self.act(Admin::ListMarket { spec, mark: Ticks(1) });
             self.act(Admin::SettleMarket { market: MarketId(number), price: Ticks(1) });
@@ -455,6 +457,7 @@ impl Model {
         grant: KeyGrant,
     ) -> Result<(), Reject> {
         self.check_customer(who)?;
+        self.check_not_closed(who)?;
         need(self.now.exchange.master(who).is_none(), Reject::NotPermitted)?;
         let owns = |it: &KeyGrant| {
             it.role == Role::Owner
@@ -463,10 +466,22 @@ impl Model {
         };
         let is_owned = self.keys.live(who).iter().any(|(_, key)| owns(key));
         need(!is_owned, Reject::NotPermitted)?;
-        let (id, exchange) = (self.add_key(who, grant)?, &mut self.now.exchange);
-        self.keys.raise_floor((who, id, SessionId(self.keys.is_address(who, id).into())));
+        if grant.role == Role::Owner {
+            self.check_none_added_alone(who)?;
+        }
+        let (id, exchange) = (self.add_on_operators_word(who, grant)?, &mut self.now.exchange);
         exchange.tell(AccountId::VENUE, Event::Done);
         exchange.tell(who, Event::KeyAdded(id));
         Ok(())
+    }
+
+    pub(crate) fn add_on_operators_word(
+        &mut self,
+        who: AccountId,
+        grant: KeyGrant,
+    ) -> Result<KeyId, Reject> {
+        let id = self.add_key(who, grant)?;
+        self.keys.raise_floor((who, id, SessionId(self.keys.is_address(who, id).into())));
+        Ok(id)
     }
 }

@@ -104,7 +104,7 @@ pub struct SlowLane {
     /// Each account, and a program that it has called.
     pub called: std::collections::BTreeSet<(AccountId, AccountId)>,
     /// Each family's unpaid fees, by its master.
-    unpaid: BTreeMap<AccountId, i128>,
+    pub unpaid: BTreeMap<AccountId, i128>,
     /// Each customer's lead in the turns of wake-ups.
     pub leads: BTreeMap<AccountId, u64>,
     pub gas_fees: i128,
@@ -244,16 +244,17 @@ impl SlowLane {
         Ok(())
     }
 
+    pub(crate) fn may_have_chosen(&self, now: &Lanes, who: AccountId, id: AccountId) -> bool {
+        self.called.contains(&(who, id))
+            || now.programs[&id].deployer == who
+            || now.programs[&id].title.is_old
+            || self.called.iter().filter(|it| it.0 == who).count() >= 256
+    }
+
     fn gets_credit(&self, now: &Lanes, Queued { sender, call, .. }: &Queued) -> bool {
         let family = |who| now.exchange.master(who).unwrap_or(who);
-        let is_known = |id| {
-            self.called.contains(&(*sender, id))
-                || now.programs[&id].deployer == *sender
-                || now.programs[&id].title.is_old
-                || self.called.iter().filter(|it| it.0 == *sender).count() >= 256
-        };
         call.grant.spend.0 == 0
-            && call.target.program().is_some_and(is_known)
+            && call.target.program().is_some_and(|id| self.may_have_chosen(now, *sender, id))
             && !self.queue.iter().any(|it| it.is_on_credit && family(it.sender) == family(*sender))
             && self.unpaid.get(&family(*sender)).is_none_or(|it| *it < 5_000_000)
     }
@@ -323,11 +324,15 @@ impl SlowLane {
         let Host { meter, mut program, mut fills, wrote, .. } = host;
         let has_expired = now.expiries.get(&queued.id).is_some_and(|at| *at < now.exchange.now);
         let outcome = if has_expired { Err(Revert::Expired) } else { outcome };
-        let stands = now.exchange.withdrawals.owed_by(queued.sender) == 0 || {
-            let events = &now.exchange.events[before.exchange.events.len()..];
+        let events = &now.exchange.events[before.exchange.events.len()..];
+        let gains = |who| gain_from_programs(events, who) > 0;
+        let owes = |who| now.exchange.withdrawals.owed_by(who) > 0;
+        let sender_may = !owes(queued.sender) || {
             let mut all = now.exchange.account_ids().into_iter();
-            all.all(|who| (gain_from_programs(events, who) > 0) == (who == queued.sender))
+            all.all(|who| gains(who) == (who == queued.sender))
         };
+        let mut funds = self.snapshot.programs.iter().filter(|it| it.1.is_fund());
+        let stands = sender_may && !funds.any(|(id, _)| owes(*id) && gains(*id));
         let outcome = outcome.and_then(|it| {
             need(stands, Reject::OwesWithdrawal).map(|()| it).map_err(Revert::Refused)
         });

@@ -30,6 +30,8 @@ impl Withdrawals {
         match letter {
             0 => (self.hold, self.taken_again) = value.next(),
             b'c' => (self.two_step, self.requested_again) = value.next(),
+            b'h' => _ = self.givers.insert(key.key(), value.next()),
+            b's' => _ = self.debts.sureties.insert(key.key(), value.next()),
             b't' => _ = self.debts.between.insert(key.key(), value.next()),
             b'w' => {
                 let name: (AccountId, Reference) = key.key();

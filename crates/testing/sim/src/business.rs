@@ -74,6 +74,7 @@ pub(crate) fn request(part: Part, orders: &mut u64, env: &mut Env) -> Vec<Op> {
             )
         }
         _ if account == OWNER => management(orders, env).of(env.probe),
+        15 if account == MASTER => firm_limits(env),
         _ if account == MASTER
             && let Some(sub_account) = env.sub_account() =>
         {
@@ -127,6 +128,17 @@ fn reference(number: u64) -> Reference {
 fn movement(funds: Funds, env: &mut Env) -> Op {
     let reference = reference(env.now.as_secs() * 20 + env.draw(0..20));
     Op::Move(Movement { reference, funds }.into())
+}
+
+/// Most lift the switch that an earlier one has turned on.
+fn firm_limits(env: &mut Env) -> Op {
+    let account = env.pick(&[None, env.sub_account()]);
+    if env.chance(0.3) {
+        return Op::kill_switch(account, true);
+    }
+    let most = env.chance(0.2).then_some(Atoms(1));
+    let changes = [FirmChange::Blocked(false), FirmChange::PositionMax(most)].into();
+    Op::SetFirmLimits { account, changes }
 }
 
 fn setting(env: &mut Env) -> Admin {
@@ -301,6 +313,7 @@ pub(crate) fn outcome(head: UpdateHead, event: &Event) -> Option<&'static str> {
             RemoveReason::Bracket => "business: a bracket removed an order",
             RemoveReason::Superseded => "business: an order was superseded",
             RemoveReason::Operator => "business: the operator removed an order",
+            RemoveReason::Firm => "business: a kill switch removed an order",
             _ => return None,
         },
         Event::Rejected { reason: Reject::AccountRestricted, .. } => "business: a status refused",

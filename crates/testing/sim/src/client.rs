@@ -5,6 +5,7 @@ use crate::{
     env::{Env, Event, Place, Wire, ms},
     gateway::GATEWAYS,
     ledger,
+    watching::Watcher,
     weather::Trouble,
     workload::{MARKET, PARTS, Part, deposit_batch, query},
 };
@@ -50,6 +51,7 @@ pub(crate) struct Client {
     orders: u64,
     /// The last update of its account that it has seen, and that update's block.
     updated: (u64, BlockId),
+    watcher: Watcher,
 }
 
 /// A session that goes on after what `history` has of its streams.
@@ -98,6 +100,7 @@ impl Client {
             asked: Vec::new(),
             orders: 0,
             updated: Default::default(),
+            watcher: Watcher::default(),
         }
     }
 
@@ -115,7 +118,8 @@ impl Client {
             }
             _ => None,
         });
-        self.updated = updates.next_back().unwrap_or_default();
+        (self.updated, self.watcher) =
+            (updates.next_back().unwrap_or_default(), Watcher::default());
         (self.progress, self.awaited, self.submitted) = (Progress::Trading, None, Vec::new());
         if let Part::SubAccount(_) = self.part {
             self.progress = Progress::Unopened;
@@ -298,6 +302,11 @@ impl Client {
                 self.key = key.expect("it has logged on with one").id;
                 let resent = self.session.unanswered();
                 resent.for_each(|(_, request)| env.record(Record::Sent(request.clone())));
+                if let Part::Trader(AccountId(2 | 3)) = self.part {
+                    [Watch::Marks, Watch::Orders(MARKET)]
+                        .into_iter()
+                        .for_each(|it| self.session.watch(it, true));
+                }
             }
             Notice::Item { head: block, item, answers } => {
                 let record = match item {
@@ -315,7 +324,12 @@ impl Client {
                         Record::Update { block, update }
                     }
                     StreamItem::Trade(trade) => Record::Trade { reader, block, trade },
-                    StreamItem::Book(delta) => Record::Book { reader, block, delta },
+                    StreamItem::Book(delta) => {
+                        env.sightings
+                            .take_delta(block, &delta)
+                            .unwrap_or_else(|it| env.violation(it));
+                        Record::Book { reader, block, delta }
+                    }
                 };
                 env.record(record);
                 answers.into_iter().for_each(|(seq, _)| self.acknowledged(seq, block, env));
@@ -356,6 +370,16 @@ impl Client {
                 let what = format!("{:?} lost {stream:?}: {why}", self.part);
                 let is_too_old = why == ReadError::Query(QueryError::TooOld);
                 if is_too_old { self.outlived(what, env) } else { env.violation(what) }
+            }
+            Notice::Watched {
+                item: Watched::Ended { why: ReadError::Query(QueryError::RulesNotActive), .. },
+                ..
+            } if env.weather.has(Trouble::Upgrade) => {}
+            Notice::Watched { head, item } => {
+                env.add(if item.is_snapshot() { "watches begun" } else { "watched changes" }, 1);
+                env.sightings
+                    .take(&mut self.watcher, head, &item)
+                    .unwrap_or_else(|it| env.violation(it));
             }
             Notice::Closed(head) => env.record(Record::Block(head)),
             _ => {}

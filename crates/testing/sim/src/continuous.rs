@@ -5,7 +5,9 @@ use kestrel_check::Record;
 use kestrel_disk::SimDisk;
 use kestrel_log::Options;
 use kestrel_records::{Extent, Store};
-use kestrel_replica::{BackupConfig, BackupPlace, Copied, Fetched, Uncovered, Verified, Wanted};
+use kestrel_replica::{
+    Ambiguous, BackupConfig, BackupPlace, Copied, Fetched, Uncovered, Verified, Wanted,
+};
 use kestrel_types::{BlockId, BlockNumber, Millis, NodeId};
 use rand::Rng;
 use std::sync::Arc;
@@ -75,7 +77,7 @@ fn restore_moment(wanted: Wanted, env: &mut Env) -> Option<(SimDisk, Copied, Ver
     let records = |_: &str| Ok(stores::store(&env.bucket));
     let fetch = || place(env).fetch(wanted, &records, (Arc::new(to.clone()), log));
     let fault = match marks::unheard(fetch) {
-        Err(error) if error.is::<Uncovered>() => return None,
+        Err(error) if error.is::<Uncovered>() || error.is::<Ambiguous>() => return None,
         Err(error) => format!("cannot be read: {error:#}"),
         Ok(it) if matches!(wanted, Wanted::At(at) if it.time > at) => {
             format!("ends at {:?}", it.time)

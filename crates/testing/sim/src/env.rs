@@ -3,7 +3,7 @@
 use crate::{Outcome, beginning::Beginning, business, faults::Fault, ledger::Ledger, marks};
 use crate::{network::Network, restores::Restore, roster::Roster, weather::Weather};
 use kestrel_check::{Checker, Record, Replay};
-use kestrel_replica::{PeerMessage, StageId};
+use kestrel_replica::{Kind, PeerMessage, StageId};
 use kestrel_restore::Claim;
 use kestrel_types::{
     AccountId, BlockId, Lane, Lineage, Millis, NodeId, RequestId,
@@ -66,6 +66,8 @@ pub(crate) struct Env {
     pub random: ChaCha8Rng,
     pub weather: Weather,
     pub network: Network,
+    /// What a stage takes on top, and until when.
+    pub slow_stages: BTreeMap<(NodeId, Kind), (Duration, Duration)>,
     pub roster: Roster,
     /// The run's restore, and the history that it began.
     pub restore: Option<Restore>,
@@ -80,6 +82,7 @@ pub(crate) struct Env {
     /// No new fault is drawn until then.
     pub lull_until: Duration,
     pub ledger: Ledger,
+    pub sightings: crate::watching::Sightings,
     /// Set once the run has gone beyond the promises. What clients had seen until then is still judged.
     pub is_cut_short: bool,
     /// Whether a client could not go on, so that the history is not whole. The cluster must still recover.
@@ -109,6 +112,7 @@ impl Env {
             random,
             weather,
             network: Network::default(),
+            slow_stages: BTreeMap::new(),
             roster: Roster::new(weather.founders),
             restore: None,
             lineage: None,
@@ -118,6 +122,7 @@ impl Env {
             owed: BTreeSet::new(),
             lull_until: weather.youth,
             ledger: Ledger::default(),
+            sightings: Default::default(),
             is_cut_short: false,
             has_lost_a_client: false,
             has_lost_its_opening: false,
@@ -144,6 +149,11 @@ impl Env {
 
     pub fn forget_peer_messages(&mut self) {
         self.agenda.retain(|_, it| !matches!(it.1, Event::Peer(..) | Event::Claims(_)));
+    }
+
+    pub fn slowness(&self, id: NodeId, kind: Kind) -> Duration {
+        let slow = self.slow_stages.get(&(id, kind)).filter(|(_, until)| self.now < *until);
+        slow.map_or(Duration::ZERO, |(by, _)| *by)
     }
 
     pub fn wall(&self) -> Millis {
@@ -254,6 +264,7 @@ impl Env {
             replay.observe(Record::Restored(fork));
             amends.into_iter().for_each(|it| replay.amend(fork.history, branches, it));
         }
+        let mut slips = crate::boundaries::Slips::default();
         for (time, record) in std::mem::take(&mut self.history) {
             if let Some((_, request)) = answer_in(&record) {
                 self.owed.remove(&request);
@@ -263,6 +274,8 @@ impl Env {
                 let outcomes =
                     update.events.iter().filter_map(|it| business::outcome(update.head, it));
                 outcomes.for_each(|it| self.count(it));
+                let slipped = update.events.iter().filter(|it| slips.see(block.id, it));
+                slipped.for_each(|_| self.count("calls that slipped"));
             }
             replay.observe(record.clone());
             checker.observe(time, record);

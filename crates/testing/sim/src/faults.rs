@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     Away(NodeId, Death),
     /// Kills after this many more steps of a stage.
     Doom(NodeId, Kind, u32, Death),
+    /// Strikes the leader at a point of its next boundary.
+    Ambush(crate::boundaries::Ambush),
     /// Fails the disk after this many more changes.
     FailDisk(NodeId, u64),
     /// Fails one sync, after this many more. What it covered still reads back from the cache.
@@ -54,6 +56,7 @@ pub(crate) enum Fault {
     DarkSite(usize, Duration),
     /// Adds the first time to each way of a replica's links, for the second.
     SlowLinks(NodeId, Duration, Duration),
+    Slow(crate::slowness::Slowness, Duration),
     /// Prolongs the storm with no new faults, so that the product's patience runs out.
     Lull(Duration),
     JumpClock(NodeId, i64),
@@ -119,6 +122,7 @@ impl Fault {
             Self::Cut(..) => "fault: one-way partition",
             Self::DarkSite(..) => "fault: lost site",
             Self::SlowLinks(..) => "fault: slow links",
+            Self::Slow(slowness, _) => slowness.name(),
             Self::Lull(_) => "fault: long absence",
             Self::JumpClock(..) => "fault: clock jump",
             Self::SetTime => "fault: the operator sets the time",
@@ -131,6 +135,7 @@ impl Fault {
             Self::FailBucket(Some(_)) => "fault: failing bucket",
             Self::FreeDisk(_)
             | Self::FailBucket(None)
+            | Self::Ambush(_)
             | Self::Upgrade
             | Self::Ask(_)
             | Self::LeaveCreateOn(_)
@@ -172,6 +177,7 @@ impl Simulation {
                 env.after(lasts, Place::Fate, Event::Fault(Fault::Resume(place)));
             }
             Fault::Resume(place) => self.resume(place),
+            Fault::Ambush(ambush) => self.ambushes.push(ambush),
             Fault::Cut(from, to, both_ways, lasts) => {
                 for (a, b) in from.iter().flat_map(|a| to.iter().map(move |b| (*a, *b))) {
                     for pair in [(a, b), if both_ways { (b, a) } else { (a, b) }] {
@@ -189,6 +195,7 @@ impl Simulation {
             Fault::SlowLinks(id, by, lasts) => {
                 _ = env.network.slow.insert(Place::Replica(id), (by, env.now + lasts))
             }
+            Fault::Slow(slowness, lasts) => self.slow_down(slowness, lasts),
             Fault::Lull(lasts) => {
                 env.lull_until = env.now + lasts;
                 env.weather.storm = env.weather.storm.max(env.lull_until + env.millis(0..2_000));

@@ -4,7 +4,7 @@ use crate::{
     env::{Env, Event, Place, Wire, ms},
     roster::machines,
 };
-use kestrel_gateway_core::{ConnId, Gateway, Settings, Urgency};
+use kestrel_gateway_core::{ConnId, Gateway, Leadership, Settings, Urgency};
 use kestrel_types::NodeId;
 use rand::Rng;
 use std::{collections::BTreeMap, time::Duration};
@@ -16,6 +16,9 @@ pub(crate) struct GatewayHost {
     running: Option<Running>,
     starts_at: Duration,
 }
+
+/// A leader's silence of 300 ms, the time for which requests are held, and a tick or two.
+const REFUSES_AFTER: Duration = Duration::from_millis(1_100);
 
 struct Running {
     logic: Gateway,
@@ -70,8 +73,14 @@ impl Running {
         // A gateway of an even number narrows its feed whenever it can.
         let share_from_bytes = if number.is_multiple_of(2) { 0 } else { usize::MAX };
         let share_period = Duration::from_millis(150);
-        let settings =
-            Settings { feeds, history_page, share_from_bytes, share_period, ..Settings::default() };
+        let settings = Settings {
+            feeds,
+            history_page,
+            share_from_bytes,
+            share_period,
+            oldest_rules: kestrel_types::Rules::FIRST,
+            ..Settings::default()
+        };
         let logic = Gateway::new(env.now, number as u32, &machines().collect::<Vec<_>>(), settings);
         Self { logic, links: BTreeMap::new(), clients: BTreeMap::new(), is_draining: false }
     }
@@ -84,6 +93,12 @@ impl Running {
         let now = env.now;
         match event {
             Event::Tick => {
+                if env.outage() > REFUSES_AFTER {
+                    env.count(match self.logic.shard.leadership() {
+                        Leadership::NoMajority => "gateway refuses without a majority",
+                        _ => "gateway takes requests without a majority",
+                    });
+                }
                 for node in machines() {
                     if self.link(node).is_none()
                         && let Some(wire) = env.dial(place, Place::Replica(node))

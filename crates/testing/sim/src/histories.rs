@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The id of the query for the first stream. The closing readings have lower ones.
 const FIRST_ID: u64 = 1_000;
+/// The id of a query that only makes a member read a damaged block.
+const DAMAGE_ID: u64 = 998;
 
 #[derive(Default)]
 pub(crate) struct Histories {
@@ -36,7 +38,7 @@ impl Histories {
             let reply = auditor.watches.get_mut(&node).and_then(|watch| watch.replies.remove(&id));
             // Its records must have what is too old, and its archive all the rest.
             if reply == Some(Err(QueryError::TooOld))
-                && let Some(firsts) = firsts.get_or_insert_with(|| first_kept(host, env))
+                && let Ok(Some(firsts)) = firsts.get_or_insert_with(|| first_kept(host, env))
             {
                 let given = self.given.entry((node, stream)).or_default();
                 *given = firsts.get(&stream).map_or(end, |first| first - 1).max(*given);
@@ -56,6 +58,10 @@ impl Histories {
                     env,
                 );
             }
+        }
+        // No query may have touched that block yet, and the scrub can be a minute away.
+        if let Some(Err(Damaged(block))) = firsts {
+            auditor.query(node, DAMAGE_ID, from, Query::BlockTime(block), env);
         }
         is_whole
     }
@@ -118,16 +124,20 @@ impl Histories {
     }
 }
 
+/// A block that an archive must have, but that cannot be read until its replica has mended it.
+struct Damaged(BlockId);
+
 /// The first number of each stream in the blocks that an archive must have, unless it must have all.
-fn first_kept(host: &Host, env: &Env) -> Option<BTreeMap<Stream, u64>> {
+fn first_kept(host: &Host, env: &Env) -> Result<Option<BTreeMap<Stream, u64>>, Damaged> {
     let archive = budget::open_archive(&host.disk.copy());
     let since = match env.weather.has(Trouble::Ageing) {
-        true => archive.held().last()?.start,
-        false => env.restore.as_ref()?.archive_from?,
+        true => archive.held().last().map(|run| run.start),
+        false => env.restore.as_ref().and_then(|it| it.archive_from),
     };
+    let Some((since, end)) = since.zip(archive.next()) else { return Ok(None) };
     let mut firsts = BTreeMap::new();
-    for id in budget::each(since..archive.next()?) {
-        for chunk in archive.blocks(id, 0).ok()?.pop()? {
+    for id in budget::each(since..end) {
+        for chunk in archive.blocks(id, 0).unwrap_or_default().pop().ok_or(Damaged(id))? {
             let items = (chunk.updates.iter().flatten().map(StreamItem::Update))
                 .chain(chunk.trades.iter().flatten().map(StreamItem::Trade))
                 .chain(chunk.books.iter().flatten().map(StreamItem::Book));
@@ -136,5 +146,5 @@ fn first_kept(host: &Host, env: &Env) -> Option<BTreeMap<Stream, u64>> {
             }
         }
     }
-    Some(firsts)
+    Ok(Some(firsts))
 }

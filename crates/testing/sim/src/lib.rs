@@ -10,6 +10,7 @@
 
 mod auditor;
 mod beginning;
+mod boundaries;
 mod budget;
 mod business;
 mod candles;
@@ -33,9 +34,11 @@ mod restores;
 mod roster;
 mod scripts;
 mod simulation;
+mod slowness;
 mod stores;
 mod trusting;
 mod upgrades;
+mod watching;
 mod weather;
 mod workload;
 

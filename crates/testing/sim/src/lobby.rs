@@ -11,7 +11,7 @@ use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::Witness;
 use kestrel_replica::Now;
 use kestrel_restore::*;
-use kestrel_types::{Findings, NodeId, codec};
+use kestrel_types::{NodeId, codec};
 use rand::Rng;
 use std::{io, sync::Arc};
 
@@ -154,12 +154,6 @@ impl Host {
         let Some(startup) = &mut self.startup else { return Ok(()) };
         match startup.hear(claims, &voters, now)? {
             Next::Wait(what) => tracing::debug!(what, "waits for"),
-            // The model cannot follow the requests that end a restore under earlier rules.
-            Next::ReadRecords(place) if env.restore.iter().all(|it| it.keeps_rules) => {
-                let mut findings = Findings::default();
-                findings.note_nothing_lost();
-                startup.take_findings(place, findings);
-            }
             Next::ReadRecords(place) => {
                 startup.take_findings(
                     place.clone(),

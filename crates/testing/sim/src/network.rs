@@ -3,7 +3,7 @@
 
 use crate::env::{Env, Event, Place, Wire};
 use kestrel_check::Record;
-use kestrel_replica::PeerMessage;
+use kestrel_replica::{PeerMessage, Traffic};
 use kestrel_types::{LinkMessage, LinkVersion, LinkVersions, Millis, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +16,7 @@ pub(crate) const SITES: usize = 3;
 pub(crate) struct Network {
     /// What all of a place's links take on top, each way, and until when.
     pub slow: BTreeMap<Place, (Duration, Duration)>,
+    pub narrow: BTreeMap<NodeId, Narrow>,
     /// Nothing gets from the first place to the second until this time.
     pub cuts: BTreeMap<(Place, Place), Duration>,
     /// The places that accept connections.
@@ -26,6 +27,13 @@ pub(crate) struct Network {
     dialled: u64,
     /// Since when too few replicas have run, and none has started.
     outage: Option<Millis>,
+}
+
+/// The link on which the log reaches a replica, while it is narrow.
+pub(crate) struct Narrow {
+    pub byte_time: Duration,
+    pub until: Duration,
+    pub busy_until: Duration,
 }
 
 struct End {
@@ -58,6 +66,17 @@ impl Env {
             + slow.filter(|it| self.now < it.1).map(|it| it.0).sum::<Duration>()
     }
 
+    /// How long a message waits to have crossed a narrow link.
+    fn queue(&mut self, to: NodeId, message: &PeerMessage) -> Duration {
+        let (now, is_log) = (self.now, message.traffic() == Traffic::Log);
+        let link = self.network.narrow.get_mut(&to).filter(|it| is_log && now < it.until);
+        link.map_or(Duration::ZERO, |link| {
+            let bytes = kestrel_types::codec::encode(message).len() as u32;
+            link.busy_until = (link.busy_until.max(now) + link.byte_time * bytes).min(link.until);
+            link.busy_until - now
+        })
+    }
+
     pub fn send_to_peer(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
         if self.is_cut(Place::Replica(from), Place::Replica(to)) || self.chance(self.weather.loss) {
             return;
@@ -76,7 +95,8 @@ impl Env {
             let straggles = self.chance(self.weather.straggle);
             let delay =
                 if straggles { self.millis(0..2_000) } else { self.up_to(self.weather.delay) };
-            let delay = delay + self.distance(Place::Replica(from), Place::Replica(to));
+            let way = self.distance(Place::Replica(from), Place::Replica(to));
+            let delay = delay + way + self.queue(to, &message);
             self.after(delay, Place::Replica(to), Event::Peer(from, message));
         }
     }
@@ -123,6 +143,13 @@ impl Env {
     pub fn wires_of(&self, place: Place) -> Vec<Wire> {
         let wires = self.network.wires.iter();
         wires.filter(|(_, ends)| ends.iter().any(|e| e.place == place)).map(|(id, _)| *id).collect()
+    }
+
+    /// For how long fewer than a majority of the replicas have been running.
+    pub fn outage(&self) -> Duration {
+        self.network.outage.map_or(Duration::ZERO, |from| {
+            Duration::from_millis(self.wall().0.saturating_sub(from.0))
+        })
     }
 
     fn note_outage(&mut self) {

@@ -7,6 +7,7 @@ use crate::{
     gateway::GATEWAYS,
     host::Death,
     roster::machines,
+    slowness::draw as slowness,
     weather::Trouble,
     workload::parts,
 };
@@ -117,6 +118,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             lasts,
         ),
         Trouble::SlowLink => Fault::SlowLinks(victim, env.millis(10..200), env.millis(500..12_000)),
+        it @ (Trouble::Limp | Trouble::SlowDisk | Trouble::NarrowLink) => slowness(it, some, env),
         Trouble::ClockJump if env.chance(0.6) => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
         Trouble::ClockJump => return any_jump_and_back(&several, env),
         Trouble::WrongResult => return wrong_result(&cast, lasts, env),
@@ -144,10 +146,8 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
         Trouble::Bucket if env.chance(0.3) => {
             Fault::Stall(some, env.pick(&[Kind::LogShipper, Kind::BaseShipper]), lasts)
         }
-        Trouble::Bucket => {
-            let fails = Fault::FailBucket(Some(env.draw(0..40)));
-            return vec![(ms(0), fails), (env.millis(500..4_000), Fault::FailBucket(None))];
-        }
+        Trouble::Bucket => return failing_bucket(env),
+        Trouble::Boundary => return crate::boundaries::any_ambush(env),
         Trouble::Restore => Fault::Restore,
         Trouble::Trust => Fault::TrustDisks,
     };
@@ -180,6 +180,11 @@ pub(crate) fn prologue(env: &mut Env) -> Plot {
         plot.push((youth, Fault::FlipBit(env.pick(&founders), "records")));
     }
     plot
+}
+
+fn failing_bucket(env: &mut Env) -> Plot {
+    let fails = Fault::FailBucket(Some(env.draw(0..40)));
+    vec![(ms(0), fails), (env.millis(500..4_000), Fault::FailBucket(None))]
 }
 
 /// Sets one of the run's wild clocks anew, and often gives its replica the lead.

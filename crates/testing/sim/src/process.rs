@@ -20,6 +20,8 @@ struct Thread {
     runs_at: Option<Duration>,
     /// When the work of its last step is paid for.
     busy_until: Duration,
+    /// The inputs that a slow sync has begun with. Later ones wait for the next.
+    syncing: Option<Vec<Input>>,
 }
 
 /// A process but for its stages, which see it as their [`World`].
@@ -93,7 +95,18 @@ impl Process {
             shell.wake(id, until - env.now, env);
             return Ok(None);
         }
-        let inbox = std::mem::take(&mut thread.inbox);
+        let sync = env.slowness(shell.id, Kind::LogWriter);
+        let syncs = id.kind == Kind::LogWriter && !thread.inbox.is_empty();
+        if syncs && !sync.is_zero() && thread.syncing.is_none() {
+            thread.syncing = Some(std::mem::take(&mut thread.inbox));
+            thread.busy_until = env.now + sync;
+            shell.wake(id, sync, env);
+            return Ok(None);
+        }
+        let inbox = thread.syncing.take().unwrap_or_else(|| std::mem::take(&mut thread.inbox));
+        if !thread.inbox.is_empty() {
+            shell.wake(id, Duration::ZERO, env);
+        }
         let world = &mut Surroundings::new(shell, Some(id.kind), env);
         world.charge(inbox.len() as u64);
         self.disk.take_traffic();
@@ -150,7 +163,11 @@ impl<'a> Surroundings<'a> {
 
     /// Gives what the step has cost so far.
     fn charge(&self, units: u64) -> Duration {
-        self.spent.update(|spent| spent + self.env.weather.work * units as u32);
+        let slowness = match self.stage {
+            Some(Kind::Executor) => self.env.slowness(self.shell.id, Kind::Executor),
+            _ => Duration::ZERO,
+        };
+        self.spent.update(|spent| spent + (self.env.weather.work + slowness) * units as u32);
         self.spent.get()
     }
 

@@ -104,7 +104,7 @@ impl Simulation {
             Some(copied.archive_from).filter(|it| is_shipped && *it > BlockId::FIRST);
         // Amends end the sessions, and with them the clients' openings.
         let cursor = verified.end.cursor;
-        if cursor.block.0 == 0 || (opened.is_none() && cursor.rules.amends_restores()) {
+        if cursor.block.0 == 0 || opened.is_none() {
             return;
         }
         if is_shipped {
@@ -124,11 +124,10 @@ impl Simulation {
         self.env.cue("done: restored");
     }
 
-    /// Half of the operators of earlier rules let their new history activate the newest.
+    /// Half of the operators of the last release's rules keep them. Any other new history activates the newest.
     pub(crate) fn choose_rules(&mut self) {
         if self.env.weather.has(Trouble::Upgrade) {
-            // That would end the clients' openings.
-            if self.opened_in().is_none() || self.env.chance(0.5) {
+            if self.env.weather.old_rules >= Rules::OLDEST_SERVED && self.env.chance(0.5) {
                 return;
             }
             self.hosts.values_mut().for_each(|host| host.install(Rules::NEWEST));
@@ -158,8 +157,7 @@ impl Simulation {
         host.die(Death { power: false, down_for: env.millis(1..600) }, env);
         let restore = env.restore.as_ref().expect("there is a backup");
         if restore.founders().contains(&id) {
-            let (backup, keeps_rules) =
-                (restore.backup.clone().expect("there is a backup"), restore.keeps_rules);
+            let backup = restore.backup.clone().expect("there is a backup");
             let (folder, _, verified) =
                 copy(&backup, id, None, env).expect("a whole backup restores");
             if host.harm == Harm::None && env.chance(0.7) {
@@ -169,20 +167,8 @@ impl Simulation {
             let log = Outline::read(Arc::new(folder.clone())).expect("a new disk works");
             let mut origin = Origin::of(&verified);
             let mut sequel = Sequel::of_restore(&mut origin, &log);
-            let (place, rules) =
-                ((verified.lineage.clone(), origin.block()), verified.end.cursor.rules);
-            let findings = stores::findings(&folder, place, host.wall(env), env);
-            // The model cannot follow the requests that end a restore under earlier rules.
-            if rules.holds_withdrawals() || !keeps_rules {
-                *sequel.findings = findings;
-            } else {
-                sequel.findings.amends.merge(if rules.amends_restores() {
-                    findings.amends
-                } else {
-                    <_>::default()
-                });
-                sequel.findings.note_nothing_lost();
-            }
+            let place = (verified.lineage.clone(), origin.block());
+            *sequel.findings = stores::findings(&folder, place, host.wall(env), env);
             lobby::mark(&folder, &Standing::Waiting(origin, sequel)).expect("a new disk works");
             host.replace_folders(folder, Harm::None);
         } else {

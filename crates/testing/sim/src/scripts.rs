@@ -1,6 +1,7 @@
 //! Fixed runs of faults, for what random storms reach too seldom. Each keeps a cause that they found.
 
 use crate::{
+    boundaries,
     env::{Env, Place, ms},
     faults::{Fault, Loss},
     host::Death,
@@ -51,6 +52,24 @@ pub enum Script {
     LastWitness,
     /// The same, but its log's disk stalls just before, so that it archives blocks which it never logs.
     UnloggedWitness,
+    /// From the fifth second on, the leader and a follower run for 20 ms in every 50.
+    LimpingLeader,
+    /// Their executors are slow instead.
+    SlowExecutors,
+    /// All five limp, and have slow executors.
+    CrowdedHost,
+    /// The leader's executor stops, and so does the disk of the first follower.
+    StuckLeader,
+    /// Every other boundary's leader is struck at any point of it, and often its successor too.
+    BrokenBoundaries,
+    /// Every third boundary's leader is lost before its seal, while the other four are level.
+    DyingLeaders,
+    /// Every sync of every log takes from 400 to 900 ms, and the operator hands the lead over.
+    SlowDisks,
+    /// The links carry from 3 to 10 kB of log a second.
+    NarrowLinks,
+    /// Three replicas die at any point of a hand-over or an election, often among slow disks.
+    MajorityLostBetweenLeaders,
 }
 
 impl Script {
@@ -62,13 +81,29 @@ impl Script {
         }
     }
 
+    /// Whether all is quick but for its faults, so that their effect can be told apart.
+    pub(crate) fn is_of_slowness(self) -> bool {
+        matches!(
+            self,
+            Self::LimpingLeader
+                | Self::SlowExecutors
+                | Self::CrowdedHost
+                | Self::StuckLeader
+                | Self::SlowDisks
+                | Self::NarrowLinks
+                | Self::MajorityLostBetweenLeaders
+        )
+    }
+
     pub(crate) fn storm(self) -> std::time::Duration {
         ms(match self {
             Self::LongWayBehind => 80_000,
             Self::LostSite | Self::LostSiteWithAnyLog | Self::SlowLeader => 35_000,
             Self::LongLostBucket => 22_000,
-            Self::Shipped => 15_000,
-            Self::HastyCheckpoint => 9_000,
+            Self::CrowdedHost | Self::SlowDisks => 20_000,
+            Self::NarrowLinks | Self::MajorityLostBetweenLeaders => 12_000,
+            Self::HastyCheckpoint | Self::LimpingLeader | Self::SlowExecutors => 9_000,
+            Self::Shipped | Self::BrokenBoundaries | Self::DyingLeaders => 15_000,
             _ => 8_000,
         })
     }
@@ -100,6 +135,8 @@ impl Script {
                 (5_500, Fault::FlipBit(first, "checkpoint")),
                 (5_500, Fault::Away(first, down(false, 10))),
             ],
+            Self::BrokenBoundaries => return repeated(boundaries::any_ambush, 2_000, env),
+            Self::DyingLeaders => return repeated(boundaries::fatal_ambush, 3_500, env),
             Self::LongWayBehind => vec![(1_000, Fault::Away(first, down(false, 80_000)))],
             Self::RetiredFounders => {
                 let add = |id| Fault::Ask(Control::AddObserver { id, address: "spare".into() });
@@ -180,7 +217,14 @@ impl Script {
                     (8_500, Fault::Away(first, down(true, 10))),
                 ]
             }
+            _ => crate::slowness::plot(self, env),
         };
         plot.into_iter().map(|(at, fault)| (ms(at), fault)).collect()
     }
+}
+
+/// From the fourth second, when calls have begun to settle, to the fourteenth.
+fn repeated(draw: fn(&mut Env) -> Plot, every_ms: usize, env: &mut Env) -> Plot {
+    let at = |start| draw(env).into_iter().map(move |(delay, fault)| (ms(start) + delay, fault));
+    (4_000..14_000).step_by(every_ms).flat_map(at).collect()
 }

@@ -3,6 +3,7 @@
 use crate::{
     Outcome, Trouble,
     auditor::Auditor,
+    boundaries::{self, Ambush},
     client::Client,
     closing::Closing,
     env::{Env, Event, Place, ms},
@@ -32,6 +33,7 @@ pub(crate) struct Simulation {
     pub auditor: Auditor,
     /// The events that each paused process has yet to see.
     pub paused: BTreeMap<Place, Vec<Event>>,
+    pub ambushes: Vec<Ambush>,
     /// How often faults have been aimed at each kind of rare event.
     aimed_at: BTreeMap<Cow<'static, str>, u32>,
     /// Until then none is aimed, since each volley brings on more rare events.
@@ -65,6 +67,7 @@ impl Simulation {
             clients: (0..clients).map(Client::new).collect(),
             auditor: Auditor::default(),
             paused: BTreeMap::new(),
+            ambushes: Vec::new(),
             aimed_at: BTreeMap::new(),
             reloads_until: ms(500),
             closing: None,
@@ -79,12 +82,25 @@ impl Simulation {
         while !self.over && !self.env.has_violation() && !self.env.is_cut_short {
             let (place, event) = self.env.next_event();
             self.deliver(place, event);
-            marks::take().into_iter().for_each(|message| self.env.cue(format!("path: {message}")));
+            marks::take().into_iter().for_each(|message| self.hear(&message, place));
             for cue in std::mem::take(&mut self.env.cues) {
                 self.take_aim(cue, place);
             }
         }
         self.env.judge()
+    }
+
+    /// Takes a line of the product's log.
+    fn hear(&mut self, message: &str, place: Place) {
+        if let Place::Replica(id) = place
+            && let Some(at) = self.ambushes.iter().position(|it| it.awaits(message))
+        {
+            let plot = self.ambushes.remove(at).spring(id, &mut self.env);
+            self.hatch(plot, Duration::ZERO);
+        }
+        if !boundaries::is_routine(message) {
+            self.env.cue(format!("path: {message}"));
+        }
     }
 
     /// May strike at once after an event, or within the few steps that it takes to be durable.
@@ -184,10 +200,13 @@ impl Simulation {
     fn heal(&mut self) {
         tracing::info!("heals");
         self.env.weather.calm();
+        self.ambushes.clear();
         self.env.lull_until = Duration::ZERO;
         self.env.bucket.fail_after(None);
         self.env.network.cuts.clear();
         self.env.network.slow.clear();
+        self.env.network.narrow.clear();
+        self.env.slow_stages.clear();
         while let Some(&place) = self.paused.keys().next() {
             self.resume(place);
         }

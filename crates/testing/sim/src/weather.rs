@@ -81,10 +81,18 @@ troubles! {
     SlowLink,
     /// The replicas ship a continuous backup, whose store fails or hangs.
     Bucket,
+    /// A process runs only part of the time, or its executor is slow.
+    Limp,
+    /// Any number of logs sync slowly.
+    SlowDisk,
+    /// The leader is killed, frozen or cut off at a chosen point of a boundary.
+    Boundary,
+    /// The links to any number of replicas carry little of the log.
+    NarrowLink,
 }
 
 impl Trouble {
-    const fn bit(self) -> u32 {
+    const fn bit(self) -> u64 {
         1 << self as u32
     }
 }
@@ -109,7 +117,7 @@ pub(crate) struct Weather {
     /// The longest time between the operator's steps.
     pub change_gap: Duration,
     /// A bit for each [`Trouble`].
-    troubles: u32,
+    troubles: u64,
     /// How likely a rare event is to be followed by faults, the first time that it happens.
     pub aim: f64,
     /// The run's one absence that outlasts the product's timers, until it is used.
@@ -136,6 +144,8 @@ pub(crate) struct Weather {
     /// Whether no replica has the smallest. Between sites that carries 1,600 bytes in 70 ms, which
     /// clients can outrun, so requests would be refused without any fault.
     bars_narrow_log: bool,
+    /// Whether every replica has the product's own limits on the log.
+    has_usual_log: bool,
     /// Whether it has a continuous backup whatever its troubles, and any restore is from that.
     pub always_ships: bool,
     /// How far a clock's rate may be off, in thousandths.
@@ -189,7 +199,9 @@ impl Weather {
             long_absence,
             youth: ms(random.random_range(11_000..20_000)),
             archive_bytes: one_of(random, &[15_000, 40_000]),
-            old_rules: Rules(random.random_range(1..Rules::NEWEST.0)),
+            // Half are the last release's, from which alone a real venue rolls.
+            old_rules: Rules(random.random_range(1..2 * Rules::OLDEST_SERVED.0 - 1))
+                .min(Rules::OLDEST_SERVED),
             storm: ms(random.random_range(3_000..9_000)),
             fault_gap: ms(one_of(random, &[300, 800, 1_500, 3_000, 3_000])),
             loss: one_of(random, &[0.0, 0.0, 0.0, 0.01, 0.1, 0.3]),
@@ -201,6 +213,7 @@ impl Weather {
             work: Duration::from_micros(one_of(random, &[0, 5, 50, 200])),
             has_narrow_log: false,
             bars_narrow_log: false,
+            has_usual_log: false,
             is_far_apart: false,
             drift: one_of(random, &[0, 0, 10, 250]),
             think: ms(one_of(random, &[60, 200, 400])),
@@ -301,7 +314,18 @@ impl Weather {
             // These count the moves of the lead, and clocks that are a quarter off can add one.
             self.drift = self.drift.min(10);
         }
-        self.bars_narrow_log = matches!(script, Script::LostSite);
+        if script.is_of_slowness() {
+            (self.delay, self.sync, self.step, self.drift) = (ms(1), ms(2), ms(1), 0);
+            self.has_usual_log = true;
+        }
+        let breaks_boundaries = matches!(script, Script::BrokenBoundaries | Script::DyingLeaders);
+        if breaks_boundaries {
+            // Trials then take several entries. The dearer work also cuts some short, so that calls slip anyway.
+            let work_us = if matches!(script, Script::BrokenBoundaries) { 200 } else { 20 };
+            (self.think, self.work) = (ms(80), Duration::from_micros(work_us));
+            (self.step, self.delay) = (self.step.min(ms(1)), self.delay.min(ms(5)));
+        }
+        self.bars_narrow_log = matches!(script, Script::LostSite) || breaks_boundaries;
         self.always_ships =
             matches!(script, Script::Shipped | Script::RottenShipper | Script::LongLostBucket);
         if !matches!(script, Script::Shipped) {
@@ -344,10 +368,15 @@ pub(crate) fn shrink(config: &mut Config, weather: &Weather, random: &mut impl R
         config.consensus.limits =
             Limits { piece_bytes: 200, appends_in_flight: 8, ..Limits::default() };
     }
+    if weather.has_usual_log {
+        config.consensus.limits = Limits::default();
+    }
     if weather.bars_narrow_log && config.consensus.limits.piece_bytes == 200 {
         config.consensus.limits.appends_in_flight = 64;
     }
-    config.consensus.timing.settle_window = ms(one_of(random, &[20, 72]));
+    let timing = &mut config.consensus.timing;
+    timing.settle_window = ms(one_of(random, &[20, 72]));
+    timing.settle_window_max = timing.settle_window * 3 / 2;
     config.planners = random.random_range(0..3);
     config.workers = match config.consensus.seed % 3 {
         0 => kestrel_replica::Workers::INLINE,

@@ -89,7 +89,7 @@ impl Part {
         let delay = has_business.then_some(business::UPGRADE_DELAY);
         match self {
             Self::Operator => {
-                let terms = MarketTerms::default();
+                let terms = MarketTerms { maintenance: Ppm(30_000), ..MarketTerms::default() };
                 let spec =
                     MarketSpec { name: "X".into(), tick_value: 1_000_000, lot_decimals: 0, terms };
                 let list = Admin::ListMarket { spec, mark: Ticks(MARK) };

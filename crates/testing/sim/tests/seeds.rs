@@ -3,6 +3,7 @@
 
 use kestrel_sim::{Outcome, Script, Tally, Trouble};
 use std::{
+    collections::BTreeSet,
     ops::Range,
     panic,
     sync::{
@@ -77,7 +78,10 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send) -> Tally {
     let total = total.into_inner().unwrap();
     total.iter().for_each(|(what, times)| println!("{times:>13} {what}"));
     assert_eq!(failures.into_inner(), 0, "seeds that fail");
-    assert!(excused(&total) <= total["seeds"].div_ceil(RUNS_PER_EXCUSE), "too many were excused");
+    // `seeds.sh` judges the sum of its batches, since one in 300 would pass the limit by chance.
+    let is_batch = std::env::var_os("IS_BATCH").is_some();
+    let excused_max = total["seeds"].div_ceil(RUNS_PER_EXCUSE);
+    assert!(is_batch || excused(&total) <= excused_max, "too many were excused");
     total
 }
 
@@ -203,6 +207,32 @@ fn a_shipper_with_a_damaged_checkpoint_has_another_replica_ship_one() {
     assert!(run_script(Script::RottenShipper, 48, "path: passing the backup's checkpoint on") > 0);
 }
 
+#[test]
+fn a_boundary_is_whole_wherever_in_it_the_leader_and_its_successor_are_struck() {
+    let mut ambushes = BTreeSet::new();
+    for seed in 0..200 {
+        let Outcome { violations, tally } = kestrel_sim::run_script(seed, Script::BrokenBoundaries);
+        assert_eq!((violations, excused(&tally)), (vec![], 0), "seed {seed}");
+        ambushes.extend(tally.into_keys().filter(|what| what.starts_with("ambush: ")));
+        // Each of six blows at each of four points.
+        if ambushes.len() == 24 {
+            return;
+        }
+    }
+    panic!("reached only {ambushes:#?}");
+}
+
+#[test]
+fn no_call_slips_when_the_leader_is_lost_within_a_boundary() {
+    let mut takeovers = 0;
+    for seed in 0..12 {
+        let Outcome { violations, tally } = kestrel_sim::run_script(seed, Script::DyingLeaders);
+        assert_eq!((violations, tally.get("calls that slipped")), (vec![], None), "seed {seed}");
+        takeovers += tally.get("path: took over an open boundary").unwrap_or(&0);
+    }
+    assert!(takeovers >= 12, "{takeovers}");
+}
+
 const MOVED_NEARER: &str = "path: making way for a replica that answers sooner";
 
 #[test]
@@ -234,6 +264,60 @@ fn a_leader_with_slow_links_makes_way_once_although_an_operator_chose_it() {
         has_led.then(|| tally.get(MOVED_NEARER).copied())
     });
     assert_eq!(Vec::from_iter(moves.take(16)), [Some(1); 16]);
+}
+
+/// The faults end after four seconds, so the lead has moved by then.
+#[test]
+fn a_limping_or_slow_leader_makes_way_once_and_nothing_is_refused() {
+    for script in [Script::LimpingLeader, Script::SlowExecutors] {
+        for seed in 0..6 {
+            let Outcome { violations, tally } = kestrel_sim::run_script(seed, script);
+            let counts = [MOVED_NEARER, "requests refused"].map(|it| tally.get(it).copied());
+            assert_eq!((violations, counts), (vec![], [Some(1), Some(0)]), "{script:?} {seed}");
+        }
+    }
+}
+
+#[test]
+fn replicas_that_all_limp_alike_leave_the_lead_where_it_is() {
+    assert_eq!(run_script(Script::CrowdedHost, 6, MOVED_NEARER), 0);
+}
+
+#[test]
+fn a_leader_whose_executor_is_stuck_makes_way_although_an_operator_chose_it() {
+    assert!(run_script(Script::StuckLeader, 6, MOVED_NEARER) >= 6);
+}
+
+const STOOD: &str = "path: stands for want of a leader";
+
+#[test]
+fn slow_disks_and_a_hand_over_among_them_cause_no_election_and_no_refusal() {
+    for seed in 0..6 {
+        let Outcome { violations, tally } = kestrel_sim::run_script(seed, Script::SlowDisks);
+        let counts = [STOOD, MOVED_NEARER, "done: handed over", "requests refused"];
+        let found = (violations, counts.map(|it| tally.get(it).copied()));
+        assert_eq!(found, (vec![], [None, None, Some(1), Some(0)]), "seed {seed}");
+    }
+}
+
+#[test]
+fn gateways_refuse_within_about_a_second_wherever_between_two_leaders_the_majority_is_lost() {
+    for seed in 0..40 {
+        let Outcome { violations, tally } =
+            kestrel_sim::run_script(seed, Script::MajorityLostBetweenLeaders);
+        let seen = [
+            "gateway refuses without a majority",
+            "gateway takes requests without a majority",
+            "requests refused",
+        ];
+        let seen = seen.map(|it| tally.get(it).is_some_and(|times| *times > 0));
+        assert_eq!((violations, seen), (vec![], [true, false, true]), "seed {seed}");
+    }
+}
+
+#[test]
+fn links_that_carry_less_than_the_load_cause_no_election() {
+    assert_eq!(run_script(Script::NarrowLinks, 6, STOOD), 0);
 }
 
 #[test]

@@ -15,10 +15,9 @@ impl Writer<'_> {
         if number >> 56 != 0 {
             return self.long_number(number.into());
         }
-        let more = (number | 1).ilog2() as usize / 7;
-        let end = self.0.len() + 1 + more;
-        let marks = MARKS & ((1 << (8 * more)) - 1);
-        self.0.extend_from_slice(&(spread(number) | marks).to_le_bytes());
+        let (word, length) = short_number(number);
+        let end = self.0.len() + length;
+        self.0.extend_from_slice(&word.to_le_bytes());
         self.0.truncate(end);
     }
 
@@ -45,11 +44,18 @@ impl Writer<'_> {
     }
 }
 
-const MARKS: u64 = 0x8080_8080_8080_8080;
+pub(super) const MARKS: u64 = 0x8080_8080_8080_8080;
+
+/// The bytes of a number below 2⁵⁶, and how many they are.
+#[inline(always)]
+pub(super) fn short_number(number: u64) -> (u64, usize) {
+    let more = (number | 1).ilog2() as usize / 7;
+    (spread(number) | MARKS & ((1 << (8 * more)) - 1), 1 + more)
+}
 
 /// Gives each of the lowest eight groups of seven bits a byte.
 #[inline(always)]
-fn spread(bits: u64) -> u64 {
+pub(super) fn spread(bits: u64) -> u64 {
     let halves = (bits & 0x0fff_ffff) | (bits & 0x00ff_ffff_f000_0000) << 4;
     let quarters = (halves & 0x0000_3fff_0000_3fff) | (halves & 0x0fff_c000_0fff_c000) << 2;
     (quarters & 0x007f_007f_007f_007f) | (quarters & 0x3f80_3f80_3f80_3f80) << 1

@@ -61,7 +61,7 @@ impl Right {
 }
 
 /// What the venue's account is told only so that a restore finds it in the records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Memo {
@@ -75,6 +75,10 @@ pub enum Memo {
     Permit { account: AccountId, permission: Permission, allowed: bool },
     /// An agent's end was brought forward.
     AgentEnd { account: AccountId, agent: PublicKey, until: Millis },
+    /// A sub-account was opened.
+    SubAccount { account: AccountId, master: AccountId },
+    /// A firm has changed its kill switch or its limits, which are now these.
+    FirmLimits { scope: FirmScope, limits: FirmLimits },
 }
 
 /// What is known to have happened after the place where a history begins, and must not be undone.
@@ -199,6 +203,7 @@ impl Amends {
                 }
                 Memo::Ahead { account, key, until } => self.note_session(account, key, until, now),
                 Memo::Revoked { account, public, .. } => _ = self.barred.insert((account, public)),
+                Memo::SubAccount { .. } | Memo::FirmLimits { .. } => {}
             },
             _ => {}
         }

@@ -81,7 +81,7 @@ pub struct Findings {
     pub read: BTreeSet<PastBlocks>,
     /// The deposits, which are only listed, in order. A block can have several that are alike.
     pub deposits: Vec<PastDeposit>,
-    /// Those of the restored state that have the account and the amount of any of them.
+    /// Those of the restored state that have the amount of any of them.
     pub kept_deposits: BTreeSet<PastDeposit>,
 }
 
@@ -160,10 +160,11 @@ impl Findings {
     }
 
     /// The rules that a restore ends under, given those of its log. Only the newest carry everything over, so
-    /// others stay only if it is known that no money has left or moved, and no right is lost that they lack.
+    /// the last release's stay only if they are kept, or if nothing is known to need more. Older ones never stay.
     pub fn rules_after(&self, restored: Rules) -> Rules {
         let restricts = |it: &Admin| {
-            matches!(it, Admin::SetSafeguards(Some(_)) | Admin::SetAccountCeilings { .. })
+            use Admin::*;
+            matches!(it, SetSafeguards(Some(_)) | SetAccountCeilings { .. } | KeepFirmLimits { .. })
         };
         let has_lost_nothing = self.committed == u64::MAX;
         let needs_none = self.unknown_after().is_none()
@@ -173,7 +174,8 @@ impl Findings {
             && self.unsure_paid.len() + self.unsure_movements.len() == 0
             && self.lost_beyond(restored).is_empty()
             && !self.settings_beyond(restored).iter().any(restricts);
-        if self.keeps_rules || needs_none { restored } else { Rules::NEWEST }
+        let can_stay = restored >= Rules::OLDEST_SERVED;
+        if can_stay && (self.keeps_rules || needs_none) { restored } else { Rules::NEWEST }
     }
 
     /// The rights that were lost, and that these rules cannot take away.
@@ -219,6 +221,13 @@ impl Findings {
             }
             Event::Receipt(it) if it.outcome.is_ok() => {
                 it.program.into_iter().for_each(|it| self.note_account(it));
+            }
+            Event::Memo(memo) if let Memo::SubAccount { account, master } = **memo => {
+                self.note_account(account);
+                self.masters.insert(account, master);
+            }
+            Event::Memo(memo) if let Memo::FirmLimits { scope, ref limits } = **memo => {
+                self.note_setting(at, &Admin::KeepFirmLimits { scope, limits: limits.clone() });
             }
             Event::Administered(action) => self.note_setting(at, action),
             _ => {}
@@ -277,11 +286,18 @@ impl Admin {
             Self::SetFeeTiers(_) => Some((None, 2)),
             Self::SetSafeguards(_) => Some((None, 3)),
             Self::SetUpgradeDelay(_) => Some((None, 4)),
+            Self::SetRecoveryDelay(_) => Some((None, 5)),
             Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
             Self::SetAccountCeilings { account, .. } => {
                 Some((None, 2 << 32 | u64::from(account.0)))
             }
             Self::SetAccountLimits { account, .. } => Some((None, 3 << 32 | u64::from(account.0))),
+            Self::KeepFirmLimits { scope: FirmScope::Account(account), .. } => {
+                Some((None, 4 << 32 | u64::from(account.0)))
+            }
+            Self::KeepFirmLimits { scope: FirmScope::Family(master), .. } => {
+                Some((None, 5 << 32 | u64::from(master.0)))
+            }
             Self::SetTerms { market, .. } => Some((Some(market), 0)),
             Self::SetPositionCap { market, .. } => Some((Some(market), 1)),
             Self::HoldTakers { market, .. } => Some((Some(market), 2)),
@@ -300,8 +316,10 @@ mod tests {
         let mut findings = Findings { whole_to: Some(end), ..Findings::default() };
         let rules = [1, 2, 3].map(|id| {
             findings.note_folder(NodeId(id), end, voters.clone());
-            findings.rules_after(Rules(4))
+            findings.rules_after(Rules::OLDEST_SERVED)
         });
-        assert_eq!(rules, [Rules::NEWEST, Rules::NEWEST, Rules(4)]);
+        assert_eq!(rules, [Rules::NEWEST, Rules::NEWEST, Rules::OLDEST_SERVED]);
+        findings.keeps_rules = true;
+        assert_eq!(findings.rules_after(Rules(5)), Rules::NEWEST);
     }
 }

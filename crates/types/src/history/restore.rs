@@ -77,7 +77,8 @@ pub struct WithdrawalsInfo {
     pub owed: Vec<(AccountId, Atoms)>,
     /// The first [`PAGE_MAX`] parts of what is owed that are due to other accounts: payer, receiver and amount.
     pub debts: Vec<(AccountId, AccountId, Atoms)>,
-    /// All that restores have taken again. The custody feed does not show it a second time.
+    /// All that restores have taken again, which the custody feed does not show a second time, less what the feed
+    /// shows as reversed and accounts still owe.
     pub taken_again: Atoms,
     /// As in [`VenueInfo`], at the same block.
     pub net_deposits: Atoms,

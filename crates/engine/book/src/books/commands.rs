@@ -28,6 +28,8 @@ pub enum IfCrossing {
 pub enum Filing {
     /// Adds an order to the end of its queue, unless it crosses.
     Add(IfCrossing),
+    /// The same, whatever the other side has.
+    Rest,
     /// Removes an order, unless it crossed.
     Remove,
     /// The same for the original of the order before, unless that was refused.
@@ -115,7 +117,7 @@ impl BookGroup {
                     let order = self.nodes.get(slot);
                     crossings.push(Crossing { command: *command, order, is_refused });
                 }
-                Filing::Add(_) => {
+                Filing::Add(_) | Filing::Rest => {
                     is_refused = false;
                     self.file(slot, key, lots, None);
                 }
@@ -142,7 +144,7 @@ impl BookGroup {
         rest.get(3 * STRIDE).inspect(|far| self.expect_command(far));
         if let Some(near) = rest.get(STRIDE) {
             let (links, tail) = (self.nodes.links(QUEUE, near.slot).get(), self.tail_of(*level));
-            let adds = matches!(near.filing, Filing::Add(_));
+            let adds = matches!(near.filing, Filing::Add(_) | Filing::Rest);
             self.nodes.expect_in_queue(select(adds, tail, links.prev));
             self.nodes.expect_in_queue(select(adds, tail, links.next));
         }

@@ -52,7 +52,7 @@ impl Stop {
     }
 
     #[inline(always)]
-    fn order(&self) -> Resting {
+    pub fn order(&self) -> Resting {
         let (Self { id, lots, account, group, flags, .. }, (market, side, price)) =
             (*self, self.key.parts());
         let (origin, client_id, filled) = Default::default();
@@ -61,12 +61,21 @@ impl Stop {
 }
 
 /// A fill that its book does not show yet.
-struct Taken {
+pub(super) struct Taken {
     key: Key,
     level: LevelId,
     slot: Slot,
     lots: Lots,
     left: Lots,
+}
+
+impl Stop {
+    /// Takes some of its lots.
+    #[inline(always)]
+    pub fn take(&mut self, lots: Lots) -> Taken {
+        self.lots -= lots;
+        Taken { key: self.key, level: self.level, slot: self.slot, lots, left: self.lots }
+    }
 }
 
 /// The front of one side.
@@ -191,9 +200,8 @@ impl Books {
         met: impl Fn(AccountId),
     ) {
         let trail = self.trail_mut(Key::of(order)).expect("it has a front");
-        let stop = &mut trail.stops[0];
-        let (Stop { key, level, slot, .. }, left) = (*stop, stop.lots - lots);
-        trail.taken.push(Taken { key, level, slot, lots, left });
+        let taken @ Taken { left, .. } = trail.stops[0].take(lots);
+        trail.taken.push(taken);
         crate::prefetch_to_write(trail.taken.as_ptr_range().end.wrapping_add(4).cast());
         if left == Lots::ZERO {
             trail.pop();
@@ -201,8 +209,6 @@ impl Books {
             if trail.loaded <= LEAD / 3 {
                 trail.load(more, met);
             }
-        } else {
-            stop.lots = left;
         }
     }
 
@@ -327,10 +333,14 @@ impl BookGroup {
     }
 
     fn catch_up_with(&mut self, sides: &[usize]) {
-        const BATCH: usize = HINT_DISTANCE / 2;
         let mut all =
             Vec::with_capacity(sides.iter().map(|&it| self.trails.by_side[it].taken.len()).sum());
         sides.iter().for_each(|&side| all.append(&mut self.trails.by_side[side].taken));
+        self.take_out(&all);
+    }
+
+    pub(super) fn take_out(&mut self, all: &[Taken]) {
+        const BATCH: usize = HINT_DISTANCE / 2;
         for at in 0..all.len().div_ceil(BATCH) + 2 {
             let batch = |steps| all.chunks(BATCH).nth(at.wrapping_sub(steps)).unwrap_or_default();
             batch(0).iter().for_each(|it| self.expect_place(it.key, it.level, it.slot));

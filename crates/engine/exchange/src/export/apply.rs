@@ -1,13 +1,12 @@
-//! Advancing the state by records, through the same primitives as execution.
+//! Loading the state from records, and advancing it by them, through the same primitives as execution.
 
+use super::orders::Purpose;
 use super::records::{
-    Key, StoredOrder, read_market, read_order, read_position, read_turns, read_venue,
-    read_versioned,
+    Key, is_order, read_market, read_position, read_turns, read_venue, read_versioned,
 };
-use crate::limits::{ACCOUNTS_MAX, MARKETS_MAX, check_guards, check_size, check_spec};
-use crate::state::{ALL_MARKETS, Market, StakeId, Venue};
-use crate::{Engine, Foresight};
-use kestrel_book::{Flags, ORDERS_MAX, Resting};
+use crate::Engine;
+use crate::limits::{ACCOUNTS_MAX, MARKETS_MAX, check_guards, check_spec};
+use crate::state::{ALL_MARKETS, Controls, Firms, Market, StakeId, Venue};
 use kestrel_types::codec::decode;
 use kestrel_types::record::Change;
 use kestrel_types::*;
@@ -17,28 +16,51 @@ use kestrel_types::*;
 #[error("the exchange record with key {0:02x?} is damaged, or from another version")]
 pub struct BadRecord(pub(super) Vec<u8>);
 
-/// The orders that are decoded, and then applied, together.
-const ORDERS_AT_ONCE: usize = 4_096;
-
-/// An order's record, decoded and waiting for its cache lines.
-struct OrderRecord<'a> {
-    key: &'a [u8],
-    id: OrderId,
-    account: AccountId,
-    client_id: ClientOrderId,
-    value: Option<StoredOrder>,
-}
+/// A load drops its journal after so many rows.
+const ROWS_A_JOURNAL: usize = 1_024;
 
 impl Engine {
     /// Applies one boundary's changes, in key order, to the boundary before. They are journalled,
     /// so [`Self::take_changes`] then gives them with their old values.
     pub fn apply_records<'a>(
         &mut self,
-        records: impl Iterator<Item = Change<'a>>,
+        records: impl Iterator<Item = Change<'a>> + Send,
+    ) -> Result<(), BadRecord> {
+        let mut records = records.peekable();
+        self.apply_unnoted(|this| {
+            this.apply_rows(std::iter::from_fn(|| records.next_if(|(key, _)| !is_order(key))))?;
+            this.apply_orders(records, OrderId(0), Purpose::Advance).map(drop)
+        })
+    }
+
+    /// Loads one piece of a checkpoint, in key order, into an exchange that holds only the pieces
+    /// before it. Nothing is journalled: take a new view afterwards.
+    pub fn load_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = Change<'a>> + Send,
+    ) -> Result<(), BadRecord> {
+        let mut records = records.peekable();
+        while records.peek().is_some_and(|(key, _)| !is_order(key)) {
+            let rows = std::iter::from_fn(|| records.next_if(|(key, _)| !is_order(key)));
+            self.apply_unnoted(|this| this.apply_rows(rows.take(ROWS_A_JOURNAL)))?;
+            self.seal_journal();
+        }
+        self.books.note_changes(false);
+        self.newest_loaded = self.apply_orders(records, self.newest_loaded, Purpose::Load)?;
+        self.books.note_changes(true);
+        self.seal_journal();
+        self.sealed = self.small_tables();
+        Ok(())
+    }
+
+    /// Changes the state in a way that no block tells of.
+    fn apply_unnoted(
+        &mut self,
+        apply: impl FnOnce(&mut Self) -> Result<(), BadRecord>,
     ) -> Result<(), BadRecord> {
         // An undone action leaves its levels noted with sizes that these records may outdate.
         self.books.note_changes(false);
-        let applied = self.apply_each(records);
+        let applied = apply(self);
         self.books.note_changes(true);
         self.note_all_trust();
         // The blocks that moved these marks have told of it.
@@ -48,32 +70,22 @@ impl Engine {
         applied
     }
 
-    fn apply_each<'a>(
+    fn apply_rows<'a>(
         &mut self,
         records: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), BadRecord> {
         // Markets change together, so that only the largest price move counts as drift.
         let mut markets = Vec::new();
-        let mut orders = Vec::new();
         for (bytes, value) in records {
             let bad = || BadRecord(bytes.to_vec());
             let key = Key::read(bytes).ok_or_else(bad)?;
             if !matches!(key, Key::Market(_)) {
                 self.update_markets(&mut markets);
             }
-            if let Key::Order(id, account, client_id) = key {
-                let value = value.map(|value| read_order(client_id, value).ok_or_else(bad));
-                let value = value.transpose()?;
-                orders.push(OrderRecord { key: bytes, id, account, client_id, value });
-                if orders.len() == ORDERS_AT_ONCE {
-                    self.apply_orders(&mut orders)?;
-                }
-            } else {
-                self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
-            }
+            self.apply_row(key, value, &mut markets).ok_or_else(bad)?;
         }
         self.update_markets(&mut markets);
-        self.apply_orders(&mut orders)
+        Ok(())
     }
 
     fn apply_row(
@@ -142,7 +154,7 @@ impl Engine {
                 }
                 let doomed = self.doomed_lots(key);
                 self.table_for(key.0, letter)?.load(key, value)?;
-                if letter == crate::state::Controls::LETTER {
+                if [Controls::LETTER, Firms::LETTER].contains(&letter) {
                     self.controls.note_row(key.0);
                 }
                 self.discount_doomed(key, doomed);
@@ -172,44 +184,5 @@ impl Engine {
                 *market = Market { open_interest, holders, last_close, ..new };
             }
         });
-    }
-
-    fn apply_orders(&mut self, records: &mut Vec<OrderRecord>) -> Result<(), BadRecord> {
-        let mut foresight = Foresight::default();
-        for OrderRecord { account, client_id, value, .. } in &*records {
-            foresight.push(*account, &value.map_or(Op::cancel(*client_id), |it| Op::place(it.0)));
-        }
-        let mut ahead = foresight.start();
-        records.drain(..).try_for_each(|record| {
-            self.look_ahead(&mut ahead);
-            self.apply_order(&record).ok_or_else(|| BadRecord(record.key.to_vec()))
-        })
-    }
-
-    /// New orders have the highest ids and come last, so appending keeps every queue in order.
-    fn apply_order(&mut self, record: &OrderRecord) -> Option<()> {
-        let live = self.find_named(record.account, record.client_id);
-        let same = live.filter(|&slot| self.books.get(slot).id == record.id);
-        let Some((order, origin, filled, extras)) = &record.value else {
-            // Merged changes may delete an order that came and went within them.
-            if let Some(slot) = same {
-                self.remove_order(slot);
-            }
-            return Some(());
-        };
-        check_size(order.lots).ok()?;
-        if live.is_some() {
-            self.restate_order(same?, order.lots, *filled);
-        } else {
-            let stake = self.checked_stake(record.account, order.market)?;
-            (self.order_count < ORDERS_MAX).then_some(())?;
-            let flags = Flags::new(order, extras);
-            let resting = Resting::new(record.id, record.account, stake.0, order, flags);
-            self.add_order(
-                Resting { origin: origin.unwrap_or(record.id), filled: *filled, ..resting },
-                extras,
-            );
-        }
-        Some(())
     }
 }

@@ -45,7 +45,7 @@ struct Appraisal {
     /// What each stake adds to the cross pool, if it holds anything.
     parts: Vec<Option<Part>>,
     /// Their places, in market order.
-    places: Vec<(MarketId, usize)>,
+    places: Vec<(MarketId, u16)>,
     sum: Part,
     count: usize,
     /// The markets whose parts may be wrong.
@@ -70,7 +70,7 @@ impl Appraisal {
             new.sum.size = new.sum.size.max(part.size);
             new.count += 1;
             if has_parts {
-                new.places.push((exchange.key_of(id).1, new.parts.len()));
+                new.places.push((exchange.key_of(id).1, new.parts.len() as u16));
                 new.parts.push(Some(part));
             }
         }
@@ -80,11 +80,11 @@ impl Appraisal {
     fn replace(&mut self, market: MarketId, new: Option<Part>) {
         let Self { parts, places, sum, count, lost_largest, .. } = self;
         let at = places.binary_search_by_key(&market, |it| it.0).unwrap_or_else(|at| {
-            places.insert(at, (market, parts.len()));
+            places.insert(at, (market, parts.len() as u16));
             parts.push(None);
             at
         });
-        let old = std::mem::replace(&mut parts[places[at].1], new);
+        let old = std::mem::replace(&mut parts[usize::from(places[at].1)], new);
         *count = *count + usize::from(new.is_some()) - usize::from(old.is_some());
         let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
         sum.swap(old, new);

@@ -2,11 +2,11 @@
 
 use super::records::{Key, Value, Versioned, stored};
 use crate::Engine;
-use crate::state::{SealedJournal, ShardJournal, SmallTables, Stage, StakeKey};
+use crate::state::{LoggedOrder, SealedJournal, ShardJournal, SmallTables, Stage, StakeKey};
 use kestrel_book::{Resting, ShardId, prefetch_all_of};
 use kestrel_types::record::ChangeSink;
 use kestrel_types::*;
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// What happened between two boundaries. Share it between the hash and the [`crate::View`].
 pub struct Changes {
@@ -48,19 +48,26 @@ impl Engine {
 impl Changes {
     /// Gives each record's net change, in key order.
     pub fn net(&self, sink: &mut dyn ChangeSink) {
-        let mut writer = Writer { sink, buffers: Default::default() };
+        let mut writer = self.writer(sink);
         self.net_small_tables(&mut writer);
         writer.net(&self.journal.shards, Some(&self.journal));
     }
 
     /// The same for the records of one shard's accounts, or else for all that are of no shard.
     pub fn net_part(&self, shard: Option<ShardId>, sink: &mut dyn ChangeSink) {
-        let mut writer = Writer { sink, buffers: Default::default() };
+        let mut writer = self.writer(sink);
         if let Some(shard) = shard {
             return writer.net(std::slice::from_ref(&self.journal.shards[shard.index()]), None);
         }
         self.net_small_tables(&mut writer);
         writer.net(&[], Some(&self.journal));
+    }
+
+    fn writer<'a>(&self, sink: &'a mut dyn ChangeSink) -> Writer<'a> {
+        let [before, after] =
+            [&self.before, &self.after].map(|it| it.venue.map(|it| it.last_order.0));
+        let new_ids = before.zip(after).map_or(0..0, |(before, after)| before + 1..after + 1);
+        Writer { sink, buffers: Default::default(), new_ids }
     }
 
     fn net_small_tables(&self, writer: &mut Writer) {
@@ -94,12 +101,44 @@ fn in_order((account, market): StakeKey) -> u64 {
 fn by_key<'a, T: 'a>(
     logs: impl IntoIterator<Item = &'a [T], IntoIter: Clone>,
     key: impl Fn(&T) -> u64,
-    mut each: impl FnMut(&T, &T),
+    each: impl FnMut(&T, &T),
 ) {
-    const LOOK_AHEAD: usize = 16;
     let logs = logs.into_iter();
-    let mut sorted = Vec::with_capacity(logs.clone().map(<[T]>::len).sum());
-    logs.for_each(|log| sorted.extend(log.iter().map(|entry| (key(entry), entry))));
+    let mut keyed = Vec::with_capacity(logs.clone().map(<[T]>::len).sum());
+    logs.for_each(|log| keyed.extend(log.iter().map(|entry| (key(entry), entry))));
+    ends_by_key(keyed, each);
+}
+
+/// The entries of all orders but those that were both added and removed, with their ids. Most orders live for less
+/// than a boundary, and sorting them would be most of the work.
+fn lasting_orders(shards: &[ShardJournal], new_ids: Range<u64>) -> Vec<(u64, &LoggedOrder)> {
+    /// A restore skips more ids than are worth a bit each.
+    const IDS_PER_ENTRY_MAX: u64 = 512;
+    let count: usize = shards.iter().map(|it| it.orders.len()).sum();
+    let ids = new_ids.end.saturating_sub(new_ids.start);
+    let ids = if ids <= IDS_PER_ENTRY_MAX * count as u64 { ids } else { 0 };
+    let place = |id: u64| {
+        Some(id.wrapping_sub(new_ids.start))
+            .filter(|it| *it < ids)
+            .map(|it| (it as usize / 64, it % 64))
+    };
+    let (mut is_live, mut keyed) =
+        (vec![0u64; ids.div_ceil(64) as usize], Vec::with_capacity(count));
+    for entry in shards.iter().flat_map(|it| it.orders.iter()) {
+        let change = entry.get();
+        if let Some((word, bit)) = place(change.order.id.0) {
+            is_live[word] =
+                is_live[word] & !(1 << bit) | u64::from(change.after().is_some()) << bit;
+        }
+        keyed.push((change.order.id.0, entry));
+    }
+    keyed.retain(|&(id, _)| place(id).is_none_or(|(word, bit)| is_live[word] >> bit & 1 == 1));
+    keyed
+}
+
+/// The same as [`by_key`], for entries that have their keys.
+fn ends_by_key<T>(mut sorted: Vec<(u64, &T)>, mut each: impl FnMut(&T, &T)) {
+    const LOOK_AHEAD: usize = 16;
     radsort::sort_by_key(&mut sorted, |&(key, _)| key);
     let runs = sorted.chunk_by(|a, b| a.0 == b.0);
     let mut ahead = runs.clone().skip(LOOK_AHEAD);
@@ -115,6 +154,8 @@ fn by_key<'a, T: 'a>(
 struct Writer<'a> {
     sink: &'a mut dyn ChangeSink,
     buffers: [Vec<u8>; 3],
+    /// No order had one of these before the changes.
+    new_ids: Range<u64>,
 }
 
 impl Writer<'_> {
@@ -165,15 +206,11 @@ impl Writer<'_> {
             true => (order, extras[&order.id]),
             false => (order, OrderExtras::default()),
         };
-        by_key(
-            shards.iter().map(|it| &it.orders[..]),
-            |change| change.get().order.id.0,
-            |first, last| {
-                let (first, last) = (first.get(), last.get());
-                let (old, new) = (first.before().map(whole), last.after().map(whole));
-                self.put(Key::of_order(&first.order), old.as_ref(), new.as_ref());
-            },
-        );
+        ends_by_key(lasting_orders(shards, self.new_ids.clone()), |first, last| {
+            let (first, last) = (first.get(), last.get());
+            let (old, new) = (first.before().map(whole), last.after().map(whole));
+            self.put(Key::of_order(&first.order), old.as_ref(), new.as_ref());
+        });
     }
 
     fn put<V: Value + ?Sized>(&mut self, key: Key, old: Option<&V>, new: Option<&V>) {
@@ -192,5 +229,37 @@ impl Writer<'_> {
             key.write(key_bytes);
             self.sink.change(key_bytes, old, new);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::{OrderChange, OrderStep};
+    use kestrel_book::{Behind, Flags};
+
+    #[test]
+    fn only_orders_that_are_older_or_still_live_are_sorted() {
+        let (added, removed) = (OrderStep::Added, OrderStep::Removed(Behind::default()));
+        let (client_id, market, side) = (ClientOrderId(1), MarketId(0), Side::Buy);
+        let (price, lots, tif) = (Ticks(1), Lots(1), TimeInForce::GoodTillCancel);
+        let order = &Order { client_id, market, side, price, lots, tif, reduce_only: false };
+        let mut journal = [ShardJournal::default()];
+        // A refused replace puts its original back.
+        for (id, step) in
+            [(9, removed), (10, added), (11, added), (10, removed), (11, removed), (11, added)]
+        {
+            let order = Resting::new(
+                OrderId(id),
+                AccountId(1),
+                0,
+                order,
+                Flags::new(order, &<_>::default()),
+            );
+            journal[0].orders.push(LoggedOrder::new(&OrderChange { order, step }));
+        }
+        let ids = |new_ids| Vec::from_iter(lasting_orders(&journal, new_ids).iter().map(|it| it.0));
+        assert_eq!(ids(10..12), [9, 11, 11, 11]);
+        assert_eq!(ids(10..1 << 40), [9, 10, 11, 10, 11, 11]);
     }
 }

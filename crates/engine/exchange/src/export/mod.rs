@@ -2,11 +2,12 @@
 
 mod apply;
 mod appraiser;
+mod census;
 mod changes;
 mod contexts;
 mod liquidation_price;
-mod load;
 mod mirror;
+mod orders;
 mod queries;
 mod records;
 mod view;

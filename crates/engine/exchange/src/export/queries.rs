@@ -1,7 +1,7 @@
 //! Answers to questions about the present state.
 
 use crate::Engine;
-use crate::state::{AccountRow, Doubt, Fund, Market, Pool, Risk, Stake, Standing, Venue};
+use crate::state::{AccountRow, Doubt, Fund, Market, Pool, Risk, Stake, StakeId, Standing, Venue};
 use kestrel_book::Slot;
 use kestrel_types::*;
 use std::cmp::Reverse;
@@ -171,15 +171,23 @@ impl Engine {
         limit: u32,
     ) -> Result<Vec<OrderInfo>, Reject> {
         self.check_account(id)?;
+        Ok(self.orders_in(self.stake_ids(id), after).take(limit as usize).collect())
+    }
+
+    /// The same, of some stakes.
+    pub(super) fn orders_in(
+        &self,
+        stakes: impl Iterator<Item = StakeId>,
+        after: OrderId,
+    ) -> impl Iterator<Item = OrderInfo> {
         let entry = |slot: Slot| Reverse((self.books.get(slot).id, slot));
-        let starts = self.stake_ids(id).filter_map(|id| self.first_order_after(id, after));
+        let starts = stakes.filter_map(|id| self.first_order_after(id, after));
         let mut next: BinaryHeap<_> = starts.map(entry).collect();
-        let merged = std::iter::from_fn(|| {
+        std::iter::from_fn(move || {
             let Reverse((_, slot)) = next.pop()?;
             next.extend(self.books.next_in_group(slot).map(entry));
             Some(self.order_info(slot))
-        });
-        Ok(merged.take(limit as usize).collect())
+        })
     }
 
     /// One live order.

@@ -20,9 +20,11 @@
 //! | `0x14` | `b`, account, market | What an isolated stake has borrowed |
 //! | `0x14` | `c`, account, `0xffff` | version, [`crate::state::Control`] |
 //! | `0x14` | `d`, account, market | Until when a stake's orders count in no funding sample |
-//! | `0x14` | `e`, account, market | [`ExitDoom`] |
+//! | `0x14` | `e`, account, market | [`ExitDoom`]; its last field unless that is empty |
 //! | `0x14` | `f`, account, market | [`Funded`] |
-//! | `0x14` | `k`, account, market | version, its [`crate::state::LiveBracket`]s |
+//! | `0x14` | `g`, account 0, market | version, its [`crate::state::MissedMarks`] |
+//! | `0x14` | `j`, account, `0xffff` | version, its own [`FirmLimits`] and then its family's |
+//! | `0x14` | `k`, account, market | version, its [`LiveBracket`]s; their last fields follow, unless all are 0 |
 //! | `0x14` | `l`, account, market | A levy that may yet be returned |
 //! | `0x14` | `m`, account, `0xffff` | [`AccountLimits`] |
 //! | `0x14` | `n`, account, `0xffff` | [`crate::state::LateMoney`]; for account 0, the sums |
@@ -31,6 +33,8 @@
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `q`, account, `0xffff` | version, the work that a customer's triggers have used during a backlog |
 //! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
+//! | `0x14` | `u`, account, `0xffff` | version, [`crate::state::Outflow`] |
+//! | `0x14` | `v`, account 0, `0xffff` | version, [`crate::state::Reckoning`] |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
 //! | `0x14` | `0xfd`, order id, account, client id | version: that order is asleep |
 //! | `0x14` | `0xfe`, order id, account, client id | version: that order is due |
@@ -42,8 +46,9 @@
 
 use crate::Engine;
 use crate::state::{
-    AccountRow, Doom, ExitDoom, Feed, ForPrograms, Fund, LastClose, Letter, Levying, Market, Meter,
-    Note, OrderName, Position, Reserves, Risk, Round, Stage, StakeKey, SteppedBack, Turns, Venue,
+    AccountRow, Brackets, Doom, ExitDoom, Feed, ForPrograms, Fund, LastClose, Letter, Levying,
+    LiveBracket, Market, Meter, Note, OrderName, Position, Reserves, Risk, Round, Stage, StakeKey,
+    SteppedBack, Turns, Venue,
 };
 use kestrel_book::{Flags, Resting};
 use kestrel_types::codec::{decode, decode_prefix, encode_into};
@@ -144,10 +149,6 @@ impl Key {
         let account = |bytes: &[u8]| Some(AccountId(u32::from_be_bytes(bytes.try_into().ok()?)));
         let market = |bytes: &[u8]| Some(MarketId(u16::from_be_bytes(bytes.try_into().ok()?)));
         let pair = |bytes: &[u8]| Some((account(bytes.get(..4)?)?, market(&bytes[4..])?));
-        let order = |bytes: &[u8]| {
-            let (id, account, client_id) = decode(bytes).ok()?;
-            Some((OrderId(u64::from_be_bytes(id)), account, client_id))
-        };
         match table {
             VENUE if rest.is_empty() => Some(Self::Venue),
             VENUE if rest == [FEE_TABLE] => Some(Self::FeeTable),
@@ -163,15 +164,15 @@ impl Key {
             POSITION => pair(rest).map(Self::Position),
             NOTE => match rest {
                 [METER, id @ ..] => account(id).map(Self::Meter),
-                [DUE, name @ ..] => Some(Self::Stage(Stage::Due, order(name)?)),
-                [ASLEEP, name @ ..] => Some(Self::Stage(Stage::Asleep, order(name)?)),
+                [DUE, name @ ..] => Some(Self::Stage(Stage::Due, read_name(name)?)),
+                [ASLEEP, name @ ..] => Some(Self::Stage(Stage::Asleep, read_name(name)?)),
                 [0, ..] => Some(Self::Note(None, pair(rest)?)),
                 [HIGH_DOOM, stake @ ..] => Some(Self::Note(None, pair(stake)?)),
                 [letter, stake @ ..] => Some(Self::Note(Some(*letter), pair(stake)?)),
                 [] => None,
             },
             ORDER => {
-                order(rest).map(|(id, account, client_id)| Self::Order(id, account, client_id))
+                read_name(rest).map(|(id, account, client_id)| Self::Order(id, account, client_id))
             }
             _ => None,
         }
@@ -180,6 +181,26 @@ impl Key {
 
 pub fn is_order(key: &[u8]) -> bool {
     key.first() == Some(&ORDER)
+}
+
+#[inline(always)]
+fn read_name(bytes: &[u8]) -> Option<OrderName> {
+    let (id, rest) = bytes.split_first_chunk()?;
+    let (account, client_id) = decode(rest).ok()?;
+    Some((OrderId(u64::from_be_bytes(*id)), account, client_id))
+}
+
+/// [`Key::read`] for an order's.
+#[inline(always)]
+pub fn read_order_key(key: &[u8]) -> Option<OrderName> {
+    read_name(key.strip_prefix(&[ORDER])?)
+}
+
+/// The id and the owner in an order's key.
+#[inline(always)]
+pub fn order_prefix(key: &[u8]) -> Option<(OrderId, AccountId)> {
+    let (id, rest) = key.strip_prefix(&[ORDER])?.split_first_chunk()?;
+    Some((OrderId(u64::from_be_bytes(*id)), decode_prefix(rest).ok()?.0))
 }
 
 /// A record's value.
@@ -197,7 +218,6 @@ impl Plain for Meter {}
 impl Plain for AccountLimits {}
 impl Plain for crate::state::Guard {}
 impl Plain for Funded {}
-impl Plain for ExitDoom {}
 impl Plain for crate::state::LateMoney {}
 impl Plain for i64 {}
 impl Plain for Atoms {}
@@ -272,6 +292,45 @@ impl Note for Doom {
         let (unfit, lots, looked, looks_again) =
             if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
         Some(Self { through, reason, unfit, lots, looked, looks_again })
+    }
+}
+
+impl Value for ExitDoom {
+    fn write(&self, out: &mut Vec<u8>) {
+        encode_into(&self.through, out);
+        stored(&self.spared).inspect(|it| encode_into(it, out));
+    }
+}
+
+impl Note for ExitDoom {
+    fn read(value: &[u8]) -> Option<Self> {
+        let (through, rest) = decode_prefix(value).ok()?;
+        let spared = if rest.is_empty() { <_>::default() } else { decode(rest).ok()? };
+        Some(Self { through, spared })
+    }
+}
+
+impl Value for Brackets {
+    fn write(&self, out: &mut Vec<u8>) {
+        Versioned(Vec::from_iter(self.iter().map(|it| (it.orders, it.open)))).write(out);
+        if self.iter().any(|it| it.marks_missed_before > 0) {
+            encode_into(&Vec::from_iter(self.iter().map(|it| it.marks_missed_before)), out);
+        }
+    }
+}
+
+impl Note for Brackets {
+    fn read(value: &[u8]) -> Option<Self> {
+        let (all, rest): (Vec<_>, _) = decode_prefix(value.strip_prefix(&[VERSION])?).ok()?;
+        let counts: Vec<u64> =
+            if rest.is_empty() { vec![0; all.len()] } else { decode(rest).ok()? };
+        let is_whole = counts.len() == all.len();
+        let live = |((orders, open), marks_missed_before)| LiveBracket {
+            orders,
+            open,
+            marks_missed_before,
+        };
+        is_whole.then(|| Vec::from_iter(all.into_iter().zip(counts).map(live)).into())
     }
 }
 
@@ -369,6 +428,7 @@ impl Value for (Resting, OrderExtras) {
     }
 }
 
+#[inline(always)]
 pub fn read_order(client_id: ClientOrderId, value: &[u8]) -> Option<StoredOrder> {
     let ((market, side, flags, price, lots), rest) = decode_prefix::<OrderValue>(value).ok()?;
     let (origin, rest) = match flags & MOVED {

@@ -49,7 +49,12 @@ impl Frozen {
             | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
+            | Admin::Recover { .. }
+            | Admin::CloseAccount(_)
+            | Admin::CancelRecovery { .. }
+            | Admin::SetRecoveryDelay(_)
             | Admin::WaiveExits { .. }
+            | Admin::KeepFirmLimits { .. }
             | Admin::HoldWithdrawals { .. }
             | Admin::Amend(_)
             | Admin::SetAccountLimits { .. } => return Err(Reject::NotPermitted),

@@ -50,7 +50,7 @@ impl Frozen {
     pub(super) fn remove_doomed_exits(&mut self, out: &mut Output) {
         let mut left = BLOCK_EXITS;
         while let Some(key) = self.shards.least(|it| it.exit_dooms.keys().next()) {
-            let through = self.shards[key].exit_dooms[&key];
+            let through = self.shards[key].exit_dooms[&key].through;
             let stake = self.stake_id(key.0, key.1);
             for side in [Side::Buy, Side::Sell] {
                 while let Some(slot) = self.first_reducing(stake, side)

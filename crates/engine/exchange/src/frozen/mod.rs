@@ -107,7 +107,9 @@ impl Frozen {
             | Op::ReserveMemory { .. }
             | Op::Permit { .. }
             | Op::OpenSubAccount(_)
+            | Op::VetoRecovery
             | Op::ApproveAgent(_)
+            | Op::SetFirmLimits { .. }
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
         }
     }

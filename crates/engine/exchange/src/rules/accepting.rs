@@ -1,22 +1,20 @@
-//! Places, cancels and replaces within their account's shard. See `journal/accepting-by-shard.md`.
+//! Places, cancels, replaces and modifies: their checks, in the order that the rules give them, and their results.
 //!
-//! While takers wait, nothing fills, so the account decides all but whether an order crosses. The book's half
-//! goes to a [`BookSide`], which does it [at once](super::direct) or [in a later stage](super::staged).
-//!
-//! This file states no rule of its own: it asks the full rules' checks. What it cannot decide it leaves to the
-//! full rules, before any change.
+//! They are written once, for any [`Acceptor`]. The [whole engine](super::whole) can decide and do everything.
+//! [One shard](super::in_shard) is faster, and leaves what it cannot decide to the whole engine, before any change.
 
 use super::entry::Incoming;
-use super::orders::keeps_place;
-use crate::Output;
-use crate::state::{Opening, Pool, Reserve, ShardMut, StakeId, counted_lots};
-use kestrel_book::{Flags, IfCrossing, Resting, Slot};
+use crate::limits::check;
+use crate::state::{Opening, Pool, Reserve, ShardMut, counted_lots};
+use crate::{Outcome, Output};
+use kestrel_book::{IfCrossing, Resting, Slot};
 use kestrel_types::*;
 
 /// Why an operation has changed nothing.
+#[derive(Clone, Copy)]
 pub(super) enum Stop {
     Rejected(Reject),
-    /// Only the full rules can tell.
+    /// Only the whole engine can tell.
     Undecided,
 }
 
@@ -31,126 +29,224 @@ pub(super) fn decided(holds: bool) -> Result<(), Stop> {
     if holds { Ok(()) } else { Err(Stop::Undecided) }
 }
 
+/// Whether an order's price reaches the other side of its book.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Crosses {
+    No,
+    Yes,
+    /// Its book will tell, in a later stage.
+    Unknown,
+}
+
 /// Where an accepted order goes.
-#[derive(Clone, Copy)]
-pub(super) enum Route<'a> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Route {
     Book(IfCrossing),
-    /// With the tag that it was sent with.
-    Held(Option<&'a OrderTag>),
+    Held,
     Trigger,
 }
 
-impl Route<'_> {
+impl Route {
+    /// For an order that its book neither refuses nor holds.
+    pub const STRAIGHT: Self = Self::Book(IfCrossing::Hold);
+
     #[inline(always)]
     pub fn may_refuse(self) -> bool {
         matches!(self, Self::Book(IfCrossing::RefuseIfLive | IfCrossing::Refuse))
     }
 }
 
-/// The books, as a shard's operations see them.
-pub(super) trait BookSide {
-    /// Whether it takes only orders that it has seen not to cross, and that have margin to spare.
-    const IS_DIRECT: bool;
-
-    /// Whether it takes this order, if its account does.
-    fn takes(&self, shard: &ShardMut, incoming: &Incoming) -> bool;
-    /// None unless a book may yet refuse some of the account's orders.
-    fn reserve(&self, account: AccountId) -> Option<Reserve>;
-    /// Whether an order has yet to meet its book.
-    fn is_unfiled(&self, order: &Resting) -> bool;
-    /// Takes an order that the shard has stored, and the one that comes back if that is refused.
-    fn add(
-        &mut self,
-        shard: &mut ShardMut,
-        new: Stored,
-        old: Option<Stored>,
-        route: Route,
-        result_at: usize,
-    );
-    /// Takes an order that the shard is about to remove.
-    fn remove(&mut self, shard: &mut ShardMut, old: Stored);
-    fn shrink(&mut self, old: Stored, lots: Lots);
-}
-
 pub(super) type Stored<'a> = (Slot, &'a Resting);
 
-pub(super) struct Acceptor<'a, B> {
-    pub shard: ShardMut<'a>,
-    pub books: B,
-    pub last_id: OrderId,
+#[inline(always)]
+fn only_shrinks(old: &Resting, price: Ticks, lots: Lots) -> bool {
+    price == old.price && lots <= old.lots
 }
 
-impl<B: BookSide> Acceptor<'_, B> {
+/// An order on its way in.
+#[derive(Clone, Copy)]
+pub(super) struct Entering<'a> {
+    pub incoming: &'a Incoming<'a>,
+    /// The order that it replaces.
+    pub old: Option<Stored<'a>>,
+    pub route: Route,
+    pub opening: Opening,
+}
+
+/// What orders are accepted on. It supplies the books' answers and makes the changes, and states no rule.
+pub(super) trait Acceptor {
+    /// An account's shard.
+    fn own(&mut self, account: AccountId) -> ShardMut<'_>;
+    /// Whether orders that would trade in a market wait for the close.
+    fn holds_takers(&self, market: MarketId) -> bool;
+    fn crosses(&self, order: &Order) -> Crosses;
+    /// Whether a live order waits for its turn.
+    fn is_held(&self, order: &Resting) -> Result<bool, Stop>;
+    /// Whether an order reaches one that is not doomed.
+    fn reaches_live(&mut self, order: &Order, route: Route) -> Result<bool, Stop>;
+    /// Whether an exit's stake has an entry that waits for its turn.
+    fn has_held_entry(&mut self, exit: &Incoming) -> Result<bool, Stop>;
+    fn has_room_in_table(&self) -> bool;
+    /// None unless a book may yet refuse some of the account's orders.
+    fn reserve(&self, account: AccountId) -> Option<Reserve>;
+    /// Whether the limit on orders met in vain spares this one.
+    fn is_spared(&mut self, _: &Entering) -> bool {
+        false
+    }
+
+    /// Is told of each place before its checks.
+    fn expect_place(&mut self, _: AccountId, _: &Order) {}
+    /// What comes of a place's failed check.
+    fn refusal(&self, _: AccountId, _: (&Order, &OrderExtras), reason: Reject) -> Stop {
+        reason.into()
+    }
+    /// Succeeds if it knows enough of a live order to replace it.
+    fn may_replace(&self, old: &Resting) -> Result<(), Stop>;
+    /// Succeeds if it can [admit](Self::admit) this order.
+    fn may_admit(&self, new: &Entering) -> Result<(), Stop>;
+
+    /// Takes an order that has passed its checks, and emits `result` for its new id.
+    fn admit(
+        &mut self,
+        new: &Entering,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Stop>;
+    /// Under rules 6, holds an order in the turn of the one that it replaces.
+    fn admit_in_turn(
+        &mut self,
+        incoming: &Incoming,
+        result: impl FnOnce(OrderId) -> Event,
+        out: &mut Output,
+    ) -> Result<(), Stop>;
+    /// Removes the order that a cancel names. Its result will be the next event.
+    fn withdraw(&mut self, old: Stored, name: &OrderRef, out: &Output) -> Result<(), Stop>;
+    /// Gives an order no larger a size, and keeps its place or its turn.
+    fn shrink(&mut self, old: Stored, lots: Lots);
+
     #[inline(always)]
-    pub fn place(
+    fn place(
         &mut self,
         account: AccountId,
         order: &Order,
         sent_extras: &Option<Box<OrderExtras>>,
         out: &mut Output,
-    ) -> Result<(), Stop> {
+    ) -> Result<Outcome, Stop> {
         let extras = sent_extras.as_deref().unwrap_or(&Incoming::NO_EXTRAS);
-        if let Err(reason) = self.shard.check_place(account, order, extras) {
-            return Err(self.why_not_placed(account, order, extras, reason));
+        self.expect_place(account, order);
+        if let Err(reason) = self.own(account).check_place(account, order, extras) {
+            return Err(self.refusal(account, (order, extras), reason));
         }
-        let found = self.shard.find_stake(account, order.market);
-        let stake = found.unwrap_or_else(|| self.shard.add_stake(account, order.market));
+        let may_stay = !order.tif.is_immediate() || extras.trigger.is_some();
+        check(!may_stay || self.has_room_in_table(), Reject::TableFull)?;
+        let found = self.own(account).find_stake(account, order.market);
+        let stake = found.unwrap_or_else(|| self.own(account).add_stake(account, order.market));
         let placed =
             |order_id| Event::Placed { order: *order, order_id, extras: sent_extras.clone() };
-        let entered =
-            self.enter(&Incoming::new(account, stake, order, extras), None, false, placed, out);
+        let incoming = &Incoming::new(account, stake, order, extras);
+        let entered = self.enter(incoming, None, false, placed, out);
         if entered.is_err() && found.is_none() {
-            self.shard.drop_new_stake_if_unused();
+            self.own(account).drop_new_stake_if_unused();
         }
-        entered
+        entered.map(|()| Outcome::Done)
     }
 
-    /// An order that its book refuses takes no name and no room.
-    #[cold]
-    fn why_not_placed(
-        &self,
+    /// The live order with a name. If there is none, it emits the result that says so.
+    #[inline(always)]
+    fn find(
+        &mut self,
         account: AccountId,
-        order: &Order,
-        extras: &OrderExtras,
-        reason: Reject,
-    ) -> Stop {
-        let by_tag = extras.tag.and_then(|tag| self.shard.find_tagged(account, tag));
-        let mut holders = self.shard.find_named(account, order.client_id).into_iter().chain(by_tag);
-        match reason {
-            Reject::DuplicateClientId
-                if holders.all(|it| self.is_unconfirmed(&self.shard.orders.get(it))) =>
-            {
-                Stop::Undecided
-            }
-            Reject::OpenOrderLimit if self.books.reserve(account).is_some() => Stop::Undecided,
-            _ => Stop::Rejected(reason),
+        name: &OrderRef,
+        out: &mut Output,
+    ) -> Option<(Slot, Resting)> {
+        let shard = self.own(account);
+        let found = shard.find_order(account, name);
+        if found.is_none() {
+            out.emit(account, || Event::Gone(name.clone()));
         }
+        found.map(|slot| (slot, shard.orders.get(slot)))
     }
 
-    /// Whether its book may yet refuse an order. It may say so of one that is safe.
     #[inline(always)]
-    pub fn is_unconfirmed(&self, order: &Resting) -> bool {
-        self.books.is_unfiled(order) && self.books.reserve(order.account).is_some()
-    }
-
-    /// Cancels an order that has been found.
-    #[inline(always)]
-    pub fn cancel(&mut self, (slot, order): Stored, out: &mut Output) {
-        let Resting { account, client_id, market, lots, .. } = *order;
+    fn cancel(
+        &mut self,
+        account: AccountId,
+        name: &OrderRef,
+        out: &mut Output,
+    ) -> Result<Outcome, Stop> {
+        let Some((slot, ref old)) = self.find(account, name, out) else { return Ok(Outcome::Gone) };
+        let Resting { client_id, market, lots, .. } = *old;
+        self.withdraw((slot, old), name, out)?;
         out.emit(account, || Event::Cancelled { client_id, market, lots });
-        self.remove((slot, order));
+        Ok(Outcome::Done)
     }
 
     #[inline(always)]
-    pub fn remove(&mut self, (slot, order): Stored) {
-        self.shard.add_open(StakeId(order.group), order.side, -counted_lots(order));
-        self.books.remove(&mut self.shard, (slot, order));
-        self.shard.remove_uncounted(slot, order);
+    fn replace(
+        &mut self,
+        account: AccountId,
+        name: &OrderRef,
+        (price, lots): (Ticks, Lots),
+        out: &mut Output,
+    ) -> Result<Outcome, Stop> {
+        let Some((slot, ref old)) = self.find(account, name, out) else { return Ok(Outcome::Gone) };
+        self.may_replace(old)?;
+        let total = lots.total().filter(|_| self.own(account).common.rules.replaces_by_total());
+        let lots = total.map_or(lots, |total| Lots(total.0.saturating_sub(old.filled.0)));
+        self.replace_found((slot, old), (price, lots), false, out).map(|()| Outcome::Done)
     }
 
-    /// Replaces an order that has been found. A modify does so too, once its own checks have passed.
+    /// A replace that states the whole order, and only ever adds liquidity.
     #[inline(always)]
-    pub fn replace(
+    fn modify(
+        &mut self,
+        account: AccountId,
+        modify: &Modify,
+        out: &mut Output,
+    ) -> Result<Outcome, Stop> {
+        let found = self.find(account, &modify.name, out);
+        let Some((slot, ref old)) = found else { return Ok(Outcome::Gone) };
+        let Order { price, lots, .. } = modify.order;
+        self.may_replace(old)?;
+        let extras = self.own(account).extras_of(slot);
+        check(modify.fits(&old.order(), &extras), Reject::SettingOutOfRange)?;
+        let crosses = self.modify_crosses(modify)?;
+        let keeps_place = only_shrinks(old, price, lots) && !self.is_held(old)?;
+        self.check_only_adds(account, modify, crosses, keeps_place)
+            .and_then(|()| self.replace_found((slot, old), (price, lots), true, out))
+            // `WouldCross` would come first.
+            .map_err(|stop| if crosses == Crosses::Unknown { Stop::Undecided } else { stop })?;
+        Ok(Outcome::Done)
+    }
+
+    #[inline(always)]
+    fn modify_crosses(&mut self, Modify { order, extras, .. }: &Modify) -> Result<Crosses, Stop> {
+        Ok(match extras.trigger {
+            Some(_) => Crosses::No,
+            // Even for doomed orders it would be held, and could then trade at its turn.
+            None if self.holds_takers(order.market) => self.crosses(order),
+            None if self.reaches_live(order, Route::STRAIGHT)? => Crosses::Yes,
+            None => Crosses::No,
+        })
+    }
+
+    #[inline(always)]
+    fn check_only_adds(
+        &mut self,
+        account: AccountId,
+        Modify { order, extras, .. }: &Modify,
+        crosses: Crosses,
+        keeps_place: bool,
+    ) -> Result<(), Stop> {
+        check(crosses != Crosses::Yes, Reject::WouldCross)?;
+        // Entry would take the order out of its place, and then remove it.
+        let is_entered = extras.trigger.is_none() && !keeps_place;
+        let is_in_band = self.own(account).common.within_band(order) == order.price;
+        Ok(check(!is_entered || is_in_band, Reject::PriceOutOfRange)?)
+    }
+
+    #[inline(always)]
+    fn replace_found(
         &mut self,
         (slot, old): Stored,
         (price, lots): (Ticks, Lots),
@@ -158,30 +254,29 @@ impl<B: BookSide> Acceptor<'_, B> {
         out: &mut Output,
     ) -> Result<(), Stop> {
         let Resting { account, client_id, market, .. } = *old;
-        decided(!self.is_unconfirmed(old) && !self.shard.stakes.is_isolated(StakeId(old.group)))?;
         let order = &Order { price, lots, ..old.order() };
-        self.shard.check_replace(account, order)?;
+        self.own(account).check_replace(account, order)?;
         let replaced = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
-        if !keeps_place(old, price, lots) {
-            decided(!self.shard.common.keeps_turn(old, price, lots))?;
-            let extras = &if old.flags.has_extras() {
-                self.shard.extras_of(slot)
-            } else {
-                Incoming::NO_EXTRAS
-            };
-            let incoming = &Incoming::replacing(slot, old, order, extras);
-            return self.enter(incoming, Some((slot, old)), is_modify, replaced, out);
+        let (rules, shrinks) = (self.own(account).common.rules, only_shrinks(old, price, lots));
+        let may_keep_turn = shrinks && !is_modify;
+        if may_keep_turn && rules.shrinks_keep_ids() || shrinks && !self.is_held(old)? {
+            self.shrink((slot, old), lots);
+            out.events.push((account, replaced(old.id)));
+            out.filled_so_far(account, order, old.filled, None);
+            return Ok(());
         }
-        // It would lose its place if it turned out to be held.
-        decided(!self.books.is_unfiled(old))?;
-        self.shard.recount(old, lots);
-        self.shard.restate_uncounted(slot, old, lots, old.filled);
-        self.books.shrink((slot, old), lots);
-        out.events.push((account, replaced(old.id)));
-        out.filled_so_far(account, order, old.filled, None);
-        Ok(())
+        let extras = &match old.flags.has_extras() {
+            true => self.own(account).extras_of(slot),
+            false => Incoming::NO_EXTRAS,
+        };
+        let incoming = &Incoming::replacing(slot, old, order, extras);
+        if may_keep_turn && rules.keeps_turns() {
+            return self.admit_in_turn(incoming, replaced, out);
+        }
+        self.enter(incoming, Some((slot, old)), is_modify, replaced, out)
     }
 
+    /// Checks an order against its book and its account, and admits it if it passes.
     #[inline(always)]
     fn enter(
         &mut self,
@@ -191,117 +286,101 @@ impl<B: BookSide> Acceptor<'_, B> {
         result: impl FnOnce(OrderId) -> Event,
         out: &mut Output,
     ) -> Result<(), Stop> {
-        let Incoming { account, stake, order, .. } = *incoming;
-        decided(self.books.takes(&self.shard, incoming))?;
         let route = self.route(incoming, is_modify)?;
-        // Only an order that surely rests can be put back.
-        let rests = |(_, old): Stored| !self.books.is_unfiled(old) && !old.flags.is_held();
-        decided(!route.may_refuse() || old.is_none_or(rests))?;
-        let is_held = matches!(route, Route::Held(_));
-        let extras = if is_held { incoming.extras_while_held() } else { incoming.extras };
-        let flags = Flags::new(order, extras);
-        let flags = if is_held { flags.held() } else { flags };
-        let new = &incoming.resting(OrderId(self.last_id.0 + 1), flags);
-        let more = counted_lots(new) - old.map_or(0, |old| counted_lots(old.1));
-        let (market, reach) =
-            (self.shard.common.market_row(order.market), self.shard.stakes.reach(stake));
-        let opening = Opening::new(market, reach, order.side, more);
-        if !matches!(route, Route::Trigger) {
-            self.check_entry(incoming, route, &opening)?;
+        let new = &self.entering(incoming, old, route);
+        self.may_admit(new)?;
+        if route != Route::Trigger {
+            self.check_entry(new)?;
         }
+        self.admit(new, result, out)
+    }
 
-        self.last_id = new.id;
-        let result_at = out.events.len();
-        out.emit(account, || result(new.id));
-        match self.shard.stakes.is_isolated(stake) {
-            true => self.shard.stakes.add_open(stake, order.side, more),
-            false => self.shard.open(account, stake, order.side, opening),
+    #[inline(always)]
+    fn route(&mut self, incoming: &Incoming, is_modify: bool) -> Result<Route, Stop> {
+        let Incoming { account, order, .. } = *incoming;
+        if incoming.extras.trigger.is_some() {
+            return Ok(Route::Trigger);
         }
-        if let Some((slot, old)) = old {
-            if !route.may_refuse() {
-                out.filled_so_far(account, order, old.filled, None);
-                self.books.remove(&mut self.shard, (slot, old));
+        if !self.holds_takers(order.market) {
+            return Ok(Route::STRAIGHT);
+        }
+        if self.own(account).is_held_in_any_book(incoming) {
+            return Ok(Route::Held);
+        }
+        let crosses = self.crosses(order);
+        let waits_for_entries = incoming.waits_for_entries(self.own(account).common.rules);
+        if crosses == Crosses::Yes || waits_for_entries && self.has_held_entry(incoming)? {
+            return Ok(Route::Held);
+        }
+        Ok(match order.tif {
+            _ if crosses == Crosses::No => Route::STRAIGHT,
+            _ if is_modify || self.own(account).is_never_held(incoming) => {
+                Route::Book(IfCrossing::Refuse)
             }
-            self.shard.remove_uncounted(slot, old);
+            TimeInForce::PostOnly => Route::Book(IfCrossing::RefuseIfLive),
+            _ => Route::Book(IfCrossing::Hold),
+        })
+    }
+
+    #[inline(always)]
+    fn entering<'a>(
+        &mut self,
+        incoming: &'a Incoming<'a>,
+        old: Option<Stored<'a>>,
+        route: Route,
+    ) -> Entering<'a> {
+        let Incoming { account, stake, order, .. } = *incoming;
+        let is_counted = !order.reduce_only && route != Route::Trigger;
+        let lots = if is_counted { order.lots.0 as i64 } else { 0 };
+        let more = lots - old.map_or(0, |old| counted_lots(old.1));
+        let shard = self.own(account);
+        let (market, reach) = (shard.common.market_row(order.market), shard.stakes.reach(stake));
+        Entering { incoming, old, route, opening: Opening::new(market, reach, order.side, more) }
+    }
+
+    #[inline(always)]
+    fn check_entry(&mut self, new: &Entering) -> Result<(), Stop> {
+        let (incoming, is_held) = (new.incoming, new.route == Route::Held);
+        let Incoming { account, order, replaces, fired, .. } = *incoming;
+        // A held exit may find its position at its turn. No exit is ever frozen, so this check can go first.
+        if !is_held || replaces.is_some() {
+            self.own(account).check_reduces(incoming)?;
         }
-        let slot = match route {
-            Route::Held(_) => self.shard.link_order(new, extras, None),
-            _ => self.shard.add_counted(new, extras),
-        };
-        if is_held && self.shard.stakes.is_isolated(stake) {
-            self.shard.borrow_for(new);
+        if self.own(account).is_protected(account) && fired.is_none() {
+            self.own(account).check_not_frozen(account, order)?;
         }
-        self.books.add(
-            &mut self.shard,
-            (slot, new),
-            old.filter(|_| route.may_refuse()),
-            route,
-            result_at,
-        );
+        if order.tif == TimeInForce::PostOnly {
+            check(!self.reaches_live(order, new.route)?, Reject::WouldCross)?;
+        }
+        if !order.reduce_only && !self.has_room(new) {
+            decided(self.reserve(account).is_none())?;
+            let checked = self.own(account).check_margin(incoming);
+            // `WouldCross` would come first.
+            decided(checked.is_ok() || !new.route.may_refuse())?;
+            checked?;
+        }
+        if let Err(reason) = self.own(account).common.check_effort(incoming) {
+            check(self.is_spared(new), reason)?;
+        }
+        if is_held {
+            check(!self.own(account).is_never_held(incoming), Reject::WouldCross)?;
+            check(replaces.is_some() || self.has_room_in_table(), Reject::TableFull)?;
+        }
         Ok(())
     }
 
+    /// Whether an order's stake is cross, and has margin to spare for it, whichever of its account's orders are refused.
     #[inline(always)]
-    pub fn route<'a>(&self, incoming: &Incoming<'a>, is_modify: bool) -> Result<Route<'a>, Stop> {
-        let Incoming { stake, order, .. } = *incoming;
-        if incoming.extras.trigger.is_some() {
-            return Ok(Route::Trigger);
-        } else if self.shard.is_held_in_any_book(incoming) {
-            return decided(order.tif != TimeInForce::PostOnly)
-                .map(|()| Route::Held(incoming.extras.tag.as_ref()));
-        }
-        let route = Route::Book(match order.tif {
-            _ if B::IS_DIRECT => IfCrossing::Hold,
-            _ if is_modify || self.shard.is_never_held(incoming) => IfCrossing::Refuse,
-            TimeInForce::PostOnly => IfCrossing::RefuseIfLive,
-            _ => IfCrossing::Hold,
-        });
-        // An isolated stake borrows for an order only if that rests, and keeps its money while any does.
-        let moves_money =
-            self.shard.stakes.is_isolated(stake) && (!order.reduce_only || route.may_refuse());
-        decided(!moves_money && self.shard.common.within_band(order) == order.price).map(|()| route)
-    }
-
-    #[inline(always)]
-    pub fn check_entry(
-        &mut self,
-        incoming: &Incoming,
-        route: Route,
-        opening: &Opening,
-    ) -> Result<(), Stop> {
-        let Incoming { account, stake, order, .. } = *incoming;
-        if incoming.replaces.is_some() {
-            self.shard.check_reduces(incoming)?;
-        }
-        if self.shard.is_protected(account) {
-            self.shard.check_not_frozen(account, order)?;
-        }
-        let is_cross = !self.shard.stakes.is_isolated(stake);
-        if order.reduce_only
-            || is_cross && self.has_room((account, order.market), opening.exposure, opening.margin)
-        {
-            return Ok(());
-        }
-        decided(!B::IS_DIRECT && self.books.reserve(account).is_none())?;
-        let checked = self.shard.check_margin_closely(incoming);
-        // `WouldCross` would come first.
-        decided(checked.is_ok() || !route.may_refuse())?;
-        Ok(checked?)
-    }
-
-    /// Whether a cross stake may have an exposure that takes so much more margin, whichever of its account's
-    /// orders are refused.
-    #[inline(always)]
-    pub fn has_room(
-        &mut self,
-        (account, market): (AccountId, MarketId),
-        exposure: i64,
-        margin: Atoms,
-    ) -> bool {
-        let (common, reserve) =
-            (self.shard.common, self.books.reserve(account).unwrap_or_default());
-        common.is_trusted(market)
-            && common.market_row(market).allows(exposure + reserve.lots)
-            && self.shard.surely_has_free(Pool::Cross(account), margin + reserve.margin)
+    fn has_room(&mut self, Entering { incoming, opening, .. }: &Entering) -> bool {
+        let Incoming { account, stake, order, .. } = **incoming;
+        let reserve = self.reserve(account).unwrap_or_default();
+        let mut shard = self.own(account);
+        let (market, exposure) =
+            (shard.common.market_row(order.market), opening.exposure + reserve.lots);
+        !shard.stakes.is_isolated(stake)
+            && shard.common.is_trusted(order.market)
+            && market.allows(exposure)
+            && shard.common.controls.firm_allows_position(account, market, || exposure)
+            && shard.surely_has_free(Pool::Cross(account), opening.margin + reserve.margin)
     }
 }

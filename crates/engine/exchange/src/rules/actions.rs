@@ -1,8 +1,9 @@
 //! What programs do to the exchange while a slow block settles. All of it can be rolled back.
 
+use super::Takers;
 use crate::limits::*;
 use crate::state::{Action, Effect, Market, Pool, Standing};
-use crate::{Engine, Liquidated, OutOfWork, Output};
+use crate::{Engine, Liquidated, OutOfWork, Outcome, Output};
 use kestrel_book::append;
 use kestrel_types::*;
 
@@ -16,7 +17,8 @@ impl Engine {
         work_max: u64,
         out: &mut Output,
     ) -> Result<u64, OutOfWork> {
-        self.all_or_nothing(out, |this, out| this.act_in_call(account, op, work_max, out))
+        let acted = self.all_or_nothing(out, |it, out| it.act_in_call(account, op, work_max, out));
+        acted.map(|(_, work)| work)
     }
 
     /// The same, for a caller that goes back to a savepoint of its own after an error.
@@ -26,28 +28,25 @@ impl Engine {
         op: &Op,
         work_max: u64,
         out: &mut Output,
-    ) -> Result<u64, OutOfWork> {
+    ) -> Result<(Outcome, u64), OutOfWork> {
         if self.lazy.is_in_use() {
             self.file_for(account, op);
         }
         // What is plain takes one unit of work.
         self.action = Some(Action::within(work_max));
-        let is_done = work_max > 0 && self.apply_plainly(account, op, out);
+        let done = if work_max > 0 { self.apply_plainly(account, op, out) } else { None };
         self.action = None;
-        if is_done {
-            return Ok(1);
+        if let Some(outcome) = done {
+            return Ok((outcome, 1));
         }
-        let metered = self.within_work(work_max, out, |this, out| match op {
+        self.within_work(work_max, out, |this, out| match op {
             Op::Place { .. }
             | Op::Replace { .. }
             | Op::Cancel(_)
             | Op::CancelAll { .. }
-            | Op::Quote(_) => {
-                this.apply_in_full(account, op, out);
-            }
+            | Op::Quote(_) => this.apply_in_full(account, op, Takers::Trade, out),
             _ => this.shards[account].reject(account, op, Reject::NotPermitted, out),
-        });
-        metered.map(|((), work)| work)
+        })
     }
 
     /// Closes `target`'s position against the book, and pays the fee to `liquidator`. It emits
@@ -95,6 +94,22 @@ impl Engine {
             this.clear_leftovers(out);
             Ok(Liquidated { lots: size - matched.left, reward })
         })
+    }
+
+    /// One of three steps of loading what [`Self::liquidate`] checks. Each reads what the one before it loaded.
+    #[inline]
+    pub fn expect_liquidation(&self, target: AccountId, market: MarketId, step: usize) {
+        let shard = &self.shards[target];
+        let hash = shard.stake_hash(target, market);
+        match step {
+            0 => {
+                shard.prefetch_account(target);
+                shard.expect_stake_entry(target, hash);
+            }
+            1 => _ = shard.expect_stake(hash),
+            _ if self.stake_count(target) == 1 => self.prefetch_stakes(self.stake_ids(target)),
+            _ => {}
+        }
     }
 
     /// Whether [`Self::liquidate`] would take on any position of an account that exists.
@@ -153,6 +168,9 @@ impl Engine {
         if self.is_move(account, amount)? {
             self.controls.check_milder(account, AccountStatus::NoWithdrawals)?;
             self.draw(Pool::Cross(account), amount)?;
+            if matches!(reason, TransferReason::Program(_)) {
+                self.note_away(account, amount);
+            }
             self.report_cash(account, -amount, reason, out);
         }
         Ok(())

@@ -48,7 +48,12 @@ impl Engine {
             | Admin::SetAccountCeilings { .. }
             | Admin::GrantReader { .. }
             | Admin::SetUpgradeDelay(_)
+            | Admin::Recover { .. }
+            | Admin::CloseAccount(_)
+            | Admin::CancelRecovery { .. }
+            | Admin::SetRecoveryDelay(_)
             | Admin::WaiveExits { .. }
+            | Admin::KeepFirmLimits { .. }
             | Admin::HoldWithdrawals { .. } => {
                 return Err(Reject::NotPermitted);
             }

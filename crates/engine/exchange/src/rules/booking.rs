@@ -3,6 +3,7 @@
 //! The matcher keeps a place for each fill among its events, so the output is the same whoever books it, and when.
 //! Whatever reads an account's money or positions must first let it *catch up* with its bookings.
 
+use super::matching::open_change;
 use crate::state::*;
 use crate::{Engine, Output};
 use kestrel_book::{
@@ -150,6 +151,7 @@ impl Engine {
         let mut payments = Vec::new();
         let listed = std::mem::take(listed);
         if std::mem::take(has_taken_trails) || listed > 0 {
+            let _stage = kestrel_workers::path::stage("booking");
             loss_rooms.clear();
             done.boxes.take_all(&mut out.boxes);
             for (bookings, own) in shards.iter().zip(done_by.iter_mut()) {
@@ -209,7 +211,7 @@ impl Leg {
 impl Booked {
     /// Brings the markets' totals up to it.
     #[inline(always)]
-    fn count_in(&mut self, common: &mut Common) {
+    pub(super) fn count_in(&mut self, common: &mut Common) {
         self.sizes.drain(..).for_each(|(market, sizes)| common.count_interest(market, sizes));
     }
 
@@ -308,17 +310,8 @@ impl ShardMut<'_> {
             done.found.push((turn, self.position(stake).lots, self.position(stake).cost));
         }
         match *step {
-            Step::Rest { slot, held: (id, held), lots, .. } => {
-                let order = &Resting { lots, ..self.orders.get(slot) };
-                self.add_open(stake, order.side, lots.0 as i64 - held.0 as i64);
-                self.rest_held(slot, id, order);
-            }
-            Step::Release { slot, .. } => {
-                let order = self.orders.get(slot);
-                self.add_open(stake, order.side, -counted_lots(&order));
-                self.remove_uncounted(slot, &order);
-                self.orders.free(slot);
-            }
+            Step::Rest { slot, held, lots, .. } => self.book_rest(slot, held, lots),
+            Step::Release { slot, .. } => self.book_removal(slot, &self.orders.get(slot)),
             Step::Make { slot, fee, ref leg } => self.book_maker(slot, fee, leg, done),
             Step::Take(at) => {
                 let (party, [first, end]) = takers[at];
@@ -327,8 +320,23 @@ impl ShardMut<'_> {
         }
     }
 
+    /// A held order has come to rest with so many lots, and its slot shows its new id.
     #[inline(always)]
-    fn book_maker(&mut self, slot: Slot, fee: Ppm, leg: &Leg, done: &mut Booked) {
+    pub(super) fn book_rest(&mut self, slot: Slot, (id, held): (OrderId, Lots), lots: Lots) {
+        let order = &Resting { lots, ..self.orders.get(slot) };
+        self.add_open(StakeId(order.group), order.side, lots.0 as i64 - held.0 as i64);
+        self.rest_held(slot, id, order);
+    }
+
+    #[inline(always)]
+    pub(super) fn book_removal(&mut self, slot: Slot, order: &Resting) {
+        self.add_open(StakeId(order.group), order.side, -counted_lots(order));
+        self.remove_uncounted(slot, order);
+        self.orders.free(slot);
+    }
+
+    #[inline(always)]
+    pub(super) fn book_maker(&mut self, slot: Slot, fee: Ppm, leg: &Leg, done: &mut Booked) {
         // Its book may be some fills behind, or further on.
         let (now, lots) = (self.orders.get(slot), leg.deal.lots);
         let order = &Resting { lots: leg.lots_left + lots, ..now };
@@ -336,7 +344,7 @@ impl ShardMut<'_> {
         self.book_fills(
             Party::maker(order, tag, fee, lots),
             std::slice::from_ref(leg),
-            -(lots.0 as i64),
+            open_change(order, &leg.deal),
             done,
         );
         if leg.lots_left == Lots::ZERO {
@@ -351,7 +359,7 @@ impl ShardMut<'_> {
 
     /// Books one or more fills of a party, after which its open size differs by `open`.
     #[inline(always)]
-    fn book_fills(&mut self, party: Party, legs: &[Leg], open: i64, done: &mut Booked) {
+    pub(super) fn book_fills(&mut self, party: Party, legs: &[Leg], open: i64, done: &mut Booked) {
         let (Party { stake, side, .. }, (account, id)) = (party, self.stakes.key(party.stake));
         let (market, funding) = (self.common.market_row(id), self.count_due_funding(stake));
         let mut position = *self.position(stake);

@@ -24,7 +24,8 @@ impl Engine {
         };
         check(orders.ids().all(is_new), Reject::DuplicateClientId)?;
         check(others().count() < BRACKETS_MAX, Reject::OpenOrderLimit)?;
-        shard.change_brackets(key, |all| all.push(LiveBracket { orders, open: Lots::ZERO }));
+        let new = LiveBracket { orders, open: Lots::ZERO, marks_missed_before: 0 };
+        shard.change_brackets(key, |all| all.push(new));
         out.done(account);
         Ok(())
     }
@@ -111,7 +112,7 @@ impl Engine {
         out.emit(account, || Event::Replaced { client_id, market, order_id: id, price, lots });
     }
 
-    /// Call it when a stake's exits on a side are all doomed, so that no entry goes on without its own.
+    /// Call it when a stake's exits on a side are all doomed, as before rules 7, so that no entry goes on without its own.
     pub(super) fn remove_entries(&mut self, key: StakeKey, exits: Side, out: &mut Output) {
         for bracket in Vec::from_iter(self.shards[key].brackets_of(key)) {
             if bracket.orders.side != exits {
@@ -158,7 +159,7 @@ impl Engine {
 
     /// The exits that a review wakes if the bracket goes on, or else removes, and whether it does.
     fn find_review(&self, key: StakeKey, bracket: &LiveBracket) -> (Vec<Slot>, bool) {
-        let (LiveBracket { orders, open }, shard) = (*bracket, &self.shards[key]);
+        let (LiveBracket { orders, open, .. }, shard) = (*bracket, &self.shards[key]);
         let mut exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
         let goes_on =
             !exits.is_empty() && (open > Lots::ZERO || shard.find_in(key, orders.entry).is_some());

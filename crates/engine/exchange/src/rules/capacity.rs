@@ -41,7 +41,7 @@ impl Engine {
         let fee = self.fee_rates(account, market).taker;
         let party = &Party { fee, ..Party::forced(stake, side, FillKind::Taker) };
         self.market_row(market).check_open().is_ok()
-            && self.controls.status(account).allows(order)
+            && self.controls.check_order(account, order, self.market_row(market)).is_ok()
             && (reduce_only || !self.owes(account))
             && (self.is_trusted(market) || lots <= self.tradable_in_doubt(stake, side))
             && self.check_entry(&Incoming::new(account, stake, order, &Incoming::NO_EXTRAS)).is_ok()

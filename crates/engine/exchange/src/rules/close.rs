@@ -22,7 +22,8 @@ impl Engine {
         self.run_waterfall(out);
         // Before anything frees money that the block's takers could not count on.
         self.measure_premiums(out);
-        self.fire_dead_men(out);
+        self.fire_dead_men(self.venue.time, out);
+        self.pull_debtors_orders(out);
         self.remove_doomed(out);
         self.remove_doomed_exits(out);
         self.wind_down_settled(out);
@@ -40,6 +41,7 @@ impl Engine {
         self.run_waterfall(out);
         self.release_settled(out);
         self.review_brackets(out);
+        self.heed_missed_marks();
         self.fire_triggers(out);
         self.review_brackets(out);
         self.make_triggers_due(self.market_ids());

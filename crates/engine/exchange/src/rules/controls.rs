@@ -63,11 +63,14 @@ impl Engine {
     pub fn send_transfer(&mut self, from: AccountId, amount: Atoms) -> Result<(), Reject> {
         check_amount(amount)?;
         self.check_caught_up()?;
-        self.draw(Pool::Cross(from), amount)
+        self.draw(Pool::Cross(from), amount)?;
+        self.note_away(from, amount);
+        Ok(())
     }
 
     /// Adds the amount of a transfer to an account.
     pub fn receive_transfer(&mut self, to: AccountId, amount: Atoms) {
         self.add_collateral(Pool::Cross(to), amount);
+        self.note_away(to, -amount);
     }
 }

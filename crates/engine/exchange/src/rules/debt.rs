@@ -1,53 +1,52 @@
 //! Withdrawals while the venue is in debt. Each leaves its share with the insurance fund, which gives
-//! it back once the debt is covered. So nobody gains by leaving first.
+//! it back [as the debt falls](super::reckoning). So nobody gains by leaving first.
 //!
 //! The share leaves the account, since money that stayed there could be traded to a friend.
 //! A deposit gets a credit for the share that it would leave at once, and so bears only newer debt.
 
 use crate::limits::check;
 use crate::math;
-use crate::state::{ALL_MARKETS, LateMoney, Phase, Pool};
+use crate::state::{ALL_MARKETS, DebtRate, LateMoney, Outflow, Phase, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
-/// The most credit for an atom. Without it, a venue that holds nothing would have no rate.
-const CREDIT_RATE_MAX: i128 = 1_000_000_000;
-
-/// What withdrawals leave behind, as a fraction of them.
-#[derive(Clone, Copy)]
-struct Rate {
-    debt: Atoms,
-    /// The money that bears it.
-    base: Atoms,
-}
-
-impl Rate {
-    fn of(self, amount: Atoms) -> Atoms {
-        math::pro_rata(self.debt, amount, self.base)
-    }
-}
-
 impl Engine {
-    fn money_held(&self) -> Atoms {
+    pub(super) fn money_held(&self) -> Atoms {
         self.venue.net_deposits.max(Atoms::ZERO)
     }
 
     /// None without debt.
-    fn debt_rate(&self) -> Option<Rate> {
+    pub(super) fn debt_rate(&self) -> Option<DebtRate> {
+        self.terms_of_leaving().map(|it| it.0)
+    }
+
+    /// The rate, and the largest share.
+    fn terms_of_leaving(&self) -> Option<(DebtRate, Atoms)> {
+        let of_totals = self.rate_of_totals();
+        let DebtRate { debt, base } =
+            of_totals.unwrap_or(DebtRate { debt: Atoms::ZERO, base: self.money_held() });
+        let Some(proven) = self.rate_before_returns() else {
+            return of_totals.map(|it| (it, self.debt()));
+        };
+        let is_higher = math::pro_rata_down(proven.debt, base, proven.base) > debt;
+        (if is_higher { Some(proven) } else { of_totals }).map(|it| (it, self.shortfall()))
+    }
+
+    fn rate_of_totals(&self) -> Option<DebtRate> {
         let debt = self.rules.shares_debt().then(|| self.debt()).filter(|it| *it > Atoms::ZERO)?;
         let (held, late) = (self.money_held(), self.late_money(AccountId::VENUE));
-        let on_all = Rate { debt: debt + late.credit, base: held };
+        let on_all = DebtRate { debt: debt + late.credit, base: held };
         // Once the debt has fallen, credits exceed their shares, and older money bears it alone.
         let is_spared = late.amount < held && on_all.of(late.amount) <= late.credit;
-        Some(if is_spared { Rate { debt, base: held - late.amount } } else { on_all })
+        Some(if is_spared { DebtRate { debt, base: held - late.amount } } else { on_all })
     }
 
     /// An account's, or the sum of all for account 0.
-    fn late_money(&self, account: AccountId) -> LateMoney {
+    pub(super) fn late_money(&self, account: AccountId) -> LateMoney {
         self.late_money.get(&(account, ALL_MARKETS)).copied().unwrap_or_default()
     }
 
-    fn add_late_money(&mut self, account: AccountId, amount: Atoms, credit: Atoms) {
+    pub(super) fn add_late_money(&mut self, account: AccountId, amount: Atoms, credit: Atoms) {
         for id in [account, AccountId::VENUE] {
             let old = self.late_money(id);
             let new = LateMoney { amount: old.amount + amount, credit: old.credit + credit };
@@ -61,6 +60,11 @@ impl Engine {
             true => self.controls.family_of(account).collect(),
             false => vec![account],
         }
+    }
+
+    /// The account whose row gets the late money of this one.
+    fn holder_of_late_money(&self, account: AccountId) -> AccountId {
+        if self.rules.returns_excess_shares() { self.controls.head_of(account) } else { account }
     }
 
     fn shared_late_money(&self, account: AccountId) -> LateMoney {
@@ -77,7 +81,7 @@ impl Engine {
     }
 
     /// A credit pays no share of older money.
-    fn usable_credit(&self, account: AccountId, rate: Rate) -> Atoms {
+    fn usable_credit(&self, account: AccountId, rate: DebtRate) -> Atoms {
         let late = self.shared_late_money(account);
         late.credit.min(rate.of(late.amount.min(self.money_held())))
     }
@@ -85,10 +89,8 @@ impl Engine {
     /// Call it before a deposit counts in the net deposits.
     pub(super) fn note_late_money(&mut self, account: AccountId, amount: Atoms) {
         if let Some(rate) = self.debt_rate() {
-            let is_bounded = rate.debt.0 / CREDIT_RATE_MAX < rate.base.0;
-            let credit =
-                if is_bounded { rate.of(amount) } else { Atoms(amount.0 * CREDIT_RATE_MAX) };
-            self.add_late_money(account, amount, credit);
+            let (holder, credit) = (self.holder_of_late_money(account), rate.bounded().of(amount));
+            self.recounting(holder, |this| this.add_late_money(holder, amount, credit));
         }
     }
 
@@ -104,18 +106,35 @@ impl Engine {
         let credit = rate.map_or(Atoms::ZERO, |rate| {
             self.usable_credit(account, rate) - math::pro_rata_down(rate.debt, amount, rate.base)
         });
-        self.sharing_late_money(account).into_iter().for_each(|it| self.forget_late_money(it));
-        if left.min(credit) > Atoms::ZERO {
-            self.add_late_money(account, left, credit);
+        let holder = self.holder_of_late_money(account);
+        self.recounting(holder, |this| {
+            this.sharing_late_money(account).into_iter().for_each(|it| this.forget_late_money(it));
+            if left.min(credit) > Atoms::ZERO {
+                this.add_late_money(holder, left, credit);
+            }
+        });
+    }
+
+    /// The same for a withdrawal, of whose share a part may later come back.
+    pub(super) fn count_withdrawal(&mut self, account: AccountId, amount: Atoms) {
+        let (rate, before) = (self.debt_rate(), self.late_money(account));
+        self.use_late_money(account, amount);
+        if let Some(rate) = rate.filter(|_| self.rules.returns_excess_shares()) {
+            let left = self.late_money(account);
+            let used = LateMoney {
+                amount: before.amount - left.amount,
+                credit: before.credit - left.credit,
+            };
+            self.note_withdrawn(account, amount, used, rate);
         }
     }
 
     /// What a withdrawal must leave behind, if its pool can spare that too.
     pub(super) fn share_of_debt(&mut self, pool: Pool, amount: Atoms) -> Result<Atoms, Reject> {
-        let Some(rate) = self.debt_rate() else { return Ok(Atoms::ZERO) };
+        let Some((rate, most)) = self.terms_of_leaving() else { return Ok(Atoms::ZERO) };
         check(amount <= self.money_held(), Reject::VenueInDebt)?;
         let share = rate.of(amount) - self.usable_credit(self.owner(pool), rate);
-        let share = share.clamp(Atoms::ZERO, self.debt());
+        let share = share.clamp(Atoms::ZERO, most);
         self.check_withdrawable(pool, amount + share).or(Err(Reject::VenueInDebt))?;
         Ok(share)
     }
@@ -123,10 +142,13 @@ impl Engine {
     /// An account as its owner sees it, with only that as withdrawable which could leave the venue.
     pub fn account_for_owner(&self, id: AccountId) -> Result<AccountInfo, Reject> {
         let mut info = self.account(id)?;
-        if let Some(rate) = self.debt_rate() {
+        if self.owes(id) && self.rules.pulls_debtors_quotes() {
+            info.withdrawable = Atoms::ZERO;
+        }
+        if let Some((rate, share_max)) = self.terms_of_leaving() {
             let (free, credit) = (info.withdrawable, self.usable_credit(id, rate));
             let most = math::pro_rata_down(free + credit, rate.base, rate.base + rate.debt);
-            info.withdrawable = most.max(free - self.debt()).min(free).min(self.money_held());
+            info.withdrawable = most.max(free - share_max).min(free).min(self.money_held());
         }
         Ok(info)
     }
@@ -141,22 +163,36 @@ impl Engine {
         }
     }
 
-    /// It waits until it can pay everyone, so that the order of the accounts does not matter.
     pub(super) fn return_withheld(&mut self, out: &mut Output) {
-        let is_idle = self.withheld.is_empty() && self.late_money.is_empty();
-        if is_idle || self.insurance_span()[0] < Atoms::ZERO {
-            return;
+        if self.withheld.is_empty() && self.late_money.is_empty() && self.outflows.is_empty() {
+            self.set_reckoning(None);
+        } else if self.shortfall() == Atoms::ZERO {
+            self.return_all_shares(out);
+        } else if self.rules.returns_excess_shares() && !self.venue.fund.is_behind {
+            self.reckon(out);
         }
+    }
+
+    fn return_all_shares(&mut self, out: &mut Output) {
+        self.set_reckoning(None);
         while let Some((&(account, _), &owed)) = self.withheld.first_key_value()
             && self.block.work.take(Phase::Withheld)
         {
             self.withhold(account, -owed, out);
+            self.change_outflow(account, |it| {
+                *it = Outflow { away: it.away, ..Outflow::default() }
+            });
         }
         // The first row has the sums.
         while let Some(&(account, _)) = self.late_money.keys().nth(1)
             && self.block.work.take(Phase::Withheld)
         {
             self.forget_late_money(account);
+        }
+        while let Some(&key) = self.outflows.keys().next()
+            && self.block.work.take(Phase::Withheld)
+        {
+            self.outflows.set(key, None);
         }
     }
 }

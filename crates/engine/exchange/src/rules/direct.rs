@@ -1,11 +1,12 @@
 //! [Accepting](super::accepting) on the whole engine, which changes the book at once. Programs' quotes take this
 //! way, and so do those of requests that do not run in stages.
 
-use super::accepting::{Acceptor, BookSide, Route, Stop, Stored, decided};
+use super::accepting::{Acceptor, Crosses, Entering, Route, Stop, Stored, decided};
 use super::entry::Incoming;
+use super::in_shard::{BookSide, InShard};
 use crate::state::{Opening, Reserve, Shard, ShardMut, StakeId};
-use crate::{Engine, Output};
-use kestrel_book::{Behind, Books, InShard, LevelKey, ORDERS_MAX, Resting, ShardId, Slot};
+use crate::{Engine, Outcome, Output};
+use kestrel_book::{Behind, Books, InShard as _, LevelKey, ORDERS_MAX, Resting, ShardId};
 use kestrel_types::*;
 
 pub(super) struct Direct<'a> {
@@ -15,18 +16,35 @@ pub(super) struct Direct<'a> {
 }
 
 impl BookSide for Direct<'_> {
-    const IS_DIRECT: bool = true;
+    const HOLDS_TAKERS: bool = false;
 
     #[inline(always)]
-    fn takes(&self, shard: &ShardMut, incoming: &Incoming) -> bool {
-        let (order, common) = (incoming.order, shard.common);
-        let moves = |slot| shard.orders.get(slot).price != order.price;
+    fn crosses(&self, market: MarketId, side: Side, price: Ticks) -> Crosses {
+        // What it reaches may be doomed.
+        self.books.crossed(market, side, price).map_or(Crosses::No, |_| Crosses::Unknown)
+    }
+
+    #[inline(always)]
+    fn takes(&self, Incoming { order, filled, .. }: &Incoming) -> bool {
         !(order.reduce_only | order.tif.is_immediate())
-            && incoming.filled == Lots::ZERO
-            && *self.order_count < ORDERS_MAX
-            && self.books.crossed(order.market, order.side, order.price).is_none()
-            && (common.check_effort(incoming).is_ok()
-                || !common.rules.limits_quotes_in_vain() && incoming.replaces.is_none_or(moves))
+            && *filled == Lots::ZERO
+            && self.has_room_in_table()
+            && self.crosses(order.market, order.side, order.price) == Crosses::No
+    }
+
+    #[inline(always)]
+    fn takes_change_of(&self, shard: &ShardMut, &Resting { flags, group, .. }: &Resting) -> bool {
+        let is_special = flags.has_extras() | flags.reduce_only() | flags.is_held();
+        !is_special && !shard.stakes.is_isolated(StakeId(group))
+    }
+
+    fn may_have_held_entry(&self, _: &ShardMut, _: &Incoming) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn has_room_in_table(&self) -> bool {
+        *self.order_count < ORDERS_MAX
     }
 
     #[inline(always)]
@@ -35,19 +53,12 @@ impl BookSide for Direct<'_> {
     }
 
     #[inline(always)]
-    fn is_unfiled(&self, _: &Resting) -> bool {
+    fn may_cross_yet(&self, _: &Resting) -> bool {
         false
     }
 
     #[inline(always)]
-    fn add(
-        &mut self,
-        shard: &mut ShardMut,
-        (slot, new): Stored,
-        _: Option<Stored>,
-        _: Route,
-        _: usize,
-    ) {
+    fn add(&mut self, shard: &mut ShardMut, (slot, new): Stored, _: &Entering, _: usize) {
         self.books.expect_in_queue(shard.orders.coming_slot());
         self.books.file(slot, new, None);
         self.journal.push((new.shard(), Behind::default()));
@@ -71,53 +82,59 @@ impl Engine {
     /// Does all that [`Self::apply`] would if that changes only one resting order of a cross stake, without
     /// extras, or else nothing.
     #[inline(always)]
-    pub(crate) fn apply_plainly(&mut self, account: AccountId, op: &Op, out: &mut Output) -> bool {
+    pub(crate) fn apply_plainly(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        out: &mut Output,
+    ) -> Option<Outcome> {
         match *op {
-            Op::Place { ref order, extras: None } if !order.tif.is_immediate() => {
-                self.directly(account, 1, |it| it.place(account, order, &None, out))
-            }
-            Op::Cancel(OrderRef::Id(id)) => self.directly(account, 0, |it| {
-                match it.shard.find_named(account, id) {
-                    Some(slot) => it.cancel((slot, &it.quote_at(slot)?), out),
-                    None => out.emit(account, || Event::Gone(OrderRef::Id(id))),
-                }
-                Ok(())
-            }),
-            Op::Replace { order: OrderRef::Id(id), price, lots } => {
-                self.directly(account, 1, |it| {
-                    let slot = it.shard.find_named(account, id).ok_or(Stop::Undecided)?;
-                    it.replace((slot, &it.quote_at(slot)?), (price, lots), false, out)
-                })
-            }
-            _ => false,
+            Op::Place { ref order, extras: None } if !order.tif.is_immediate() => self.directly(
+                account,
+                1,
+                #[inline(always)]
+                |it| it.place(account, order, &None, out),
+            ),
+            Op::Cancel(OrderRef::Id(id)) => self.directly(
+                account,
+                0,
+                #[inline(always)]
+                |it| it.cancel(account, &OrderRef::Id(id), out),
+            ),
+            Op::Replace { order: OrderRef::Id(id), price, lots } => self.directly(
+                account,
+                1,
+                #[inline(always)]
+                |it| it.replace(account, &OrderRef::Id(id), (price, lots), out),
+            ),
+            _ => None,
         }
     }
 
-    /// Runs something that counts as so many operations, and says whether it was done.
+    /// Runs something that counts as so many operations, unless it is rejected or undecided.
     #[inline(never)]
-    pub(super) fn directly(
+    pub(super) fn directly<T>(
         &mut self,
         account: AccountId,
         ops: u32,
-        run: impl FnOnce(&mut Acceptor<Direct>) -> Result<(), Stop>,
-    ) -> bool {
+        run: impl FnOnce(&mut InShard<Direct>) -> Result<T, Stop>,
+    ) -> Option<T> {
         let Self { common, shards, books, journal, order_count, .. } = self;
         let shard = Shard::new(&mut shards[account], common).with_effects(&mut journal.effects);
-        let may_run = common.account_ids.has(account)
+        let may_run = common.rules.has_fast_paths()
+            && common.account_ids.has(account)
             && !shard.dooms.has_any_of(account)
             && (ops == 0 || shard.has_ops_left(account));
         let books = Direct { books, journal: &mut journal.orders, order_count };
-        let mut acceptor = Acceptor { shard, books, last_id: common.venue.last_order };
-        if !may_run || run(&mut acceptor).is_err() {
-            return false;
-        }
+        let mut acceptor = InShard { shard, books, last_id: common.venue.last_order };
+        let done = decided(may_run).and_then(|()| run(&mut acceptor)).ok()?;
         acceptor.shard.note_ops(account, ops);
         common.venue.last_order = acceptor.last_id;
-        true
+        Some(done)
     }
 }
 
-impl Acceptor<'_, Direct<'_>> {
+impl InShard<'_, Direct<'_>> {
     /// Checks, numbers and counts the first of a stake's plain orders as places do, and leaves them to the caller to
     /// keep.
     ///
@@ -133,9 +150,8 @@ impl Acceptor<'_, Direct<'_>> {
         let (first, had_open) = (placed.len(), self.shard.accounts[account].open_orders);
         let (mut id, mut lots, mut best) = (self.last_id, [0; 2], [None; 2]);
         for order in orders.take(ORDERS_MAX.saturating_sub(*self.books.order_count)) {
-            let incoming = Incoming::new(account, stake, order, &Incoming::NO_EXTRAS);
-            let is_sound = self.shard.check_place(account, order, incoming.extras).is_ok();
-            if !is_sound || self.route(&incoming, false).is_err() {
+            let is_sound = self.shard.check_place(account, order, &Incoming::NO_EXTRAS).is_ok();
+            if !is_sound || self.shard.common.within_band(order) != order.price {
                 break;
             }
             id.0 += 1;
@@ -179,20 +195,16 @@ impl Acceptor<'_, Direct<'_>> {
             .into_iter()
             .flatten()
             .map(|it| Incoming::new(account, stake, it, &Incoming::NO_EXTRAS));
-        decided(best.clone().all(|it| self.books.takes(&self.shard, &it)))?;
+        decided(best.clone().all(|it| self.books.takes(&it)))?;
         let any = &{ best }.next().ok_or(Stop::Undecided)?;
         let (market, reach) =
             (self.shard.common.market_row(any.order.market), self.shard.stakes.reach(stake));
         let [bids, asks] =
             [Side::Buy, Side::Sell].map(|it| Opening::new(market, reach, it, lots[it as usize]));
-        let larger = std::cmp::max_by_key(bids, asks, |it| it.exposure);
-        self.check_entry(any, self.route(any, false)?, &larger)
-    }
-
-    #[inline(always)]
-    fn quote_at(&self, slot: Slot) -> Result<Resting, Stop> {
-        let order @ Resting { flags, group, .. } = self.shard.orders.get(slot);
-        let is_special = flags.has_extras() | flags.reduce_only() | flags.is_held();
-        decided(!is_special && !self.shard.stakes.is_isolated(StakeId(group))).map(|()| order)
+        let opening = std::cmp::max_by_key(bids, asks, |it| it.exposure);
+        let whole = &Entering { incoming: any, old: None, route: Route::STRAIGHT, opening };
+        // A closer look at margin would be of one order alone.
+        decided(self.has_room(whole))?;
+        self.check_entry(whole)
     }
 }

@@ -3,7 +3,7 @@
 
 use super::matching::open_change;
 use crate::limits::*;
-use crate::state::{AccountShard, Deal, Doom, Party, Phase, StakeId, StakeKey, counted_lots};
+use crate::state::{AccountShard, Deal, Doom, Party, StakeId, counted_lots};
 use crate::{Engine, Output};
 use kestrel_book::{Flags, Resting, Search, Slot};
 use kestrel_types::*;
@@ -19,11 +19,17 @@ impl Engine {
     /// Dooms a stake's resting orders that are not reduce-only, if it has any.
     pub(super) fn doom_quotes(&mut self, stake: StakeId, reason: RemoveReason) {
         if self.slot(stake).stake.open != [0; 2] {
-            let old = self.shards[stake].dooms.get(&self.key_of(stake)).copied();
-            let mut doom = old.unwrap_or(Doom::all(OrderId(0), reason));
-            doom.unfit.iter_mut().for_each(|side| side[0] = Some((self.venue.last_order, reason)));
-            self.doom(stake, [Side::Buy, Side::Sell], doom);
+            self.doom_quotes_on(stake, &[Side::Buy, Side::Sell], reason);
         }
+    }
+
+    pub(super) fn doom_quotes_on(&mut self, stake: StakeId, sides: &[Side], reason: RemoveReason) {
+        let old = self.shards[stake].dooms.get(&self.key_of(stake)).copied();
+        let mut doom = old.unwrap_or(Doom::all(OrderId(0), reason));
+        for &side in sides {
+            doom.unfit[side as usize][0] = Some((self.venue.last_order, reason));
+        }
+        self.doom(stake, sides.iter().copied(), doom);
     }
 
     /// Runs a fill-or-kill order, whose dooms are not firm until it has ended.
@@ -84,7 +90,7 @@ impl Engine {
             return;
         }
         // Those of a later position are alive.
-        let ended = self.shards[key].exit_dooms.get(&key).map(|it| it[side as usize]);
+        let ended = self.shards[key].exit_dooms.get(&key).map(|it| it.through[side as usize]);
         let entry =
             self.first_held_entry(key, side).filter(|_| self.rules.holds_exits_behind_entries());
         let through = ended.filter(|it| met.id <= *it).or(entry).unwrap_or(self.venue.last_order);
@@ -204,24 +210,18 @@ impl Engine {
     #[inline(never)]
     fn withdraw_among_dooms(&mut self, stake: StakeId, slot: Slot) {
         let key = self.key_of(stake);
-        let old = self.shards[key].dooms.get(&key).copied();
-        let mut doom = old.unwrap_or(Doom::all(OrderId(0), RemoveReason::CancelAll));
-        self.remove_under(&mut doom, slot);
-        if old.is_some_and(|old| old != doom) {
-            self.set_doom(key, Some(doom));
-        }
-    }
-
-    /// Removes an order, and takes it out of a copy of its stake's doom.
-    fn remove_under(&mut self, doom: &mut Doom, slot: Slot) {
-        let order = self.books.get(slot);
-        self.remove_order(slot);
-        if doom.reason_for(order.side, order.flags, order.id).is_some() {
-            doom.lots[order.side as usize] -= counted_lots(&order);
-        }
+        let (old, order) = (self.shards[key].dooms.get(&key).copied(), self.books.get(slot));
+        self.remove_known(slot, &order);
         // The cancel-all itself freed its collateral. What is there now is for something else.
-        if order.id > doom.through {
-            self.vacate(StakeId(order.group));
+        if old.is_none_or(|doom| order.id > doom.through) {
+            self.vacate(stake);
+        }
+        if let Some(mut doom) = old
+            && doom.reason_for(order.side, order.flags, order.id).is_some()
+            && counted_lots(&order) > 0
+        {
+            doom.lots[order.side as usize] -= counted_lots(&order);
+            self.set_doom(key, Some(doom));
         }
     }
 
@@ -313,57 +313,6 @@ impl Engine {
         {
             self.evict(slot, reason, out);
         }
-    }
-
-    /// Stakes take turns, so that a small cancel-all does not wait for the end of a huge one.
-    pub(super) fn remove_doomed(&mut self, out: &mut Output) {
-        const TURNS_AT_ONCE: usize = 64;
-        self.firm_dooms.clear();
-        let mut from = std::mem::take(&mut self.venue.turns.doomed);
-        // A long backlog keeps to the usual pace, which gateways can follow.
-        let is_burst = from == StakeKey::default() && self.block.work.is_spent(Phase::Removals);
-        let burst = self.block.work.allowed(if is_burst { DOOMED_BURST } else { 0 });
-        let mut left = self.block.work.left(Phase::Doomed) + burst;
-        loop {
-            // A turn ends no doom but its own, and begins none.
-            let keys = self.shards.in_order(|it| it.dooms.range(from..).map(|it| *it.0));
-            let keys: Vec<StakeKey> = keys.take(TURNS_AT_ONCE).collect();
-            if keys.is_empty() && std::mem::take(&mut from) == StakeKey::default() {
-                break;
-            }
-            for key in keys {
-                let looks = self.take_turn(key, left.min(DOOMED_TURN), out);
-                if left == 0 && self.shards[key].dooms.contains_key(&key) {
-                    self.venue.turns.doomed = key;
-                    return;
-                }
-                left -= looks;
-                from = (key.0, MarketId(key.1.0 + 1));
-            }
-        }
-        self.books.forget_passed(Search::Takers);
-    }
-
-    /// Gives how many orders it has looked at.
-    fn take_turn(&mut self, key: StakeKey, looks_max: u32, out: &mut Output) -> u32 {
-        let (stake, mut doom) = (self.stake_id(key.0, key.1), self.shards[key].dooms[&key]);
-        let last = doom.last();
-        let covered = |it: &Self, slot: Option<Slot>| slot.filter(|&s| it.books.get(s).id <= last);
-        let (mut next, mut looks) = (covered(self, self.first_order_after(stake, doom.looked)), 0);
-        while looks < looks_max
-            && let Some(slot) = next
-        {
-            let order = self.books.get(slot);
-            next = covered(self, self.books.next_in_group(slot));
-            (doom.looked, looks) = (order.id, looks + 1);
-            if let Some(reason) = doom.reason_for(order.side, order.flags, order.id) {
-                out.removed_live(&order, reason);
-                self.remove_under(&mut doom, slot);
-            }
-        }
-        let anew = Doom { looked: OrderId(0), looks_again: false, ..doom };
-        self.set_doom(key, next.map(|_| doom).or(doom.looks_again.then_some(anew)));
-        looks
     }
 
     /// Under the frozen rules, doomed orders held margin.

@@ -1,4 +1,4 @@
-//! An order's way into the book: its checks, its matching, and what becomes of the rest.
+//! An [accepted](super::accepting) order's matching, what becomes of the rest, and the checks of its entry.
 
 use super::matching::{Matched, Taker, TakingOrder};
 use super::trade::Doubts;
@@ -65,52 +65,6 @@ impl<'a> Incoming<'a> {
 pub(super) type Left = (Lots, Option<RemoveReason>);
 
 impl Engine {
-    /// Checks an order against the book and its account, and if it passes, emits `result` for its
-    /// new id, matches it and rests what is left.
-    #[inline]
-    pub(super) fn enter(
-        &mut self,
-        incoming: &Incoming,
-        result: impl FnOnce(OrderId) -> Event,
-        out: &mut Output,
-    ) -> Result<(), Reject> {
-        let order = incoming.order;
-        if incoming.extras.trigger.is_none() {
-            if self.must_be_held(incoming) {
-                return self.hold_order(incoming, result, out);
-            }
-            self.check_entry(incoming)?;
-            let crosses = self.books.crossed(order.market, order.side, order.price).is_some();
-            // Matching removes what is beyond the band.
-            if crosses || order.tif.is_immediate() || self.within_band(order) != order.price {
-                return self.accept_and_match(incoming, result, out);
-            }
-        }
-        self.accept(incoming, result, out);
-        self.rest(incoming, order.lots);
-        Ok(())
-    }
-
-    #[inline(always)]
-    pub(super) fn check_entry(&mut self, incoming: &Incoming) -> Result<(), Reject> {
-        // No reduce-only order is ever frozen, so this check can go first.
-        self.shards[incoming.account].check_reduces(incoming)?;
-        self.check_entry_but_position(incoming)
-    }
-
-    #[inline(always)]
-    pub(super) fn check_entry_but_position(&mut self, incoming: &Incoming) -> Result<(), Reject> {
-        let Incoming { account, order, fired, .. } = *incoming;
-        if self.is_protected(account) && fired.is_none() {
-            self.check_not_frozen(account, order)?;
-        }
-        self.check_post_only(order)?;
-        if !order.reduce_only {
-            self.shard_mut(account).check_margin(incoming)?;
-        }
-        self.check_effort(incoming)
-    }
-
     #[inline(always)]
     pub(super) fn check_post_only(&mut self, order: &Order) -> Result<(), Reject> {
         check(order.tif != TimeInForce::PostOnly || !self.would_trade(order), Reject::WouldCross)
@@ -177,7 +131,7 @@ impl Engine {
     }
 
     #[inline(never)]
-    fn accept_and_match(
+    pub(super) fn accept_and_match(
         &mut self,
         incoming: &Incoming,
         result: impl FnOnce(OrderId) -> Event,
@@ -381,19 +335,18 @@ impl AccountShard {
 }
 
 impl ShardMut<'_> {
-    /// [`Self::check_margin`], out of line.
-    #[cold]
-    pub(super) fn check_margin_closely(&mut self, incoming: &Incoming) -> Result<(), Reject> {
-        self.check_margin(incoming)
-    }
-
-    #[inline(always)]
-    fn check_margin(&mut self, incoming: &Incoming) -> Result<(), Reject> {
-        let Incoming { stake: id, order, replaces, .. } = *incoming;
+    /// For an order that has no margin to spare, or is isolated.
+    #[inline(never)]
+    pub(super) fn check_margin(&mut self, incoming: &Incoming) -> Result<(), Reject> {
+        let Incoming { account, stake: id, order, replaces, .. } = *incoming;
         let freed = replaces.map_or(0, |slot| counted_lots(&self.orders.get(slot)));
         let (reach, market) = (self.stakes.reach(id), self.common.market_row(order.market));
         let before = reach.exposure();
-        let after = reach.exposure_with(order.side, order.lots.0 as i64 - freed);
+        let more = order.lots.0 as i64 - freed;
+        let after = reach.exposure_with(order.side, more);
+        let on_its_side = || reach.sides[order.side as usize] + more;
+        let suits_firm = self.common.controls.firm_allows_position(account, market, on_its_side);
+        check(suits_firm || more <= 0, Reject::PositionLimit)?;
         // Whether exposure rises is a coin toss for a maker, so that is tested last.
         if !market.allows(after) && after > before.min(EXPOSURE_MAX) {
             return Err(Reject::PositionLimit);

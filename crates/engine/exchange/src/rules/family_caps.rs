@@ -1,4 +1,5 @@
-//! A market's limits on a position bind a master and its sub-accounts together.
+//! A market's limits on a position bind a master and its sub-accounts together, as does the one that a firm
+//! sets for its whole family.
 //!
 //! They are in different shards, which accept orders side by side. So only a fill can look at them all.
 
@@ -24,7 +25,7 @@ impl Engine {
         let key = self.key_of(party.stake);
         !self.shares_caps(key.0) || {
             let held = self.held_by_family_after(key, party, deal);
-            self.market_row(deal.market).allows(held)
+            self.controls.allows_family(key.0, self.market_row(deal.market), held)
         }
     }
 
@@ -60,8 +61,10 @@ impl Engine {
     /// only lower an exposure.
     #[inline(always)]
     pub(super) fn family_surely_has_room(&self, key: StakeKey, more: Lots) -> bool {
-        !self.shares_caps(key.0)
-            || self.market_row(key.1).allows(self.exposure_of_family(key) + more.0 as i64)
+        !self.shares_caps(key.0) || {
+            let exposure = self.exposure_of_family(key) + more.0 as i64;
+            self.controls.allows_family(key.0, self.market_row(key.1), exposure)
+        }
     }
 
     #[inline(never)]

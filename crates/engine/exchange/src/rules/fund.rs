@@ -1,19 +1,11 @@
-//! The insurance fund: its account, who pays when it runs out, its debt, and its sales.
+//! The insurance fund: its account, its debt, and its sales.
 
 use crate::limits::*;
-use crate::math::{self, MILLION, Split};
-use crate::state::{Deal, Doubt, Market, Phase, Pool, StakeId};
+use crate::math::{self, MILLION};
+use crate::state::{Deal, Doubt, FundsSide, Market, Party, Phase, Pool, StakeId};
 use crate::{Engine, Output};
 use kestrel_types::*;
-
-/// How far deleveraging got.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Deleveraged {
-    /// The fund lacks nothing that anyone could pay.
-    Nobody,
-    Some,
-    OutOfWork,
-}
+use kestrel_workers::path::stage;
 
 impl Engine {
     pub(super) fn fund_stake(&mut self, market: MarketId) -> StakeId {
@@ -23,8 +15,50 @@ impl Engine {
     }
 
     /// It binds only where the open interest passed its cap under earlier rules.
-    pub(super) fn room_in_fund(&self, stake: StakeId, side: Side) -> Lots {
-        Lots((OPEN_INTEREST_MAX.0 as i64 - self.position(stake).lots * math::sign(side)) as u64)
+    pub(super) fn room_in_fund(&self, market: MarketId, side: Side) -> Lots {
+        let stake = self.venue.fund.account.and_then(|fund| self.find_stake(fund, market));
+        let held = stake.map_or(0, |it| self.position(it).lots);
+        Lots((OPEN_INTEREST_MAX.0 as i64 - held * math::sign(side)) as u64)
+    }
+
+    /// Gives the fund its side of the trade that has just been made. Its account shows only the first in each market,
+    /// which also collects the funding, until [`Self::book_funds_side`].
+    #[inline(always)]
+    pub(super) fn fill_fund(
+        &mut self,
+        deal: &Deal,
+        party: impl FnOnce(StakeId) -> Party,
+        fund: &mut FundsSide,
+        out: &mut Output,
+    ) {
+        fund.positions.resize(self.markets.len(), None);
+        match &mut fund.positions[usize::from(deal.market.0)] {
+            Some((stake, position)) => {
+                let (party, market) = (party(*stake), self.market_row(deal.market));
+                let realised = position.trade(market, party.side, deal.price, deal.lots);
+                fund.realised += realised;
+                let fill =
+                    party.fill(deal, market.last_trade, [Atoms::ZERO, realised], position.lots);
+                out.filled(self.key_of(*stake).0, fill);
+            }
+            first @ None => {
+                let stake = self.fund_stake(deal.market);
+                self.fill(deal, &party(stake), out);
+                *first = Some((stake, *self.position(stake)));
+                fund.traded.push(deal.market);
+            }
+        }
+    }
+
+    pub(super) fn book_funds_side(&mut self, fund: &mut FundsSide) {
+        for market in fund.traded.drain(..) {
+            let (stake, position) =
+                fund.positions[usize::from(market.0)].take().expect("it has traded");
+            if position != *self.position(stake) {
+                self.set_position(stake, position);
+            }
+            self.add_collateral(self.pool_of(stake), std::mem::take(&mut fund.realised));
+        }
     }
 
     /// Moves money from the fund to a pool, or back if negative.
@@ -90,60 +124,10 @@ impl Engine {
         }
     }
 
-    /// Closes the fund's losing positions, for what it lacks.
-    pub(super) fn deleverage(&mut self, out: &mut Output) -> Deleveraged {
-        let lack = -(self.insurance_span()[1] + self.venue.fund.old_debt);
-        let Some(pool) = self.fund_pool().filter(|_| lack > Atoms::ZERO) else {
-            return Deleveraged::Nobody;
-        };
-        let losses = self.positions_in(pool).into_iter().map(|it| (it, self.lost_by(it)));
-        let losses: Vec<_> = losses.filter(|it| it.1 > Atoms::ZERO).collect();
-        if losses.is_empty() {
-            return Deleveraged::Nobody;
-        }
-        if self.block.work.is_spent(Phase::Deleveraging) {
-            return Deleveraged::OutOfWork;
-        }
-        self.update_rankings(&Vec::from_iter(losses.iter().map(|it| self.key_of(it.0).1)));
-        let whole = losses.iter().map(|it| it.1).sum();
-        let mut split = Split { amount: lack.min(whole), whole };
-        for (stake, lost) in losses {
-            self.close_against_largest(stake, split.share(lost), out);
-        }
-        Deleveraged::Some
-    }
-
-    /// What a position has lost since its market was cleared, if its mark is fresh.
-    fn lost_by(&self, stake: StakeId) -> Atoms {
-        let id = self.key_of(stake).1;
-        let fall = self.market_row(id).risk.cleared - self.market_row(id).long_worth();
-        let lost = math::ceil(fall * i128::from(self.position(stake).lots), MILLION);
-        Atoms(if self.is_trusted(id) { lost } else { 0 })
-    }
-
-    /// Every lot pays the same part of `amount`, as far as the work goes.
-    fn close_against_largest(&mut self, stake: StakeId, amount: Atoms, out: &mut Output) {
-        let (market, position) = (self.key_of(stake).1, *self.position(stake));
-        let (side, holders) = (position.closing_side(), self.market_row(market).holders);
-        let mut split = Split { amount, whole: Atoms(position.size().0.into()) };
-        while self.position(stake).lots != 0 && self.block.work.take(Phase::Deleveraging) {
-            let payer = self.first_ranked(market, side).expect("positions sum to zero");
-            let lots = self.position(stake).size().min(self.position(payer).size());
-            let (due, row) = (split.share(Atoms(lots.0.into())), self.market_row(market));
-            let price = row.through_mark(side.opposite(), row.ticks_in(due, lots));
-            let deal = Deal { market, price, lots, taker_side: side };
-            let in_price = row.value(lots.0 as i64, Ticks(price.0.abs_diff(row.mark.0)));
-            let parties = [(payer, FillKind::Deleveraged), (stake, FillKind::Liquidated)];
-            self.offset(parties, &deal, out);
-            self.insure(self.pool_of(payer), in_price - due, out);
-            self.clear_exits(out);
-        }
-        self.block.work.spend(Phase::Deleveraging, holders / HOLDERS_PER_WORK);
-    }
-
     /// Works the fund's positions off in the book.
     pub(super) fn sell_for_fund(&mut self, out: &mut Output) {
         let Some(pool) = self.fund_pool() else { return };
+        let _stage = stage("sales");
         let mut equity = self.insurance_span()[0];
         let stakes = self.positions_in(pool);
         let takers = Vec::from_iter(stakes.iter().map(|&stake| {
@@ -153,7 +137,9 @@ impl Engine {
         }));
         Self::survey(&mut self.books, &self.workers, takers.into_iter(), Phase::FundSales);
         for stake in stakes {
-            if self.block.work.is_spent(Phase::FundSales) || !self.is_closable(stake) {
+            if self.block.work.is_spent(Phase::FundSales)
+                || !self.mark_can_liquidate(self.key_of(stake).1)
+            {
                 continue;
             }
             let (id, before) = (self.key_of(stake).1, *self.position(stake));

@@ -32,12 +32,12 @@ impl Engine {
         let pool = Pool::Cross(account);
         self.check_withdrawable(pool, amount)?;
         let share = self.share_of_debt(pool, amount)?;
-        self.use_late_money(account, amount);
+        self.count_withdrawal(account, amount);
         self.add_collateral(pool, -amount);
         self.venue.net_deposits -= amount;
         out.done(account);
         out.transfer(account, -amount, reason);
-        self.withhold(account, share, out);
+        self.recounting(account, |this| this.withhold(account, share, out));
         Ok(())
     }
 

@@ -1,10 +1,9 @@
 //! Holding a taker until the close. See `docs/traders/rules.md`.
 
 use super::entry::Incoming;
-use crate::limits::check;
 use crate::state::{AccountShard, HeldOrder, Reads, Shard, StakeKey};
 use crate::{Engine, Output};
-use kestrel_book::{Flags, ORDERS_MAX, Resting};
+use kestrel_book::{Flags, Resting};
 use kestrel_types::*;
 
 /// A shard that would have to look at more orders leaves the question to the whole engine.
@@ -58,22 +57,6 @@ impl<S: Reads> Shard<'_, S> {
 }
 
 impl Engine {
-    /// Whether an order without a trigger is held, if it passes its checks.
-    #[inline(always)]
-    pub(super) fn must_be_held(&mut self, incoming: &Incoming) -> bool {
-        let order = incoming.order;
-        self.held.is_allowed
-            && self.market_row(order.market).risk.holds_takers
-            && self.is_requested(incoming)
-            && (self.shards[incoming.account].is_held_in_any_book(incoming)
-                || self.books.crossed(order.market, order.side, order.price).is_some()
-                || incoming.waits_for_entries(self.rules) && self.has_held_entry(incoming))
-    }
-
-    fn has_held_entry(&mut self, exit: &Incoming) -> bool {
-        self.first_held_entry((exit.account, exit.order.market), exit.order.side).is_some()
-    }
-
     /// The first turn of a stake's orders that wait for one, and would open what exits on this side close.
     pub(super) fn first_held_entry(
         &mut self,
@@ -90,23 +73,6 @@ impl Engine {
         incoming: &Incoming,
         result: impl FnOnce(OrderId) -> Event,
         out: &mut Output,
-    ) -> Result<(), Reject> {
-        if incoming.replaces.is_some() {
-            self.check_entry(incoming)?;
-            check(!self.shard(incoming.account).is_never_held(incoming), Reject::WouldCross)?;
-        } else {
-            self.check_entry_but_position(incoming)?;
-            check(self.order_count < ORDERS_MAX, Reject::TableFull)?;
-        }
-        self.hold_unchecked(incoming, result, out);
-        Ok(())
-    }
-
-    pub(super) fn hold_unchecked(
-        &mut self,
-        incoming: &Incoming,
-        result: impl FnOnce(OrderId) -> Event,
-        out: &mut Output,
     ) {
         let id = self.accept(incoming, result, out);
         let extras = incoming.extras_while_held();
@@ -118,6 +84,13 @@ impl Engine {
         }
     }
 
+    /// Call it when a held order has been made smaller.
+    pub(super) fn note_shrunk(&mut self, id: OrderId) {
+        if let Some(held) = self.held.find_mut(id).filter(|it| self.books.is_at(it.slot, id)) {
+            held.order.lots = self.books.get(held.slot).lots;
+        }
+    }
+
     /// Removes the order whose turn is so many after the next, if it is still live.
     pub fn remove_held(&mut self, turn: usize, reason: RemoveReason, out: &mut Output) {
         let HeldOrder { slot, id, .. } = self.held.left()[turn];
@@ -125,6 +98,37 @@ impl Engine {
             self.evict(slot, reason, out);
             self.return_vacated();
         }
+    }
+
+    /// Has the order whose turn is so many after the next rejected there.
+    pub fn bar_turn(&mut self, turn: usize, reason: Reject) {
+        self.held.bar(self.held.left()[turn].id, reason);
+    }
+
+    /// An immediate order is first told at its turn, and an account's stream never has two live orders with one name.
+    pub(super) fn bar_namesakes(&mut self) {
+        /// A task has so many look-ups, four of which take as long as an operation.
+        const TASK: usize = 512;
+        let namesakes_among = |held: &[HeldOrder]| {
+            let mut namesakes = Vec::new();
+            for group in held.chunks(crate::HINT_DISTANCE) {
+                let immediate = || group.iter().filter(|it| it.order.tif.is_immediate());
+                immediate().for_each(|it| self.expect_name(it.account, it.order.client_id));
+                let is_taken = |it: &&HeldOrder| self.has_live_namesake(it);
+                namesakes.extend(immediate().filter(is_taken).map(|it| it.id));
+            }
+            namesakes
+        };
+        let workers = self.workers.for_operations(self.turns_left() / 4);
+        let namesakes = workers.map(self.held.left().chunks(TASK), namesakes_among);
+        namesakes.into_iter().flatten().for_each(|id| self.held.bar(id, Reject::DuplicateClientId));
+    }
+
+    fn has_live_namesake(&self, held: &HeldOrder) -> bool {
+        self.find_named(held.account, held.order.client_id).is_some()
+            || held.tag.is_some_and(|tag| {
+                self.shards[held.account].find_tagged(held.account, tag).is_some()
+            })
     }
 
     /// How many orders have been held, and have yet to have their turn.

@@ -40,7 +40,9 @@ impl Engine {
                 }
                 None => self.block.work.take(Phase::Exits) || self.takes_spare_exit(stake, side),
             };
-            if !is_allowed {
+            if !is_allowed && self.rules.drops_no_stops() {
+                return self.doom_ended_exits(stake, side, out);
+            } else if !is_allowed {
                 self.remove_entries(self.key_of(stake), side, out);
                 return self.doom_exits(stake, side, self.venue.last_order);
             }
@@ -49,12 +51,36 @@ impl Engine {
         }
     }
 
-    /// A doom spares no exit, so others' exits must not force one on a stake that has an entry under way.
+    /// Dooms the exits that go with a position, and no others.
+    #[cold]
+    fn doom_ended_exits(&mut self, stake: StakeId, side: Side, out: &mut Output) {
+        let key = self.key_of(stake);
+        let entry = self.first_held_entry(key, side);
+        // Takers cut dead exits off by id alone, so the doom must end before those that are held behind the entry.
+        let (through, mut spared) = (entry.unwrap_or(self.venue.last_order), Vec::new());
+        let may_spare = entry.is_some() || self.shards[key].has_brackets(key.0);
+        let exits = if may_spare { self.reducing(stake, side).collect() } else { Vec::new() };
+        for slot in exits {
+            let exit = self.books.get(slot);
+            let was_doomed =
+                self.shards[key].exit_dooms.get(&key).is_some_and(|it| it.covers(side, exit.id));
+            match (self.is_spared(&exit, entry), exit.id <= through) {
+                (true, true) if !was_doomed => spared.push(exit.id),
+                // This block has placed it, and so has paid for its removal.
+                (false, false) => self.evict(slot, RemoveReason::ReduceOnly, out),
+                _ => {}
+            }
+        }
+        self.shards[key].doom_exits_but(stake, side, through, spared);
+    }
+
+    /// Under rules 6 a doom spares no exit, so others' exits must not force one on a stake that has an entry under way.
     #[cold]
     fn takes_spare_exit(&mut self, stake: StakeId, side: Side) -> bool {
         let key = self.key_of(stake);
         let customer = self.controls.customer_of(key.0);
         let takes = self.rules.shares_work_among_customers()
+            && !self.rules.drops_no_stops()
             && self.block.work.used_by(Phase::SpareExits, customer) < CUSTOMER_WORK
             && !self.block.work.is_spent(Phase::SpareExits)
             && {
@@ -90,11 +116,12 @@ impl Engine {
 
     pub(super) fn remove_doomed_exits(&mut self, out: &mut Output) {
         while let Some(key) = self.shards.least(|it| it.exit_dooms.keys().next()) {
-            let through = self.shards[key].exit_dooms[&key];
+            let doom = self.shards[key].exit_dooms[&key].clone();
             let stake = self.stake_id(key.0, key.1);
             for side in [Side::Buy, Side::Sell] {
-                while let Some(slot) = self.first_reducing(stake, side)
-                    && self.books.get(slot).id <= through[side as usize]
+                let exits = self.reducing(stake, side);
+                for slot in
+                    Vec::from_iter(exits.filter(|&it| doom.covers(side, self.books.get(it).id)))
                 {
                     if !self.block.work.take(Phase::DoomedExits) {
                         return;

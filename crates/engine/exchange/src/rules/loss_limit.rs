@@ -18,6 +18,22 @@ fn loss(market: &Market, bought: i64, price: Ticks, fee: Atoms) -> Atoms {
     (market.value(bought, price) - market.value(bought, market.mark) + fee).max(Atoms::ZERO)
 }
 
+impl Common {
+    /// The most that a resting order's fill can count towards a limit.
+    pub(super) fn most_counted(&self, maker: &Party, deal: &Deal) -> Atoms {
+        let (market, bought) = (self.market_row(deal.market), maker.bought(deal));
+        // Whatever the position, no more funding than that of these lots alone can be added, but for rounding.
+        let due = |lots| self.funding_due(deal.market, lots, None).0.abs();
+        loss(market, bought, deal.price, maker.fee(deal, market))
+            + Atoms(due(bought) + due(-bought) + 1)
+    }
+
+    /// Funding is unpaid only until the ledger's round is over.
+    pub(super) fn may_owe_funding(&self) -> bool {
+        self.venue.round.running.is_some() || self.venue.round.due.is_some()
+    }
+}
+
 impl Engine {
     /// Sets the most that an account's running total of losses may come to, and starts the total if
     /// it has none.
@@ -108,19 +124,10 @@ impl Engine {
             (Some((last, Step::Make { .. })), Some((after, room))) if after == Some(last) => room,
             _ => return false,
         };
-        let (market, bought) = (self.market_row(deal.market), maker.bought(deal));
-        // Whatever the position, no more funding than that of these lots alone can be added, but for rounding.
-        let due = |lots| self.funding_due(deal.market, lots, None).0.abs();
-        let owed = Atoms(due(bought) + due(-bought) + 1);
-        let left = room - loss(market, bought, deal.price, maker.fee(deal, market)) - owed;
+        let left = room - self.most_counted(maker, deal);
         let next = BookingId::new(self.unbooked.shards[account].list.len() as u32 + 1);
         self.unbooked.loss_rooms.insert(account, (next, left));
         left >= Atoms::ZERO
-    }
-
-    /// Funding is unpaid only until the ledger's round is over.
-    fn may_owe_funding(&self) -> bool {
-        self.venue.round.running.is_some() || self.venue.round.due.is_some()
     }
 
     #[inline(never)]

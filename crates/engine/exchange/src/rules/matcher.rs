@@ -6,7 +6,7 @@
 //! sure to be such a fill, and the exact rules then take that step. See `journal/lean-matcher.md`.
 
 use super::matching::{Matched, Taker};
-use crate::state::{Deal, Leg, Opening, Party, StakeId, Step};
+use crate::state::{Deal, Leg, Opening, Party, Reads, Shard, StakeId, Step};
 use crate::{Engine, Output, math};
 use kestrel_book::{Front, Resting, Slot};
 use kestrel_types::*;
@@ -133,7 +133,7 @@ impl Engine {
     #[inline(always)]
     fn next_maker(&mut self, taker: &Taker, behind: Option<Slot>) -> Option<Met> {
         loop {
-            match self.front(taker) {
+            match self.front(taker.market, taker.side, taker.limit) {
                 Front::Order(_, ref order) if self.is_passed_over(order) => {
                     self.books.pass_front(order)
                 }
@@ -153,15 +153,15 @@ impl Engine {
 
     /// What is taken off a trail cannot be undone.
     #[inline(always)]
-    pub(super) fn front(&self, taker: &Taker) -> Front {
+    pub(super) fn front(&self, market: MarketId, side: Side, limit: Ticks) -> Front {
         match self.unbooked.is_lazy && !self.unbooked.ignores_bounds {
-            true => self.books.front(taker.market, taker.side, taker.limit),
+            true => self.books.front(market, side, limit),
             false => Front::Unknown,
         }
     }
 
     #[inline(always)]
-    fn is_passed_over(&self, order: &Resting) -> bool {
+    pub(super) fn is_passed_over(&self, order: &Resting) -> bool {
         let doom = self.shards[order].dooms.get(&(order.account, order.market));
         doom.is_some_and(|it| it.reason_for(order.side, order.flags, order.id).is_some())
     }
@@ -265,7 +265,7 @@ impl Engine {
         let Some((free, exposed)) = shard.bounds_at_worst(resting.account) else { return false };
         !self.unbooked.ignores_bounds
             && free >= maker.loss(deal, market) + maker.fee(deal, market)
-            && self.allows_exposed(resting, exposed)
+            && shard.allows_exposed(maker.stake, (resting.account, resting.market), exposed)
             && self.within_band(&resting.order()) == resting.price
             && !(shard.accounts[resting.account].has_isolated_or_exits
                 && self.is_isolated(maker.stake))
@@ -296,16 +296,11 @@ impl Engine {
     #[inline(always)]
     fn is_within_caps(&mut self, order: &Resting) -> bool {
         let exposed = self.shard_mut(order).headroom(order.account).exposed_at_most;
-        self.allows_exposed(order, exposed)
-            && self.family_surely_has_room((order.account, order.market), Lots::ZERO)
-    }
-
-    /// The same for its account alone, given a bound on the value of all that it has exposed.
-    #[inline(always)]
-    fn allows_exposed(&self, order: &Resting, exposed: Atoms) -> bool {
-        let market = self.market_row(order.market);
-        market.allows_value(exposed)
-            || market.allows(self.reach_of(StakeId(order.group)).exposure())
+        self.shard(order).allows_exposed(
+            StakeId(order.group),
+            (order.account, order.market),
+            exposed,
+        ) && self.family_surely_has_room((order.account, order.market), Lots::ZERO)
     }
 
     #[inline(always)]
@@ -320,5 +315,22 @@ impl Engine {
             step,
             due == Due::Later && self.unbooked.is_lazy,
         );
+    }
+}
+
+impl<S: Reads> Shard<'_, S> {
+    /// Whether no fill of an order that counts can take a stake past its market's limits or its firm's, given a bound
+    /// on the value of all that its account has exposed.
+    #[inline(always)]
+    pub(super) fn allows_exposed(
+        &self,
+        stake: StakeId,
+        (account, market): (AccountId, MarketId),
+        exposed: Atoms,
+    ) -> bool {
+        let (market, exposure) =
+            (self.common.market_row(market), || self.stakes.reach(stake).exposure());
+        (market.allows_value(exposed) || market.allows(exposure()))
+            && self.common.controls.firm_allows_position(account, market, exposure)
     }
 }

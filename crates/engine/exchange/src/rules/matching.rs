@@ -1,6 +1,6 @@
 //! Matching one incoming order against the book, within a bound on its steps.
 
-use crate::state::{Deal, Party, StakeId};
+use crate::state::{Deal, Party, StakeId, StakeKey};
 use crate::{Engine, Output};
 use kestrel_book::{Front, Resting, Slot};
 use kestrel_types::*;
@@ -99,7 +99,10 @@ impl Engine {
     fn next_to_meet(&mut self, taker: &Taker, passed: Option<Slot>) -> Option<Slot> {
         let Taker { market, side, limit, order, .. } = *taker;
         let rests = passed.is_none() && order.is_some_and(|it| !it.tif.is_immediate());
-        if matches!((self.front(taker), rests), (Front::Empty, _) | (Front::OnlyPassed, false)) {
+        if matches!(
+            (self.front(market, side, limit), rests),
+            (Front::Empty, _) | (Front::OnlyPassed, false)
+        ) {
             return None;
         }
         let next = self.next_alive(market, side, limit, passed);
@@ -123,7 +126,7 @@ impl Engine {
     #[inline]
     fn tradable(
         &self,
-        (stake, id): (StakeId, Option<ClientOrderId>),
+        (key, stake, id): (StakeKey, StakeId, Option<ClientOrderId>),
         side: Side,
         reduce_only: bool,
         lots: Lots,
@@ -133,21 +136,22 @@ impl Engine {
             true => some(self.position(stake).closable(side).min(lots), RemoveReason::ReduceOnly)?,
             false => lots,
         };
-        let open = id.and_then(|id| self.bound_on_exit(self.key_of(stake), id));
+        let open = id.and_then(|id| self.bound_on_exit(key, id));
         open.map_or(Ok(lots), |open| some(open.min(lots), RemoveReason::Bracket))
     }
 
     /// The same for a live order.
     #[inline(always)]
     pub(super) fn order_tradable(&self, order: &Resting, lots: Lots) -> Result<Lots, RemoveReason> {
-        let name = (StakeId(order.group), Some(order.client_id));
+        let name = ((order.account, order.market), StakeId(order.group), Some(order.client_id));
         self.tradable(name, order.side, order.flags.reduce_only(), lots)
     }
 
     #[inline(always)]
     fn taker_tradable(&self, taker: &Taker, left: Lots) -> Result<Lots, RemoveReason> {
-        let name = (taker.stake, taker.order.map(|it| it.client_id));
-        self.tradable(name, taker.side, taker.reduce_only, left - taker.kept())
+        let name = ((taker.account, taker.market), taker.stake, taker.order.map(|it| it.client_id));
+        // A liquidation is for no more than its position, which need not be loaded to tell.
+        self.tradable(name, taker.side, taker.reduce_only && !taker.may_wait, left - taker.kept())
     }
 
     /// What a party may trade without a trusted mark: on a stale one, what shrinks its position.

@@ -2,6 +2,7 @@
 //!
 //! Every check comes before the first change, so a rejected operation leaves no trace.
 
+mod abreast;
 mod accepting;
 mod actions;
 mod activation;
@@ -12,15 +13,19 @@ mod capacity;
 mod close;
 mod controls;
 mod debt;
+mod deleveraging;
 mod depth;
 mod direct;
+mod doomed_turns;
 mod dooms;
 mod entry;
 mod family_caps;
+mod firm_limits;
 mod fund;
 mod funding;
 mod funds;
 mod holding;
+mod in_shard;
 mod isolated;
 mod ledger;
 mod leftovers;
@@ -28,6 +33,7 @@ mod liquidation;
 mod loss_limit;
 mod matcher;
 mod matching;
+mod missed_marks;
 mod modify;
 mod names;
 mod orders;
@@ -39,28 +45,36 @@ mod quote;
 mod rate;
 mod rations;
 mod rebooking;
+mod reckoning;
+mod removing;
 mod rungs;
 mod settlement;
 mod staged;
 mod step_back;
 mod sweep;
+mod takeovers;
 mod takers;
 mod trade;
 mod trigger_turns;
 mod triggers;
+mod trimming;
 mod turns;
 mod unwind;
 mod waterfall;
+mod whole;
 
+pub use abreast::{Listener, Telling};
 pub use piece::Finishing;
 pub use rebooking::Rebooking;
 pub use rungs::Rungs;
 pub use staged::{Accepting, At};
 pub(crate) use trade::Doubts;
 pub use turns::Turns;
+pub(crate) use whole::Takers;
 
 use crate::state::AccountShard;
-use crate::{Engine, Output};
+use crate::{Engine, Outcome, Output};
+use accepting::{Acceptor, Stop};
 use kestrel_types::*;
 
 impl Engine {
@@ -69,54 +83,71 @@ impl Engine {
     /// `NotPermitted` here, and prices count as those of key 0.
     #[inline]
     pub(crate) fn apply(&mut self, account: AccountId, op: &Op, out: &mut Output) {
-        if !self.apply_plainly(account, op, out) {
-            self.apply_in_full(account, op, out);
+        if self.apply_plainly(account, op, out).is_none() {
+            self.apply_in_full(account, op, Takers::Trade, out);
         }
     }
 
     /// The same, for an operation that [`Self::apply_plainly`] has declined.
-    pub(crate) fn apply_in_full(&mut self, account: AccountId, op: &Op, out: &mut Output) {
+    pub(crate) fn apply_in_full(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        takers: Takers,
+        out: &mut Output,
+    ) -> Outcome {
         self.make_way(account, op, out);
         let stakes = self.shards[account].stakes.len();
-        if let Err(reason) = self.run(account, op, out) {
-            self.shards[account].reject(account, op, reason, out);
-        }
+        let outcome = self
+            .run(account, op, takers, out)
+            .unwrap_or_else(|stop| self.shards[account].reject(account, op, stop.reason(), out));
         self.return_vacated();
         if self.shards[account].stakes.len() > stakes {
             self.shards[account].drop_new_stake_if_unused();
         }
+        outcome
     }
 
     #[inline]
-    fn run(&mut self, account: AccountId, op: &Op, out: &mut Output) -> Result<(), Reject> {
+    fn run(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        takers: Takers,
+        out: &mut Output,
+    ) -> Result<Outcome, Stop> {
         self.check_account(account)?;
+        let mut whole = self.accepting(op, takers);
         match op {
             Op::Place { order, extras } => {
-                self.count_op(account)?;
-                self.place(account, order, extras, out)
+                whole.count_op(account)?;
+                whole.place(account, order, extras, out)
             }
-            Op::Cancel(order) => {
-                self.cancel(account, order, out);
-                Ok(())
-            }
+            Op::Cancel(name) => whole.cancel(account, name, out),
             Op::Replace { order, price, lots } => {
-                self.count_op(account)?;
-                self.replace(account, order, (*price, *lots), false, out)
+                whole.count_op(account)?;
+                whole.replace(account, order, (*price, *lots), out)
             }
             Op::Modify(modify) => {
-                self.count_op(account)?;
-                self.modify(account, modify, out)
+                whole.count_op(account)?;
+                whole.modify(account, modify, out)
             }
             Op::Supersede(modify) => {
-                self.count_op(account)?;
-                self.supersede(account, modify, out)
+                whole.count_op(account)?;
+                whole.supersede(account, modify, out)
             }
+            Op::Quote(ladder) => whole.quote_ladder(account, ladder, out),
+            _ => Ok(self.run_other(account, op, out).map(|()| Outcome::Done)?),
+        }
+    }
+
+    fn run_other(&mut self, account: AccountId, op: &Op, out: &mut Output) -> Result<(), Reject> {
+        match op {
             Op::Bracket(orders) => {
                 self.count_op(account)?;
                 self.add_bracket(account, **orders, out)
             }
             Op::CancelAll { market } => self.cancel_all(account, *market, out),
-            Op::Quote(ladder) => self.quote_ladder(account, ladder, out),
             Op::Protect { market, protection } => {
                 self.protect(account, *market, protection.as_deref().copied(), out)
             }
@@ -124,11 +155,13 @@ impl Engine {
             Op::SetLeverage { market, leverage, mode } => {
                 self.count_op(account)?;
                 self.controls.check_milder(account, AccountStatus::Frozen)?;
+                self.controls.check_unblocked(account)?;
                 self.set_leverage(account, *market, *leverage, *mode, out)
             }
             Op::AdjustIsolated { market, amount } => {
                 self.count_op(account)?;
                 self.controls.check_milder(account, AccountStatus::Frozen)?;
+                self.controls.check_unblocked(account)?;
                 self.adjust_isolated(account, *market, **amount, out)
             }
             Op::Withdraw(amount) => {
@@ -139,20 +172,7 @@ impl Engine {
                 self.quote_prices(KeyId(0), prices, out).map(|()| self.answer_moves(out))
             }
             Op::Admin(admin) => self.administer(account, admin, out),
-            Op::AddKey(_)
-            | Op::RevokeKey(_)
-            | Op::Call(_)
-            | Op::Move(_)
-            | Op::SetViewer { .. }
-            | Op::CancelOnDisconnect(_)
-            | Op::Disconnect { .. }
-            | Op::Manage { .. }
-            | Op::Grant { .. }
-            | Op::ReserveMemory { .. }
-            | Op::Permit { .. }
-            | Op::OpenSubAccount(_)
-            | Op::ApproveAgent(_)
-            | Op::ExpireCall { .. } => Err(Reject::NotPermitted),
+            _ => Err(Reject::NotPermitted),
         }
     }
 
@@ -173,12 +193,13 @@ impl Engine {
 
 impl AccountShard {
     #[cold]
-    fn reject(&self, account: AccountId, op: &Op, reason: Reject, out: &mut Output) {
+    fn reject(&self, account: AccountId, op: &Op, reason: Reject, out: &mut Output) -> Outcome {
         let client_id = match op {
             Op::Place { order, .. } => Some(order.client_id),
             _ => (op.target().and_then(|name| self.find_order(account, name)))
                 .map(|slot| self.orders.get(slot).client_id),
         };
         out.events.push((account, Event::Rejected { client_id, reason }));
+        Outcome::Rejected(reason)
     }
 }

@@ -1,67 +1,34 @@
-//! Replaces that state the whole order, and only ever add liquidity.
+//! Putting a new order in the place of another.
 
+use super::accepting::{Acceptor, Stop};
 use super::entry::Incoming;
-use super::orders::keeps_place;
+use super::whole::Whole;
 use crate::limits::check;
 use crate::state::{AccountShard, LiveBracket, StakeId};
-use crate::{Engine, Output};
+use crate::{Engine, Outcome, Output};
 use kestrel_book::Slot;
 use kestrel_types::*;
 
-impl Engine {
-    pub(super) fn modify(
-        &mut self,
-        account: AccountId,
-        modify: &Modify,
-        out: &mut Output,
-    ) -> Result<(), Reject> {
-        let Order { price, lots, .. } = modify.order;
-        if let Some(slot) = self.find_order(account, &modify.name) {
-            let (live, extras) = (self.books.get(slot), self.extras_of(slot));
-            check(modify.fits(&live.order(), &extras), Reject::SettingOutOfRange)?;
-            self.check_only_adds(modify, keeps_place(&live, price, lots))?;
-        }
-        self.replace(account, &modify.name, (price, lots), true, out)
-    }
-
-    fn check_only_adds(&mut self, modify: &Modify, keeps_place: bool) -> Result<(), Reject> {
-        let Order { market, side, price, .. } = modify.order;
-        if modify.extras.trigger.is_some() {
-            return Ok(());
-        }
-        // It would be held, and could then trade at its turn.
-        let crosses = match self.held.is_allowed && self.market_row(market).risk.holds_takers {
-            true => self.books.crossed(market, side, price).is_some(),
-            false => self.would_trade(&modify.order),
-        };
-        check(!crosses, Reject::WouldCross)?;
-        // Entry would take the order out of its place, and then remove it.
-        check(keeps_place || self.within_band(&modify.order) == price, Reject::PriceOutOfRange)
-    }
-
+impl Whole<'_> {
     pub(super) fn supersede(
         &mut self,
         account: AccountId,
         modify: &Modify,
         out: &mut Output,
-    ) -> Result<(), Reject> {
+    ) -> Result<Outcome, Stop> {
         match self.shards[account].superseded_by(account, modify) {
-            Some(slot) => self.place_instead(slot, modify, out),
+            Some(slot) => self.place_instead(slot, modify, out).map(|()| Outcome::Done),
             None => self.modify(account, modify, out),
         }
     }
 
-    fn place_instead(
-        &mut self,
-        slot: Slot,
-        modify: &Modify,
-        out: &mut Output,
-    ) -> Result<(), Reject> {
+    fn place_instead(&mut self, slot: Slot, modify: &Modify, out: &mut Output) -> Result<(), Stop> {
         let old = self.books.get(slot);
         let (account, order) = (old.account, Order { tif: old.flags.tif(), ..modify.order });
         let tag = modify.extras.tag.or(self.extras_of(slot).tag);
         let extras = OrderExtras { tag, ..modify.extras };
-        self.check_only_adds(modify, false)?;
+        let crosses = self.modify_crosses(modify)?;
+        self.check_only_adds(account, modify, crosses, false)?;
         self.shard(account).check_replace(account, &order)?;
         if let Some(Trigger::Stop(level) | Trigger::TakeProfit(level)) = extras.trigger {
             self.market_row(order.market).check_price(level)?;
@@ -77,12 +44,15 @@ impl Engine {
         check(is_free, Reject::DuplicateClientId)?;
         let new = Incoming::new(account, StakeId(old.group), &order, &extras);
         let placed = |order_id| Event::Placed { order, order_id, extras: Some(extras.into()) };
-        self.enter(&Incoming { replaces: Some(slot), ..new }, placed, out)?;
+        let incoming = &Incoming { replaces: Some(slot), ..new };
+        self.enter(incoming, Some((slot, &old)), true, placed, out)?;
         out.removed_live(&old, RemoveReason::Superseded);
         self.shard_mut(account).rename_in_brackets(&old, order.client_id);
         Ok(())
     }
+}
 
+impl Engine {
     /// Gives an order's place in its bracket to an `heir`. The one is about to be cancelled, and the other placed.
     pub fn hand_bracket_on(&mut self, account: AccountId, name: &OrderRef, heir: &Order) {
         let Some(slot) = self.find_order(account, name) else { return };

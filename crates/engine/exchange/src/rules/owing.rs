@@ -3,7 +3,7 @@
 //! What one owes counts against it wherever money could leave by its own choice, as a loss in doubt
 //! does. It never makes the account fail.
 
-use crate::state::{ALL_MARKETS, Common, Pool};
+use crate::state::{ALL_MARKETS, Common, Deal, Party, Phase, Pool, StakeId};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -31,6 +31,45 @@ impl Engine {
     pub fn add_owed(&mut self, account: AccountId, amount: Atoms) {
         let owed = self.owed(account) + amount;
         self.owed.set((account, ALL_MARKETS), (owed > Atoms::ZERO).then_some(owed));
+    }
+
+    /// An account that owes may not add risk, nor give money away. Such orders would only hold its money and block
+    /// the book.
+    pub(super) fn pull_debtors_orders(&mut self, out: &mut Output) {
+        if !self.rules.pulls_debtors_quotes() {
+            return;
+        }
+        for account in Vec::from_iter(self.owing().map(|it| it.0)) {
+            for stake in self.shards[account].stakes_with_orders(account) {
+                for side in [Side::Buy, Side::Sell] {
+                    let quoted = Lots(self.slot(stake).stake.open[side as usize] as u64);
+                    if quoted > self.position(stake).closable(side) {
+                        self.doom_quotes_on(stake, &[side], RemoveReason::MarginShort);
+                    }
+                    self.remove_costly_exits(stake, side, out);
+                }
+            }
+        }
+    }
+
+    fn remove_costly_exits(&mut self, stake: StakeId, side: Side, out: &mut Output) {
+        let ((account, market), closable) =
+            (self.key_of(stake), self.position(stake).closable(side));
+        if closable == Lots::ZERO || !self.is_trusted(market) {
+            return;
+        }
+        let (fee, owed) = (self.fee_rates(account, market).maker, self.owed(account));
+        for slot in Vec::from_iter(self.reducing(stake, side)) {
+            let exit = &self.books.get(slot);
+            let deal = &Deal::with(exit, exit.lots.min(closable));
+            let is_in_book = !exit.flags.is_hidden() && self.doom_of(exit).is_none();
+            if is_in_book
+                && self.gives_too_much_away(&Party::maker(exit, None, fee, deal.lots), deal, owed)
+                && self.block.work.take(Phase::Removals)
+            {
+                self.evict(slot, RemoveReason::MarginShort, out);
+            }
+        }
     }
 
     /// Takes up to so much of what an account owes, as far as it is withdrawable. Says how much.

@@ -43,6 +43,7 @@ impl<'a> Finishing<'a> {
             let filled = filled_so_far(&order.order(), order.filled, None);
             accepted.declined.extend(filled.map(|it| (at as usize, it)));
         }
+        debug_assert!(accepted.begun_ladders.is_empty(), "each parked operation has run");
         accepted.unconfirmed.clear();
         accepted.cancels.clear();
         accepted.declined.sort_unstable_by_key(|it| it.0);
@@ -52,14 +53,14 @@ impl<'a> Finishing<'a> {
 
 impl Engine {
     /// Begins a piece of requests that use up so many order ids, unless it must run on the whole engine. None of its
-    /// operations may trade, or change what another account's checks see.
+    /// operations may trade, or change what another account's checks see. Each shard has one foresight, in their order.
     pub fn begin_piece<'a>(
         &mut self,
         ids: u64,
         foresights: impl Iterator<Item = &'a Foresight>,
     ) -> bool {
         let may_trade = |it: &Market| it.status == MarketStatus::Open && !it.risk.holds_takers;
-        if !self.rules.numbers_by_place()
+        if !self.rules.has_fast_paths()
             || self.block.is_waterfall_due
             || !self.block.in_vain.is_empty()
             || self.order_count as u64 + ids >= ORDERS_MAX as u64
@@ -71,8 +72,10 @@ impl Engine {
         {
             return false;
         }
-        let sweepers =
-            foresights.flat_map(Foresight::sweepers).filter(|it| self.account_ids.has(**it));
+        let foresights = SmallVec::<[_; SHARDS]>::from_iter(foresights);
+        self.set_fences(&foresights);
+        let sweepers = foresights.iter().flat_map(|it| it.sweepers());
+        let sweepers = sweepers.filter(|it| self.account_ids.has(**it));
         let sweepers: std::collections::BTreeSet<_> = sweepers.copied().collect();
         let open =
             sweepers.into_iter().map(|it| u64::from(self.shards[it].accounts[it].open_orders));
@@ -89,19 +92,20 @@ impl Engine {
     /// The tasks of the first stage, by shard.
     pub fn acceptors(&mut self) -> impl Iterator<Item = Accepting<'_>> {
         let (common, terms) = (&self.common, self.piece.terms);
-        let Piece { shards: accepted, commands, .. } = &mut *self.piece;
+        let Piece { shards: accepted, commands, fences, .. } = &mut *self.piece;
         let shards =
             self.shards.all_mut().iter_mut().zip(accepted.iter_mut().zip(commands.iter_mut()));
-        shards.map(move |(own, left)| Accepting::new(Shard::new(own, common), left, terms))
+        let known = (terms, &fences[..]);
+        shards.map(move |(own, left)| Accepting::new(Shard::new(own, common), left, known))
     }
 
     /// An account's shard again, for what follows a parked operation. All that must run in log order.
     #[inline(always)]
     pub fn resume(&mut self, account: AccountId) -> Accepting<'_> {
-        let Piece { shards, resumed, terms, ungathered, .. } = &mut *self.piece;
+        let Piece { shards, resumed, terms, fences, ungathered, .. } = &mut *self.piece;
         *ungathered |= 1 << ShardId::of(account).index();
         let shard = Shard::new(&mut self.shards[account], &self.common);
-        Accepting::new(shard, (&mut shards[account], resumed), *terms)
+        Accepting::new(shard, (&mut shards[account], resumed), (*terms, fences))
     }
 
     /// How often a parked operation has had the books filed before its piece's end. It differs between replicas.
@@ -124,9 +128,11 @@ impl Engine {
         if op.scope() != Scope::Account
             || reserve.is_some_and(|it| !debit.is_some_and(|debit| is_ample(debit + it.margin)))
         {
-            self.file_before(at, outs);
+            // A mass quote may have made its first changes.
+            let last_id = OrderId(at.last_id.0 + op.order_ids());
+            self.file_before(At { place: at.place + 1, last_id }, outs);
             self.piece.early_filings += 1;
-            self.piece.terms.filed = OrderId(at.last_id.0 + op.order_ids());
+            self.piece.terms.filed = last_id;
             self.piece.shards[account].unconfirmed.remove(&account);
         }
         self.venue.last_order = at.last_id;
@@ -134,8 +140,15 @@ impl Engine {
 
     /// Files all that is left, and makes the first stage's events final.
     pub fn file_piece(&mut self, outs: &mut Sharded<Output>) {
+        let _stage = kestrel_workers::path::stage("file");
         self.file_before(At { place: At::END, last_id: self.piece.end }, outs);
-        let Piece { commands, groups, end, .. } = &mut *self.piece;
+        for shard in ShardId::all() {
+            while let Some(id) = self.piece.shards[shard].shrunk.pop() {
+                self.note_shrunk(id);
+            }
+        }
+        let Piece { shards, had_refusable, commands, groups, end, .. } = &mut *self.piece;
+        *had_refusable |= shards.iter().any(|it| !it.unconfirmed.is_empty());
         commands.iter_mut().flat_map(|it| &mut it.0).for_each(Vec::clear);
         groups.iter_mut().for_each(|it| it.done = None);
         self.common.venue.last_order = *end;
@@ -256,7 +269,8 @@ impl Engine {
     #[inline(always)]
     fn settle_crossing(&mut self, crossing: &Crossing, is_last: bool, outs: &mut Sharded<Output>) {
         let Crossing { command, order: now, is_refused } = crossing;
-        let (slot, order) = (command.slot, &Resting { lots: command.lots, ..*now });
+        let lots = if now.lots == Lots::ZERO { command.lots } else { now.lots };
+        let (slot, order) = (command.slot, &Resting { lots, ..*now });
         match now.lots {
             Lots::ZERO => {}
             _ if is_last && !is_refused => self.piece.shards[order].crossed.push(slot),

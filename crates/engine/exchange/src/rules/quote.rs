@@ -1,73 +1,103 @@
 //! A mass quote: the cancels, replaces and places that turn a stake's ladder into another.
 
+use super::accepting::{Acceptor, Stop};
+use super::whole::Whole;
 use crate::limits::*;
-use crate::state::{Reads, Shard, ShardMut};
-use crate::{Engine, Output};
+use crate::state::{Plan, ShardMut};
+use crate::{Outcome, Output};
 use kestrel_book::{Hash, Resting};
 use kestrel_types::*;
 
-impl Engine {
+/// What makes a mass quote's changes.
+pub(super) trait Quoter: Acceptor {
+    /// Readies it for a change. False if it may make no more.
+    fn begin_change(&mut self, account: AccountId, change: &Op, out: &mut Output) -> bool;
+    /// The last order id so far.
+    fn last_id(&self) -> OrderId;
+    /// Ends a change that uses up so many ids after this one.
+    fn end_change(&mut self, before: OrderId, ids: u64);
+
+    /// Makes the changes that are left. If one is undecided, the plan can go on from there.
+    #[inline(always)]
+    fn follow(
+        &mut self,
+        account: AccountId,
+        plan: &mut Plan,
+        out: &mut Output,
+    ) -> Result<Outcome, Stop> {
+        while let Some(change) = plan.changes.get(plan.done)
+            && self.begin_change(account, change, out)
+        {
+            let before = self.last_id();
+            let result = match change {
+                Op::Place { order, .. } => self.place(account, order, &None, out),
+                Op::Replace { order, price, lots } => {
+                    self.replace(account, order, (*price, *lots), out)
+                }
+                Op::Cancel(name) => self.cancel(account, name, out),
+                _ => unreachable!("a plan has nothing else"),
+            };
+            let outcome = match result {
+                Ok(outcome) => outcome,
+                Err(Stop::Rejected(reason)) => {
+                    self.own(account).reject_in_ladder(account, change, reason, out)
+                }
+                Err(Stop::Undecided) => return Err(Stop::Undecided),
+            };
+            plan.outcome = plan.outcome.then(outcome);
+            self.end_change(before, u64::from(plan.done >= plan.additions_from));
+            plan.done += 1;
+        }
+        Ok(plan.outcome)
+    }
+}
+
+impl Whole<'_> {
     pub(super) fn quote_ladder(
         &mut self,
         account: AccountId,
         ladder: &Ladder,
         out: &mut Output,
-    ) -> Result<(), Reject> {
-        let mut work = 0;
-        let plan = self.shard_mut(account).plan_ladder(account, ladder, &mut work);
-        (0..work).for_each(|_| _ = self.spend_work());
-        let plan = plan?;
-        out.events.push((account, plan.result()));
-        for (at, change) in plan.changes.iter().enumerate() {
-            if !self.spend_work() {
-                break;
+    ) -> Result<Outcome, Stop> {
+        let mut plan = match self.piece.shards[account].begun_ladders.remove(&account) {
+            Some((plan, last_id)) => {
+                self.venue.last_order = last_id;
+                plan
             }
-            let before = self.venue.last_order;
+            None => {
+                let mut work = 0;
+                let plan = self.shard_mut(account).begin_ladder(account, ladder, &mut work, out);
+                (0..work).for_each(|_| _ = self.spend_work());
+                plan?
+            }
+        };
+        self.follow(account, &mut plan, out)
+    }
+}
+
+impl Quoter for Whole<'_> {
+    #[inline(always)]
+    fn begin_change(&mut self, account: AccountId, change: &Op, out: &mut Output) -> bool {
+        let may_go_on = self.spend_work();
+        if may_go_on {
             self.make_way(account, change, out);
-            if let Err(reason) = self.change_order(account, change, out) {
-                self.shard(account).reject_in_ladder(account, change, reason, out);
-            }
-            self.return_vacated();
-            self.use_up_ids(before, u64::from(at >= plan.additions_from));
         }
-        Ok(())
+        may_go_on
     }
 
-    fn change_order(
-        &mut self,
-        account: AccountId,
-        op: &Op,
-        out: &mut Output,
-    ) -> Result<(), Reject> {
-        match op {
-            Op::Place { order, extras } => self.place(account, order, extras, out),
-            Op::Replace { order, price, lots } => {
-                self.replace(account, order, (*price, *lots), false, out)
-            }
-            Op::Cancel(order) => {
-                self.cancel(account, order, out);
-                Ok(())
-            }
-            _ => unreachable!("a plan has nothing else"),
-        }
+    #[inline(always)]
+    fn last_id(&self) -> OrderId {
+        self.venue.last_order
+    }
+
+    #[inline(always)]
+    fn end_change(&mut self, before: OrderId, ids: u64) {
+        self.return_vacated();
+        self.use_up_ids(before, ids);
     }
 }
 
-pub(super) struct Plan {
-    /// How many orders stay as they are.
-    kept: u16,
-    pub changes: Vec<Op>,
-    /// The changes before this one free margin, and each of the others uses up an order id.
-    pub additions_from: usize,
-}
-
-impl Plan {
-    pub fn result(&self) -> Event {
-        Event::Quoted { kept: self.kept, changes: self.changes.len() as u16 }
-    }
-}
-
-fn plan(ladder: &Ladder, old: &[Resting]) -> Plan {
+fn plan(ladder: &Ladder, old: &[Resting], rules: Rules) -> Plan {
     let sides = [(Side::Buy, &ladder.bids), (Side::Sell, &ladder.asks)];
     let mut heirs = sides.map(|(_, levels)| vec![None; levels.len()]);
     let (mut changes, mut taken) = (Vec::new(), Vec::new());
@@ -84,7 +114,11 @@ fn plan(ladder: &Ladder, old: &[Resting]) -> Plan {
         }
     }
     taken.sort_unstable();
-    let ids = (ladder.first_id.0..).map(ClientOrderId);
+    let next = |id: &ClientOrderId| {
+        let numbered = id.next_numbered().filter(|_| rules.names_orders_across_accounts());
+        numbered.or(id.0.checked_add(1).map(ClientOrderId))
+    };
+    let ids = std::iter::successors(Some(ladder.first_id), next);
     let mut ids = ids.filter(|id| taken.binary_search(id).is_err());
     let (mut kept, mut additions) = (0, Vec::new());
     for ((side, levels), heirs) in sides.into_iter().zip(heirs) {
@@ -107,16 +141,18 @@ fn plan(ladder: &Ladder, old: &[Resting]) -> Plan {
     }
     let additions_from = changes.len();
     changes.append(&mut additions);
-    Plan { kept, changes, additions_from }
+    Plan { kept, changes, additions_from, done: 0, outcome: Outcome::Done }
 }
 
 impl ShardMut<'_> {
-    /// Counts and checks a mass quote. `work` is what the look at the account's orders costs a program.
-    pub(super) fn plan_ladder(
+    /// Counts and checks a mass quote, and emits its result. `work` is what the look at the account's orders costs
+    /// a program.
+    pub(super) fn begin_ladder(
         &mut self,
         account: AccountId,
         ladder: &Ladder,
         work: &mut u32,
+        out: &mut Output,
     ) -> Result<Plan, Reject> {
         let levels = ladder.levels();
         self.count_ladder(account, ladder)?;
@@ -130,12 +166,14 @@ impl ShardMut<'_> {
         if levels > 0 || !self.common.rules.empties_ladders_of_all_quotes() {
             quotes.retain(|it| it.flags.tif() == TimeInForce::PostOnly);
         }
-        let plan = plan(ladder, &quotes);
+        let plan = plan(ladder, &quotes, self.common.rules);
         for change in &plan.changes[plan.additions_from..] {
             if let Op::Place { order, .. } = change {
                 self.orders.expect_name(Hash::of_order(account, order.client_id));
             }
         }
+        let changes = plan.changes.len() as u16;
+        out.events.push((account, Event::Quoted { kept: plan.kept, changes }));
         Ok(plan)
     }
 
@@ -161,19 +199,18 @@ impl ShardMut<'_> {
         orders.reverse();
         Ok(orders)
     }
-}
 
-impl<S: Reads> Shard<'_, S> {
-    pub(super) fn reject_in_ladder(
+    fn reject_in_ladder(
         &self,
         account: AccountId,
         change: &Op,
         reason: Reject,
         out: &mut Output,
-    ) {
-        self.reject(account, change, reason, out);
+    ) -> Outcome {
+        let outcome = self.reject(account, change, reason, out);
         if let (&Op::Place { order, .. }, None) = (change, self.common.action) {
             out.events.push((account, Event::Declined { order, extras: None, reason }));
         }
+        outcome
     }
 }

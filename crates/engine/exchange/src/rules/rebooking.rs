@@ -1,4 +1,4 @@
-//! Booking an account's fills in the order in which it is told of them. See `docs/traders/rules.md`.
+//! Booking an account's fills in the order in which it is told of them, as rules 5 and 6 do.
 //!
 //! A held order's fills go into an answer that may be ahead of earlier fills. The order decides only
 //! how a position's gain is split between what is realised and what is not.

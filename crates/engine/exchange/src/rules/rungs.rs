@@ -30,7 +30,8 @@ impl Engine {
     /// Call it before a program's batch, or its part after a cancel-all. It goes by the market of the last quote.
     pub fn expect_batch(&mut self, account: AccountId, ops: &[Op]) -> Rungs {
         self.lazy.began_after.get_or_insert(self.common.venue.last_order);
-        let last = ops.iter().rev().take_while(|_| self.lazy.is_in_use()).find_map(plain_quote);
+        let is_in_use = self.lazy.is_in_use() && self.rules.has_fast_paths();
+        let last = ops.iter().rev().take_while(|_| is_in_use).find_map(plain_quote);
         let Some(&Order { market, .. }) = last else { return Rungs::default() };
         self.draw_frontiers(market);
         let rungs = Rungs { market, frontiers: self.lazy.frontiers(market) };

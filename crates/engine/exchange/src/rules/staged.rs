@@ -1,16 +1,18 @@
 //! The first stage: each shard [accepts](super::accepting) its accounts' operations, and leaves commands for the books.
 //!
-//! A post-only order or a modify is *unconfirmed* until its book has seen it. Its account goes on meanwhile, as long
-//! as each result would be the same either way. At the first that might not be, the account is *parked*: that
-//! operation must run on the whole engine before the account can go on.
+//! The [fences](Fences) tell of most orders whether they cross. Any other post-only order or modify is
+//! *unconfirmed* until its book has seen it. Its account goes on meanwhile, as long as each result would be the same
+//! either way. At the first that might not be, the account is *parked*: that operation must run on the whole engine
+//! before the account can go on.
 
-use super::accepting::{Acceptor, BookSide, Route, Stop, Stored, decided};
+use super::accepting::{Acceptor, Crosses, Entering, Route, Stop, Stored, decided};
 use super::entry::Incoming;
-use super::quote::Plan;
-use crate::limits::check;
+use super::in_shard::{BookSide, InShard};
+use super::quote::Quoter;
+use crate::limits::QUOTE_LOOKS;
 use crate::state::*;
-use crate::{LookAhead, Output};
-use kestrel_book::{Command, Filing, LevelKey, Resting, Slot, group_of, prefetch_to_write};
+use crate::{LookAhead, Outcome, Output};
+use kestrel_book::{Command, Filing, LevelKey, Resting, group_of, prefetch_to_write};
 use kestrel_types::*;
 use smallvec::SmallVec;
 
@@ -32,6 +34,7 @@ struct Staged<'a> {
     accepted: &'a mut Accepted,
     commands: &'a mut Commands,
     terms: PieceTerms,
+    fences: &'a [Fences],
     place: u32,
 }
 
@@ -53,13 +56,39 @@ impl Staged<'_> {
 }
 
 impl BookSide for Staged<'_> {
-    const IS_DIRECT: bool = false;
+    const HOLDS_TAKERS: bool = true;
 
     #[inline(always)]
-    fn takes(&self, shard: &ShardMut, incoming: &Incoming) -> bool {
-        !incoming.waits_for_entries(shard.common.rules)
-            || shard.is_held_in_any_book(incoming)
-            || !shard.may_have_held_entry(incoming, [self.terms.unheld, self.terms.filed])
+    fn crosses(&self, market: MarketId, side: Side, price: Ticks) -> Crosses {
+        let fences = self.fences.get(usize::from(market.0)).unwrap_or(&Fences::NONE);
+        if fences.surely_rests(side, price) {
+            Crosses::No
+        } else if fences.surely_crosses(side, price) {
+            Crosses::Yes
+        } else {
+            Crosses::Unknown
+        }
+    }
+
+    #[inline(always)]
+    fn takes(&self, _: &Incoming) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn takes_change_of(&self, _: &ShardMut, _: &Resting) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn may_have_held_entry(&self, shard: &ShardMut, exit: &Incoming) -> bool {
+        shard.may_have_held_entry(exit, [self.terms.unheld, self.terms.filed])
+    }
+
+    /// A piece begins only if there is room for all of it.
+    #[inline(always)]
+    fn has_room_in_table(&self) -> bool {
+        true
     }
 
     #[inline(always)]
@@ -68,8 +97,10 @@ impl BookSide for Staged<'_> {
     }
 
     #[inline(always)]
-    fn is_unfiled(&self, order: &Resting) -> bool {
-        order.id > self.terms.filed && !order.flags.is_hidden()
+    fn may_cross_yet(&self, order: &Resting) -> bool {
+        order.id > self.terms.filed
+            && !order.flags.is_hidden()
+            && self.crosses(order.market, order.side, order.price) != Crosses::No
     }
 
     #[inline(always)]
@@ -77,14 +108,13 @@ impl BookSide for Staged<'_> {
         &mut self,
         shard: &mut ShardMut,
         (slot, new): Stored,
-        old: Option<Stored>,
-        route: Route,
+        &Entering { incoming, old, route, .. }: &Entering,
         result_at: usize,
     ) {
         self.accepted.more_orders += 1;
         match route {
             Route::Book(rule) => self.send((slot, new), new.lots, Filing::Add(rule), result_at),
-            Route::Held(tag) => self.accepted.held.push(HeldOrder::new(slot, new, tag.copied())),
+            Route::Held => self.accepted.held.push(HeldOrder::new(slot, new, incoming.extras.tag)),
             Route::Trigger => self.note_trigger(shard, (slot, new), true),
         }
         if !route.may_refuse() {
@@ -113,25 +143,31 @@ impl BookSide for Staged<'_> {
         }
     }
 
+    fn note_cancel(&mut self, id: OrderId, name: &OrderRef, result_at: usize) {
+        self.accepted.cancels.insert(id, (result_at, name.clone()));
+    }
+
     fn shrink(&mut self, (slot, old): Stored, lots: Lots) {
         if !old.flags.is_hidden() {
             self.send((slot, old), old.lots - lots, Filing::Shrink, 0);
+        } else if old.flags.is_held() {
+            self.accepted.shrunk.push(old.id);
         }
     }
 }
 
 /// One shard, for the first stage of a piece.
-pub struct Accepting<'a>(Acceptor<'a, Staged<'a>>);
+pub struct Accepting<'a>(InShard<'a, Staged<'a>>);
 
 impl<'a> Accepting<'a> {
     pub(super) fn new(
         shard: ShardMut<'a>,
         (accepted, commands): (&'a mut Accepted, &'a mut Commands),
-        terms: PieceTerms,
+        (terms, fences): (PieceTerms, &'a [Fences]),
     ) -> Self {
-        Self(Acceptor {
+        Self(InShard {
             shard,
-            books: Staged { accepted, commands, terms, place: 0 },
+            books: Staged { accepted, commands, terms, fences, place: 0 },
             last_id: terms.filed,
         })
     }
@@ -171,8 +207,26 @@ impl<'a> Accepting<'a> {
         self.0.shard.common.account_ids.has(account)
     }
 
+    /// Counts an operation that will run after this stage and take at most `amount` of an account's margin, if that is
+    /// sure to be there. The account then goes on, for as long as no result could depend on it.
+    pub fn set_aside(&mut self, account: AccountId, amount: Atoms) -> bool {
+        let InShard { shard, books, .. } = &mut self.0;
+        let reserve = books.reserve(account).unwrap_or_default();
+        let (pool, margin) = (Pool::Cross(account), reserve.margin + amount);
+        let is_sure = shard.common.account_ids.has(account)
+            && shard.has_ops_left(account)
+            && shard.collateral(pool) >= margin
+            && shard.surely_has_free(pool, margin);
+        if is_sure {
+            shard.note_ops(account, 1);
+            books.accepted.unconfirmed.insert(account, Reserve { margin, ..reserve });
+        }
+        is_sure
+    }
+
     /// Runs an operation of one of the shard's accounts, whose rights the caller has checked. Its events must keep
-    /// their places until the piece ends. False if it did nothing, and the account is parked.
+    /// their places until the piece ends. False if the account is parked. The operation has then done nothing, but
+    /// that a mass quote may have made its first changes, and goes on from there.
     #[inline(always)]
     pub fn accept(&mut self, account: AccountId, op: &Op, at: At, out: &mut Output) -> bool {
         let shard = &self.0.shard;
@@ -183,20 +237,28 @@ impl<'a> Accepting<'a> {
         let this = &mut self.0;
         (this.books.place, this.last_id) = (at.place, at.last_id);
         let result = match op {
-            Op::Place { order, extras } => this.run_place(account, order, extras, out),
-            Op::Cancel(name) => this.run_cancel(account, name, out),
-            Op::Replace { order, price, lots } => this.counted(account, Some(order), |it| {
-                it.run_replace(account, order, (*price, *lots), out)
-            }),
-            Op::Modify(modify) => {
-                this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
+            Op::Place { order, extras } => {
+                let result = this.run_place(account, order, extras, out);
+                this.count(account, result)
             }
-            Op::Supersede(modify) if this.shard.superseded_by(account, modify).is_none() => {
-                this.counted(account, Some(&modify.name), |it| it.run_modify(account, modify, out))
+            Op::Cancel(name) => this.run_cancel(account, name, out),
+            Op::Replace { order, price, lots } => {
+                let result = this.run_replace(account, order, (*price, *lots), out);
+                this.count(account, result)
+            }
+            Op::Supersede(modify) if this.shard.superseded_by(account, modify).is_some() => {
+                Err(Stop::Undecided)
+            }
+            Op::Modify(modify) | Op::Supersede(modify) => {
+                let result = this.run_modify(account, modify, out);
+                this.count(account, result)
             }
             Op::Quote(ladder) => this.run_quote(account, ladder, out),
             Op::CancelAll { market } => this.run_cancel_all(account, *market, out),
-            Op::SetDeadMan { at } => this.shard.set_dead_man(account, *at, out).map_err(Stop::from),
+            Op::SetDeadMan { at } => {
+                let set = this.shard.set_dead_man(account, *at, out);
+                set.map(|()| Outcome::Done).map_err(Stop::from)
+            }
             _ => Err(Stop::Undecided),
         };
         if let Err(Stop::Rejected(reason)) = result {
@@ -206,7 +268,7 @@ impl<'a> Accepting<'a> {
     }
 }
 
-impl Acceptor<'_, Staged<'_>> {
+impl InShard<'_, Staged<'_>> {
     /// Whether no doomed order is in an operation's way.
     #[inline(never)]
     fn avoids_dooms(&self, account: AccountId, op: &Op) -> bool {
@@ -225,23 +287,25 @@ impl Acceptor<'_, Staged<'_>> {
             && shard.find_named(account, order.client_id).into_iter().chain(tagged).all(is_alive)
     }
 
-    /// Runs something that counts as an operation, unless it is left undecided.
+    /// Succeeds if the rate limit allows an operation, which may name an order.
     #[inline(always)]
-    fn counted(
+    fn check_rate(&self, account: AccountId, name: Option<&OrderRef>) -> Result<(), Stop> {
+        if self.shard.has_ops_left(account) {
+            return Ok(());
+        }
+        // The rejection tells whether the order is live.
+        let live = name.and_then(|name| self.shard.find_order(account, name));
+        decided(live.is_none_or(|it| !self.is_unconfirmed(&self.shard.orders.get(it))))?;
+        Err(Reject::RateLimit.into())
+    }
+
+    /// Counts an operation towards that limit, unless it was left undecided.
+    #[inline(always)]
+    fn count(
         &mut self,
         account: AccountId,
-        name: Option<&OrderRef>,
-        run: impl FnOnce(&mut Self) -> Result<(), Stop>,
-    ) -> Result<(), Stop> {
-        let result = match check(self.shard.has_ops_left(account), Reject::RateLimit) {
-            Ok(()) => run(self),
-            // The rejection tells whether the order is live.
-            Err(reason) => {
-                let live = name.and_then(|name| self.shard.find_order(account, name));
-                decided(live.is_none_or(|it| !self.is_unconfirmed(&self.shard.orders.get(it))))
-                    .and(Err(reason.into()))
-            }
-        };
+        result: Result<Outcome, Stop>,
+    ) -> Result<Outcome, Stop> {
         self.shard.note_ops(account, u32::from(!matches!(result, Err(Stop::Undecided))));
         result
     }
@@ -253,19 +317,11 @@ impl Acceptor<'_, Staged<'_>> {
         order: &Order,
         extras: &Option<Box<OrderExtras>>,
         out: &mut Output,
-    ) -> Result<(), Stop> {
+    ) -> Result<Outcome, Stop> {
         // Looking for room among doomed exits counts towards the rate limit.
         decided(!order.reduce_only || self.shard.has_room_to_reduce(account, order))?;
-        self.counted(account, None, |it| it.place(account, order, extras, out))
-    }
-
-    #[inline(always)]
-    fn find(&self, account: AccountId, name: &OrderRef, out: &mut Output) -> Option<Slot> {
-        let found = self.shard.find_order(account, name);
-        if found.is_none() {
-            out.emit(account, || Event::Gone(name.clone()));
-        }
-        found
+        self.check_rate(account, None)?;
+        self.place(account, order, extras, out)
     }
 
     #[inline(never)]
@@ -274,24 +330,8 @@ impl Acceptor<'_, Staged<'_>> {
         account: AccountId,
         name: &OrderRef,
         out: &mut Output,
-    ) -> Result<(), Stop> {
-        let Some(slot) = self.find(account, name, out) else { return Ok(()) };
-        let order = &self.shard.orders.get(slot);
-        if self.is_unconfirmed(order) {
-            // A refused place only makes this cancel `Gone`. After a refused replace it would find another order.
-            decided(order.origin == order.id)?;
-            self.books.accepted.cancels.insert(order.id, (out.events.len(), name.clone()));
-        }
-        self.cancel((slot, order), out);
-        self.return_if_isolated(StakeId(order.group));
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn return_if_isolated(&mut self, stake: StakeId) {
-        if self.shard.stakes.is_isolated(stake) {
-            self.shard.return_if_idle(stake);
-        }
+    ) -> Result<Outcome, Stop> {
+        self.cancel(account, name, out)
     }
 
     #[inline(never)]
@@ -301,10 +341,9 @@ impl Acceptor<'_, Staged<'_>> {
         name: &OrderRef,
         to: (Ticks, Lots),
         out: &mut Output,
-    ) -> Result<(), Stop> {
-        let Some(slot) = self.find(account, name, out) else { return Ok(()) };
-        let old = &self.shard.orders.get(slot);
-        self.replace((slot, old), to, false, out)
+    ) -> Result<Outcome, Stop> {
+        self.check_rate(account, Some(name))?;
+        self.replace(account, name, to, out)
     }
 
     #[inline(never)]
@@ -313,13 +352,9 @@ impl Acceptor<'_, Staged<'_>> {
         account: AccountId,
         modify: &Modify,
         out: &mut Output,
-    ) -> Result<(), Stop> {
-        let Some(slot) = self.find(account, &modify.name, out) else { return Ok(()) };
-        let (old, Order { price, lots, .. }) = (&self.shard.orders.get(slot), modify.order);
-        decided(!self.is_unconfirmed(old))?;
-        check(modify.fits(&old.order(), &self.shard.extras_of(slot)), Reject::SettingOutOfRange)?;
-        // Its checks against the book come before all of a replace's.
-        self.replace((slot, old), (price, lots), true, out).or(Err(Stop::Undecided))
+    ) -> Result<Outcome, Stop> {
+        self.check_rate(account, Some(&modify.name))?;
+        self.modify(account, modify, out)
     }
 
     #[inline(never)]
@@ -328,86 +363,26 @@ impl Acceptor<'_, Staged<'_>> {
         account: AccountId,
         ladder: &Ladder,
         out: &mut Output,
-    ) -> Result<(), Stop> {
-        let stake = self.shard.find_stake(account, ladder.market);
-        let newest = stake.and_then(|stake| self.shard.stakes.orders(stake).last());
-        let is_new = |slot| self.shard.orders.get(slot).id > self.books.terms.filed;
-        decided(!newest.is_some_and(is_new) || self.books.reserve(account).is_none())?;
-        let ops = self.shard.ops_of(account);
-        let plan = self.shard.plan_ladder(account, ladder, &mut 0)?;
-        if !self.is_decided(account, ladder.market, stake, &plan) {
-            self.shard.accounts[account].ops = ops;
-            return Err(Stop::Undecided);
+    ) -> Result<Outcome, Stop> {
+        // The plan depends on which of the stake's orders are live.
+        decided(!self.may_have_unconfirmed(account, ladder.market))?;
+        let mut plan = self.shard.begin_ladder(account, ladder, &mut 0, out)?;
+        let result = self.follow(account, &mut plan, out);
+        if result.is_err() {
+            self.books.accepted.begun_ladders.insert(account, (plan, self.last_id));
         }
-        out.events.push((account, plan.result()));
-        for (at, change) in plan.changes.iter().enumerate() {
-            let last_id = OrderId(self.last_id.0 + u64::from(at >= plan.additions_from));
-            let result = match change {
-                Op::Place { order, .. } => self.place(account, order, &None, out),
-                Op::Replace { order, price, lots } => {
-                    self.run_replace(account, order, (*price, *lots), out)
-                }
-                Op::Cancel(name) => self.run_cancel(account, name, out),
-                _ => unreachable!("a plan has nothing else"),
-            };
-            match result {
-                Ok(()) => {}
-                Err(Stop::Rejected(reason)) => {
-                    self.shard.reject_in_ladder(account, change, reason, out)
-                }
-                Err(Stop::Undecided) => unreachable!("the whole plan was found to be decided"),
-            }
-            self.last_id = last_id;
-        }
-        Ok(())
+        result
     }
 
-    /// Whether no change of a plan will be left undecided. Margin is tightest after the last.
-    fn is_decided(
-        &mut self,
-        account: AccountId,
-        market: MarketId,
-        stake: Option<StakeId>,
-        plan: &Plan,
-    ) -> bool {
-        let (shard, common) = (&self.shard, self.shard.common);
-        let before =
-            stake.map_or(Reach { sides: [0; 2], leverage: 0 }, |it| shard.stakes.reach(it));
-        let (mut after, mut orders) = (before, shard.accounts[account].open_orders);
-        let named = |id| shard.find_named(account, id).map(|slot| shard.orders.get(slot));
-        let is_each_decided = plan.changes.iter().all(|change| {
-            let (old, new) = match *change {
-                Op::Place { order, .. }
-                    if named(order.client_id).is_some_and(|it| self.books.is_unfiled(&it)) =>
-                {
-                    return false;
-                }
-                Op::Place { order, .. } => (None, Some(order)),
-                Op::Replace { order: OrderRef::Id(id), lots, .. } => {
-                    named(id).map(|it| (it, Order { lots, ..it.order() })).unzip()
-                }
-                Op::Cancel(OrderRef::Id(id)) => (named(id), None),
-                _ => unreachable!("a plan has nothing else"),
-            };
-            let is_valid = |new: Order| {
-                shard.check_replace(account, &new).is_ok() && common.within_band(&new) == new.price
-            };
-            if !new.is_none_or(is_valid) || old.is_some_and(|old| old.flags.is_held()) {
-                return false;
-            }
-            orders = orders + u32::from(new.is_some()) - u32::from(old.is_some());
-            old.inspect(|old| after.sides[old.side as usize] -= old.lots.0 as i64);
-            new.inspect(|new| after.sides[new.side as usize] += new.lots.0 as i64);
-            true
-        });
-        if !is_each_decided {
-            return false;
-        }
-        let margin =
-            before.more_initial(common.market_row(market), before.exposure(), after.exposure());
-        stake.is_none_or(|it| !shard.stakes.is_isolated(it))
-            && orders <= common.limits_of(account).open_orders_max
-            && self.has_room((account, market), after.exposure(), margin)
+    fn may_have_unconfirmed(&self, account: AccountId, market: MarketId) -> bool {
+        let orders = &self.shard.orders;
+        let stake =
+            self.books.reserve(account).and_then(|_| self.shard.find_stake(account, market));
+        let last = stake.and_then(|stake| self.shard.stakes.orders(stake).last());
+        let newest = std::iter::successors(last, |&slot| orders.previous_in_group(slot));
+        let unfiled =
+            newest.map(|it| orders.get(it)).take_while(|it| it.id > self.books.terms.filed);
+        unfiled.enumerate().any(|(looks, it)| looks == QUOTE_LOOKS || self.books.may_cross_yet(&it))
     }
 
     #[inline(never)]
@@ -416,7 +391,7 @@ impl Acceptor<'_, Staged<'_>> {
         account: AccountId,
         market: Option<MarketId>,
         out: &mut Output,
-    ) -> Result<(), Stop> {
+    ) -> Result<Outcome, Stop> {
         let common = self.shard.common;
         let is_plain =
             self.books.reserve(account).is_none() && !common.block.swept.contains_key(&account);
@@ -434,7 +409,7 @@ impl Acceptor<'_, Staged<'_>> {
             self.shard.expect_sweeps(group, None);
             group.iter().for_each(|&stake| self.sweep(stake, out));
         }
-        Ok(())
+        Ok(Outcome::Done)
     }
 
     fn sweep(&mut self, stake: StakeId, out: &mut Output) {
@@ -451,5 +426,23 @@ impl Acceptor<'_, Staged<'_>> {
         if self.books.accepted.swept > before {
             self.return_if_isolated(stake);
         }
+    }
+}
+
+impl Quoter for InShard<'_, Staged<'_>> {
+    /// An account with doomed orders sends its mass quotes to the whole engine.
+    #[inline(always)]
+    fn begin_change(&mut self, _: AccountId, _: &Op, _: &mut Output) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn last_id(&self) -> OrderId {
+        self.last_id
+    }
+
+    #[inline(always)]
+    fn end_change(&mut self, before: OrderId, ids: u64) {
+        self.last_id = OrderId(before.0 + ids);
     }
 }

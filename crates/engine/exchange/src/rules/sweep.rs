@@ -92,8 +92,14 @@ impl Engine {
         }
     }
 
-    pub(super) fn fire_dead_men(&mut self, out: &mut Output) {
-        for (is_budgeted, account) in self.due_switches() {
+    /// Fires the dead-man switches of a close at `time` ahead of its turns, and so leaves none to the close itself.
+    pub fn fire_switches_due_by(&mut self, time: Millis, out: &mut Output) {
+        self.fire_dead_men(time.max(self.venue.time), out);
+        self.return_vacated();
+    }
+
+    pub(super) fn fire_dead_men(&mut self, now: Millis, out: &mut Output) {
+        for (is_budgeted, account) in self.due_switches(now) {
             if is_budgeted {
                 if self.block.work.is_spent(Phase::DeadMen) {
                     return;
@@ -108,8 +114,8 @@ impl Engine {
 
     /// In firing order, each with whether it draws on the budget. A trader's does no more than a cancel-all, which no
     /// budget holds back. But one customer can have many thousands of programs.
-    fn due_switches(&self) -> Vec<(bool, AccountId)> {
-        let until = (self.venue.time, AccountId(u32::MAX));
+    fn due_switches(&self, now: Millis) -> Vec<(bool, AccountId)> {
+        let until = (now, AccountId(u32::MAX));
         let due = self.shards.in_order(|it| it.dead_men.range(..=until)).map(|it| it.1);
         if !self.rules.shares_work_among_customers() {
             return due.take(Phase::DeadMen.share() as usize).map(|it| (true, it)).collect();

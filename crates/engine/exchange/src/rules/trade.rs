@@ -25,12 +25,14 @@ impl Engine {
         self.affords_with(Doubts::Counted, party, deal, open)
     }
 
-    /// Whether the market's limits would let the deal add to a position.
+    /// Whether the market's limits, and the firm's, would let the deal add to a position.
     #[inline(always)]
     pub(super) fn has_room_to_open(&self, party: &Party, deal: &Deal) -> bool {
         let market = self.market_row(deal.market);
-        // Open interest rises only with a fill that opens for both parties.
-        market.allows((self.position(party.stake).lots + party.bought(deal)).abs())
+        let size = (self.position(party.stake).lots + party.bought(deal)).abs();
+        market.allows(size)
+            && self.controls.firm_allows_position(self.key_of(party.stake).0, market, || size)
+            // Open interest rises only with a fill that opens for both parties.
             && (party.kind != FillKind::Taker || market.has_room_for(deal.lots))
     }
 
@@ -105,7 +107,12 @@ impl Engine {
     /// Whether a close costs more than a small spread, and more than its pool has beyond what may be
     /// `others`' money. The owner may know that the pool is lost, and be trading with a friend.
     #[cold]
-    fn gives_too_much_away(&mut self, party: &Party, deal: &Deal, others: Atoms) -> bool {
+    pub(super) fn gives_too_much_away(
+        &mut self,
+        party: &Party,
+        deal: &Deal,
+        others: Atoms,
+    ) -> bool {
         let market = self.market_row(deal.market);
         let (loss, fee) = (party.loss(deal, market), party.fee(deal, market));
         loss + fee > (fee + market.spread_in_doubt(deal.lots)).max(Atoms::ZERO)
@@ -215,7 +222,7 @@ impl Engine {
         }
     }
 
-    fn fill(&mut self, deal: &Deal, party: &Party, out: &mut Output) {
+    pub(super) fn fill(&mut self, deal: &Deal, party: &Party, out: &mut Output) {
         let fee = party.fee(deal, self.market_row(deal.market));
         let Deal { market, price, lots, .. } = *deal;
         let Party { stake, side, .. } = *party;

@@ -155,9 +155,13 @@ impl Engine {
                     false => this.make_due(slot),
                 }
             });
-            if next.is_none() || !self.rules.shares_work_among_customers() {
-                break;
+            let is_done = next.is_none() && !is_rationed;
+            if is_done || !self.rules.shares_work_among_customers() {
+                return;
             }
+        }
+        if self.rules.drops_no_stops() {
+            markets.into_iter().for_each(|market| self.note_missed_mark(market));
         }
     }
 

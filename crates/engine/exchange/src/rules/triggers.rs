@@ -44,10 +44,12 @@ impl Engine {
         let is_new = !extras.trigger.is_some_and(Firing::is_unfinished);
         self.block.is_firing_older = self.is_older_than_doubt(&waiting);
         let is_part = self.closes_a_part(incoming);
-        let is_forbidden = !self.controls.status(account).allows(incoming.order);
-        if let Some(reason) =
-            self.doom_of(&waiting).or(is_forbidden.then_some(RemoveReason::Operator))
-        {
+        let forbidden = self.controls.check_order(account, incoming.order, self.market_row(market));
+        let forbidden = forbidden.err().map(|reason| match reason {
+            Reject::AccountRestricted => RemoveReason::Operator,
+            _ => RemoveReason::Firm,
+        });
+        if let Some(reason) = self.doom_of(&waiting).or(forbidden) {
             self.evict(slot, reason, out);
         } else if let Err(reject) = match is_new {
             true => self.enter(incoming, triggered, out),

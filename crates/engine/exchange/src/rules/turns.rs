@@ -66,6 +66,11 @@ impl Turns {
             if self.turns.front().is_some_and(|it| it.held_as == *order_id))
     }
 
+    /// Whose turn is next.
+    pub fn next_account(&self) -> AccountId {
+        self.turns[0].stake.0
+    }
+
     /// The market of the next turn, and so of all its fills.
     pub fn next_market(&self) -> MarketId {
         self.turns[0].stake.1
@@ -76,9 +81,14 @@ impl Turns {
         Some([self.turns[0].heir?, self.turns[0].result.expect("only a place is rejected")])
     }
 
+    /// The next turn's order has this id from now on, or else its placing is rejected.
+    pub fn next_result(&self) -> Result<OrderId, Reject> {
+        self.turns[0].result
+    }
+
     /// Call it before each turn is taken. Now and then it loads a batch of later ones, and names their makers.
     #[inline(always)]
-    pub fn look_ahead(&self, rebooking: &Rebooking, expect: impl Fn(AccountId)) {
+    pub fn look_ahead(&self, rebooking: Option<&Rebooking>, expect: impl Fn(AccountId)) {
         if !self.left().is_multiple_of(BATCH) {
             return;
         }
@@ -94,7 +104,7 @@ impl Turns {
             for (account, event) in &self.out.events[std::mem::replace(&mut start, end)..end] {
                 if let (Event::Filled(fill), false) = (event, *account == taker) {
                     expect(*account);
-                    if !rebooking.is_in_order((*account, market)) {
+                    if rebooking.is_some_and(|it| !it.is_in_order((*account, market))) {
                         prefetch_all_of(&**fill);
                     }
                 }
@@ -102,21 +112,49 @@ impl Turns {
         }
     }
 
-    /// Puts out the next turn, and makes its order's result final. That must be the last event in `out`. Gives the
-    /// place there of the order's own `Removed` or `Declined`, if it has one.
+    /// Puts out the next turn. `placed` is its order's result, if that is yet to be told.
+    #[inline(always)]
+    pub fn take_turn_alone(&mut self, placed: Option<Event>, out: &mut Output) {
+        let result_at = placed.is_some().then_some(out.events.len());
+        out.events.extend(placed.map(|it| (self.turns[0].stake.0, it)));
+        let (result, own_end) = self.move_next(out);
+        match (result_at, result, own_end) {
+            (Some(at), ..) => make_final(&mut out.events, (at, own_end), result),
+            (None, Err(_), Some(at)) => {
+                if let Event::Declined { order, reason, .. } = out.events[at].1 {
+                    out.events[at].1 = removal(&order, RemoveReason::Rejected(reason));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Puts out the next turn as rules 5 and 6 do, and makes its order's result final. That must be the last event in
+    /// `out`. Gives the place there of the order's own `Removed` or `Declined`, if it has one.
     pub fn take_turn(&mut self, rebooking: &mut Rebooking, out: &mut Output) -> Option<usize> {
         if let Some(takers) = self.takers.take() {
             rebooking.begin_close(takers);
         }
+        let Turn { heir, stake, found, tick_value, ends, .. } = self.turns[0];
+        if ends[1] > self.taken[1] {
+            rebooking.begin_turn(stake, found, tick_value);
+        }
+        let result_at = out.events.len() - 1;
+        let (result, own_end) = self.move_next(out);
+        if heir.is_none() {
+            make_final(&mut out.events, (result_at, own_end), result);
+        }
+        own_end
+    }
+
+    /// Moves the next turn's events and trades. Gives its result, and the place of the event that ends its order.
+    #[inline(always)]
+    fn move_next(&mut self, out: &mut Output) -> (Result<OrderId, Reject>, Option<usize>) {
         if self.taken[0] == 0 {
             self.unplaced.iter_mut().for_each(|it| place_fills(it, &mut self.out.events));
         }
         let turn = self.turns.pop_front().expect("a turn is left");
-        if turn.ends[1] > self.taken[1] {
-            rebooking.begin_turn(turn.stake, turn.found, turn.tick_value);
-        }
-        let (result_at, from) =
-            (out.events.len() - 1, std::mem::replace(&mut self.taken, turn.ends));
+        let from = std::mem::replace(&mut self.taken, turn.ends);
         let events = self.out.events[from[0]..turn.ends[0]].iter_mut();
         claim_appends(&out.events, 1 + events.len());
         claim_appends(&out.trades, turn.ends[1] - from[1]);
@@ -126,22 +164,46 @@ impl Turns {
             self.out.clear();
             self.taken = [0; 2];
         }
-        let own_end = turn.after_own_end.map(|after| out.events.len() - 1 - after);
-        match (&mut out.events[result_at].1, turn.result) {
-            _ if turn.heir.is_some() => {}
-            (Event::Placed { order_id, .. } | Event::Replaced { order_id, .. }, Ok(id)) => {
-                *order_id = id
-            }
-            (Event::Placed { order, extras, .. }, Err(reason)) => {
-                let (order, extras) = (*order, extras.take());
-                out.events[result_at].1 =
-                    Event::Rejected { client_id: Some(order.client_id), reason };
-                out.events[own_end?].1 = Event::Declined { order, extras, reason };
-            }
-            _ => unreachable!("only a place is rejected at its turn"),
-        }
-        own_end
+        (turn.result, turn.after_own_end.map(|after| out.events.len() - 1 - after))
     }
+}
+
+/// Corrects the result that an order had on arrival.
+#[inline(always)]
+fn make_final(
+    events: &mut [(AccountId, Event)],
+    (result_at, own_end): (usize, Option<usize>),
+    result: Result<OrderId, Reject>,
+) {
+    match (&mut events[result_at].1, result, own_end) {
+        (Event::Placed { order_id, .. } | Event::Replaced { order_id, .. }, Ok(id), _) => {
+            *order_id = id
+        }
+        (Event::Placed { order, extras, .. }, Err(reason), Some(own_end)) => {
+            let (order, extras) = (*order, extras.take());
+            events[result_at].1 = Event::Rejected { client_id: Some(order.client_id), reason };
+            events[own_end].1 = Event::Declined { order, extras, reason };
+        }
+        _ => unreachable!("only a place is rejected at its turn"),
+    }
+}
+
+/// The event that ends an order which fails its checks at its turn. A place can still be rejected, but a replace has
+/// removed its original.
+fn refusal(held: &Resting, reason: Reject, result: &mut Result<OrderId, Reject>) -> Event {
+    match held.origin == held.id {
+        true => decline(&held.order(), reason, result),
+        false => removal(&held.order(), removal_for(reason)),
+    }
+}
+
+fn decline(order: &Order, reason: Reject, result: &mut Result<OrderId, Reject>) -> Event {
+    *result = Err(reason);
+    Event::Declined { order: *order, extras: None, reason }
+}
+
+fn removal_for(reason: Reject) -> RemoveReason {
+    if reason == Reject::WouldIncrease { RemoveReason::ReduceOnly } else { RemoveReason::Unfilled }
 }
 
 impl Engine {
@@ -151,20 +213,22 @@ impl Engine {
         if self.held.is_empty() {
             return false;
         }
-        self.common.block.before_turns.get_or_insert(self.common.venue.last_order);
-        if !self.held.has_begun() {
+        if self.begin_turns() && !self.rules.tells_turns_apart() {
             slice.takers = Some(TakingStakes::of(self.held.left()));
-            let taker =
-                |it: &HeldOrder| ((it.order.market, it.order.side), it.order.price, it.order.lots);
+        }
+        if self.pace.surveyed == 0 {
+            let takers = &self.held.left()[..self.pace.begin_stretch(self.held.left().len())];
             Self::survey(
                 &mut self.books,
                 &self.workers,
-                self.held.left().iter().map(taker),
+                takers.iter().map(HeldOrder::taker),
                 Phase::Takers,
             );
         }
         assert!(slice.turns.is_empty(), "every turn is taken");
-        while let Some((held, matched)) = self.held.pop() {
+        while self.pace.surveyed > 0 {
+            let (held, matched) = self.held.pop().expect("it was surveyed");
+            self.pace.surveyed -= 1;
             if self.turns_left().is_multiple_of(BATCH) {
                 self.expect_turns();
             }
@@ -178,7 +242,7 @@ impl Engine {
             let turn =
                 self.give_turn(&held, matched.as_ref(), slice.turns.len() as u32, &mut slice.out);
             enqueue(&mut slice.turns, turn);
-            let is_late = slice.turns.len() >= 2 * self.turns_left();
+            let is_late = slice.turns.len() >= 2 * self.pace.surveyed;
             let is_full = slice.turns.len() + slice.out.events.len()
                 >= if is_late { LATE_SLICE } else { SLICE };
             if is_full && self.held.left().first().is_some_and(|next| next.account != held.account)
@@ -188,10 +252,27 @@ impl Engine {
         }
         self.unbooked.is_lazy = false;
         self.book_turns(slice, true);
-        if self.held.is_empty() {
+        if self.pace.surveyed == 0 {
             self.books.leave_trails();
         }
+        self.end_turns_if_done();
         true
+    }
+
+    /// Call it before any turns. True only before a close's first.
+    pub(super) fn begin_turns(&mut self) -> bool {
+        self.common.block.before_turns.get_or_insert(self.common.venue.last_order);
+        let is_first = self.held.begin();
+        if is_first && self.rules.tells_turns_apart() {
+            self.bar_namesakes();
+        }
+        is_first
+    }
+
+    pub(super) fn end_turns_if_done(&mut self) {
+        if self.held.is_empty() {
+            self.held.forget_removals();
+        }
     }
 
     fn book_turns(&mut self, slice: &mut Turns, is_last: bool) {
@@ -260,6 +341,7 @@ impl Engine {
         let held = matched.unwrap_or(arrived);
         let HeldOrder { id, slot, account, ref order, tag } = *held;
         let (mut result, mut found) = (Ok(id), (0, Atoms::ZERO));
+        let bar = self.held.take_bar(arrived.id);
         let end;
         if matched.is_some() && self.books.is_at(slot, id) {
             let live = &self.books.get(slot);
@@ -275,16 +357,20 @@ impl Engine {
                 (found, doom) = ((lots, cost), self.doom_of(live));
                 self.withdraw_order(slot);
             }
-            end = match doom {
-                Some(reason) => Some(removal(order, reason)),
-                None => self.match_held((live, tag), release, &mut result, out),
+            end = match (bar, doom) {
+                (Some(reason), _) => Some(refusal(live, reason, &mut result)),
+                (None, Some(reason)) => Some(removal(order, reason)),
+                (None, None) => self.match_held((live, tag), release, &mut result, out),
             };
             if let Some(Event::Removed { lots, reason, .. }) = end {
                 let filled = self.filled_after(live.filled, live.lots - lots);
                 out.filled_so_far(account, order, filled, Some(reason));
             }
         } else {
-            end = self.held.take_removal(held).map(|reason| removal(order, reason));
+            end = self.held.removal_of(held).map(|removed| match bar {
+                Some(reason) => decline(order, reason, &mut result),
+                None => removal(order, removed),
+            });
         }
         // Moving an event waits for every earlier store, even if there is none.
         let told =
@@ -344,16 +430,7 @@ impl Engine {
             Err(reason) => {
                 // Undoing a fill-or-kill order forgets that its stake has lost it.
                 self.vacate(stake);
-                Some(match reason {
-                    // Nobody has been told of a place, so it can still be rejected.
-                    _ if origin.is_none() => {
-                        *result = Err(reason);
-                        Event::Declined { order: *order, extras: None, reason }
-                    }
-                    // A replace has removed its original.
-                    Reject::WouldIncrease => removal(order, RemoveReason::ReduceOnly),
-                    _ => removal(order, RemoveReason::Unfilled),
-                })
+                Some(refusal(held, reason, result))
             }
         }
     }

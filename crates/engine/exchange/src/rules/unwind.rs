@@ -4,6 +4,7 @@
 //! that is undone and the part that it did take is closed everywhere. A part is first moved to where
 //! whole lots keep the positions in proportion, or rounding could take one leg of a hedge.
 
+use super::accepting::Acceptor;
 use crate::limits::*;
 use crate::math::{self, MILLION};
 use crate::state::{Deal, Party, Pool, StakeId};
@@ -365,7 +366,7 @@ impl Engine {
             tif: TimeInForce::ImmediateOrCancel,
             reduce_only: true,
         };
-        _ = self.place(account, &order, &None, out);
+        _ = self.at_once().place(account, &order, &None, out);
     }
 
     /// Trades lots to another account at the mark, with the usual fees, if both can afford it.
@@ -386,7 +387,8 @@ impl Engine {
         let maker =
             party(self.stake_id(heir, market), side.opposite(), FillKind::Maker, heirs.maker);
         let taker = party(stake, side, FillKind::Taker, its.taker);
-        let may_inherit = self.controls.status(heir) < AccountStatus::ReduceOnly;
+        let may_inherit = self.controls.status(heir) < AccountStatus::ReduceOnly
+            && self.controls.firm_allows_market(heir, market);
         if may_inherit && self.affords(&maker, &deal, 0) && self.affords(&taker, &deal, 0) {
             self.trade(&deal, &maker, &taker, out);
             self.clear_leftovers(out);

@@ -173,13 +173,35 @@ impl Engine {
     }
 }
 
+/// A change in a market's totals.
+#[derive(Clone, Copy, Default)]
+pub struct Interest {
+    lots: i64,
+    holders: i32,
+}
+
+impl Interest {
+    /// Adds that of a position, given its lots before and after.
+    #[inline(always)]
+    pub fn add(&mut self, [old, new]: [i64; 2]) {
+        self.lots += new.max(0) - old.max(0);
+        self.holders += i32::from(new != 0) - i32::from(old != 0);
+    }
+
+    #[inline(always)]
+    pub fn count_in(self, market: &mut Market) {
+        market.open_interest.0 = market.open_interest.0.strict_add_signed(self.lots);
+        market.holders = market.holders.strict_add_signed(self.holders);
+    }
+}
+
 impl Common {
     /// Keeps up a market's totals, as the lots of a position change.
     #[inline(always)]
-    pub(crate) fn count_interest(&mut self, market: MarketId, [old, new]: [i64; 2]) {
-        let Market { open_interest, holders, .. } = &mut self.markets[usize::from(market.0)];
-        open_interest.0 = open_interest.0.strict_add_signed(new.max(0) - old.max(0));
-        *holders = *holders + u32::from(new != 0) - u32::from(old != 0);
+    pub(crate) fn count_interest(&mut self, market: MarketId, sizes: [i64; 2]) {
+        let mut change = Interest::default();
+        change.add(sizes);
+        change.count_in(&mut self.markets[usize::from(market.0)]);
     }
 
     #[inline]
@@ -205,7 +227,7 @@ impl AccountShard {
     }
 
     #[inline]
-    pub(super) fn stake_hash(&self, account: AccountId, market: MarketId) -> Hash {
+    pub(crate) fn stake_hash(&self, account: AccountId, market: MarketId) -> Hash {
         self.stake_index.hash(stake_key(account, market))
     }
 

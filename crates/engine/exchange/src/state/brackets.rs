@@ -1,17 +1,17 @@
 //! Each stake's brackets, and what their entries have opened. See `docs/traders/rules.md`.
 
 use super::{AccountShard, Common, Engine, Party, Position, ShardMut, StakeKey};
-use crate::export::Versioned;
 use kestrel_book::{Resting, ShardId, Slot};
 use kestrel_types::*;
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct LiveBracket {
     pub orders: Bracket,
     /// What its exits may still close.
     pub open: Lots,
+    /// How many [marks](super::MissedMarks) its market had missed when that last rose from zero.
+    pub marks_missed_before: u64,
 }
 
 impl LiveBracket {
@@ -21,11 +21,10 @@ impl LiveBracket {
 }
 
 /// A stake's brackets, oldest first. The log keeps each version, so those share what has not changed.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<LiveBracket>", into = "Vec<LiveBracket>")]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Brackets {
     orders: Arc<[Bracket]>,
-    open: Arc<[Lots]>,
+    open: Arc<[(Lots, u64)]>,
 }
 
 impl Brackets {
@@ -34,21 +33,20 @@ impl Brackets {
         self.iter().find(|it| it.orders.exits().any(|exit| exit == id))
     }
 
-    fn iter(&self) -> impl Iterator<Item = LiveBracket> {
-        self.orders.iter().zip(&*self.open).map(|(&orders, &open)| LiveBracket { orders, open })
+    pub fn iter(&self) -> impl Iterator<Item = LiveBracket> {
+        let all = self.orders.iter().zip(&*self.open);
+        all.map(|(&orders, &(open, marks_missed_before))| LiveBracket {
+            orders,
+            open,
+            marks_missed_before,
+        })
     }
 }
 
 impl From<Vec<LiveBracket>> for Brackets {
     fn from(all: Vec<LiveBracket>) -> Self {
         let orders = all.iter().map(|it| it.orders).collect();
-        Self { orders, open: all.iter().map(|it| it.open).collect() }
-    }
-}
-
-impl From<Brackets> for Vec<LiveBracket> {
-    fn from(all: Brackets) -> Self {
-        all.iter().collect()
+        Self { orders, open: all.iter().map(|it| (it.open, it.marks_missed_before)).collect() }
     }
 }
 
@@ -84,7 +82,7 @@ impl AccountShard {
     /// Oldest first.
     #[inline(always)]
     pub(crate) fn brackets_of(&self, key: StakeKey) -> impl Iterator<Item = LiveBracket> {
-        self.brackets.get(&key).into_iter().flat_map(|row| row.0.iter())
+        self.brackets.get(&key).into_iter().flat_map(Brackets::iter)
     }
 
     /// Call it whenever a stake's brackets have changed, or it has lost an order.
@@ -112,7 +110,7 @@ impl AccountShard {
         key: StakeKey,
         id: ClientOrderId,
     ) -> Option<LiveBracket> {
-        self.brackets.get(&key)?.0.with_exit(id)
+        self.brackets.get(&key)?.with_exit(id)
     }
 
     /// The live order that a stake's bracket means by an id.
@@ -127,7 +125,7 @@ impl ShardMut<'_> {
         key: StakeKey,
         change: impl FnOnce(&mut Vec<LiveBracket>),
     ) {
-        let old = self.brackets.get(&key).map(|row| row.0.clone()).unwrap_or_default();
+        let old = self.brackets.get(&key).cloned().unwrap_or_default();
         let mut all = Vec::from_iter(old.iter());
         change(&mut all);
         let mut new = Brackets::from(all);
@@ -137,7 +135,7 @@ impl ShardMut<'_> {
             }
             new.orders = old.orders;
         }
-        self.brackets.set(key, Versioned::stored(new));
+        self.brackets.set(key, (!new.orders.is_empty()).then_some(new));
         self.review_brackets_later(key);
         self.bound_bracket_log();
     }
@@ -187,9 +185,13 @@ impl ShardMut<'_> {
                     .is_none_or(|it| lots <= it.open),
             "an exit has closed more than its entry opened"
         );
+        let marks_missed = self.common.missed_mark_count(key.1);
         self.change_brackets(key, |brackets| {
-            for LiveBracket { orders, open } in brackets {
+            for LiveBracket { orders, open, marks_missed_before } in brackets {
                 if order == Some(orders.entry) {
+                    if *open == Lots::ZERO {
+                        *marks_missed_before = marks_missed;
+                    }
                     *open += lots;
                 } else if orders.exits().any(|id| order == Some(id)) {
                     *open -= lots.min(*open);

@@ -1,6 +1,6 @@
 //! Each account's status, ceilings and master. See `docs/traders/rules.md`.
 
-use super::{ALL_MARKETS, Table, VenueTable};
+use super::{ALL_MARKETS, Firms, Table, VenueTable};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,7 @@ pub struct Control {
 #[derive(Clone, Copy)]
 pub struct Bound {
     pub status: AccountStatus,
+    pub has_firm_limits: bool,
     pub ceilings: AccountLimits,
     /// The master, if it is one or has one, and otherwise the venue's account.
     family: AccountId,
@@ -27,6 +28,7 @@ pub struct Bound {
 
 const UNBOUND: Bound = Bound {
     status: AccountStatus::Active,
+    has_firm_limits: false,
     ceilings: AccountLimits { open_orders_max: u32::MAX, ops_per_block_max: u32::MAX },
     family: AccountId::VENUE,
 };
@@ -34,6 +36,7 @@ const UNBOUND: Bound = Bound {
 /// The rows, and what follows from them. No change to them is ever undone.
 pub struct Controls {
     pub(super) rows: VenueTable<Control>,
+    pub(super) firms: Firms,
     /// By slot, up to the last account that any row binds. So an order costs one load and no search.
     bounds: Vec<Bound>,
     /// Each master with each of its sub-accounts.
@@ -46,6 +49,7 @@ impl Default for Controls {
     fn default() -> Self {
         Self {
             rows: Table::new(Self::LETTER),
+            firms: Firms::default(),
             bounds: Vec::new(),
             families: BTreeSet::new(),
             deployers: BTreeMap::new(),
@@ -151,7 +155,7 @@ impl Controls {
         self.note_row(account);
     }
 
-    /// Call it after an account's row has changed.
+    /// Call it after an account's row has changed, or that of its firm's limits.
     pub(crate) fn note_row(&mut self, account: AccountId) {
         if let Some(master) = self.own(account).master {
             self.families.insert((master, account));
@@ -165,6 +169,7 @@ impl Controls {
         let master = own.master.or(self.sub_accounts(account).first().map(|_| account));
         let bound = Bound {
             status: own.status.max(master.map(|it| self.own(it).status).unwrap_or_default()),
+            has_firm_limits: self.firms.bind(account, master.unwrap_or(account)),
             ceilings: self.ceilings(account).over(UNBOUND.ceilings),
             family: master.unwrap_or(UNBOUND.family),
         };

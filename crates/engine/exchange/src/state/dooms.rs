@@ -8,8 +8,21 @@ use super::{Effect, StakeId, StakeKey};
 use kestrel_book::{Flags, Resting};
 use kestrel_types::*;
 
-/// The last order id that is doomed among a stake's reduce-only bids, and among such asks.
-pub type ExitDoom = [OrderId; 2];
+/// What is doomed among a stake's reduce-only bids, and among such asks.
+#[derive(Clone, Default)]
+pub struct ExitDoom {
+    /// The last order id.
+    pub through: [OrderId; 2],
+    /// The orders up to that which stay, as they are for the next position. They are sorted.
+    pub spared: [Vec<OrderId>; 2],
+}
+
+impl ExitDoom {
+    pub fn covers(&self, side: Side, id: OrderId) -> bool {
+        id <= self.through[side as usize] && self.spared[side as usize].binary_search(&id).is_err()
+    }
+}
+
 /// The last order id that is doomed among some orders, and why.
 pub type Cut = (OrderId, RemoveReason);
 
@@ -63,8 +76,8 @@ impl AccountShard {
         let key = (order.account, order.market);
         let doom = self.dooms.get(&key);
         doom.and_then(|it| it.reason_for(order.side, order.flags, order.id)).or_else(|| {
-            let through = self.exit_dooms.get(&key).filter(|_| order.flags.reduce_only())?;
-            (order.id <= through[order.side as usize]).then_some(RemoveReason::ReduceOnly)
+            let exits = self.exit_dooms.get(&key).filter(|_| order.flags.reduce_only())?;
+            exits.covers(order.side, order.id).then_some(RemoveReason::ReduceOnly)
         })
     }
 
@@ -78,10 +91,20 @@ impl AccountShard {
 
     /// Dooms the reduce-only orders on one side of a stake, up to this id.
     pub(crate) fn doom_exits(&mut self, stake: StakeId, side: Side, through: OrderId) {
+        self.doom_exits_but(stake, side, through, Vec::new());
+    }
+
+    pub(crate) fn doom_exits_but(
+        &mut self,
+        stake: StakeId,
+        side: Side,
+        through: OrderId,
+        spared: Vec<OrderId>,
+    ) {
         let key = self.stakes.key(stake);
-        let mut sides = self.exit_dooms.get(&key).copied().unwrap_or_default();
-        sides[side as usize] = through;
-        self.set_exit_doom(key, Some(sides));
+        let mut doom = self.exit_dooms.get(&key).cloned().unwrap_or_default();
+        (doom.through[side as usize], doom.spared[side as usize]) = (through, spared);
+        self.set_exit_doom(key, Some(doom));
     }
 }
 

@@ -41,6 +41,7 @@ struct Look {
 
 impl Engine {
     pub(crate) fn examine_suspects(&mut self) {
+        let _stage = kestrel_workers::path::stage("examine");
         self.ring_alarms();
         // A shard's first account stands for the others.
         let work_in = |id| {
@@ -166,6 +167,10 @@ impl ShardMut<'_> {
     fn note_look(&mut self, account: AccountId, Look { bounds, failing, holds_for }: Look) {
         if let Some(bounds) = bounds {
             self.accounts[account].headroom = bounds;
+        }
+        if !failing.is_empty() {
+            // Its liquidation would else have to measure worn bounds, on the matching thread.
+            self.headroom(account);
         }
         self.watch.examined += self.stakes_of[account].held() as u64;
         self.own.watch.alarms.set_drift(account, self.common.markets.drift.then(holds_for));

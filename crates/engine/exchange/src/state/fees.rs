@@ -42,14 +42,19 @@ impl From<FeeTable> for Vec<FeeRates> {
     }
 }
 
+impl FeeTable {
+    #[inline(always)]
+    pub(crate) fn rates(&self, tier: FeeTier, terms: &MarketTerms) -> FeeRates {
+        self.rates[usize::from(tier.0) % self.rates.len()].in_market(terms, self.lowest_taker)
+    }
+}
+
 impl Engine {
     /// What an account pays in a market. It reads only the account's first cache line.
     #[inline(always)]
     pub(crate) fn fee_rates(&self, account: AccountId, market: MarketId) -> FeeRates {
-        let FeeTable { rates, lowest_taker, .. } = &self.fee_table;
         let tier = self.shards[account].accounts[account].headroom.fee_tier;
-        rates[usize::from(tier.0) % rates.len()]
-            .in_market(self.market_row(market).terms(), *lowest_taker)
+        self.fee_table.rates(tier, self.market_row(market).terms())
     }
 
     /// The table of fee tiers, and perhaps an account's tier.

@@ -106,7 +106,9 @@ impl Engine {
     ) {
         self.books.resize(old, lots);
         self.shard_mut(old).restate_uncounted(slot, old, lots, filled);
-        self.journal.orders.push((old.shard(), Behind::default()));
+        if !old.flags.is_held() {
+            self.journal.orders.push((old.shard(), Behind::default()));
+        }
     }
 
     /// The book's half of a fill that leaves a resting order so many lots. The shard's half must follow before

@@ -78,7 +78,6 @@ impl Engine {
         self: &Self => shard;
         fn doubt(pool: Pool) -> Doubt;
         fn margin_of(stake: StakeId, lots: Lots) -> Atoms;
-        fn check_not_frozen(account: AccountId, order: &Order) -> Result<(), Reject>;
         fn has_ops_left(id: AccountId) -> bool;
         fn ops_of(account: AccountId) -> u32;
         fn standing(pool: Pool) -> Standing;
@@ -88,7 +87,8 @@ impl Engine {
         fn loss_seen(pool: Pool) -> Atoms;
         fn doubt_seen_of(id: StakeId, market: &Market) -> Doubt;
         fn judge(pool: Pool) -> Judged;
-        fn for_closing(pool: Pool, judged: Judged) -> Judged;
+        fn holding(stake: StakeId) -> Holding;
+        fn case_of(pool: Pool) -> Case;
         fn is_priced(pool: Pool) -> bool;
         fn can_price(stake: StakeId) -> bool;
     }

@@ -95,7 +95,7 @@ impl Headroom {
 /// A change in the size that one side of a stake has open.
 #[derive(Clone, Copy)]
 pub struct Opening {
-    lots: i64,
+    pub lots: i64,
     /// The stake's, afterwards.
     pub exposure: i64,
     /// How much more initial margin and exposed value that is.

@@ -8,7 +8,7 @@ use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
 use std::collections::BTreeSet;
 
-/// An order as it arrived. It may have left its slot since.
+/// An order as it arrived, less what it has shrunk by. It may have left its slot since.
 #[derive(Clone, Copy)]
 pub struct HeldOrder {
     pub id: OrderId,
@@ -24,15 +24,20 @@ impl HeldOrder {
     pub fn new(slot: Slot, order: &Resting, tag: Option<OrderTag>) -> Self {
         Self { id: order.id, slot, account: order.account, order: order.order(), tag }
     }
+
+    /// Its market, side, limit and size.
+    #[inline(always)]
+    pub fn taker(&self) -> ((MarketId, Side), Ticks, Lots) {
+        ((self.order.market, self.order.side), self.order.price, self.order.lots)
+    }
 }
 
 #[derive(Default)]
 pub struct HeldOrders {
-    /// Set while an operation runs whose caller will give the turns.
-    pub is_allowed: bool,
     orders: Vec<HeldOrder>,
     /// How many of those have had their turn.
     done: usize,
+    has_begun: bool,
     /// Why immediate ones have been removed, which only their answers tell. Most are swept by a cancel-all,
     /// and those have no entry.
     removed: HashMap<OrderId, RemoveReason>,
@@ -43,6 +48,8 @@ pub struct HeldOrders {
     heirs: HashMap<OrderId, HeldOrder>,
     /// For each such replacement, the order whose turn it kept.
     kept: HashMap<OrderId, OrderId>,
+    /// The turns at which no order may match, and why.
+    bars: HashMap<OrderId, Reject>,
 }
 
 impl HeldOrders {
@@ -56,9 +63,9 @@ impl HeldOrders {
         self.orders.is_empty()
     }
 
-    /// Whether any has had its turn.
-    pub fn has_begun(&self) -> bool {
-        self.done > 0
+    /// Call it before any has its turn. True only the first time.
+    pub fn begin(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_begun, true)
     }
 
     pub fn push(&mut self, order: HeldOrder) {
@@ -69,7 +76,12 @@ impl HeldOrders {
         self.orders.append(orders);
     }
 
-    /// Gives the turn of the order that it replaces to the one that has just been pushed.
+    pub fn find_mut(&mut self, id: OrderId) -> Option<&mut HeldOrder> {
+        let at = self.orders.binary_search_by_key(&id, |it| it.id).ok()?;
+        Some(&mut self.orders[at])
+    }
+
+    /// Under rules 6, gives the turn of the order that it replaces to the one that has just been pushed.
     pub fn pass_turn_on(&mut self, replaced: OrderId) {
         let (first, heir) = (self.turn_of(replaced), *self.orders.last().expect("it was pushed"));
         self.kept.insert(heir.id, first);
@@ -92,15 +104,26 @@ impl HeldOrders {
     #[inline(always)]
     pub fn pop(&mut self) -> Option<(HeldOrder, Option<HeldOrder>)> {
         let next = (*self.orders.get(self.done)?, self.matched_at(self.done).copied());
-        self.done += 1;
+        self.pass(1);
+        Some(next)
+    }
+
+    /// Notes that so many more have had their turns.
+    #[inline(always)]
+    pub fn pass(&mut self, turns: usize) {
+        self.done += turns;
         if self.done == self.orders.len() {
             self.orders.clear();
             self.entries.clear();
             self.heirs.clear();
             self.kept.clear();
-            (self.done, self.indexed) = (0, 0);
+            (self.done, self.indexed, self.has_begun) = (0, 0, false);
         }
-        Some(next)
+    }
+
+    #[inline(always)]
+    pub fn is_barred(&self, turn: OrderId) -> bool {
+        self.bars.contains_key(&turn)
     }
 
     /// The first turn that is left to a live one on a side of a stake that is not reduce-only.
@@ -122,16 +145,32 @@ impl HeldOrders {
         None
     }
 
+    /// Bars an order's turn, unless that is barred already.
+    pub fn bar(&mut self, id: OrderId, reason: Reject) {
+        self.bars.entry(self.turn_of(id)).or_insert(reason);
+    }
+
+    /// Call it at each turn.
+    #[inline(always)]
+    pub fn take_bar(&mut self, turn: OrderId) -> Option<Reject> {
+        if self.bars.is_empty() { None } else { self.bars.remove(&turn) }
+    }
+
     pub fn note_removed(&mut self, id: OrderId, reason: RemoveReason) {
         if reason != RemoveReason::CancelAll {
             self.removed.insert(id, reason);
         }
     }
 
-    /// Call it at the turn of each order that has left its slot.
-    pub fn take_removal(&mut self, held: &HeldOrder) -> Option<RemoveReason> {
-        let reason = || self.removed.remove(&held.id).unwrap_or(RemoveReason::CancelAll);
+    /// What the turn of an order that has left its slot is to tell.
+    pub fn removal_of(&self, held: &HeldOrder) -> Option<RemoveReason> {
+        let reason = || self.removed.get(&held.id).copied().unwrap_or(RemoveReason::CancelAll);
         held.order.tif.is_immediate().then(reason)
+    }
+
+    /// Call it after the last turn.
+    pub fn forget_removals(&mut self) {
+        self.removed.clear();
     }
 }
 

@@ -21,6 +21,23 @@ pub struct Scouting {
     takers: u32,
 }
 
+/// The most orders that some takers can meet, and each taker with the most that a survey is to list for it.
+pub fn with_orders_to_list<S>(
+    takers: impl Iterator<Item = (S, Ticks, Lots)> + Clone,
+    phase: Phase,
+) -> (u64, impl Iterator<Item = (S, Ticks, Lots, u32)>) {
+    let most = |lots: Lots| lots.0.min(ORDER_STEPS.into());
+    // Takers that come to nothing must not make the trails much longer than their phase's steps.
+    let all: u64 = takers.clone().map(|it| most(it.2)).sum();
+    let too_many = all.div_ceil(2 * u64::from(phase.share()));
+    (
+        all,
+        takers.map(move |(side, limit, lots)| {
+            (side, limit, lots, most(lots).div_ceil(too_many) as u32)
+        }),
+    )
+}
+
 impl Engine {
     /// Loads a few accounts' stakes, so that their cache misses overlap.
     pub(crate) fn expect_stakes(&self, keys: impl Iterator<Item = (AccountId, MarketId)> + Clone) {
@@ -55,13 +72,11 @@ impl Engine {
         takers: impl Iterator<Item = ((MarketId, Side), Ticks, Lots)> + Clone,
         phase: Phase,
     ) {
-        let most = |lots: Lots| lots.0.min(ORDER_STEPS.into());
-        // Takers that come to nothing must not make the trails much longer than their phase's steps.
-        let all: u64 = takers.clone().map(|it| most(it.2)).sum();
-        let too_many = all.div_ceil(2 * u64::from(phase.share()));
-        for (side, limit, lots) in takers {
-            books.announce_taker(side, limit, lots, most(lots).div_ceil(too_many) as u32);
-        }
+        let _stage = kestrel_workers::path::stage("survey");
+        let (all, takers) = with_orders_to_list(takers, phase);
+        takers.for_each(|(side, limit, lots, orders)| {
+            books.announce_taker(side, limit, lots, orders)
+        });
         workers
             .for_operations((all / LOTS_PER_OPERATION) as usize)
             .each(books.groups_mut(), BookGroup::survey);
@@ -194,9 +209,7 @@ impl AccountShard {
 }
 
 /// Starts to load all that the standings of a few accounts read, in their shards.
-pub(super) fn expect_accounts<'a>(
-    group: impl Iterator<Item = (&'a AccountShard, AccountId)> + Clone,
-) {
+pub fn expect_accounts<'a>(group: impl Iterator<Item = (&'a AccountShard, AccountId)> + Clone) {
     for (shard, account) in group.clone() {
         shard.expect_standing(account);
     }

@@ -1,16 +1,20 @@
 //! The exchange's data, and the only code that changes it.
 
+mod abreast;
 mod accounts;
 mod alarms;
 mod bookmarks;
 mod brackets;
+mod cases;
 mod controls;
 mod deal;
 mod dooms;
 mod examine;
 mod feed;
 mod fees;
+mod fences;
 mod filing;
+mod firms;
 mod forwards;
 mod fund;
 mod funded;
@@ -21,16 +25,20 @@ mod journal;
 mod lazy;
 mod market;
 mod meters;
+mod missed_marks;
 mod moves;
 mod next_funding;
 mod notes;
 mod orders;
 mod payers;
 mod piece;
+mod prospects;
 mod protections;
 mod ranking;
+mod removals;
 mod shard;
 mod shards;
+mod shares;
 mod solvency;
 mod stake;
 mod stake_list;
@@ -42,39 +50,51 @@ mod unbooked;
 mod venue;
 mod waiting;
 mod watch;
+mod waves;
 mod work;
 
-pub use accounts::{AccountRow, Pool, StakeId, stake_key};
-pub use brackets::LiveBracket;
+pub use abreast::*;
+pub use accounts::{AccountRow, Interest, Pool, StakeId, stake_key};
+pub use brackets::{Brackets, LiveBracket};
+pub use cases::{Case, Holding, Sought};
 pub use controls::{Control, Controls};
 pub use deal::{Deal, Party};
 pub use dooms::{Doom, ExitDoom};
 pub use feed::{Feed, Quote};
 pub use fees::FeeTable;
+pub use fences::Fences;
+pub use firms::Firms;
 pub use fund::{Fund, LastFunding, LateMoney, Reserves, Risk};
 pub use funded::Counting;
 pub use headroom::Opening;
-pub use held::HeldOrder;
+pub use held::{HeldOrder, HeldOrders};
+pub use hints::{expect_accounts, with_orders_to_list};
 pub use journal::{
-    Effect, Journal, OrderChange, OrderStep, Savepoint, SealedJournal, ShardJournal, Spares,
-    StakeChange,
+    Effect, Journal, LoggedOrder, OrderChange, OrderStep, Savepoint, SealedJournal, ShardJournal,
+    Spares, StakeChange,
 };
 pub use lazy::{Frontiers, LazyLadders, RungCounts};
 pub use market::{LastClose, Market, Markets, Revaluation};
 pub use meters::Meter;
+pub use missed_marks::MissedMarks;
 pub use notes::{Letter, Levying, Note, StakeKey};
 pub use orders::counted_lots;
 pub use payers::Samples;
 pub use piece::*;
+pub use prospects::{Placing, Prospects};
 pub use protections::{ALL_MARKETS, Guard};
+pub use removals::{Batch, Removals};
 pub use shard::{AccountShard, Reads, Shard, ShardMut};
+pub use shares::{DebtRate, Outflow, Reckoning};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;
 pub use stakes::Stakes;
+pub use suspects::Found;
 pub use trust::{Doubt, Judged, TrustRule};
 pub use unbooked::*;
 pub use venue::*;
 pub use waiting::{Firing, OrderName, Stage};
+pub use waves::{FundsSide, Takeover, WaterfallCounts, Wave, WavePart, WaveRoom};
 pub use work::{Phase, Work};
 
 use derive_more::{Deref, DerefMut};
@@ -165,6 +185,8 @@ pub struct Common {
     pub(crate) owed: VenueTable<Atoms>,
     /// Under account 0, what rounding has left of each market's funding rates.
     pub(crate) funding_carry: VenueTable<i64>,
+    /// Under account 0.
+    pub(crate) missed_marks: VenueTable<crate::export::Versioned<MissedMarks>>,
     /// Only tests set it, and no record has it.
     pub(crate) funds_an_hour_each_time: bool,
     pub(crate) block: BlockUse,
@@ -190,6 +212,10 @@ pub struct Engine {
     pub(crate) withheld: VenueTable<Atoms>,
     /// Account 0, which gets no deposits, has the sums.
     pub(crate) late_money: VenueTable<LateMoney>,
+    /// By customer, from rules 7 on.
+    pub(crate) outflows: VenueTable<crate::export::Versioned<Outflow>>,
+    /// Its one row is under account 0.
+    pub(crate) reckoning: VenueTable<crate::export::Versioned<Reckoning>>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
     pub(crate) discredited: VenueTable<Millis>,
     /// What each customer's triggers have used of the closes that have run out of work in a row.
@@ -211,7 +237,14 @@ pub struct Engine {
     pub(crate) held: held::HeldOrders,
     pub(crate) lazy: Box<LazyLadders>,
     pub(crate) piece: Box<Piece>,
+    pub(crate) removals: Box<kestrel_book::Sharded<Removals>>,
     pub(crate) unbooked: Box<Unbooked>,
+    pub(crate) pace: Pace,
+    /// It is taken out while it is in use.
+    pub(crate) run: Option<Box<Run>>,
+    /// So is this.
+    pub(crate) wave_room: Option<Box<WaveRoom>>,
+    pub(crate) waterfall_counts: WaterfallCounts,
     pub(crate) payers: payers::Payers,
     pub(crate) sampled: Sampled,
     /// The accounts that the last block left failing.
@@ -247,6 +280,7 @@ impl Engine {
             own_limits: Table::new(Some(b'm')),
             owed: Table::new(Some(b'o')),
             funding_carry: Table::new(Some(b'y')),
+            missed_marks: Table::new(Some(b'g')),
             funds_an_hour_each_time: false,
             block: BlockUse::default(),
             action: None,
@@ -261,6 +295,8 @@ impl Engine {
             generation: Generation::FIRST,
             withheld: Table::new(Some(b'w')),
             late_money: Table::new(Some(b'n')),
+            outflows: Table::new(Some(b'u')),
+            reckoning: Table::new(Some(b'v')),
             discredited: Table::new(Some(b'd')),
             firing_work: Table::new(Some(b'q')),
             finishing_work: Table::new(Some(b'r')),
@@ -274,7 +310,12 @@ impl Engine {
             held: held::HeldOrders::default(),
             lazy: Box::default(),
             piece: Box::default(),
+            removals: Box::default(),
             unbooked: Box::default(),
+            pace: Pace::default(),
+            run: None,
+            wave_room: None,
+            waterfall_counts: WaterfallCounts::default(),
             payers: payers::Payers::default(),
             sampled: Sampled::default(),
             liquidations_pending: 0,

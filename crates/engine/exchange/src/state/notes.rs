@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 11;
+pub const VENUE_TABLES: usize = 15;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -39,6 +39,7 @@ impl Engine {
     pub(crate) fn tables(&self) -> [&dyn AnyTable; VENUE_TABLES] {
         [
             &self.controls.rows,
+            &self.controls.firms.rows,
             &self.discredited,
             &self.firing_work,
             &self.finishing_work,
@@ -47,8 +48,11 @@ impl Engine {
             &self.withheld,
             &self.owed,
             &self.late_money,
+            &self.outflows,
+            &self.reckoning,
             &self.fee_tiers,
             &self.funding_carry,
+            &self.missed_marks,
         ]
     }
 
@@ -56,6 +60,7 @@ impl Engine {
     pub(crate) fn tables_mut(&mut self) -> [&mut dyn AnyTable; VENUE_TABLES] {
         [
             &mut self.common.controls.rows,
+            &mut self.common.controls.firms.rows,
             &mut self.discredited,
             &mut self.firing_work,
             &mut self.finishing_work,
@@ -64,8 +69,11 @@ impl Engine {
             &mut self.withheld,
             &mut self.common.owed,
             &mut self.late_money,
+            &mut self.outflows,
+            &mut self.reckoning,
             &mut self.fee_tiers,
             &mut self.common.funding_carry,
+            &mut self.common.missed_marks,
         ]
     }
 

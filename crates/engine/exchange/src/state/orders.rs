@@ -3,8 +3,7 @@
 use super::journal::LoggedOrder;
 use super::{AccountShard, Common, ShardMut};
 use super::{Effect, Engine, OrderChange, OrderStep, StakeId};
-use kestrel_book::bulk::Draft;
-use kestrel_book::{Behind, FILLED_MAX, HINT_DISTANCE, Resting, Slot};
+use kestrel_book::{Behind, FILLED_MAX, Resting, Slot};
 use kestrel_types::*;
 
 pub type ReducingKey = (u32, u8, OrderId);
@@ -26,16 +25,6 @@ impl Engine {
         let mut sides: Vec<_> = self.shards.iter().flat_map(|it| &it.reducing).map(side).collect();
         sides.dedup();
         sides
-    }
-
-    /// The accounts' part in adding orders in bulk. It leaves the books alone.
-    pub(crate) fn adopt_drafts(&mut self, drafts: &mut [Draft]) {
-        for group in drafts.chunks_mut(HINT_DISTANCE) {
-            self.expect_stakes(group.iter().map(|draft| (draft.order.account, draft.order.market)));
-            for draft in group {
-                self.shard_mut(&draft.order).adopt(draft);
-            }
-        }
     }
 }
 
@@ -92,6 +81,7 @@ impl AccountShard {
     ) -> Slot {
         let stake = StakeId(order.group);
         self.accounts[order.account].open_orders += 1;
+        self.watch.quoting.set(order.account, true);
         let slot = self.orders.insert(order, self.stakes.orders_mut(stake), place);
         self.refile(stake);
         self.add_bookmark(order, slot);
@@ -196,17 +186,6 @@ impl ShardMut<'_> {
         self.link_order(order, extras, Some(place));
     }
 
-    fn adopt(&mut self, draft: &mut Draft) {
-        let stake = self.stake_id(draft.order.account, draft.order.market);
-        draft.order.group = stake.0;
-        self.add_open(stake, draft.order.side, counted_lots(&draft.order));
-        self.accounts[draft.order.account].open_orders += 1;
-        self.add_bookmark(&draft.order, draft.slot());
-        self.file_if_marginless(&draft.order, draft.slot());
-        draft.join_group(self.stakes.orders_mut(stake));
-        self.refile(stake);
-    }
-
     /// The same, when its stake's open size already allows for that.
     #[inline(always)]
     pub(crate) fn restate_uncounted(
@@ -220,7 +199,9 @@ impl ShardMut<'_> {
         let step = OrderStep::Resized { from: old.lots, filled: old.filled };
         self.orders.restate(slot, lots, filled);
         let extras = order.flags.has_extras().then(|| self.extras_of(slot));
-        self.log_order(OrderChange { order, step }, extras.as_ref());
+        if !order.flags.is_held() {
+            self.log_order(OrderChange { order, step }, extras.as_ref());
+        }
     }
 
     #[inline(always)]

@@ -1,7 +1,8 @@
 //! What the stages hand each other while they run a piece of a block. It is empty between pieces, but for
 //! what the last one declined.
 
-use super::HeldOrder;
+use super::{Fences, HeldOrder};
+use crate::Outcome;
 use foldhash::HashMap;
 use kestrel_book::{BOOK_GROUPS, Command, Crossing, Resting, Sharded, Slot};
 use kestrel_types::*;
@@ -9,6 +10,10 @@ use kestrel_types::*;
 #[derive(Default)]
 pub struct Piece {
     pub terms: PieceTerms,
+    /// By market, unless it needs none.
+    pub fences: Vec<Fences>,
+    /// Whether the last one had an order that its book could refuse. Replaces alone do not show that.
+    pub had_refusable: bool,
     /// The last order id after it.
     pub end: OrderId,
     pub shards: Sharded<Accepted>,
@@ -53,11 +58,13 @@ pub struct Accepted {
     pub crossed: Vec<Slot>,
     pub more_orders: isize,
     pub held: Vec<HeldOrder>,
+    /// The held orders that it has made smaller.
+    pub shrunk: Vec<OrderId>,
     /// How many orders cancel-alls have removed.
     pub swept: u32,
     /// The orders that have come to wait for a trigger, or have ceased to.
     pub triggers: Vec<(Resting, Trigger, Option<Slot>)>,
-    /// The accounts with *unconfirmed* orders, which their books may yet refuse.
+    /// The accounts with *unconfirmed* orders, which their books may yet refuse, or with margin set aside.
     pub unconfirmed: HashMap<AccountId, Reserve>,
     /// What unconfirmed replaces have removed, by the place of their results.
     pub originals: Vec<(u32, Option<Original>)>,
@@ -65,9 +72,24 @@ pub struct Accepted {
     pub cancels: HashMap<OrderId, (usize, OrderRef)>,
     /// The events that follow the results of unconfirmed orders, once those are known.
     pub declined: Vec<(usize, Event)>,
+    /// The mass quotes that have parked their accounts half way, each with the last order id that it has used up.
+    pub begun_ladders: HashMap<AccountId, (Plan, OrderId)>,
 }
 
-/// The most that an account would have open again, were all its unconfirmed replaces refused.
+/// The changes of a mass quote.
+pub struct Plan {
+    /// How many orders stay as they are.
+    pub kept: u16,
+    pub changes: Vec<Op>,
+    /// The changes before this one free margin, and each of the others uses up an order id.
+    pub additions_from: usize,
+    /// How many have been made, and what has come of those.
+    pub done: usize,
+    pub outcome: Outcome,
+}
+
+/// The most that an account would have open again, were all its unconfirmed replaces refused. The margin includes what
+/// has been [set aside](crate::Accepting::set_aside).
 #[derive(Clone, Copy, Default)]
 pub struct Reserve {
     pub lots: i64,

@@ -6,13 +6,13 @@
 //! heap again would be cheaper.
 
 use super::{AccountShard, ShardMut};
-use super::{Engine, Position, StakeId};
+use super::{Engine, Holding, Position, StakeId};
 use crate::math;
-use kestrel_book::{HINT_DISTANCE, ShardId, prefetch};
+use kestrel_book::{HINT_DISTANCE, ShardId, Sharded, prefetch};
 use kestrel_types::*;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 /// Changes that even the smallest heaps outlast.
 const CHANGES_MIN: usize = 64;
@@ -24,6 +24,8 @@ const POSITIONS_PER_OPERATION: usize = 4;
 const UNRANKED_MAX: usize = 1_024;
 
 type Entry = Reverse<(u64, AccountId, u32)>;
+/// One side of a market, in each shard.
+type Heaps = Sharded<BinaryHeap<Entry>>;
 type Entries = SmallVec<[Entry; 4]>;
 
 #[derive(Default)]
@@ -113,6 +115,62 @@ impl Engine {
         }
     }
 
+    /// For each of some positions, the largest on its other side, until they cover it or are so many. Every fill in
+    /// those markets must be booked. They leave their rankings until they change, or are [put back](AccountShard::rerank).
+    pub(crate) fn take_largest(
+        &mut self,
+        holdings: &[Holding],
+        most: usize,
+    ) -> Vec<VecDeque<Holding>> {
+        let _stage = kestrel_workers::path::stage("rank");
+        self.update_rankings(&Vec::from_iter(holdings.iter().map(|it| it.market)));
+        let mut heaps = Vec::from_iter(holdings.iter().map(|_| Heaps::default()));
+        self.swap_heaps(holdings, &mut heaps);
+        let positions = |(it, heaps): (&Holding, &Heaps)| {
+            heaps.iter().map(BinaryHeap::len).sum::<usize>().min(most).min(it.lots.0 as usize)
+        };
+        let workers = self.workers.for_operations(holdings.iter().zip(&heaps).map(positions).sum());
+        let tasks = holdings.iter().zip(&mut heaps);
+        let largest = workers.map(tasks, |(holding, heaps)| self.pop_largest(holding, heaps, most));
+        self.swap_heaps(holdings, &mut heaps);
+        largest
+    }
+
+    fn swap_heaps(&mut self, holdings: &[Holding], heaps: &mut [Heaps]) {
+        for (Holding { market, side, .. }, heaps) in holdings.iter().zip(heaps) {
+            for (shard, heap) in self.shards.all_mut().iter_mut().zip(heaps.iter_mut()) {
+                std::mem::swap(
+                    &mut shard.rankings[usize::from(market.0)].heaps[*side as usize],
+                    heap,
+                );
+            }
+        }
+    }
+
+    fn pop_largest(&self, against: &Holding, heaps: &mut Heaps, most: usize) -> VecDeque<Holding> {
+        let top = |heap: &BinaryHeap<Entry>| {
+            heap.peek().inspect(|it| self.shards[it.0.1].stakes.prefetch(StakeId(it.0.2))).copied()
+        };
+        let mut tops = BinaryHeap::from_iter(heaps.iter().filter_map(top));
+        let (mut largest, mut lots) = (VecDeque::<Holding>::new(), Lots::ZERO);
+        while lots < against.lots
+            && largest.len() < most
+            && let Some(Reverse((filed, account, id))) = tops.pop()
+        {
+            heaps[account].pop();
+            tops.extend(top(&heaps[account]));
+            tops.peek().inspect(|it| self.shards[it.0.1].stakes.prefetch_position(StakeId(it.0.2)));
+            let is_current =
+                rank(self.position(StakeId(id)), self.rules) == Some((against.side, filed));
+            // A position that changed and kept its rank was filed twice.
+            if is_current && largest.back().is_none_or(|last| last.account != account) {
+                largest.push_back(self.holding(StakeId(id)));
+                lots += self.position(StakeId(id)).size();
+            }
+        }
+        largest
+    }
+
     /// The first-ranked position that was opened by this side.
     pub(crate) fn first_ranked(&mut self, market: MarketId, side: Side) -> Option<StakeId> {
         let at = usize::from(market.0);
@@ -168,7 +226,7 @@ impl Engine {
 impl AccountShard {
     /// Notes that a stake's position has changed.
     #[inline(always)]
-    pub(super) fn rerank(&mut self, stake: StakeId) {
+    pub(crate) fn rerank(&mut self, stake: StakeId) {
         let is_new = !self.stakes.set_holder(stake, true);
         if is_new || self.unranked.has_had_heaps {
             let market = self.stakes.key(stake).1;

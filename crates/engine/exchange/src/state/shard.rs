@@ -52,7 +52,7 @@ pub struct AccountShard {
     /// What their positions have lived on of that, and so could not give back.
     pub absorbed: Table<Atoms>,
     pub protections: Table<Guard>,
-    pub(super) brackets: Table<crate::export::Versioned<super::brackets::Brackets>>,
+    pub(super) brackets: Table<super::Brackets>,
 
     pub(super) stake_index: Index,
     pub stakes_of: ByAccount<Vec<StakeList>>,
@@ -179,6 +179,14 @@ impl<'a, S> Shard<'a, S> {
             let effects = self.effects.as_mut().expect("actions run on the whole engine");
             append(effects, (account, effect()));
         }
+    }
+}
+
+impl ShardMut<'_> {
+    #[inline(always)]
+    pub(crate) fn reborrow(&mut self) -> ShardMut<'_> {
+        let Self { common, books, .. } = *self;
+        Shard { own: self.own, common, books, effects: self.effects.as_deref_mut() }
     }
 }
 

@@ -69,6 +69,11 @@ impl Judged {
         Standing { backstop, ..Standing::of_collateral(self.at_marks.equity + self.gain) }
     }
 
+    /// Whether any price seen is better for it than the marks.
+    pub fn is_in_doubt(&self) -> bool {
+        self.gain != Atoms::ZERO || self.relief[1] != Atoms::ZERO
+    }
+
     pub fn is_bankrupt(&self) -> bool {
         self.at_marks.equity + self.gain < Atoms::ZERO
     }

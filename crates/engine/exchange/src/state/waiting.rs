@@ -3,13 +3,14 @@
 //! A market lists only each stake's first in either direction. So giving every account a turn never
 //! means passing over one account's many.
 
-use super::{Engine, StakeId};
+use super::Engine;
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Which way the mark must go to fire an order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Direction {
     Up,
     Down,
@@ -23,7 +24,7 @@ impl Direction {
 }
 
 /// What the mark means to an order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     /// It fires whatever the mark, as an earlier one has reached it.
     Due,
@@ -41,7 +42,7 @@ impl Stage {
 type Queue = (Stage, Direction);
 
 /// A place in a market's firing order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Firing(Queue, u32, OrderId);
 
 /// What finds an order, and tells it from a later one with its client id.
@@ -88,6 +89,17 @@ impl Firing {
         Self(queue, mark.map_or(u32::MAX, |mark| direction.rank(mark)), OrderId(u64::MAX))
     }
 
+    pub fn order_id(self) -> OrderId {
+        self.2
+    }
+
+    /// Whether its order waits for a level that a mark has reached by going this low and this high.
+    pub fn waits_within(self, [low, high]: [Ticks; 2]) -> bool {
+        let Self((stage, direction), level, _) = self;
+        let furthest = if direction == Direction::Up { high } else { low };
+        stage == Stage::Waiting && level <= direction.rank(furthest)
+    }
+
     pub fn next(self) -> Self {
         Self(self.0, self.1, OrderId(self.2.0 + 1))
     }
@@ -95,7 +107,7 @@ impl Firing {
 
 #[derive(Default)]
 pub struct Triggers {
-    by_stake: BTreeMap<(u32, Firing), Slot>,
+    by_stake: BTreeMap<(MarketId, AccountId, Firing), Slot>,
     firsts: BTreeMap<(MarketId, Firing), Slot>,
     /// These are in neither of the others.
     unfinished: BTreeMap<(MarketId, OrderId), Slot>,
@@ -117,9 +129,21 @@ impl Triggers {
         Firing::of(order, trigger, Stage::STORED.into_iter().find(is_at).unwrap_or(Stage::Waiting))
     }
 
-    fn first_of(&self, stake: StakeId, queue: Queue) -> Option<(Firing, Slot)> {
-        let all = (stake.0, Firing::first(queue))..=(stake.0, Firing::last(queue, None));
-        self.by_stake.range(all).next().map(|(key, &slot)| (key.1, slot))
+    /// The first in a queue of the stake that has this order.
+    fn first_of(&self, order: &Resting, queue: Queue) -> Option<(Firing, Slot)> {
+        let key = |place| (order.market, order.account, place);
+        let all = key(Firing::first(queue))..=key(Firing::last(queue, None));
+        self.by_stake.range(all).next().map(|(key, &slot)| (key.2, slot))
+    }
+
+    /// A market's orders that are not unfinished, by account and then in firing order, from a place on.
+    pub fn by_account(
+        &self,
+        market: MarketId,
+        (account, place): (AccountId, Firing),
+    ) -> impl Iterator<Item = ((AccountId, Firing), Slot)> {
+        let own = self.by_stake.range((market, account, place)..);
+        own.take_while(move |it| it.0.0 == market).map(|(key, &slot)| ((key.1, key.2), slot))
     }
 
     pub fn insert(&mut self, order: &Resting, trigger: Trigger, slot: Slot) {
@@ -128,8 +152,8 @@ impl Triggers {
             return;
         }
         let place = self.place_of(order, trigger);
-        let first = self.first_of(StakeId(order.group), place.0).map(|it| it.0);
-        self.by_stake.insert((order.group, place), slot);
+        let first = self.first_of(order, place.0).map(|it| it.0);
+        self.by_stake.insert((order.market, order.account, place), slot);
         if first.is_none_or(|first| place < first) {
             first.inspect(|&first| _ = self.firsts.remove(&(order.market, first)));
             self.firsts.insert((order.market, place), slot);
@@ -142,9 +166,9 @@ impl Triggers {
             return;
         }
         let place = self.place_of(order, trigger);
-        self.by_stake.remove(&(order.group, place));
+        self.by_stake.remove(&(order.market, order.account, place));
         if self.firsts.remove(&(order.market, place)).is_some()
-            && let Some((next, slot)) = self.first_of(StakeId(order.group), place.0)
+            && let Some((next, slot)) = self.first_of(order, place.0)
         {
             self.firsts.insert((order.market, next), slot);
         }

@@ -54,6 +54,8 @@ pub struct Watch {
     /// And those of these that have no other mark, and so wait until one is trusted again.
     parked: Bits,
     has_excused: bool,
+    /// At least the accounts that have live orders.
+    pub quoting: Bits,
     /// Only the frozen rules need each deficit.
     findings: BTreeMap<AccountId, Failing>,
     pub(super) alarms: Alarms,
@@ -64,8 +66,8 @@ pub struct Watch {
 impl Watch {
     pub fn cover(&mut self, accounts: usize) {
         self.alarms.cover(accounts);
-        let Self { doubted, failing, owing, solvent, excused, parked, .. } = self;
-        for bits in [doubted, failing, owing, solvent, excused, parked] {
+        let Self { doubted, failing, owing, solvent, excused, parked, quoting, .. } = self;
+        for bits in [doubted, failing, owing, solvent, excused, parked, quoting] {
             bits.0.resize(accounts.div_ceil(64), 0);
         }
     }
@@ -150,6 +152,9 @@ impl<S: Reads> Shard<'_, S> {
     pub(super) fn doubted_from(&self, place: usize) -> impl Iterator<Item = AccountId> {
         self.accounts_in(|watch, at| watch.doubted.0[at], place)
     }
+    pub(crate) fn quoting_accounts(&self) -> Vec<AccountId> {
+        self.accounts_in(|it, at| it.quoting.0[at], 0).collect()
+    }
 
     /// The same for any set, given by its words.
     pub(super) fn accounts_in(
@@ -215,7 +220,7 @@ impl Engine {
 
     /// Examines the suspects that are in doubt, and counts the failing. It only brings forward
     /// work of the next close.
-    pub(crate) fn count_pending(&mut self) {
+    pub fn count_pending(&mut self) {
         self.examine_suspects();
         let failing: u32 = self.shards.iter().map(|it| it.watch.failing_count).sum();
         self.liquidations_pending = failing.max(self.venue.fund.is_behind.into());

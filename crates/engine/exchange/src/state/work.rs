@@ -23,9 +23,10 @@ pub enum Phase {
     /// Orders that cancel-alls remove at once, and exits that go with their positions.
     Removals,
     Exits,
-    /// More exits, where others must stay.
+    /// Under rules 6, more exits, where others must stay.
     SpareExits,
     /// The waterfall's steps.
+    Trims,
     Bankrupts,
     Deleveraging,
     Failing,
@@ -55,6 +56,8 @@ pub enum Phase {
     PassingUnfinished,
     /// Returning what withdrawals have left behind.
     Withheld,
+    /// The customers through which the search for the debt's exact rate goes.
+    Reckoning,
     /// Forgetting the levies of rules 3.
     Levies,
 }
@@ -65,6 +68,7 @@ impl Phase {
     /// Changing one changes results.
     pub const fn share(self) -> u32 {
         match self {
+            Self::Trims => 250_000,
             Self::SpareDue => 200_000,
             Self::Takers | Self::SpareTakers | Self::Passing | Self::PassingUnfinished => 100_000,
             Self::Bankrupts | Self::Deleveraging | Self::Failing => 50_000,
@@ -79,7 +83,7 @@ impl Phase {
             Self::Exits | Self::DoomedExits => 2_500,
             Self::Ledger | Self::Withheld => 2_000,
             Self::DeadMen | Self::Payers => 1_000,
-            Self::Reviews => 500,
+            Self::Reviews | Self::Reckoning => 500,
         }
     }
 }

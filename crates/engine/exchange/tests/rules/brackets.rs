@@ -1,10 +1,9 @@
 //! The rules of `docs/traders/rules.md`, and superseding an order.
 
 use crate::desk::*;
-use kestrel_exchange::Exchange;
 use kestrel_types::*;
 
-fn bracket(first: u64) -> Op {
+pub fn bracket(first: u64) -> Op {
     let [entry, exit, other] = [0, 1, 2].map(|at| ClientOrderId(first + at));
     let (market, side) = (MarketId(0), Side::Buy);
     Op::Bracket(Bracket { market, side, entry, exit, other_exit: Some(other) }.into())
@@ -23,18 +22,6 @@ fn bracketed() -> Desk {
          close =>",
     );
     desk
-}
-
-fn records(desk: &Desk) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let mut rows = Vec::new();
-    desk.exchange.dump(&mut |key, value| rows.push((key.to_vec(), value.to_vec())));
-    rows
-}
-
-fn restarted(desk: &Desk) -> Desk {
-    let (rows, mut exchange) = (records(desk), Exchange::new(Millis(0)));
-    exchange.load_records(rows.iter().map(|(key, value)| (&key[..], Some(&value[..])))).unwrap();
-    Desk { exchange, out: Default::default() }
 }
 
 fn supersede(desk: &mut Desk, old: u64, new: &str) -> String {

@@ -2,6 +2,7 @@
 
 use crate::desk::*;
 use kestrel_types::*;
+use rand::prelude::*;
 
 const SAVERS: std::ops::RangeInclusive<u32> = 3..=10;
 
@@ -92,9 +93,9 @@ fn a_late_deposit_keeps_nobody_from_a_debt_that_is_partly_covered() {
 
 #[test]
 fn a_late_deposit_shares_newer_debt_and_its_credit_ends_with_the_older() {
-    // With credits, the loser's too, it has 1,000,000 of claims of 2,155,556 on 1,850,000.
+    // With its credit it has 1,000,000 of claims of 2,150,000 on 1,850,000.
     // Without, it has 900,000 of 2,050,000 on 1,950,000.
-    for (is_covered, paid) in [(false, 858_247), (true, 856_097)] {
+    for (is_covered, paid) in [(false, 860_465), (true, 856_097)] {
         let mut desk = in_debt(Rules::NEWEST);
         let late = newcomer(&mut desk, 900_000);
         if is_covered {
@@ -172,41 +173,148 @@ fn a_deposit_that_is_reversed_out_of_a_sub_account_takes_its_credit_along() {
     assert_eq!(paid, [100_000, 90_000]);
 }
 
-#[test]
-#[should_panic(expected = "a credit for lost money raised the share")]
-fn known_credit_for_lost_money_raises_the_others_shares() {
-    let mut desk = in_debt(Rules::NEWEST);
-    let late = newcomer(&mut desk, 900_000);
-    let loser = newcomer(&mut desk, 50_000);
-    lose(&mut desk, loser, [2, 3]);
-    // It has 1,000,000 of claims of 2,150,000 on 1,850,000.
-    assert_eq!(withdraw_all(&mut desk, late), 860_465, "a credit for lost money raised the share");
+fn transfer(desk: &mut Desk, [from, to]: [u32; 2], amount: i128) {
+    desk.step(|exchange, _| {
+        exchange.send_transfer(AccountId(from), Atoms(amount)).unwrap();
+        exchange.receive_transfer(AccountId(to), Atoms(amount));
+    });
+}
+
+fn let_shares_return(desk: &mut Desk) {
+    (0..40).for_each(|_| _ = desk.close(100));
+}
+
+/// Withdraws everything, and then whatever comes back.
+fn withdraw_all_in_time(desk: &mut Desk, account: u32) -> i128 {
+    let once = |_| {
+        let paid = withdraw_all(desk, account);
+        let_shares_return(desk);
+        paid
+    };
+    (0..4).map(once).sum()
+}
+
+/// Each withdrawal's rounding goes against its account.
+#[track_caller]
+fn assert_gets(paid: i128, due: i128) {
+    assert!((due - 3..=due).contains(&paid), "{paid} of {due}");
 }
 
 #[test]
-#[should_panic(expected = "the share was too high")]
-fn known_late_deposits_at_different_rates_raise_the_others_shares() {
+fn a_credit_for_lost_money_raises_nobodys_share() {
+    let paid = [Rules(6), Rules::NEWEST].map(|rules| {
+        let mut desk = in_debt(rules);
+        let loser = newcomer(&mut desk, 50_000);
+        lose(&mut desk, loser, [2, 3]);
+        withdraw_all(&mut desk, 3)
+    });
+    // It has 100,000 of claims of 1,150,000 on 950,000.
+    assert_eq!(paid, [82_211, 82_608]);
+}
+
+#[test]
+fn late_money_keeps_its_credit_while_it_is_with_another_account() {
+    let mut desk = in_debt(Rules::NEWEST);
+    let late = newcomer(&mut desk, 900_000);
+    transfer(&mut desk, [late, 3], 900_000);
+    let_shares_return(&mut desk);
+    assert_eq!(withdraw_all(&mut desk, 4), 90_000);
+    transfer(&mut desk, [3, late], 900_000);
+    assert_eq!(withdraw_all(&mut desk, late), 900_000);
+}
+
+#[test]
+fn what_late_deposits_at_different_rates_add_to_a_share_comes_back() {
     let mut desk = in_debt(Rules::NEWEST);
     newcomer(&mut desk, 900_000);
     desk.admin(Admin::FundInsurance(Atoms(90_000)));
     newcomer(&mut desk, 9_900_000);
-    let all = desk.account(4).withdrawable - Atoms(50_000);
-    desk.step(|exchange, _| {
-        exchange.send_transfer(AccountId(4), all).unwrap();
-        exchange.receive_transfer(AccountId(5), all);
-    });
+    transfer(&mut desk, [4, 5], 50_000);
     lose(&mut desk, 4, [2, 3]);
     assert_eq!(desk.exchange.venue().debt(), Atoms(110_000));
     // The first deposit is spared all, and the second 100,000. So the rate is 210,000 / 10,890,000.
-    let paid = withdraw_all(&mut desk, 3);
-    assert!(paid >= 98_108, "the share was too high: {paid}");
+    assert_gets(withdraw_all_in_time(&mut desk, 3), 98_108);
 }
 
 #[test]
-fn known_covering_part_of_the_debt_returns_nothing_to_earlier_leavers() {
+fn a_partial_cover_serves_all_alike_whenever_they_leave() {
+    for (rules, budget) in [(Rules::NEWEST, 500), (Rules::NEWEST, 1), (Rules(6), 500)] {
+        let mut desk = in_debt(rules);
+        let late = newcomer(&mut desk, 45_000);
+        let early = [3, 4, 5].map(|it| withdraw_all(&mut desk, it));
+        let mut desk = restarted(&desk.under(Rules::NEWEST));
+        desk.exchange.shrink_budgets(budget);
+        let_shares_return(&mut desk);
+        desk.admin(Admin::FundInsurance(Atoms(50_000)));
+        // This one tries to leave before the others' shares are back.
+        assert_gets(withdraw_all_in_time(&mut desk, 6), 95_000);
+        for (account, paid) in [3, 4, 5].into_iter().zip(early).chain([(7, 0)]) {
+            assert_gets(paid + withdraw_all_in_time(&mut desk, account), 95_000);
+        }
+        assert_eq!(withdraw_all(&mut desk, late), 45_000);
+    }
+}
+
+#[test]
+fn nothing_comes_back_at_a_rate_that_new_debt_has_overtaken() {
     let mut desk = in_debt(Rules::NEWEST);
-    let early = withdraw_all(&mut desk, 3);
+    withdraw_all(&mut desk, 3);
     desk.admin(Admin::FundInsurance(Atoms(50_000)));
-    desk.script("close");
-    assert_eq!([early + withdraw_all(&mut desk, 3), withdraw_all(&mut desk, 4)], [90_000, 95_555]);
+    desk.script("close\n close");
+    transfer(&mut desk, [4, 5], 50_000);
+    lose(&mut desk, 4, [2, 3]);
+    let_shares_return(&mut desk);
+    assert_eq!(desk.exchange.withheld(None), Atoms(10_000));
+}
+
+#[test]
+fn a_close_reckons_with_five_hundred_customers_at_most() {
+    let mut desk = in_debt(Rules::NEWEST);
+    let leavers = Vec::from_iter((0..1_200).map(|_| newcomer(&mut desk, 0)));
+    for (account, from) in leavers.into_iter().zip([3, 4].into_iter().cycle()) {
+        transfer(&mut desk, [from, account], 100);
+        withdraw_all(&mut desk, account);
+    }
+    desk.admin(Admin::FundInsurance(Atoms(50_000)));
+    let mut returns = Vec::from_iter((0..20).map(|_| desk.close(100).matches("Insurance").count()));
+    returns.retain(|it| *it > 1);
+    // The fund's own account gets one transfer a block.
+    assert_eq!(returns, [501, 501, 201]);
+}
+
+/// No round of reckoning need have ended between any two steps.
+#[test]
+fn after_any_deposits_covers_and_withdrawals_the_money_runs_out_with_the_last_account() {
+    for seed in (0..150).chain([676, 928, 2_051]) {
+        let (mut desk, random) = (in_debt(Rules::NEWEST), &mut StdRng::seed_from_u64(seed));
+        desk.exchange.shrink_budgets(random.random_range(3..20));
+        let mut accounts = Vec::from_iter([2].into_iter().chain(SAVERS.skip(1)));
+        let new_debt_at = random.random_range(0..24);
+        for step in 0..12 {
+            let (account, amount) =
+                (*accounts.choose(random).unwrap(), random.random_range(1..60_000));
+            match random.random_range(0..4) {
+                0 => accounts.push(newcomer(&mut desk, 20 * amount)),
+                1 => _ = desk.admin(Admin::FundInsurance(Atoms(amount / 8))),
+                2 if account != 2 => _ = withdraw(&mut desk, account, amount),
+                _ => _ = desk.close(100),
+            }
+            if step == new_debt_at {
+                transfer(&mut desk, [3, 2], 50_000);
+                lose(&mut desk, 3, [2, 3]);
+            }
+        }
+        accounts.extend((new_debt_at >= 12).then_some(3));
+        accounts.shuffle(random);
+        for _ in 0..4 {
+            accounts.iter().for_each(|&it| _ = withdraw_all(&mut desk, it));
+            let_shares_return(&mut desk);
+        }
+        let owned: i128 = accounts.iter().map(|&it| desk.account(it).equity.0).sum();
+        let held = desk.exchange.venue().net_deposits.0;
+        assert!(
+            owned.max(held) < 200,
+            "seed {seed}: accounts own {owned}, and the venue holds {held}"
+        );
+    }
 }

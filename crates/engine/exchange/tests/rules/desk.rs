@@ -40,6 +40,18 @@ pub struct Desk {
     pub out: Output,
 }
 
+pub fn records(desk: &Desk) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut rows = Vec::new();
+    desk.exchange.dump(&mut |key, value| rows.push((key.to_vec(), value.to_vec())));
+    rows
+}
+
+pub fn restarted(desk: &Desk) -> Desk {
+    let (rows, mut exchange) = (records(desk), Exchange::new(Millis(0)));
+    exchange.load_records(rows.iter().map(|(key, value)| (&key[..], Some(&value[..])))).unwrap();
+    Desk { exchange, out: Default::default() }
+}
+
 /// Reads `buy 5@100 #7`, with any of `m1 ioc fok post reduce tag=9 stop=90 profit=110`; or
 /// `cancel #7`, `cancel tag=9`, `replace 5@101 #7`, `cancel-all`.
 pub fn op(text: &str) -> Op {
@@ -60,6 +72,7 @@ pub fn op(text: &str) -> Op {
             ("fok", _) => order.tif = TimeInForce::FillOrKill,
             ("post", _) => order.tif = TimeInForce::PostOnly,
             ("reduce", _) => order.reduce_only = true,
+            ("in-all", _) => order.lots = order.lots.in_all(),
             ("tag", tag) => extras.tag = Some(tag.parse().unwrap()),
             ("stop", at) => extras.trigger = Some(Trigger::Stop(at.parse().unwrap())),
             ("profit", at) => extras.trigger = Some(Trigger::TakeProfit(at.parse().unwrap())),

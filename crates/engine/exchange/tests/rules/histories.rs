@@ -5,9 +5,12 @@ use crate::desk::*;
 use kestrel_exchange::{Exchange, Output, View};
 use kestrel_types::record::{ChangeSink, Records};
 use kestrel_types::*;
+use kestrel_workers::Workers;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const MARKETS: u16 = 3;
 
@@ -279,4 +282,47 @@ fn a_checkpoint_large_enough_for_threads_loads_with_its_queues_in_order() {
     }
     assert_eq!((copy.close(100), &copy.out), (desk.close(100), &desk.out));
     assert_eq!(dump(&copy.exchange), dump(&desk.exchange));
+}
+
+#[test]
+fn many_batches_of_orders_are_shared_out_and_give_one_state_on_any_workers() {
+    const ORDERS: u32 = 280_000;
+    let mut desk = Desk::new(FREE, &[100; 3], &[RICH; 20]);
+    let mut store = Store::default();
+    let owner = |id: u32| 1 + id % 19;
+    let sell = |id: u32, price: u32| {
+        let stop = if id.is_multiple_of(1_000) { "stop=50" } else { "" };
+        (owner(id), format!("sell {}@{} m{} #{id} {stop}", 2 + id % 3, price + id % 50, id % 3))
+    };
+    desk.bulk((0..ORDERS).map(|id| sell(id, 101)));
+    desk.close(100);
+    desk.exchange.take_changes().net(&mut store);
+    let checkpoint = std::mem::take(&mut store.changed);
+    // Half of the names pass to new orders, which come a batch later than their namesakes' removals.
+    desk.bulk((0..ORDERS).step_by(2).map(|id| (owner(id), format!("cancel #{id}"))));
+    desk.bulk((0..ORDERS).step_by(2).map(|id| sell(id, 102)));
+    desk.apply(20, op("buy 1001@110"));
+    desk.close(100);
+    desk.exchange.take_changes().net(&mut store);
+
+    let tasks = Arc::new(AtomicUsize::new(0));
+    let counter = tasks.clone();
+    let counting = Workers::resting(Arc::new(move || _ = counter.fetch_add(1, Relaxed)));
+    let pool = Workers::pool(4.try_into().unwrap(), || ()).unwrap();
+    let mut copies = [counting, Workers::shuffled(1), pool].map(|workers| {
+        let mut copy = Desk::new(FREE, &[], &[]);
+        copy.exchange.set_workers(workers);
+        copy.exchange.load_records(checkpoint.iter()).unwrap();
+        copy.exchange.apply_records(store.changed.iter()).unwrap();
+        copy.exchange.take_changes();
+        copy
+    });
+    assert!(tasks.load(Relaxed) >= 2 * 4 * 32, "three batches take four rounds of 32 tasks");
+    let trade = |desk: &mut Desk| {
+        let answers = ["buy 9000@104", "buy 9000@103 m1"].map(|text| desk.apply(20, op(text)));
+        desk.close(100);
+        (answers, dump(&desk.exchange))
+    };
+    let traded = trade(&mut desk);
+    assert!(copies.iter_mut().all(|copy| trade(copy) == traded));
 }

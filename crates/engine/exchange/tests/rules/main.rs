@@ -1,5 +1,6 @@
 //! The rules of `docs/traders/rules.md`, case by case and on random histories.
 
+mod backlogs;
 mod bankruptcy;
 mod bounds;
 mod brackets;
@@ -31,5 +32,7 @@ mod sharing;
 mod stages;
 mod stops;
 mod time;
+mod trimming;
 mod watch;
 mod waterfall;
+mod waves;

@@ -32,6 +32,17 @@ fn each_time_in_force_keeps_its_promise() {
 }
 
 #[test]
+fn a_replace_by_the_total_leaves_open_only_what_has_not_filled() {
+    let fill = "1 sell 10@101 #1\n 2 buy 4@101\n";
+    desk().script(&format!(
+        "{fill} 1 replace 4@101 #1 in-all => 1 SizeOutOfRange
+         1 replace 7@101 #1 in-all => 1 replaced 1, 1 traded 4
+         1 cancel #1 => 1 cancelled 3"
+    ));
+    desk().under(Rules(6)).script(&format!("{fill} 1 replace 7@101 #1 in-all => 1 SizeOutOfRange"));
+}
+
+#[test]
 fn only_a_reduction_keeps_its_place_and_a_rejected_replace_changes_nothing() {
     desk().script(
         "1 sell 5@101 #1 post

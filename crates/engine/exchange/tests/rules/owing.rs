@@ -50,6 +50,23 @@ fn known_the_market_can_take_what_an_account_owes() {
 }
 
 #[test]
+fn the_close_removes_its_resting_exits_that_cannot_fill() {
+    for (owed, price, stays) in [
+        (50_000, 9_989, false),
+        (50_000, 9_990, true),
+        (34_001, 9_600, false),
+        (34_000, 9_600, true),
+    ] {
+        let others = "1 sell 40@10100 #2 reduce\n 1 sell 40@9000 #3 reduce stop=9000";
+        let mut desk = owing(owed, &format!("1 sell 50@{price} #1 reduce\n {others}"));
+        desk.script("close");
+        assert_eq!(desk.account(DEBTOR.0).open_orders, 2 + u32::from(stays), "{owed} {price}");
+        desk.script("2 buy 40@10000 ioc\n close");
+        assert_eq!(desk.held(1), if stays { 0 } else { 40 });
+    }
+}
+
+#[test]
 fn its_stop_waits_for_a_price_near_the_mark() {
     for tif in ["ioc", "fok", ""] {
         let mut desk = owing(50_000, &format!("1 sell 40@9600 reduce {tif} stop=10000"));

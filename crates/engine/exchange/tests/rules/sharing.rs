@@ -69,16 +69,6 @@ fn every_traders_dead_man_switch_fires_at_its_close() {
 }
 
 #[test]
-#[should_panic(expected = "stops missed the mark")]
-fn known_passing_mark_misses_one_customers_stops_beyond_twenty_thousand() {
-    let mut desk = with_stop(Rules::NEWEST, 3);
-    desk.bulk((0..20_001).map(|id| (3, format!("buy 1@1 ioc stop=1001 #{id}"))));
-    desk.script("mark 0 1001\n mark 0 1000");
-    (0..10).for_each(|_| _ = desk.close(100));
-    assert_eq!(desk.account(3).open_orders, 0, "stops missed the mark");
-}
-
-#[test]
 fn an_interrupted_stop_goes_on_before_another_customers_many() {
     let positions = BOTH.map(|rules| {
         let mut desk = with_stop(rules, 4);

@@ -46,10 +46,10 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
         for &(account, op, at) in &tasks[id] {
             let start = out.events.len();
             accepting.look_ahead(&mut ahead);
-            if !parked.contains(&account) && accepting.accept(account, op, at, out) {
-                ranges.push((at.place, start..out.events.len()));
-            } else {
-                parked.insert(account);
+            if !parked.contains(&account) {
+                let is_done = accepting.accept(account, op, at, out);
+                ranges.push((at.place, (start..out.events.len(), is_done)));
+                parked.extend((!is_done).then_some(account));
             }
         }
         ranges
@@ -57,18 +57,19 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
     let mut accepted = BTreeMap::from_iter(accepted.into_iter().flatten());
     let mut answers = vec![Output::default(); piece.len()];
     for (((account, op), &at), out) in piece.iter().zip(&places).zip(&mut answers) {
-        if accepted.contains_key(&at.place) {
-            continue;
-        }
-        let start = outs[*account].events.len();
         // The rest of a request stays on the whole engine.
-        if at.place % 5 != 4
-            && exchange.resume(*account).accept(*account, op, at, &mut outs[*account])
-        {
-            *seen.entry("resumed").or_default() += 1;
-            accepted.insert(at.place, start..outs[*account].events.len());
-        } else {
+        if !accepted.contains_key(&at.place) && at.place % 5 != 4 {
+            let start = outs[*account].events.len();
+            let is_done = exchange.resume(*account).accept(*account, op, at, &mut outs[*account]);
+            *seen.entry("resumed").or_default() += u32::from(is_done);
+            accepted.insert(at.place, (start..outs[*account].events.len(), is_done));
+        }
+        let (told, is_done) = accepted.get(&at.place).cloned().unwrap_or_default();
+        if !is_done {
             *seen.entry("parked").or_default() += 1;
+            if told.len() > 1 {
+                *seen.entry("parked within a ladder").or_default() += 1;
+            }
             let debit = if let Op::Withdraw(amount) = op { Some(**amount) } else { None };
             exchange.prepare_for(*account, (op, debit), at, &mut outs);
             if !exchange.apply_plainly(*account, op, out) {
@@ -78,8 +79,9 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
     }
     exchange.file_piece(&mut outs);
     let declined = workers.map(exchange.finishers(), |it| it.run().to_vec());
-    for (place, range) in accepted {
+    for (place, (range, _)) in accepted {
         let ((account, op), events) = (&piece[place as usize], &mut answers[place as usize].events);
+        let mut after_parking = std::mem::take(events);
         for at in range {
             let followers = declined[ShardId::of(*account).index()].iter().filter(|it| it.0 == at);
             events.push(outs[*account].events[at].clone());
@@ -88,6 +90,7 @@ fn in_stages(exchange: &mut Exchange, workers: &Workers, piece: &Piece, seen: &m
         // For a place of its own, only the machine adds that.
         events.pop_if(|it| matches!((op, &it.1), (Op::Place { .. }, Event::Declined { .. })));
         events.iter().for_each(|it| *seen.entry(way(exchange, op, &it.1)).or_default() += 1);
+        events.append(&mut after_parking);
     }
     answers.into_iter().flat_map(|it| it.events).collect()
 }
@@ -103,7 +106,7 @@ fn way(exchange: &Exchange, op: &Op, event: &Event) -> &'static str {
         (_, Event::Rejected { reason: Reject::OpenOrderLimit, .. }) => "too many orders",
         (_, Event::Placed { order, order_id, .. }) if is_held(order_id) => match order.tif {
             TimeInForce::PostOnly => "held for doomed orders",
-            TimeInForce::GoodTillCancel => "held by its book",
+            TimeInForce::GoodTillCancel => "held for crossing",
             _ => "held at once",
         },
         (_, Event::FilledSoFar(_)) => "replaced after a fill",
@@ -347,7 +350,7 @@ fn pieces_in_stages_give_what_the_full_rules_give_one_by_one() {
     }
     println!("{seen:?}");
     assert!(
-        seen.len() == 14 && seen.values().all(|&count| count >= 10),
+        seen.len() == 15 && seen.values().all(|&count| count >= 10),
         "every way was taken: {seen:?}"
     );
 }
@@ -375,6 +378,74 @@ fn what_makers_usually_send_parks_nobody() {
         in_stages(&mut exchange, &Workers::INLINE, &Vec::from_iter(ops), &mut seen);
     }
     assert_eq!((seen.get("parked"), seen.get("refused place")), (None, Some(&3)), "{seen:?}");
+}
+
+#[test]
+fn post_only_quotes_behind_or_through_an_order_that_stays_park_nobody() {
+    let modify = |exchange: &Exchange, price| {
+        let name = OrderRef::Tag(OrderTag(7).into());
+        let OrderInfo { order, extras, .. } = exchange.order(AccountId(1), &name).unwrap();
+        Op::Modify(Modify { name, order: Order { price: Ticks(price), ..order }, extras }.into())
+    };
+    let ladder = |price| {
+        let bids = vec![Level { price: Ticks(price), lots: Lots(5) }];
+        let (market, first_id) = (MarketId(0), ClientOrderId(100));
+        Op::Quote(Ladder { market, first_id, bids, asks: Vec::new() }.into())
+    };
+    let parked = |other: &str| {
+        let (mut exchange, mut seen) = (venue(0, 4), Seen::new());
+        results(&mut exchange, 4, [op("buy 5@995 #1 tag=1"), op("sell 5@1005 #2")]);
+        results(&mut exchange, 1, [op("buy 5@990 #9 post tag=7")]);
+        let mut ops = [991, 1_005, 992].map(|it| modify(&exchange, it)).to_vec();
+        let text =
+            "buy 5@995 #1 post, replace 5@994 #1, replace 5@1005 #1, replace 4@994 #1, cancel #1";
+        ops.extend(text.split(", ").map(op).cycle().take(40));
+        ops.extend([ladder(993), ladder(994), op("cancel-all")]);
+        let piece = ops.into_iter().map(|it| (AccountId(1), it)).chain([(AccountId(4), op(other))]);
+        in_stages(&mut exchange, &Workers::INLINE, &Vec::from_iter(piece), &mut seen);
+        assert_eq!(
+            exchange.book(MarketId(0), 9).unwrap().bids.len(),
+            usize::from(other == "cancel #3")
+        );
+        seen.contains_key("parked")
+    };
+    let others = ["cancel #3", "cancel #1", "cancel tag=1", "cancel-all"];
+    assert_eq!(others.map(parked), [false, true, true, true]);
+}
+
+#[test]
+fn post_only_quotes_that_no_price_of_their_piece_reaches_park_nobody() {
+    let parked = |others: &str| {
+        let (mut exchange, mut seen) = (venue(0, 4), Seen::new());
+        results(&mut exchange, 4, [op("sell 5@1020 #1 tag=1")]);
+        let own = "buy 5@995 #1 post, replace 5@1000 #1, replace 5@999 #1, cancel #1".split(", ");
+        let others = others.split(", ").map(|it| (AccountId(4), op(it)));
+        let piece = Vec::from_iter(others.chain(own.map(|it| (AccountId(1), op(it)))));
+        in_stages(&mut exchange, &Workers::INLINE, &piece, &mut seen);
+        (seen.contains_key("parked"), seen.contains_key("refused replace"))
+    };
+    assert_eq!(parked("sell 5@1001 #2, replace 5@1001 #1, sell 5@990 #3 ioc"), (false, false));
+    for others in ["sell 5@1000 #2", "replace 5@1000 #1", "sell 5@1020 #2, replace 5@1000 #2"] {
+        assert_eq!(parked(others), (true, true), "{others}");
+    }
+}
+
+#[test]
+fn a_shrink_keeps_its_id_and_parks_nobody_whether_its_order_is_held_or_rests() {
+    let (mut exchange, mut seen) = (venue(0, 4), Seen::new());
+    results(&mut exchange, 4, [op("sell 9@1005 #1")]);
+    let text = "buy 5@1005 #1, buy 5@1000 #2, replace 4@1005 #1, replace 4@1000 #2";
+    let ops = Vec::from_iter(text.split(", ").map(|it| (AccountId(1), op(it))));
+    let mut answers = in_stages(&mut exchange, &Workers::INLINE, &ops, &mut seen);
+    let again = [(AccountId(1), op("replace 3@1005 #1"))];
+    answers.extend(in_stages(&mut exchange, &Workers::INLINE, &again, &mut seen));
+    let ids = answers.iter().map(|it| match it.1 {
+        Event::Placed { order_id, .. } | Event::Replaced { order_id, .. } => order_id.0,
+        _ => 0,
+    });
+    assert_eq!((Vec::from_iter(ids), seen.get("parked")), (vec![2, 3, 2, 3, 2], None));
+    let trades = close(&mut exchange, &answers).trades;
+    assert_eq!(Vec::from_iter(trades.iter().map(|it| it.lots)), [Lots(3)]);
 }
 
 #[test]
@@ -432,6 +503,25 @@ fn the_short_way_to_the_book_heeds_the_limit_on_orders_met_in_vain() {
     desk.script("mark 1 2000");
     desk.apply(2, op("buy 20000000@1001 #1 fok"));
     assert!(desk.apply(2, op("buy 10000@999 #2")).contains("RateLimit"));
+}
+
+#[test]
+fn rules_4_spare_only_plain_quotes_that_limit() {
+    let mut desk = Desk::guarded(Rules(4), &[1_000; 2], &[RICH; 2]);
+    desk.bulk((0..1_000).map(|id| (1, format!("sell 10000@1001 #{id}"))));
+    desk.script("mark 1 2000");
+    desk.apply(2, op("buy 20000000@1001 #1 fok"));
+    let limited = [
+        ("buy 10000@999 #2", false),
+        ("replace 10000@998 #2", false),
+        ("replace 20000@998 #2", true),
+        ("buy 10000@999 #3 tag=1", true),
+        ("buy 10000@1001 #3", true),
+        ("buy 10000@999 #3 ioc", true),
+    ];
+    for (text, is_limited) in limited {
+        assert_eq!(desk.apply(2, op(text)).contains("RateLimit"), is_limited, "{text}");
+    }
 }
 
 #[test]

@@ -320,6 +320,8 @@ fn more_stops_than_a_close_can_fire_outlast_the_dip_and_crowd_nobody_out() {
     desk.bulk((0..25_000).map(|id| (3, format!("sell 1@1100 ioc stop=995 #{id}"))));
     desk.script("mark 0 985\n mark 0 1000\n close");
     assert_eq!(desk.held(1), 0);
-    (0..5).for_each(|_| desk.script("close"));
-    assert_eq!(desk.account(3).open_orders, 25_000 - 19_999, "a block makes 20,000 due");
+    (0..4).for_each(|_| desk.script("close"));
+    assert!(desk.account(3).open_orders > 0, "a close fires 5,000");
+    desk.script("close");
+    assert_eq!(desk.account(3).open_orders, 0);
 }

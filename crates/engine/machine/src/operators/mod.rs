@@ -1,5 +1,6 @@
 //! Decides whether an operator's key may run an operation, and whether alone. See `docs/operators/customers.md`.
 
+mod recovery;
 mod tables;
 
 pub(crate) use tables::{OPERATOR_TABLES, OperatorEdits, Operators};
@@ -82,6 +83,7 @@ impl Machine {
     #[cold]
     pub(crate) fn operate(&mut self, key: KeyId, op: &Op) -> Result<(), Reject> {
         let (gravity, now) = (self.check_roles(key, op)?, self.head.time);
+        self.check_may_recover(key, op)?;
         let is_repeat =
             matches!(op, Op::Move(it) if self.movements.get(VENUE, &it.reference).is_some());
         let Some(safeguards) = self.operators.safeguards().filter(|_| !is_repeat) else {
@@ -100,9 +102,13 @@ impl Machine {
         if !may_run_alone {
             let proposal = self.operators.propose((key, op), self.generation(), now)?;
             self.emit(VENUE, Event::Proposed(proposal.into()));
-        } else if self.run_for(key, op)?
-            && let Gravity::Moves(amount @ Atoms(1..)) = gravity
-        {
+            return Ok(());
+        } else if !self.run_for(key, op)? {
+            return Ok(());
+        }
+        if gravity == Gravity::ChangesKeys && self.rules().has_recoveries() {
+            self.note_unapproved_key();
+        } else if let Gravity::Moves(amount @ Atoms(1..)) = gravity {
             let left = self.left_to_reverse(op).filter(|_| self.rules().counts_what_is_recovered());
             self.operators.count_moved(key, amount - left.unwrap_or_default(), now);
             if let Some(deposit) = reversed_by(op) {
@@ -166,8 +172,10 @@ impl Machine {
         let proposal = self.operators.proposal(id, self.head.time)?;
         check(proposal.key != key, Reject::NeedsSecondKey)?;
         self.check_roles(key, &proposal.op)?;
+        [proposal.key, key].iter().try_for_each(|it| self.check_may_recover(*it, &proposal.op))?;
         let has_run = self.run_for(key, &proposal.op)?;
         if has_run {
+            self.begin_recovery(&proposal, key);
             self.operators.drop_proposals(|it| it.id == id);
             self.emit(VENUE, Event::Approved(proposal.into()));
         }

@@ -1,5 +1,7 @@
 //! What the venue keeps of its operators. A venue that uses no roles or safeguards has no row here.
 
+use super::recovery::{Recoveries, RecoveryEdits};
+use crate::closing::{ClosingEdits, Closings};
 use crate::side_table::{Letter, SideTable};
 use kestrel_types::{
     record::ChangeSink,
@@ -62,6 +64,8 @@ pub(crate) struct OperatorEdits(
     Edits<ProposalRow>,
     Edits<RolesRow>,
     Edits<SafeguardsRow>,
+    RecoveryEdits,
+    ClosingEdits,
 );
 
 impl OperatorEdits {
@@ -70,6 +74,8 @@ impl OperatorEdits {
         self.1.net(sink);
         self.2.net(sink);
         self.3.net(sink);
+        self.4.net(sink);
+        self.5.net(sink);
     }
 }
 
@@ -79,6 +85,8 @@ pub(crate) struct Operators {
     proposals: SideTable<ProposalRow>,
     roles: SideTable<RolesRow>,
     head: SideTable<SafeguardsRow>,
+    pub recoveries: Recoveries,
+    pub closings: Closings,
 }
 
 impl Operators {
@@ -179,23 +187,39 @@ impl Operators {
             .or_else(|| self.proposals.load(key, value).map(drop))
             .or_else(|| self.roles.load(key, value).map(drop))
             .or_else(|| self.head.load(key, value).map(drop))
+            .or_else(|| self.recoveries.load(key, value))
+            .or_else(|| self.closings.load(key, value))
     }
 
     pub fn take_edits(&mut self) -> OperatorEdits {
-        let Self { totals, proposals, roles, head } = self;
+        let Self { totals, proposals, roles, head, recoveries, closings } = self;
         OperatorEdits(
             totals.take_edits(),
             proposals.take_edits(),
             roles.take_edits(),
             head.take_edits(),
+            recoveries.take_edits(),
+            closings.take_edits(),
         )
     }
 
     pub fn all(&self) -> OperatorEdits {
-        OperatorEdits(self.totals.all(), self.proposals.all(), self.roles.all(), self.head.all())
+        let Self { totals, proposals, roles, head, recoveries, closings } = self;
+        OperatorEdits(
+            totals.all(),
+            proposals.all(),
+            roles.all(),
+            head.all(),
+            recoveries.all(),
+            closings.all(),
+        )
     }
 
     pub fn bytes(&self) -> usize {
-        self.totals.bytes() + self.proposals.bytes() + self.roles.bytes()
+        self.totals.bytes()
+            + self.proposals.bytes()
+            + self.roles.bytes()
+            + self.recoveries.bytes()
+            + self.closings.bytes()
     }
 }

@@ -11,7 +11,7 @@ pub(crate) use bands::BandRow;
 pub(crate) use records::SessionEdits;
 
 use crate::keys::{KeyRef, KeyRow};
-use crate::{forks::CutoffRow, leases::Leases, permissions::PermissionTable};
+use crate::{leases::Leases, permissions::PermissionTable, restore::forks::CutoffRow};
 use foldhash::HashMap;
 use kestrel_exchange::{place_in_shard, prefetch, prefetch_line};
 use kestrel_types::{table::Row, *};
@@ -178,7 +178,11 @@ impl Sessions {
         let (&Request { account, id, .. }, key) = (request, &self.keys[at]);
         let ahead = key.newly_ahead(id.session, admitting);
         let recorded = |()| if ahead.is_none() || has_memo_left() { Ok(()) } else { Err(due) };
-        if let Err(first) = key.may_open(request, due, admitting).and_then(recorded) {
+        let vouched =
+            |()| if self.has_lost_its_token(key, request, admitting) { Err(due) } else { Ok(()) };
+        if let Err(first) =
+            key.may_open(request, due, admitting).and_then(vouched).and_then(recorded)
+        {
             return Admission::NotRun(NotRun { account, id, first, last: UpdateSeq(due.0 - 1) });
         }
         self.heap_bytes -= key.bytes();
@@ -194,6 +198,14 @@ impl Sessions {
         let slot = Slot { key: at, session };
         self.change(slot, None, row);
         Admission::Run(slot, ahead)
+    }
+
+    /// Whether a wallet's action relies on a token that is not live.
+    fn has_lost_its_token(&self, key: &Key, request: &Request, admitting: &Admitting) -> bool {
+        let role_of = |token| self.key((request.account, token))?.role;
+        key.is_address
+            && admitting.rules.ties_actions_to_tokens()
+            && request.token().is_some_and(|it| role_of(it) != Some(Role::Reader))
     }
 
     fn forget(&mut self, slot: Slot, rules: Rules) {
@@ -267,6 +279,12 @@ impl Sessions {
 
     pub fn remembers(&self, key: KeyRef, session: SessionId) -> bool {
         self.key(key).is_some_and(|key| key.find(session).is_ok())
+    }
+
+    /// Each session that a key remembers, with the number of its last request.
+    pub fn last_requests(&self, key: KeyRef) -> Vec<(SessionId, u64)> {
+        let sessions = self.key(key).into_iter().flat_map(|key| &key.sessions);
+        sessions.map(|it| (it.id, it.row.seq)).collect()
     }
 
     /// The highest of a key's sessions, if any request of it has ever run.

@@ -1,52 +1,59 @@
-//! One shard's part of the stages: admitting and accepting its requests, and encoding their answers.
+//! One shard's part of the stages: admitting and accepting its requests.
 
-use super::{Ordinals, accepted, after};
+use super::after;
 use crate::allowance::Allowances;
 use crate::decoding::{ShardList, Start};
-use crate::queue::{Part, UpdateQueue};
 use crate::requests::{Admitted, echo_if_rejected, is_live, prefetch_boxes, prefetch_ops};
 use crate::sessions::{Admission, Admitting, PREFETCH_AHEAD, Sessions};
 use crate::{
-    keys::trades,
-    leases::Leases,
-    numbering::{Numbering, likely_ids, succession},
+    keys::{permits, trades},
+    leases::{Leases, Standing},
+    numbering::{Ids, Numbering, succession},
     streams::ShardStreams,
 };
 use foldhash::HashSet;
 use kestrel_exchange::{Accepting, At, LookAhead, Output, claim_appends, prefetch, prefetch_line};
+use kestrel_slow_lane::SlowLane;
 use kestrel_types::*;
-use std::collections::VecDeque;
 
-/// What a shard has done with a request.
+/// An answer that a shard has begun.
+pub(super) struct Begun {
+    pub account: AccountId,
+    pub id: RequestId,
+    pub expires: Option<Millis>,
+    /// Its request's in the section.
+    pub place: u32,
+    /// The last order id before its request.
+    pub last_id: OrderId,
+    /// Its number, unless its account is parked.
+    pub seq: UpdateSeq,
+    /// Where its events end.
+    pub end: usize,
+    /// Whether it lacks the operations that were left to the matching thread.
+    pub is_parked: bool,
+}
+
+/// What is left of a request for the matching thread.
 #[derive(Clone, Copy)]
-pub(super) enum Outcome {
-    /// Its answer is final, and the next so many bytes of those that are packed.
-    Packed(u32),
-    Answered,
-    NotRun,
-    Skipped,
-    /// It has admitted it, and answered the operations before the one that parked its account.
-    Begun,
-    /// Its account was parked already.
-    Parked,
+pub(super) enum Left {
+    /// All of it, since its account was parked.
+    Whole,
+    /// The operations from one that parks its account.
+    Rest(Admitted),
+    /// Queueing its lone call, whose answer has this number. The margin is set aside, so its account goes on.
+    Call(UpdateSeq, Option<Role>),
 }
 
 /// What a shard leaves for the later stages.
 #[derive(Default)]
 #[repr(align(128))]
 pub(super) struct Answers {
-    outcomes: Vec<Outcome>,
-    /// How many of those have been taken, and how many of the packed bytes.
-    taken: (usize, usize),
-    /// Each answer that it has begun, with where its events end. Its ordinal is its request's place.
-    heads: Vec<(UpdateHead, usize)>,
-    /// Those of them that are final, and the others.
-    packed: codec::Packer<Update>,
-    pub unfinished: UpdateQueue,
-    pub not_run: VecDeque<NotRun>,
+    pub begun: Vec<Begun>,
+    /// Each with its request's place.
+    pub not_run: Vec<(u32, NotRun)>,
     /// The places of the requests that it has not admitted.
     pub refused: Vec<u32>,
-    pub parked: Vec<(Start, Option<Admitted>)>,
+    pub parked: Vec<(Start, Left)>,
     parked_accounts: HashSet<AccountId>,
     numbering: Numbering,
     ops: u64,
@@ -55,11 +62,22 @@ pub(super) struct Answers {
 /// What all shards read.
 pub(super) struct Shared<'a> {
     pub requests: &'a [Request],
+    /// How many operations those have.
+    pub ops: usize,
     pub admitting: Admitting<'a>,
     pub allowances: Allowances<'a>,
+    pub slow: &'a SlowLane,
     pub markets: usize,
     /// The last order id before the section.
     pub last_id: OrderId,
+    pub names: Option<OrderNames>,
+}
+
+impl Shared<'_> {
+    #[inline(always)]
+    fn ids_for(&self, start: Start, due: UpdateSeq) -> Ids {
+        Ids::new(self.names, start.at(self.last_id).last_id, due)
+    }
 }
 
 /// All that one shard may change.
@@ -75,7 +93,6 @@ pub(super) struct ShardRun<'a> {
 
 impl ShardRun<'_> {
     pub fn run(mut self, list: &ShardList) {
-        self.answers.clear();
         if list.requests.is_empty() {
             return;
         }
@@ -86,35 +103,19 @@ impl ShardRun<'_> {
             prefetch_line(list.requests.as_ptr().wrapping_add(far + lead).cast());
             self.prefetch(later);
             if let Some(&(account, start)) = later(0) {
-                let outcome = if self.answers.parked_accounts.contains(&account) {
+                if self.answers.parked_accounts.contains(&account) {
                     ahead.skip(self.shared.requests[start.requests as usize].ops.len());
-                    self.answers.parked.push((start, None));
-                    Outcome::Parked
-                } else {
-                    self.run_request(account, start, &mut ahead)
-                };
-                if matches!(outcome, Outcome::Begun) {
-                    self.answers.parked_accounts.insert(account);
+                    self.answers.parked.push((start, Left::Whole));
+                } else if let Some(left) = self.run_request(account, start, &mut ahead) {
+                    self.answers.parked.push((start, left));
+                    if let Left::Rest(_) = left {
+                        self.answers.parked_accounts.insert(account);
+                    }
                 }
-                self.answers.outcomes.push(outcome);
-                claim_appends(&self.answers.outcomes, 1);
-                claim_appends(&self.answers.heads, 1);
+                claim_appends(&self.answers.begun, 1);
             }
         }
         self.answers.parked_accounts.clear();
-    }
-
-    /// Runs a request that has waited behind a parked one. Says how far it got, if it parks too.
-    #[inline(always)]
-    pub fn resume(
-        mut self,
-        account: AccountId,
-        start: Start,
-        ahead: &mut LookAhead,
-    ) -> Option<Admitted> {
-        let outcome = self.run_request(account, start, ahead);
-        self.answers.outcomes.push(outcome);
-        self.answers.parked.pop()?.1
     }
 
     #[inline(always)]
@@ -131,14 +132,21 @@ impl ShardRun<'_> {
         if let Some((account, start)) = later(1) {
             prefetch_boxes(request(start));
             if self.sessions.expects_address(*account) {
-                let ids = likely_ids(request(start), self.streams.next(*account));
-                ids.for_each(|id| self.exchange.expect_name(*account, id));
+                let ids = self.shared.ids_for(*start, self.streams.next(*account));
+                ids.of_places(&request(start).ops)
+                    .for_each(|id| self.exchange.expect_name(*account, id));
             }
         }
     }
 
+    /// Gives what it leaves of the request, if anything.
     #[inline(always)]
-    fn run_request(&mut self, account: AccountId, start: Start, ahead: &mut LookAhead) -> Outcome {
+    pub fn run_request(
+        &mut self,
+        account: AccountId,
+        start: Start,
+        ahead: &mut LookAhead,
+    ) -> Option<Left> {
         let Shared { requests, admitting, allowances, last_id, .. } = self.shared;
         let request = &requests[start.requests as usize];
         let due = self.streams.next(account);
@@ -149,35 +157,52 @@ impl ShardRun<'_> {
             refusal => {
                 ahead.skip(request.ops.len());
                 self.answers.refused.push(start.requests);
-                let Admission::NotRun(not_run) = refusal else { return Outcome::Skipped };
-                self.answers.not_run.push_back(not_run);
-                return Outcome::NotRun;
+                if let Admission::NotRun(not_run) = refusal {
+                    self.answers.not_run.push((start.requests, not_run));
+                }
+                return None;
             }
         };
-        let is_connected = self.leases.note_request(request, admitting.rules);
+        let standing = self.leases.note_request(request, admitting.rules);
         let (role, is_address) = self.sessions.signer(admitted.slot);
         let is_usual = admitted.ahead_until.is_none()
             && trades(role)
-            && is_connected
+            && standing == Standing::Usual
             && is_live(request, admitting.rules, admitting.now)
             && !self.exchange.owes(account);
-        if is_usual {
-            let numbers = is_address.then_some(due);
-            admitted.ops_done = self.run_ops(request, start.at(*last_id), numbers, ahead);
+        let is_set_aside = is_usual && self.set_call_aside(request, role);
+        if is_usual && !is_set_aside {
+            let ids = is_address.then(|| self.shared.ids_for(start, due));
+            admitted.ops_done = self.run_ops(request, start.at(*last_id), ids, ahead);
         } else {
             ahead.skip(request.ops.len());
         }
-        let answer = Some(Answer { id: request.id, ordinal: start.requests });
-        self.answers
-            .heads
-            .push((UpdateHead { account, seq: due, answer }, self.events.events.len()));
+        let is_parked = !is_usual || admitted.ops_done < request.ops.len();
+        self.answers.begun.push(Begun {
+            account,
+            id: request.id,
+            expires: request.expires,
+            place: start.requests,
+            last_id: start.at(*last_id).last_id,
+            seq: due,
+            end: self.events.events.len(),
+            is_parked,
+        });
         self.answers.ops += admitted.ops_done as u64;
-        if is_usual && admitted.ops_done == request.ops.len() {
-            self.streams.advance(account);
-            return Outcome::Answered;
+        if is_parked && !is_set_aside {
+            return Some(Left::Rest(admitted));
         }
-        self.answers.parked.push((start, Some(admitted)));
-        Outcome::Begun
+        self.streams.advance(account);
+        is_set_aside.then_some(Left::Call(due, role))
+    }
+
+    /// Whether a request is a lone call, on whose outcome its account's later orders need not wait.
+    #[inline(always)]
+    fn set_call_aside(&mut self, request: &Request, role: Option<Role>) -> bool {
+        let [op @ Op::Call(call)] = &request.ops[..] else { return false };
+        let (&Shared { slow, ops, .. }, account) = (self.shared, request.account);
+        let debit = slow.debit_max(self.exchange.head_of(account), call, ops);
+        permits(role, op) && self.exchange.set_aside(account, debit)
     }
 
     /// Runs operations until one needs more than the shard, and says how many.
@@ -186,14 +211,14 @@ impl ShardRun<'_> {
         &mut self,
         request: &Request,
         mut at: At,
-        numbers: Option<UpdateSeq>,
+        mut ids: Option<Ids>,
         ahead: &mut LookAhead,
     ) -> usize {
         let (account, &Shared { markets, admitting, .. }) = (request.account, self.shared);
         for (done, op) in request.ops.iter().enumerate() {
             self.exchange.look_ahead(ahead);
-            let op = self.answers.numbering.op(op, done, numbers);
-            let hands_on = succession(&request.ops, done, numbers).is_some()
+            let op = self.answers.numbering.op(op, ids);
+            let hands_on = succession(&request.ops[done..], ids).is_some()
                 && self.exchange.has_brackets(account);
             if !hands_on && self.exchange.accept(account, op, at, self.events) {
                 echo_if_rejected(account, op, self.events);
@@ -210,99 +235,15 @@ impl ShardRun<'_> {
                 ahead.skip(request.ops.len() - done - 1);
                 return done;
             }
-            at = after(at, op);
+            (at, ids) = (after(at, op), ids.map(|it| it.after(op)));
         }
         request.ops.len()
     }
 }
 
 impl Answers {
-    pub fn clear(&mut self) {
-        self.outcomes.clear();
-        self.packed.clear();
-        self.taken = (0, 0);
-    }
-
     /// The operations that it has run since it was last asked.
     pub fn take_count(&mut self) -> u64 {
         std::mem::take(&mut self.ops)
     }
-
-    /// Takes the events, once the books have had their say. It encodes all but the results of `held`
-    /// orders. It goes on from `start`, and puts each of `later_added` after the event at its place.
-    pub fn encode(
-        &mut self,
-        raw: &Output,
-        (start, later_added): &mut (usize, &[(usize, Event)]),
-        mut held: &[OrderId],
-        ordinals: &Ordinals,
-    ) {
-        let begun =
-            self.outcomes.iter_mut().filter(|it| matches!(it, Outcome::Answered | Outcome::Begun));
-        for (outcome, (head, end)) in begun.zip(self.heads.drain(..)) {
-            let start = std::mem::replace(start, end);
-            let (head, events) = (ordinals.apply(head), &raw.events[start..end]);
-            let count = later_added.iter().take_while(|it| it.0 < end).count();
-            let added = later_added.split_off(..count).expect("they were counted");
-            let each = |visit: &mut dyn FnMut(&Event)| {
-                let mut added = added.iter().peekable();
-                for (at, (_, event)) in (start..).zip(events) {
-                    visit(event);
-                    added.next_if(|it| it.0 == at).inspect(|it| visit(&it.1));
-                }
-            };
-            let (mut before, is_whole) = (held, matches!(outcome, Outcome::Answered));
-            if is_whole && !events.iter().any(|it| is_held(&it.1, &mut held)) {
-                let size = self.packed.size();
-                self.packed.push_with(|out| {
-                    codec::encode_into(&(head, events.len() + count), out);
-                    each(&mut |event| codec::encode_into(event, out));
-                });
-                claim_appends(self.packed.bytes(), self.packed.size() - size);
-                *outcome = Outcome::Packed((self.packed.size() - size) as u32);
-            } else {
-                let mut turns = 0;
-                each(&mut |event| {
-                    if is_held(event, &mut before) {
-                        turns += 1;
-                        self.unfinished.push(Part::Event(event.clone()));
-                    } else if let Event::FilledSoFar(_) = event {
-                        // A turn may have to go behind it.
-                        self.unfinished.push(Part::Event(event.clone()));
-                    } else {
-                        self.unfinished.encode(1, |out| codec::encode_into(event, out));
-                    }
-                });
-                self.unfinished.end_update(head, turns);
-                held = before;
-            }
-        }
-    }
-
-    /// Passes the next request if it has waited behind a parked one.
-    #[inline(always)]
-    pub fn passes_parked(&mut self) -> bool {
-        let is_parked = matches!(self.outcomes[self.taken.0], Outcome::Parked);
-        self.taken.0 += usize::from(is_parked);
-        is_parked
-    }
-
-    /// The next request's outcome, with its update if that is packed. Another core may have written them.
-    #[inline(always)]
-    pub fn next_outcome(&mut self) -> (Outcome, &[u8]) {
-        let (outcome, start) = (self.outcomes[self.taken.0], self.taken.1);
-        prefetch_line(self.outcomes.as_ptr().wrapping_add(self.taken.0 + 8).cast());
-        prefetch_line(self.packed.bytes().as_ptr().wrapping_add(start + 192));
-        let size = if let Outcome::Packed(size) = outcome { size as usize } else { 0 };
-        self.taken = (self.taken.0 + 1, start + size);
-        (outcome, &self.packed.bytes()[start..start + size])
-    }
-}
-
-/// Whether an event is the result of one of these orders. Drops that order, and all lower ones.
-#[inline(always)]
-fn is_held(event: &Event, held: &mut &[OrderId]) -> bool {
-    let Some(id) = accepted(event) else { return false };
-    let reached = held.iter().take_while(|it| **it <= id).count();
-    held.split_off(..reached).is_some_and(|reached| reached.last() == Some(&id))
 }

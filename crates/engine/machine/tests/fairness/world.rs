@@ -48,7 +48,12 @@ impl World {
         if rules != Rules::FIRST {
             world.apply(&Entry::Activate(rules));
         }
-        let terms = MarketTerms { maker_fee: Ppm(0), taker_fee: Ppm(0), ..MarketTerms::default() };
+        let terms = MarketTerms {
+            maintenance: Ppm(30_000),
+            maker_fee: Ppm(0),
+            taker_fee: Ppm(0),
+            ..MarketTerms::default()
+        };
         for market in 0..markets {
             let (name, tick_value) = (format!("M{market}"), TICK_VALUE as u32);
             let spec = MarketSpec { name, tick_value, lot_decimals: 0, terms };

@@ -32,25 +32,39 @@ fn a_restore_tells_custody_of_no_step_again() {
     venue.assert_feed_balances();
 }
 
-/// It recovered 700 of 1,000.
+/// A reversal can recover 700 of 1,000.
+fn before_a_short_reversal() -> Venue {
+    let mut venue = Venue::new(1);
+    venue.send(OPERATOR, [two_steps(), wire(Atoms(1_000))]);
+    venue.send(ALICE, [request("a", FUNDS.0 + 200), request("b", 100)]);
+    venue
+}
+
 fn restored_after_a_short_reversal() -> Venue {
-    let backup = || {
-        let mut venue = Venue::new(1);
-        venue.send(OPERATOR, [two_steps(), wire(Atoms(1_000))]);
-        venue.send(ALICE, [request("a", FUNDS.0 + 200), request("b", 100)]);
-        venue
-    };
-    restored_after(backup, |it| it.accepts(OPERATOR, reversal()))
+    restored_after(before_a_short_reversal, |it| it.accepts(OPERATOR, reversal()))
 }
 
 #[test]
-#[should_panic(expected = "the feed has the rest")]
-fn known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over() {
-    let mut venue = restored_after_a_short_reversal();
-    venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 200));
-    venue.accepts(OPERATOR, under("2", Funds::ReverseDeposit("wire".parse().unwrap())));
-    let is_rest = |it: &Event| matches!(it, Event::CustodyStep(it) if it.amount == Atoms(300));
-    assert!(venue.events().any(is_rest), "the feed has the rest");
+fn the_feeds_of_all_timelines_show_a_short_reversal_whole_and_once() {
+    let reversed = |venue: &Venue| {
+        let steps = venue.events().filter_map(|it| match it {
+            Event::CustodyStep(it) => Some(it),
+            _ => None,
+        });
+        let reversals = steps.filter(|it| matches!(it.step, CustodyStepKind::Reversed { .. }));
+        Vec::from_iter(reversals.map(|it| it.amount.0))
+    };
+    let mut abandoned = before_a_short_reversal();
+    abandoned.accepts(OPERATOR, reversal());
+    abandoned.assert_feed_balances();
+    for (mut venue, lines) in
+        [(abandoned, vec![1_000]), (restored_after_a_short_reversal(), vec![])]
+    {
+        venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 200));
+        venue.accepts(OPERATOR, under("2", Funds::ReverseDeposit("wire".parse().unwrap())));
+        assert_eq!((reversed(&venue), venue.gain(ALICE)), (lines, -100));
+        venue.assert_feed_balances();
+    }
 }
 
 #[test]
@@ -449,8 +463,7 @@ fn known_an_account_that_owes_cannot_repay_a_loan() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is failing")]
-fn known_an_account_that_a_collected_debt_saves_counts_as_failing_for_one_more_block() {
+fn an_account_that_a_collected_debt_saves_no_longer_counts_as_failing() {
     let mut venue = Venue::new(3);
     venue.send(CAROL, [limit(1, Side::Sell, MARK, 100)]);
     venue.send(BOB, [immediate(Side::Buy, MARK, 100)]);
@@ -471,9 +484,7 @@ fn known_an_account_that_a_collected_debt_saves_counts_as_failing_for_one_more_b
     send_with(&mut venue, (OPERATOR, ORACLE), Op::SetPrices(vec![(MARKET, Ticks(MARK - 95))]));
     assert_eq!(pending_after_a_close(&mut venue), 1);
     venue.accepts(OPERATOR, wire(FUNDS));
-    let (first, second) = (pending_after_a_close(&mut venue), pending_after_a_close(&mut venue));
-    assert_eq!(second, 0);
-    assert_eq!(first, 0, "nobody is failing");
+    assert_eq!(pending_after_a_close(&mut venue), 0);
 }
 
 /// Alice owes, and her program holds so much cash.

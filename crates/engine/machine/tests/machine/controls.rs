@@ -25,19 +25,19 @@ pub fn ceilings(
     })
 }
 
-fn sale(id: u64, reduce_only: bool, stop: Option<u32>) -> Op {
+pub fn sale(id: u64, reduce_only: bool, stop: Option<u32>) -> Op {
     let Op::Place { order, .. } = limit(id, Side::Sell, MARK + 5, 1) else { unreachable!() };
     let extras =
         stop.map(|at| OrderExtras { tag: None, trigger: Some(Trigger::Stop(Ticks(at))) }.into());
     Op::Place { order: Order { reduce_only, ..order }, extras }
 }
 
-fn mark(venue: &mut Venue, price: u32) {
+pub fn mark(venue: &mut Venue, price: u32) {
     venue.send_with(OPERATOR, ORACLE, [Op::SetPrices(vec![(MARKET, Ticks(price))])]);
     venue.seal(0);
 }
 
-fn live_orders(venue: &mut Venue, account: AccountId) -> Vec<u64> {
+pub fn live_orders(venue: &mut Venue, account: AccountId) -> Vec<u64> {
     let Reply::Orders(all) = venue.ask(Query::Orders { account, after: OrderId(0), limit: 9 })
     else {
         panic!()

@@ -165,33 +165,6 @@ fn a_request_holds_its_money_until_custody_ends_it_once() {
 }
 
 #[test]
-fn a_client_of_protocol_4_sees_nothing_to_pay_and_the_right_collateral() {
-    let mut venue = Venue::new(1);
-    venue.accepts(OPERATOR, deposit("wire", 9));
-    let told = venue.feed.updates.len();
-    venue.accepts(OPERATOR, two_steps());
-    venue.send(ALICE, [request("a", 70), request("b", 5)]);
-    venue.send(OPERATOR, [confirm("1", "a", 70), void("2", "b", 5), reverse("3", "wire")]);
-    let mut change = 0;
-    for (_, update) in &venue.feed.updates[told..] {
-        let client_wire::FromGateway::Answered(old) =
-            client_wire::FromGateway::Answered(update.clone()).for_protocol_4()
-        else {
-            panic!()
-        };
-        for event in old.events {
-            match event {
-                Event::Transfer { amount, reason: TransferReason::Program(OPERATOR) } => {
-                    change += amount.0
-                }
-                other => assert_eq!(other, Event::Done),
-            }
-        }
-    }
-    assert_eq!(change, -79);
-}
-
-#[test]
 fn reversals_take_a_deposit_back_once_even_from_a_sub_account_and_tell_what_is_left() {
     let mut venue = Venue::new(1);
     venue.accepts(OPERATOR, two_steps());
@@ -208,10 +181,10 @@ fn reversals_take_a_deposit_back_once_even_from_a_sub_account_and_tell_what_is_l
     assert_eq!(venue.unrecovered(), Some(30));
     venue.accepts(OPERATOR, void("v", "a", FUNDS.0 + 30));
     let mut venue = reloaded(venue);
-    for (own, unreported) in [("r", 30), ("s", 0), ("t", 0)] {
+    for own in ["r", "s", "t"] {
         venue.accepts(OPERATOR, reverse(own, "wire"));
         assert_eq!((venue.unrecovered(), venue.gain(ALICE)), (Some(0), 0));
-        assert_eq!(withdrawals(&mut venue).taken_again, Atoms(unreported));
+        assert_eq!(withdrawals(&mut venue).taken_again, Atoms::ZERO);
         venue.assert_feed_balances();
     }
 }

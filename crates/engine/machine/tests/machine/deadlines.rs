@@ -46,3 +46,28 @@ fn a_step_back_leaves_each_deadline_the_time_that_it_had_and_no_daily_cap_more_r
     assert_eq!(office.keys[0].moved_today, Atoms(5));
     venue.seal(0);
 }
+
+/// Counts the trades of a taker that Bob's agent sends against Alice's offer, in a block that closes at 6 s.
+fn trades_at_a_late_close(rules: Rules, agents_end: u64, switch: u64) -> usize {
+    let mut venue = Venue::under(rules, 2);
+    venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+    let switch = Op::SetDeadMan { at: Some(START + Millis(switch)) };
+    venue.send(ALICE, [limit(1, Side::Sell, 1_001, 10), switch]);
+    venue.accepts(BOB, agent(START + Millis(agents_end)));
+    let taker = venue.request(BOB, KeyId(1), [immediate(Side::Buy, 1_001, 1)]);
+    venue.run(&taker);
+    close_at(&mut venue, START + Millis(6_000));
+    venue.feed.trades.len()
+}
+
+#[test]
+fn no_held_order_trades_after_its_agents_end() {
+    let trades = |rules| [6_000, 6_001].map(|end| trades_at_a_late_close(rules, end, DAY_MS));
+    assert_eq!([Rules(6), Rules::NEWEST].map(trades), [[1, 1], [0, 1]]);
+}
+
+#[test]
+fn no_held_order_trades_with_a_quote_after_its_dead_man_time() {
+    let trades = |rules| [6_000, 6_001].map(|at| trades_at_a_late_close(rules, DAY_MS, at));
+    assert_eq!([Rules(6), Rules::NEWEST].map(trades), [[1, 1], [0, 1]]);
+}

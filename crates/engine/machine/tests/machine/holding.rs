@@ -45,20 +45,35 @@ fn told_bob(venue: &mut Venue, requests: &[(AccountId, &[Op])]) -> Vec<String> {
     told_bob_since(venue, seen)
 }
 
+/// With whole answers, as their sender gets them.
 fn told_bob_since(venue: &Venue, seen: usize) -> Vec<String> {
+    in_words(with_whole_answers(bobs_stream(venue, seen)))
+}
+
+fn bobs_stream(venue: &Venue, seen: usize) -> impl Iterator<Item = Update> {
+    venue.feed.updates[seen..].iter().map(|it| it.1.clone()).filter(|it| it.head.account == BOB)
+}
+
+/// As [`told_bob`], but as the stream has them.
+fn streamed_to_bob(venue: &mut Venue, requests: &[(AccountId, &[Op])]) -> Vec<String> {
+    let seen = venue.feed.updates.len();
+    told_bob(venue, requests);
+    in_words(bobs_stream(venue, seen))
+}
+
+fn in_words(updates: impl IntoIterator<Item = Update>) -> Vec<String> {
     let word = |event: &Event| match event {
         Event::Filled(fill) => format!("{:?} {} to {}", fill.side, fill.lots, fill.position),
         Event::Removed { reason, .. } => format!("Removed {reason:?}"),
         Event::Rejected { reason, .. } => format!("{reason:?}"),
         other => format!("{other:?}").split([' ', '(']).next().unwrap().to_owned(),
     };
-    let own = venue.feed.updates[seen..].iter().filter(|it| it.1.head.account == BOB);
-    own.map(|it| Vec::from_iter(it.1.events.iter().map(word)).join(", ")).collect()
+    updates.into_iter().map(|it| Vec::from_iter(it.events.iter().map(word)).join(", ")).collect()
 }
 
 #[test]
 fn joining_reads_only_the_fills_that_an_answer_may_pass() {
-    let mut venue = venue();
+    let mut venue = with_offer(Rules(6));
     let spec = MarketSpec {
         name: "OTHER".into(),
         tick_value: 1_000,
@@ -104,8 +119,8 @@ fn an_answer_has_its_fills_and_keeps_its_place_before_later_ones() {
 }
 
 #[test]
-fn positions_follow_the_order_of_the_updates() {
-    let mut venue = venue();
+fn under_rules_6_positions_follow_the_order_of_the_updates() {
+    let mut venue = with_offer(Rules(6));
     venue.send(BOB, [limit(1, Side::Buy, 999, 3)]);
     venue.send(ALICE, [limit(2, Side::Buy, 998, 1)]);
     let sales = [3, 1].map(|lots| [immediate(Side::Sell, 998, lots)]);
@@ -114,16 +129,88 @@ fn positions_follow_the_order_of_the_updates() {
 }
 
 #[test]
-#[should_panic(expected = "the later trade was told first")]
-fn known_a_held_orders_fill_is_told_before_an_earlier_one_of_its_block() {
-    let mut venue = venue();
-    venue.send(BOB, [limit(1, Side::Buy, 999, 3)]);
-    let [sale, purchase] = [[immediate(Side::Sell, 999, 3)], [immediate(Side::Buy, 1_001, 1)]];
-    let told = told_bob(&mut venue, &[(CAROL, &sale), (BOB, &purchase)]).concat();
-    assert!(
-        told.find("Buy 3").unwrap() < told.find("Buy 1").unwrap(),
-        "the later trade was told first"
-    );
+fn a_held_orders_fill_is_told_after_an_earlier_one_of_its_block() {
+    let (bid, purchase) = (limit(1, Side::Buy, 999, 3), immediate(Side::Buy, 1_001, 1));
+    let sale = [immediate(Side::Sell, 999, 3)];
+    let both = [purchase.clone(), bid.clone()];
+    let [bid, purchase] = [[bid], [purchase]];
+    let last = ["Buy 3 to 3", "Turn, Placed, Buy 1 to 4"];
+    // The bid comes before the purchase, after it, and with it.
+    for (requests, answers) in [
+        (&[(BOB, &bid[..]), (CAROL, &sale), (BOB, &purchase)][..], &["Placed", "Done, Held"][..]),
+        (&[(CAROL, &sale), (BOB, &purchase), (BOB, &bid)], &["Done, Held", "Placed"]),
+        (&[(CAROL, &sale), (BOB, &both)], &["Done, Placed, Held"]),
+    ] {
+        assert_eq!(streamed_to_bob(&mut venue(), requests), [answers, &last].concat());
+    }
+}
+
+#[test]
+fn an_order_that_is_rejected_at_its_turn_leaves_the_stream_and_is_rejected_in_the_answer() {
+    let ops = [
+        reducing(limit(1, Side::Sell, 1_100, 1)),
+        order(2, Side::Buy, 1_001, 11, TimeInForce::FillOrKill),
+    ];
+    let streamed = [
+        "Placed, Done, Held",
+        "Turn, Removed Rejected(WouldIncrease)",
+        "Turn, CannotFill, Declined",
+    ];
+    assert_eq!(streamed_to_bob(&mut venue(), &[(BOB, &ops)]), streamed);
+    let answer = ["WouldIncrease, Declined, CannotFill, Declined"];
+    assert_eq!(told_bob(&mut venue(), &[(BOB, &ops)]), answer);
+}
+
+#[test]
+fn an_immediate_order_is_rejected_if_a_later_one_rests_under_its_id() {
+    let taker = order(7, Side::Buy, 1_001, 1, TimeInForce::ImmediateOrCancel);
+    let ops = [taker.clone(), limit(7, Side::Buy, 900, 1)];
+    assert_eq!(told_bob(&mut venue(), &[(BOB, &ops)]), ["DuplicateClientId, Declined, Placed"]);
+    let twice = ["Placed, Buy 1 to 1, Placed, Buy 1 to 2"];
+    assert_eq!(told_bob(&mut venue(), &[(BOB, &[taker.clone(), taker])]), twice);
+}
+
+#[test]
+fn an_immediate_order_is_rejected_if_a_later_one_rests_under_its_tag() {
+    let tagged = |op, tag| {
+        let Op::Place { order, .. } = op else { unreachable!() };
+        let extras = OrderExtras { tag: Some(OrderTag(tag)), trigger: None };
+        Op::Place { order, extras: Some(extras.into()) }
+    };
+    let taker = tagged(immediate(Side::Buy, 1_001, 1), 5);
+    for (tag, told) in
+        [(5, "DuplicateClientId, Declined, Placed"), (6, "Placed, Buy 1 to 1, Placed")]
+    {
+        let ops = [taker.clone(), tagged(limit(7, Side::Buy, 900, 1), tag)];
+        assert_eq!(told_bob(&mut venue(), &[(BOB, &ops)]), [told]);
+    }
+}
+
+#[test]
+fn no_held_order_trades_after_its_expiry() {
+    let rejected = "Expired, Declined";
+    let shrunk = [limit(2, Side::Buy, 1_001, 2), replace(2, 1_001, 1)];
+    for workers in [kestrel_machine::Workers::INLINE, kestrel_machine::Workers::shuffled(1)] {
+        for (ops, late) in [
+            (&[immediate(Side::Buy, 1_001, 1)][..], rejected),
+            (&[limit(2, Side::Buy, 1_001, 1)], rejected),
+            (&[replace(1, 1_001, 1)], "Replaced, Removed Unfilled"),
+            (&shrunk, "Expired, Declined, Replaced"),
+        ] {
+            let [in_time, too_late] = [BLOCK_MS, BLOCK_MS - 1].map(|life| {
+                let mut venue = venue();
+                venue.send(BOB, [limit(1, Side::Buy, 900, 1)]);
+                venue.machine.set_workers(workers.clone());
+                let expires = Some(venue.machine.head().time + Millis(life));
+                let request = Request { expires, ..venue.request(BOB, KeyId(0), ops.to_vec()) };
+                let seen = venue.feed.updates.len();
+                venue.run(&request);
+                venue.close();
+                (told_bob_since(&venue, seen).concat(), venue.feed.trades.len())
+            });
+            assert_eq!((in_time.1, too_late), (1, (late.into(), 0)));
+        }
+    }
 }
 
 #[test]
@@ -140,8 +227,8 @@ fn known_a_request_behind_a_held_order_runs_before_that_trades() {
 #[test]
 fn a_later_order_that_a_taker_removes_is_placed_before_it_goes() {
     let (taker, own) = ([immediate(Side::Buy, 1_001, 1)], [limit(7, Side::Sell, 1_000, 1)]);
-    let told = told_bob(&mut venue(), &[(BOB, &taker), (BOB, &own)]);
-    assert_eq!(told, ["Placed, Buy 1 to 1", "Placed", "Removed SelfTrade"]);
+    let told = streamed_to_bob(&mut venue(), &[(BOB, &taker), (BOB, &own)]);
+    assert_eq!(told, ["Done, Held", "Placed", "Turn, Placed, Removed SelfTrade, Buy 1 to 1"]);
     let told = told_bob(&mut venue(), &[(BOB, &own), (BOB, &taker)]);
     assert_eq!(told, ["Placed", "Placed, Removed SelfTrade, Buy 1 to 1"]);
 }
@@ -159,7 +246,7 @@ fn a_held_order_is_live() {
     let cases: [(&Op, Op, &[&str]); 8] = [
         (&rests, cancel(5), &["Placed", "Cancelled"]),
         (&rests, all.clone(), &["Placed", "Done, Removed CancelAll"]),
-        (&rests, replace(5, 1_001, 3), &["Placed", "Replaced, Buy 3 to 3"]),
+        (&rests, replace(5, 1_001, 3), &["Placed, Buy 3 to 3", "Replaced, FilledSoFar"]),
         (&rests, replace(5, 900, 3), &["Placed", "Replaced"]),
         (&rests, rests.clone(), &["Placed, Buy 10 to 10", "DuplicateClientId, Declined"]),
         (&goes, all, &["Placed, Removed CancelAll", "Done"]),
@@ -183,7 +270,8 @@ fn a_held_order_rests_behind_those_that_rested_first_under_the_id_that_it_is_tol
     let mut venue = venue();
     let bid = [limit(5, Side::Buy, 1_001, 2)];
     told_bob(&mut venue, &[(BOB, &bid), (ALICE, &[cancel(1)]), (CAROL, &bid)]);
-    let Event::Placed { order_id, .. } = venue.feed.updates.last().unwrap().1.events[0] else {
+    let answers = with_whole_answers(bobs_stream(&venue, 0));
+    let Event::Placed { order_id, .. } = answers.last().unwrap().events[0] else {
         panic!("Bob's answer is last")
     };
     let query = Query::Orders { account: BOB, after: OrderId(0), limit: 9 };
@@ -202,9 +290,11 @@ fn a_liquidation_takes_a_held_sale_with_it() {
         let isolate = Op::SetLeverage { market: MARKET, leverage: 20, mode: MarginMode::Isolated };
         told_bob(&mut venue, &[(BOB, &[isolate, immediate(Side::Buy, 1_001, 10)])]);
         venue.send(CAROL, [limit(1, Side::Buy, 999, 1_000)]);
+        let seen = venue.feed.updates.len();
         log(&mut venue, BOB, &[order(5, Side::Sell, 990, 10, tif)]);
         venue.send_with(AccountId::VENUE, ORACLE, [Op::SetPrices(vec![(MARKET, Ticks(960))])]);
-        let told = told_bob(&mut venue, &[]).join("; ");
+        venue.close();
+        let told = told_bob_since(&venue, seen).join("; ");
         assert!(told.contains("Removed Liquidation"), "{told}");
         assert!(venue.account(BOB).positions.iter().all(|it| it.lots == NetLots(0)), "{told}");
         venue.seal(0);
@@ -290,8 +380,9 @@ fn a_held_exit_goes_only_with_the_position_that_its_entry_opened() {
     let exit = |id| reducing(limit(id, Side::Sell, 1_100, 2));
     let mut venue = venue();
     venue.send(CAROL, [limit(1, Side::Buy, 990, 100)]);
-    let told = told_bob(&mut venue, &[(BOB, &[buy.clone(), exit(1), sell, buy, exit(2)])]);
-    assert_eq!(told[1..], ["Removed ReduceOnly"]);
+    let told = streamed_to_bob(&mut venue, &[(BOB, &[buy.clone(), exit(1), sell, buy, exit(2)])]);
+    let sale = "Turn, Placed, Sell 2 to 0, Removed ReduceOnly";
+    assert_eq!(told[2..], ["Turn", sale, "Turn, Placed, Buy 2 to 2", "Turn"]);
     assert!(matches!(venue.send(BOB, [cancel(2)])[0], Event::Cancelled { .. }));
 }
 
@@ -379,9 +470,10 @@ fn streams_chain_and_do_not_depend_on_where_the_logs_pieces_end() {
     for account in [ALICE, BOB, CAROL] {
         let own = venue.feed.updates.iter().map(|it| &it.1).filter(|it| it.head.account == account);
         assert!(own.clone().zip(1..).all(|(update, seq)| update.head.seq.0 == seq));
-        let (mut position, mut cost) = (0_i128, 0_i128);
+        let (mut position, mut cost, mut trade) = (0_i128, 0_i128, TradeSeq(0));
         for event in own.flat_map(|it| &it.events) {
             let Event::Filled(fill) = event else { continue };
+            assert!(std::mem::replace(&mut trade, fill.trade) < fill.trade, "{fill:?} is late");
             let bought = i128::from(fill.lots.0) * if fill.side == Side::Buy { 1 } else { -1 };
             let closed = if bought * position < 0 { bought.abs().min(position.abs()) } else { 0 };
             let released = -(-cost * closed).div_euclid(position.abs().max(1));
@@ -500,10 +592,11 @@ fn a_strangers_exits_do_not_take_the_stop_behind_a_held_entry() {
         let extras = OrderExtras { trigger: Some(Trigger::Stop(Ticks(800))), ..<_>::default() };
         Op::Place { order: Order { reduce_only: true, ..order }, extras: Some(extras.into()) }
     };
-    let left = [Rules(5), Rules::NEWEST].map(|rules| {
-        let (mut venue, strangers) = (Venue::under(rules, 12), (3..=12).map(AccountId));
-        venue.send(ALICE, [limit(1, Side::Sell, MARK + 1, 100), limit(2, Side::Buy, MARK, 100)]);
-        for (account, stops) in strangers.clone().map(|it| (it, 256)).chain([(BOB, 1)]) {
+    let story = |rules, strangers: u32| {
+        let mut venue = Venue::under(rules, strangers + 2);
+        let strangers = (3..strangers + 3).map(AccountId);
+        venue.send(ALICE, [limit(1, Side::Sell, MARK + 1, 500), limit(2, Side::Buy, MARK, 500)]);
+        for (account, stops) in strangers.clone().map(|it| (it, 255)).chain([(BOB, 1)]) {
             venue.send(
                 account,
                 [immediate(Side::Buy, MARK + 1, 1)].into_iter().chain((0..stops).map(stop)),
@@ -511,15 +604,16 @@ fn a_strangers_exits_do_not_take_the_stop_behind_a_held_entry() {
         }
         venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
         venue.close();
-        strangers.for_each(|it| log(&mut venue, it, &[immediate(Side::Sell, MARK, 1)]));
-        log(
-            &mut venue,
-            BOB,
-            &[immediate(Side::Sell, MARK, 1), immediate(Side::Buy, MARK + 1, 5), stop(9)],
-        );
+        for (account, lots) in strangers.map(|it| (it, 1)).chain([(BOB, 5)]) {
+            let close = immediate(Side::Sell, MARK, 1);
+            log(&mut venue, account, &[close, immediate(Side::Buy, MARK + 1, lots), stop(999)]);
+        }
+        (0..3).for_each(|_| _ = venue.seal(0));
         (venue.position(BOB), venue.account(BOB).open_orders)
-    });
-    assert_eq!(left, [(5, 0), (5, 1)]);
+    };
+    // Rules 6 had a budget for such exits, which 206 strangers use up.
+    let stories = [(Rules(5), 10), (Rules(6), 10), (Rules(6), 206), (Rules::NEWEST, 206)];
+    assert_eq!(stories.map(|it| story(it.0, it.1)), [(5, 0), (5, 1), (5, 0), (5, 1)]);
 }
 
 #[test]
@@ -558,8 +652,47 @@ fn a_held_order_that_is_made_smaller_keeps_its_turn() {
             (BOB, &[replace(2, 1_009, 8), replace(1, 1_001, 8)]),
         ],
     );
-    assert_eq!(told, ["Placed, Placed", "Replaced", "Replaced, Replaced, Buy 8 to 8"]);
+    assert_eq!(
+        told,
+        ["Placed, Buy 8 to 8, Placed", "Replaced, FilledSoFar", "Replaced, Replaced, FilledSoFar"]
+    );
     assert_eq!((venue.position(CAROL), venue.account(BOB).open_orders), (2, 1));
+}
+
+#[test]
+fn whole_answers_tell_a_smaller_held_orders_fill_before_a_later_one() {
+    let requests =
+        [limit(1, Side::Buy, 1_001, 5), immediate(Side::Buy, 1_001, 2), replace(1, 1_001, 3)];
+    let told =
+        told_bob(&mut venue(), &requests.each_ref().map(|it| (BOB, std::slice::from_ref(it))));
+    assert_eq!(told, ["Placed, Buy 3 to 3", "Placed, Buy 2 to 5", "Replaced, FilledSoFar"]);
+}
+
+#[test]
+fn the_answer_to_a_held_orders_shrink_tells_the_order_as_its_turn_left_it() {
+    // Alice offers 10.
+    for (shrunk_to, traded, left) in [(28, 10, 18), (7, 7, 0)] {
+        let mut venue = venue();
+        let (seen, later) = (venue.feed.updates.len(), [limit(1, Side::Buy, 900, 1)]);
+        let bid = [limit(5, Side::Buy, 1_001, 30), replace(5, 1_001, 29)];
+        told_bob(
+            &mut venue,
+            &[(BOB, &bid), (CAROL, &later), (BOB, &[replace(5, 1_001, shrunk_to)])],
+        );
+        let answers = with_whole_answers(bobs_stream(&venue, seen));
+        let Event::Placed { order_id, .. } = answers[0].events[0] else { unreachable!() };
+        let (client_id, market, price) = (ClientOrderId(5), MARKET, Ticks(1_001));
+        let sum = FilledSoFar { client_id, market, lots: Lots(traded), removed: None };
+        let result = [
+            Event::Replaced { client_id, market, order_id, price, lots: Lots(left) },
+            Event::FilledSoFar(sum.into()),
+        ];
+        assert_eq!((&answers[0].events[2..], &answers[1].events[..]), (&result[..], &result[..]));
+        let query = Query::Orders { account: BOB, after: OrderId(0), limit: 9 };
+        let Reply::Orders(resting) = venue.ask(query) else { unreachable!() };
+        let resting = resting.first().map(|it| (it.order_id, it.order.lots.0));
+        assert_eq!(resting, (left > 0).then_some((order_id, left)));
+    }
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn a_restore_lists_the_later_rights_keys_and_code_that_it_undoes() {
 
 #[test]
 fn a_restore_lists_a_last_withdrawal_whose_answer_waits_behind_a_held_order() {
-    let mut venue = Venue::new(2);
+    let mut venue = Venue::under(Rules(6), 2);
     venue.send(OPERATOR, [admin(Admin::HoldTakers { market: MarketId(0), holds: true })]);
     venue.send(BOB, [limit(1, Side::Sell, MARK, 100)]);
     venue.close();
@@ -71,7 +71,7 @@ fn a_restore_lists_a_last_withdrawal_whose_answer_waits_behind_a_held_order() {
 
 #[test]
 fn a_restore_ends_a_block_whose_close_has_keys_to_deliver() {
-    let mut venue = Venue::new(2);
+    let mut venue = Venue::under(Rules(6), 2);
     venue.send(OPERATOR, [admin(Admin::HoldTakers { market: MarketId(0), holds: true })]);
     venue.send(BOB, [limit(1, Side::Sell, MARK, 100)]);
     venue.close();

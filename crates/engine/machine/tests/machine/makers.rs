@@ -65,7 +65,7 @@ fn a_cancel_beats_an_earlier_taker_of_its_block_where_takers_are_held() {
 fn takers_keep_their_order_and_meet_quotes_that_came_later() {
     let mut venue = with_offer(true);
     let (take, quote) = ([immediate(Side::Buy, 1_001, 10)], [limit(2, Side::Sell, 1_000, 10)]);
-    assert_eq!(answered(&mut venue, &[(CAROL, &take), (BOB, &take), (ALICE, &quote)]), [2, 0, 1]);
+    assert_eq!(answered(&mut venue, &[(CAROL, &take), (BOB, &take), (ALICE, &quote)]), [0, 1, 2]);
     let cost = |venue: &mut Venue, account| venue.account(account).positions[0].cost.0;
     assert_eq!([cost(&mut venue, CAROL), cost(&mut venue, BOB)], [1_000_000, 1_001_000]);
 }
@@ -90,13 +90,14 @@ fn a_session_keeps_its_order_but_for_cancels_that_name_nothing_held() {
 
 #[test]
 fn a_held_request_runs_once_and_a_resend_is_pointed_at_its_answer() {
-    for mut venue in [holding_requests(), with_offer(true)] {
+    for mut venue in [holding_requests(), with_offer_under(Rules(6), true), with_offer(true)] {
         let taker = venue.request(BOB, KeyId(0), [immediate(Side::Buy, 1_001, 1)]);
         venue.run(&taker);
         let later = venue.request(BOB, KeyId(0), [cancel(9)]);
         venue.run(&later);
         venue.run(&taker);
-        assert!(venue.feed.not_run.is_empty());
+        let is_answered = venue.machine.rules().tells_turns_apart();
+        assert_eq!(venue.feed.not_run.len(), usize::from(is_answered));
         venue.seal(0);
         venue.run(&taker);
         let answers = venue.feed.updates.iter().map(|it| it.1.head);
@@ -263,12 +264,13 @@ fn offers_a_second_later(venue: &mut Venue) -> bool {
 }
 
 #[test]
-fn only_a_later_lease_of_the_same_wallet_takes_over_from_one_that_runs_out() {
+fn only_before_rules_7_does_a_wallets_later_lease_take_over_from_one_that_it_does_not_name() {
     for (rules, dead, alive, stays) in [
-        (Rules::NEWEST, (1, 10), (1, 11), true),
-        (Rules::NEWEST, (1, 11), (1, 10), false),
-        (Rules::NEWEST, (1, 10), (2, 11), false),
-        (Rules::NEWEST, (0, 10), (0, 11), false),
+        (Rules(6), (1, 10), (1, 11), true),
+        (Rules(6), (1, 11), (1, 10), false),
+        (Rules(6), (1, 10), (2, 11), false),
+        (Rules(6), (0, 10), (0, 11), false),
+        (Rules::NEWEST, (1, 10), (1, 11), false),
         (Rules(4), (1, 10), (1, 11), false),
     ] {
         let mut venue = with_wallets(rules);
@@ -280,9 +282,9 @@ fn only_a_later_lease_of_the_same_wallet_takes_over_from_one_that_runs_out() {
 }
 
 #[test]
-fn a_successor_that_has_ended_covers_nothing() {
+fn under_rules_6_a_successor_that_has_ended_covers_nothing() {
     for end in [lease(500), Op::CancelOnDisconnect(None)] {
-        let mut venue = with_wallets(Rules::NEWEST);
+        let mut venue = with_wallets(Rules(6));
         run_in(&mut venue, (1, 10), lease(1_500));
         run_in(&mut venue, (1, 11), lease(60_000));
         run_in(&mut venue, (1, 11), end);
@@ -294,8 +296,8 @@ fn a_successor_that_has_ended_covers_nothing() {
 }
 
 #[test]
-fn late_word_from_the_gateway_that_a_wallet_has_left_pulls_nothing() {
-    let mut venue = with_wallets(Rules::NEWEST);
+fn under_rules_6_late_word_from_the_gateway_that_a_wallet_has_left_pulls_nothing() {
+    let mut venue = with_wallets(Rules(6));
     [10, 11, 10].into_iter().for_each(|it| run_in(&mut venue, (1, it), lease(60_000)));
     for (nonce, stays) in [(10, true), (11, false)] {
         run_in(&mut venue, (1, nonce), Op::Disconnect { session: SessionId(nonce), seq: u64::MAX });
@@ -354,6 +356,50 @@ fn a_session_that_was_cut_off_keeps_no_quote_until_it_renews_its_lease() {
         venue.send(ALICE, renewal.into_iter().chain([limit(2, Side::Sell, 1_001, 10)]));
         assert_eq!(offers_a_second_later(&mut venue), stays, "{rules} {renews}");
     }
+}
+
+#[test]
+fn only_a_quote_that_is_placed_makes_a_lease_that_has_ended_pull_again() {
+    let quote = |lots| limit(2, Side::Sell, 1_002, lots);
+    let ladder = |price| {
+        let (bids, asks) = (Vec::new(), vec![Level { price: Ticks(price), lots: Lots(10) }]);
+        Op::Quote(Ladder { market: MARKET, first_id: ClientOrderId(5), bids, asks }.into())
+    };
+    let cases = [
+        ("placed", quote(1), None, true),
+        ("placed by a ladder", ladder(1_003), None, true),
+        ("expired", quote(1), Some(Millis(1)), false),
+        ("too large", quote(1_000_000_000_000), None, false),
+        ("under a name in use", limit(1, Side::Sell, 1_002, 1), None, false),
+        ("kept by a ladder", ladder(1_001), None, false),
+    ];
+    for (rules, (name, op, expires, pulls)) in
+        cases.into_iter().flat_map(|it| [(Rules::NEWEST, it.clone()), (Rules(6), it)])
+    {
+        let mut venue = with_offer_under(rules, true);
+        run_in(&mut venue, (0, 100), lease(500));
+        assert!(!offers_a_second_later(&mut venue));
+        run_in(&mut venue, (0, 101), lease(60_000));
+        run_in(&mut venue, (0, 101), order(1, Side::Sell, 1_001, 10, TimeInForce::PostOnly));
+        let mut late = venue.request(ALICE, KeyId(0), [op]);
+        (late.id.session, late.expires) = (SessionId(100), expires);
+        venue.run(&late).expect("it is answered");
+        venue.seal(0);
+        let is_pulled = venue.account(ALICE).open_orders == 0;
+        assert_eq!(is_pulled, pulls || rules == Rules(6), "a quote that is {name}, rules {rules}");
+    }
+}
+
+#[test]
+fn a_logon_learns_which_request_last_renewed_its_sessions_lease() {
+    let mut venue = with_offer(false);
+    let renewal = venue.request(ALICE, KeyId(0), [lease(60_000)]);
+    venue.run(&renewal).expect("it runs");
+    venue.send(ALICE, [cancel(1)]);
+    let Reply::Keys(keys) = venue.ask(Query::Keys(ALICE)) else { unreachable!() };
+    let logon = Query::Logon { account: ALICE, key: keys[0].1.key, session: renewal.id.session };
+    let reply = venue.ask(logon);
+    assert!(matches!(reply, Reply::LeasedLogon { renewed_by, .. } if renewed_by == renewal.id.seq));
 }
 
 #[test]
@@ -435,8 +481,13 @@ fn one_deployers_programs_delay_no_other_dead_man_switch() {
 }
 
 #[test]
-fn a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order() {
-    let cases = [(Rules::NEWEST, 21, false), (Rules::NEWEST, 19, true), (Rules(5), 21, true)];
+fn under_rules_6_a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order() {
+    let cases = [
+        (Rules(6), 21, false),
+        (Rules(6), 19, true),
+        (Rules(5), 21, true),
+        (Rules::NEWEST, 19, false),
+    ];
     for ((rules, last_order, stays), closes) in
         cases.iter().flat_map(|it| [(*it, false), (*it, true)])
     {
@@ -448,10 +499,49 @@ fn a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order(
             (SessionId(10), Lease::first_seq_after(last_order) + 1_000);
         venue.run(&renewal).expect("it runs");
         if closes {
-            run_in(&mut venue, (1, 30), Op::Disconnect { session: SessionId(10), seq: u64::MAX });
+            let mut end = venue.request(
+                ALICE,
+                KeyId(1),
+                [Op::Disconnect { session: SessionId(10), seq: u64::MAX }],
+            );
+            (end.id.session, end.id.seq) = (renewal.id.session, renewal.id.seq + 1);
+            venue.run(&end).expect("it runs");
         }
         assert_eq!(offers_a_second_later(&mut venue), stays, "{rules} {last_order} {closes}");
     }
+}
+
+/// Wallet 1 signs a lease with nonce 20, in place of that with nonce 10.
+fn replace_lease(venue: &mut Venue, new: Op) {
+    let mut request = venue.request(ALICE, KeyId(1), [new, Op::replacing_lease(SessionId(10))]);
+    request.id.session = SessionId(20);
+    venue.run(&request).expect("it runs");
+}
+
+#[test]
+fn a_lease_that_is_replaced_pulls_nothing_whatever_its_gateway_still_sends() {
+    let end = |nonce| Op::Disconnect { session: SessionId(nonce), seq: u64::MAX };
+    for was_taken in [true, false] {
+        let mut venue = with_wallets(Rules::NEWEST);
+        if was_taken {
+            run_in(&mut venue, (1, 10), lease(500));
+        }
+        replace_lease(&mut venue, lease(60_000));
+        for late in [lease(500), end(10)] {
+            run_in(&mut venue, (1, 10), late);
+            assert!(offers_a_second_later(&mut venue), "{was_taken}");
+        }
+        run_in(&mut venue, (1, 20), end(20));
+        assert!(!offers_a_second_later(&mut venue));
+    }
+}
+
+#[test]
+fn a_lease_that_is_rejected_replaces_nothing() {
+    let mut venue = with_wallets(Rules::NEWEST);
+    run_in(&mut venue, (1, 10), lease(1_500));
+    replace_lease(&mut venue, lease(1));
+    assert_eq!([(); 2].map(|()| offers_a_second_later(&mut venue)), [true, false]);
 }
 
 #[test]

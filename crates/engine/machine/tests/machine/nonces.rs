@@ -9,7 +9,7 @@ const HOUR: u64 = 3_600_000;
 const SIGNER: KeyId = KeyId(1);
 
 fn with_signer(rules: Rules) -> Venue {
-    let mut venue = Venue::under(rules, 1);
+    let mut venue = Venue::under(rules, 2);
     let grant = KeyGrant { key: PublicKey::Address([7; 20]), role: Role::Trader };
     assert_eq!(venue.send(ALICE, [Op::AddKey(grant.into())]), [Event::KeyAdded(SIGNER)]);
     venue
@@ -140,6 +140,24 @@ fn signed(venue: &mut Venue, nonce: u64, ops: &[Op]) -> Option<Update> {
 }
 
 #[test]
+fn an_action_under_a_revoked_token_neither_runs_nor_spends_its_nonce() {
+    for rules in [Rules(6), Rules::NEWEST] {
+        let (mut venue, token) = (with_signer(rules), KeyId(2));
+        let grant = KeyGrant { key: PublicKey::Ed25519([8; 32]), role: Role::Reader };
+        assert_eq!(venue.send(ALICE, [Op::AddKey(grant.into())]), [Event::KeyAdded(token)]);
+        let mark = Op::cancel(ClientOrderId(BOUND_MARK));
+        let plain = [Op::under_token(token), mark.clone()];
+        let leased = [Op::under_token(token), Op::under_lease(SessionId(1)), mark.clone()];
+        let runs = |venue: &mut Venue, nonce, ops: &[Op]| signed(venue, nonce, ops).is_some();
+        assert!(runs(&mut venue, 1, &plain) && runs(&mut venue, 2, &leased));
+        venue.send(ALICE, [Op::RevokeKey(token)]);
+        let is_old = rules == Rules(6);
+        assert_eq!([runs(&mut venue, 3, &plain), runs(&mut venue, 4, &leased)], [is_old; 2]);
+        assert_eq!(runs(&mut venue, 3, &[mark]), !is_old, "its verified copy");
+    }
+}
+
+#[test]
 fn the_venue_gives_each_order_of_an_address_an_id_of_its_own() {
     let mut venue = with_signer(Rules::NEWEST);
     let bid = |price| limit(u64::MAX, Side::Buy, price, 200);
@@ -154,6 +172,54 @@ fn the_venue_gives_each_order_of_an_address_an_id_of_its_own() {
     assert_eq!(ids.len(), 9);
     let native = venue.send(ALICE, [bid(900)]);
     assert!(matches!(native[0], Event::Placed { order, .. } if order.client_id.0 == u64::MAX));
+}
+
+#[test]
+fn no_two_orders_on_the_venue_get_one_id() {
+    let mut venue = with_signer(Rules(6));
+    let grant = KeyGrant { key: PublicKey::Address([9; 20]), role: Role::Trader };
+    venue.send(BOB, [Op::AddKey(grant.into())]);
+    let mut ids = BTreeSet::new();
+    let mut place = |venue: &mut Venue, account, nonce, ops: &[Op]| {
+        let id = RequestId { key: SIGNER, session: SessionId(nonce), seq: 1 };
+        let answer = venue.run(&Request { account, id, expires: None, ops: ops.into() }).unwrap();
+        for event in answer.events {
+            if let Event::Placed { order: Order { client_id, .. }, .. } = event {
+                let is_a_mark = client_id.0 % 1_024 >= BOUND_MARK;
+                assert!(
+                    client_id.is_numbered() && !is_a_mark && ids.insert(client_id),
+                    "{event:?}"
+                );
+            }
+        }
+    };
+    let bid = limit(u64::MAX, Side::Buy, 900, 200);
+    (1..=5).for_each(|nonce| place(&mut venue, ALICE, nonce, std::slice::from_ref(&bid)));
+    venue.seal(0);
+    venue.apply(Entry::Activate(Rules::NEWEST));
+    for nonce in 6..12 {
+        for account in [BOB, ALICE] {
+            let level =
+                |at| Level { price: Ticks(800 - 100 * (nonce as u32 % 2) - at), lots: Lots(200) };
+            let (first_id, bids) = (ClientOrderId::TO_BE_NUMBERED, (0..99).map(level).collect());
+            let ladder = Ladder { market: MARKET, first_id, bids, asks: Vec::new() };
+            place(
+                &mut venue,
+                account,
+                nonce,
+                &[bid.clone(), Op::Quote(ladder.into()), bid.clone()],
+            );
+        }
+        venue.close();
+    }
+    assert_eq!(ids.len(), 5 + 12 * 101);
+    let oldest = venue.send(ALICE, [Op::cancel(*ids.first().unwrap())]);
+    assert!(matches!(oldest[0], Event::Cancelled { .. }), "it has kept its id");
+    // One that has ended can still be dated, which bounds a search for its fills.
+    let ended = *ids.iter().nth(6).unwrap();
+    let query = Query::OrderTimes { account: BOB, orders: vec![ended, *ids.first().unwrap()] };
+    let Reply::OrderTimes(times) = venue.ask(query) else { panic!() };
+    assert_eq!((times[0].map(|it| it.time), times[1]), (Some(START + Millis(1_100)), None));
 }
 
 #[test]

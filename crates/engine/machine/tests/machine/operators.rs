@@ -32,13 +32,17 @@ pub fn add(number: u32, role: Role) -> Op {
 fn actions() -> Vec<(Op, Vec<OperatorRole>)> {
     let (account, market, amount, terms) = (ALICE, MARKET, Atoms(1), MarketTerms::default());
     let spec = MarketSpec { name: "ETH".into(), tick_value: 1, lot_decimals: 0, terms };
-    let plain = table! { admin, Admin:
+    let plain = table! { admin, Admin but KeepFirmLimits:
         OpenAccount { owners: vec![key(7)], deposit: amount } => [Custody],
         Deposit { account, amount } => [Custody],
         FundInsurance(amount) => [Custody],
         WithdrawFees(amount) => [Custody],
         GrantOwner { account: AccountId(99), key: key(8) } => [Custody],
         GrantReader { account: AccountId(99), key: key(8) } => [Custody],
+        Recover { account, key: key(8) } => [Custody],
+        CancelRecovery { account } => [Custody, Risk],
+        CloseAccount(ClosingTerms { account: AccountId(99), destination: "iban".parse().unwrap(), slippage: Ppm(0) }) => FULL,
+        SetRecoveryDelay(RECOVERY_DELAY) => FULL,
         HoldWithdrawals { held: true } => [Custody, Risk],
         HoldWithdrawals { held: false } => [Risk],
         ListMarket { spec, mark: Ticks(1) } => [Markets],
@@ -105,7 +109,10 @@ fn each_set_of_roles_may_do_just_what_the_table_says() {
                 rejection(&venue.send_with(VENUE, key, [op.clone()])) == Some(Reject::NotPermitted)
             };
             assert!(is_refused(ORACLE) && is_refused(KeyId(3)), "{op:?}");
-            let is_allowed = held.len() == 4 || enough.iter().any(|it| held.contains(it));
+            let closes = matches!(&op, Op::Admin(it) if matches!(**it, Admin::CloseAccount(_)));
+            let is_allowed = held.len() == 4
+                || enough.iter().any(|it| held.contains(it))
+                || closes && held.contains(&Custody) && held.contains(&Risk);
             assert_eq!(!is_refused(KeyId(2)), is_allowed, "{held:?} sent {op:?}");
         }
     }

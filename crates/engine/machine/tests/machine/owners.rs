@@ -85,6 +85,21 @@ fn an_owners_cancel_or_pause_beats_the_takers_that_came_before_it_in_its_block()
 }
 
 #[test]
+fn a_quote_rests_where_an_owner_has_just_cancelled_in_the_same_piece() {
+    for action in [cancel(1), CANCEL_ALL, Manage::Pause] {
+        let (mut venue, program) = with_probe();
+        venue.quote(program);
+        venue.send(AccountId::VENUE, [admin(Admin::HoldTakers { market: MARKET, holds: true })]);
+        venue.machine.set_workers(Workers::shuffled(1));
+        let bid = order(1, Side::Buy, MARK + 1, 5, TimeInForce::PostOnly);
+        let piece = [(ALICE, action.clone().of(program)), (BOB, bid)]
+            .map(|(account, op)| venue.request(account, KeyId(0), [op]));
+        venue.apply(Entry::Requests(piece.iter().collect()));
+        assert_eq!(venue.account(BOB).open_orders, 1, "{action:?}");
+    }
+}
+
+#[test]
 fn an_owners_cancel_touches_and_tells_of_no_order_of_its_own() {
     let (mut venue, program) = with_probe();
     venue.quote(program);

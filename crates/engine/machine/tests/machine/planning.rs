@@ -225,6 +225,22 @@ fn a_plan_is_done_only_once_no_step_is_left() {
     assert!(plan.progress() >= 1.0);
 }
 
+#[test]
+fn a_blocks_gas_bounds_heavy_calls_but_not_a_crowd_of_light_ones() {
+    for (gas, calls, fitting) in [(200_000_u64, 21_000, 21_000), (10_000_000, 500, 400)] {
+        let mut venue = Venue::new(3);
+        let program = venue.deploy(deploy(&[]));
+        let padding = host(abi::Op::Context, &gas.to_le_bytes(), &[]);
+        let call = call(program, &[padding], Grant::default());
+        let call = Call { gas_limit: Gas(gas + 40_000), late_gas_limit: Gas::ZERO, ..call };
+        (0..calls).for_each(|_| venue.queue(BOB, call.clone()));
+        plan_next_block_then(&mut venue, |_| ());
+        assert_eq!(try_all(&mut venue), fitting);
+        venue.seal(fitting);
+        assert_eq!(venue.machine.last_work().quiet, fitting);
+    }
+}
+
 /// Has 1,200 calls queued, of which 280 fill a block with their receipts.
 fn flooded_with_receipts() -> Venue {
     let mut venue = Venue::new(20);
@@ -275,8 +291,8 @@ fn settled_behind_receipts_planned_in_vain() -> [u32; 2] {
 }
 
 #[test]
-fn known_receipts_that_are_large_only_in_their_plans_cost_a_boundary() {
-    assert_eq!(settled_behind_receipts_planned_in_vain(), [302, 303]);
+fn receipts_that_are_large_only_in_their_plans_cost_nobody_a_boundary() {
+    assert_eq!(settled_behind_receipts_planned_in_vain(), [303, 303]);
 }
 
 #[test]
@@ -396,18 +412,27 @@ fn wasteful_batches(venue: &mut Venue, calls: usize) -> impl Fn(&mut Venue, Acco
 }
 
 fn with_wasteful_batches(last_sender: u32) -> Venue {
-    let mut venue = Venue::new(5);
+    let mut venue = Venue::new(last_sender);
     let batch = wasteful_batches(&mut venue, 17);
     (2..=last_sender).for_each(|sender| batch(&mut venue, AccountId(sender)));
     venue
 }
 
-/// A known issue. All 19 calls should settle.
 #[test]
-fn known_first_wasteful_batch_costs_a_boundary() {
-    let mut venue = with_wasteful_batches(2);
+fn wasteful_batches_of_a_few_customers_cost_nobody_a_boundary() {
+    for customers in [1, 12] {
+        let mut venue = with_wasteful_batches(1 + customers);
+        plan_next_block_then(&mut venue, |_| ());
+        assert_eq!(try_all(&mut venue), customers * 19);
+    }
+}
+
+/// A known issue. The bystander's call behind the last batch should settle too.
+#[test]
+fn known_wasteful_batches_of_many_customers_cost_a_boundary() {
+    let mut venue = with_wasteful_batches(1 + 16);
     plan_next_block_then(&mut venue, |_| ());
-    assert_eq!(try_all(&mut venue), 18);
+    assert!((12 * 19..16 * 19).contains(&try_all(&mut venue)));
 }
 
 /// A known issue. The call should settle without more computing, as it does under rules 4.
@@ -426,13 +451,16 @@ fn known_new_viewer_defeats_planning_under_rules_3() {
 
 #[test]
 fn calls_that_are_heavy_only_in_their_plans_use_up_the_planners_just_once() {
-    let mut venue = with_wasteful_batches(5);
-    plan_next_block_then(&mut venue, |_| ());
-    assert_eq!(try_all(&mut venue), 18);
-    venue.seal(18);
-    while venue.machine.plan().step() {}
-    venue.reach_boundary();
-    assert_eq!(try_all(&mut venue), 1 + 3 * 19);
+    let mut venue = Venue::new(5);
+    let batch = wasteful_batches(&mut venue, 17);
+    let reruns = [(); 3].map(|()| {
+        (2..=5).for_each(|sender| batch(&mut venue, AccountId(sender)));
+        plan_next_block_then(&mut venue, |_| ());
+        assert_eq!(try_all(&mut venue), 4 * 19);
+        venue.seal_all();
+        venue.machine.last_slow_block().reruns
+    });
+    assert_eq!(reruns, [16 + 3, 3, 0]);
 }
 
 thread_local!(static OVERTAKER: Cell<Option<Plan>> = const { Cell::new(None) });

@@ -124,7 +124,7 @@ fn a_reversal_and_the_list_of_accounts_reach_isolated_pools() {
 }
 
 #[test]
-fn a_reversal_adds_only_what_it_recovered_to_its_keys_total() {
+fn a_reversal_adds_its_deposit_to_its_keys_total_once() {
     let totals = since_5(|mut venue| {
         let wire = under("wire", Funds::Deposit { account: ALICE, amount: Atoms(70) });
         let safeguards = Safeguards { approval_above: None, daily_cap: Some(FUNDS) };
@@ -135,7 +135,7 @@ fn a_reversal_adds_only_what_it_recovered_to_its_keys_total() {
         let Reply::Operators(all) = venue.ask(Query::Operators) else { panic!() };
         all.keys[0].moved_today.0
     });
-    assert_eq!(totals, [135, 5]);
+    assert_eq!(totals, [135, 70]);
 }
 
 #[test]

@@ -82,25 +82,30 @@ fn a_viewer_sees_neither_the_count_of_orders_nor_the_dead_man_time() {
 
 #[test]
 fn nor_the_open_size_of_orders_and_neither_does_anyone_of_a_failing_pool() {
-    let (mut venue, _) = with_probe(Rules::NEWEST);
-    set_viewer(&mut venue, CAROL, true);
-    let other = list(&mut venue, 1);
-    let orders =
-        [limit(2, Side::Sell, MARK + 1, 10), in_market(other, limit(3, Side::Buy, 900, 2))];
-    venue.send(BOB, orders);
-    let stakes = |venue: &mut Venue, viewer| {
-        let Reply::Account(it) = venue.ask(Query::ShownAccount { account: BOB, viewer }) else {
-            panic!()
+    // Trimming takes the bid.
+    for (rules, left) in
+        [(Rules(6), &[(1_000, 0, 10), (0, 2, 0)][..]), (Rules::NEWEST, &[(1_000, 0, 10)])]
+    {
+        let (mut venue, _) = with_probe(rules);
+        set_viewer(&mut venue, CAROL, true);
+        let other = list(&mut venue, 1);
+        let orders =
+            [limit(2, Side::Sell, MARK + 1, 10), in_market(other, limit(3, Side::Buy, 900, 2))];
+        venue.send(BOB, orders);
+        let stakes = |venue: &mut Venue, viewer| {
+            let Reply::Account(it) = venue.ask(Query::ShownAccount { account: BOB, viewer }) else {
+                panic!()
+            };
+            Vec::from_iter(it.positions.iter().map(|it| (it.lots.0, it.bid_lots.0, it.ask_lots.0)))
         };
-        Vec::from_iter(it.positions.iter().map(|it| (it.lots.0, it.bid_lots.0, it.ask_lots.0)))
-    };
-    assert_eq!(stakes(&mut venue, Some(BOB)), [(1_000, 0, 10), (0, 2, 0)]);
-    assert_eq!(stakes(&mut venue, Some(CAROL)), [(1_000, 0, 0)]);
-    let spare = venue.account(BOB).withdrawable;
-    venue.send(BOB, [Op::Withdraw(spare.into())]);
-    venue.send_with(AccountId::VENUE, ORACLE, [Op::SetPrices([(MARKET, Ticks(975))].into())]);
-    assert_eq!(stakes(&mut venue, Some(BOB)).len(), 2);
-    assert_eq!(stakes(&mut venue, None), [(1_000, 0, 0)]);
+        assert_eq!(stakes(&mut venue, Some(BOB)), [(1_000, 0, 10), (0, 2, 0)]);
+        assert_eq!(stakes(&mut venue, Some(CAROL)), [(1_000, 0, 0)]);
+        let spare = venue.account(BOB).withdrawable;
+        venue.send(BOB, [Op::Withdraw(spare.into())]);
+        venue.send_with(AccountId::VENUE, ORACLE, [Op::SetPrices([(MARKET, Ticks(975))].into())]);
+        assert_eq!(stakes(&mut venue, Some(BOB)), left);
+        assert_eq!(stakes(&mut venue, None), [(1_000, 0, 0)]);
+    }
 }
 
 #[test]

@@ -6,13 +6,13 @@ use OperatorRole::Custody;
 use kestrel_machine::{Machine, Roster};
 use kestrel_types::{OperatorRole::*, *};
 
-const HISTORY: HistoryId = HistoryId(1 << 37);
-const FOUNDER: u32 = 0;
-const SECOND: u32 = 2;
-const CASHIER: u32 = 3;
+pub const HISTORY: HistoryId = HistoryId(1 << 37);
+pub const FOUNDER: u32 = 0;
+pub const SECOND: u32 = 2;
+pub const CASHIER: u32 = 3;
 const LISTER: u32 = 4;
 
-fn limits(daily_cap: i128, approval_above: i128) -> Op {
+pub fn limits(daily_cap: i128, approval_above: i128) -> Op {
     let [daily_cap, approval_above] = [daily_cap, approval_above].map(|it| Some(Atoms(it)));
     admin(Admin::SetSafeguards(Some(Safeguards { daily_cap, approval_above })))
 }
@@ -25,15 +25,15 @@ fn wire(reference: &str, amount: i128) -> Op {
     under(reference, Funds::Deposit { account: ALICE, amount: Atoms(amount) })
 }
 
-fn approve(id: u64) -> Op {
+pub fn approve(id: u64) -> Op {
     admin(Admin::Approve(ProposalId(id)))
 }
 
 /// A venue whose operators' keys have their numbers as their public halves.
-struct Office(Venue);
+pub struct Office(pub Venue);
 
 impl Office {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut venue = Venue::new(1);
         venue.send(
             VENUE,
@@ -42,7 +42,7 @@ impl Office {
         Self(venue)
     }
 
-    fn guarded() -> Self {
+    pub fn guarded() -> Self {
         let mut office = Self::new();
         office.expect(FOUNDER, limits(250, 100), "Done");
         office
@@ -50,7 +50,7 @@ impl Office {
 
     /// Sends every request twice, in a session that is later than any restore.
     #[track_caller]
-    fn expect(&mut self, key: u32, op: Op, result: &str) {
+    pub fn expect(&mut self, key: u32, op: Op, result: &str) {
         let mut request = self.0.request(VENUE, KeyId(key), [op]);
         let restores = self.0.machine.generation().0.into();
         request.id.session = SessionId::at(HISTORY.time() + Millis(restores), 0);
@@ -70,7 +70,7 @@ impl Office {
         (self.0.account(ALICE).collateral - FUNDS).0
     }
 
-    fn info(&mut self) -> OperatorsInfo {
+    pub fn info(&mut self) -> OperatorsInfo {
         let Reply::Operators(info) = self.0.ask(Query::Operators) else { unreachable!() };
         info
     }
@@ -80,12 +80,12 @@ impl Office {
     }
 
     /// A machine that is loaded from its records.
-    fn back_up(&mut self) -> Machine {
+    pub fn back_up(&mut self) -> Machine {
         self.0.seal(0);
         copy_of(&self.0.machine)
     }
 
-    fn restore(&mut self, backup: Machine, committed: Option<&Roster>, findings: &Findings) {
+    pub fn restore(&mut self, backup: Machine, committed: Option<&Roster>, findings: &Findings) {
         let ending = copy_of(&backup).end_restore(committed, findings, HISTORY);
         (self.0.machine, self.0.feed) = (backup, Feed::default());
         [Entry::Branch(HISTORY)].into_iter().chain(ending.entries).for_each(|it| self.0.apply(it));

@@ -1,11 +1,11 @@
 //! The seal's policy with the real sequencer and machine, on a clock that charges for gas.
 
 use crate::venue::*;
-use kestrel_consensus::{Config, Now, Sequencer};
+use kestrel_consensus::{Config, Now, Sequencer, Timing};
 use kestrel_examples::probe::{self, *};
 use kestrel_log::Cursor;
 use kestrel_machine::Allowance;
-use kestrel_seal::{HEAD_BOUNDARIES_MAX, Lane, Report, State, Trial};
+use kestrel_seal::{End, Flood, HEAD_BOUNDARIES_MAX, Lane, Report, State, Tally, Trial};
 use kestrel_types::*;
 use std::{cell::Cell, collections::VecDeque, time::Duration};
 
@@ -25,13 +25,21 @@ struct Leader {
     /// So many of a block's first calls take ten times as long.
     cold_calls: u32,
     after_seal: Duration,
+    /// How long after its commit the matching thread gets to a boundary's close.
+    lag: Duration,
+    flood: Flood,
+    /// The time spent on the open boundary's calls.
+    settling: Duration,
     /// What planning a call takes.
     planning: Duration,
+    /// How many of each block's calls its followers have planned, and what any other takes them.
+    shared_plans: u32,
+    followers_planning: Duration,
     time: Duration,
     /// The matching thread's own time, which work puts ahead.
     busy_until: Duration,
     uncommitted: VecDeque<(Duration, Entry)>,
-    committed: VecDeque<Entry>,
+    committed: VecDeque<(Duration, Entry)>,
     committed_block: BlockNumber,
     reports: VecDeque<(Duration, Boundary, Report)>,
     trial: Option<(Boundary, Trial)>,
@@ -43,6 +51,7 @@ struct Leader {
     /// Gas that the matching thread computed for calls that then settled.
     computed: Gas,
     readings: Cell<u32>,
+    ends: Vec<End>,
 }
 
 impl Leader {
@@ -62,7 +71,12 @@ impl Leader {
             confirming: Duration::from_micros(10),
             cold_calls: 0,
             after_seal: Duration::from_millis(13),
+            lag: zero,
+            flood: Flood::default(),
+            settling: zero,
             planning,
+            shared_plans: u32::MAX,
+            followers_planning: zero,
             time: zero,
             busy_until: zero,
             uncommitted: VecDeque::new(),
@@ -76,6 +90,7 @@ impl Leader {
             seals: Vec::new(),
             computed: Gas::ZERO,
             readings: Cell::new(0),
+            ends: Vec::new(),
         }
     }
 
@@ -108,10 +123,13 @@ impl Leader {
             self.uncommitted.push_back((now + self.commit, entry));
         }
         while let Some((_, entry)) = self.uncommitted.pop_front_if(|it| it.0 <= now) {
+            let mut reached_at = now;
             if let Entry::Close { block, .. } = entry {
                 self.committed_block = block;
+                // It falls behind a little with each block.
+                reached_at += self.lag * ((block.0 - 1) % 10 + 1) as u32 / 10;
             }
-            self.committed.push_back(entry);
+            self.committed.push_back((reached_at, entry));
         }
         let executed = self.venue.machine.head().id.number;
         if let Some((boundary, offer)) =
@@ -124,11 +142,12 @@ impl Leader {
     /// Does one piece of the matching thread's work, if there is any.
     fn execute(&mut self) -> bool {
         self.busy_until = self.time;
-        if let Some(entry) = self.committed.pop_front() {
-            if matches!(entry, Entry::Seal { .. }) {
-                (self.planned, self.planner_done_at) = (0, self.time + self.planning);
-            }
+        if let Some((_, entry)) = self.committed.pop_front_if(|it| it.0 <= self.time) {
+            let is_seal = matches!(entry, Entry::Seal { .. });
             self.venue.apply(entry);
+            if is_seal {
+                self.sealed();
+            }
             return true;
         }
         let open = self.venue.machine.open_boundary();
@@ -136,10 +155,23 @@ impl Leader {
             return false;
         };
         let state = trial.step(self);
+        self.ends.extend(trial.end(state, self));
         if !matches!(state, State::Blocked(_) | State::Done) {
             self.trial = Some((boundary, trial));
         }
         state != State::Waiting
+    }
+
+    fn sealed(&mut self) {
+        (self.planned, self.planner_done_at) = (0, self.time + self.planning);
+        let (work, took) = (self.venue.machine.last_work(), std::mem::take(&mut self.settling));
+        let settled = self.venue.machine.last_slow_block().calls;
+        let tally = Tally { due: work.due, settled, arrived: work.arrived, took };
+        self.flood.note(tally, Timing::default().windows().most());
+    }
+
+    fn waits_ms(&self) -> Vec<u128> {
+        self.seals.iter().map(|(_, wait)| wait.as_millis()).collect()
     }
 
     fn counts(&self) -> Vec<u32> {
@@ -161,12 +193,20 @@ impl Lane for Leader {
         self.venue.machine.queued_calls()
     }
 
-    fn arrived(&self) -> u32 {
-        self.queued() - self.venue.machine.due_calls()
+    fn due(&self) -> u32 {
+        self.venue.machine.due_calls()
     }
 
-    fn recent_most(&self) -> u32 {
-        self.venue.machine.recent_most_calls()
+    fn is_flooded(&self) -> bool {
+        self.flood.is_on()
+    }
+
+    fn next_planning(&self) -> Option<Duration> {
+        self.venue.machine.next_planning().map(|_| self.followers_planning)
+    }
+
+    fn shared_plans(&self) -> u32 {
+        self.shared_plans
     }
 
     fn after_seal(&self) -> Duration {
@@ -202,7 +242,9 @@ impl Lane for Leader {
             }
         };
         let confirming = self.confirming * if index < self.cold_calls { 10 } else { 1 };
-        self.busy_until += confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
+        let took = confirming + Duration::from_nanos(gas.0 * self.nanos_per_gas);
+        self.busy_until += took;
+        self.settling += took;
         result
     }
 
@@ -240,12 +282,12 @@ fn the_call_at_the_head_settles_within_three_boundaries_however_slow_the_machine
     }
 }
 
-/// The third boundary closes at 5.7 s, and its window opens at 7.2 s.
+/// The third boundary closes at 4.9 s, and its window opens at 6.4 s.
 #[test]
 fn on_slow_disks_an_owed_window_runs_no_call_that_expired_since_its_close() {
     for (calls, counts) in [(1, [0, 0, 0, 1]), (2, [0, 0, 1, 0])] {
         let mut venue = with_calls(calls, Gas(50_000));
-        let (call, at) = (Some(CallId(1 + u64::from(calls))), START + Millis(66_500));
+        let (call, at) = (Some(CallId(1 + u64::from(calls))), START + Millis(65_700));
         assert_eq!(rejection(&venue.send(BOB, [Op::ExpireCall { call, at }])), None);
         let mut leader = Leader::new(venue, 1, Duration::ZERO);
         leader.commit = Duration::from_millis(1_500);
@@ -311,27 +353,66 @@ fn a_second_of(leader: &mut Leader) {
     leader.run_until_sealed(leader.seals.len() + 1);
 }
 
-#[test]
-fn eight_seconds_of_backlog_drain_in_ten_when_keeping_up_takes_half_of_the_window() {
-    let leader = after_an_outage(425, 13);
-    assert_eq!(leader.queued(), A_SECOND, "{:?}", leader.seals);
-    assert!(leader.longest_wait() <= Duration::from_millis(87), "{:?}", leader.seals);
+/// A leader without a backlog, whose calls take `confirming` µs each.
+fn keeping_up(confirming: u64, after_seal: u64) -> Leader {
+    let mut leader = Leader::new(with_calls(A_SECOND, Gas(50_000)), 1, Duration::ZERO);
+    leader.confirming = Duration::from_micros(confirming);
+    leader.after_seal = Duration::from_millis(after_seal);
+    leader
 }
 
 #[test]
-fn a_backlog_leaves_slow_orders_their_time_but_always_shrinks() {
-    let leader = after_an_outage(425, 30);
-    assert!(leader.longest_wait() <= Duration::from_millis(72), "{:?}", leader.seals);
-    assert!(leader.counts().iter().all(|calls| *calls > 150), "{:?}", leader.seals);
-    assert_eq!(after_an_outage(425, 500).counts(), [126; 10]);
-    assert_eq!(after_an_outage(800, 500).counts(), [100; 10]);
+fn a_window_ends_in_time_for_its_orders_however_late_it_begins_but_calls_keep_42_ms() {
+    let cases = [(0, 40, 110), (30, 40, 110), (30, 60, 90), (60, 60, 107), (180, 60, 227)];
+    for (late, after_seal, sealed) in cases {
+        let mut leader = keeping_up(1_250, after_seal);
+        leader.lag = Duration::from_millis(late);
+        leader.run_until_sealed(1);
+        assert_eq!((leader.waits_ms(), leader.ends), (vec![sealed], vec![End::Timeout]));
+    }
+}
+
+#[test]
+fn in_a_crash_every_call_settles_that_orders_have_time_for() {
+    for (late, confirming) in [(0, 900), (30, 600), (180, 400)] {
+        let mut leader = keeping_up(confirming, 50);
+        leader.lag = Duration::from_millis(late);
+        assert_eq!(ten_seconds_of(leader).counts(), [A_SECOND; 10], "{late} ms late");
+    }
+}
+
+/// This is what orders' going first costs calls. A window of 130 ms settled all of these.
+#[test]
+fn calls_fall_behind_while_orders_leave_them_only_their_42_ms() {
+    let mut crash = keeping_up(1_200, 80);
+    crash.lag = Duration::from_millis(90);
+    let counts = [ten_seconds_of(crash), after_an_outage(425, 500)].map(|it| it.counts());
+    assert_eq!(counts, [[36; 10], [100; 10]]);
+}
+
+#[test]
+fn a_backlog_drains_in_the_time_that_orders_can_spare() {
+    let [light, heavy] = [13, 60].map(|after_seal| after_an_outage(425, after_seal));
+    assert_eq!(light.counts()[..5], [306, 306, 306, 182, 100]);
+    assert_eq!(light.waits_ms()[..5], [135, 135, 135, 82, 47]);
+    assert_eq!(heavy.counts(), [200, 200, 200, 200, 200, 200, 200, 100, 100, 100]);
+    assert_eq!(heavy.longest_wait().as_millis(), 90);
 }
 
 #[test]
 fn a_flood_that_no_window_could_keep_up_with_leaves_orders_their_time() {
     let leader = after_an_outage(2_000, 40);
-    assert!(leader.longest_wait() <= Duration::from_millis(62), "{:?}", leader.seals);
-    assert!(leader.counts().iter().all(|calls| *calls >= 27), "{:?}", leader.seals);
+    assert!(leader.waits_ms()[2..].iter().all(|wait| *wait <= 62), "{:?}", leader.seals);
+    assert!(leader.counts().iter().all(|calls| *calls >= 22), "{:?}", leader.seals);
+    assert_eq!(after_an_outage(2_000, 500).counts()[2..], [22; 8], "calls keep 42 ms");
+}
+
+#[test]
+fn calls_get_their_time_back_once_a_flood_is_over() {
+    let mut leader = after_an_outage(2_000, 40);
+    leader.confirming = Duration::from_micros(700);
+    (0..5).for_each(|_| a_second_of(&mut leader));
+    assert_eq!(leader.counts()[10..], [79, 79, 79, 150, 150]);
 }
 
 #[test]
@@ -340,26 +421,45 @@ fn a_block_whose_first_calls_are_slow_is_not_taken_for_a_flood() {
     (leader.confirming, leader.cold_calls) = (Duration::from_micros(520), 5);
     leader.after_seal = Duration::from_millis(45);
     let leader = ten_seconds_of(leader);
-    assert!(leader.counts().iter().all(|calls| *calls > A_SECOND), "{:?}", leader.seals);
+    assert!(leader.ends.iter().all(|end| *end == End::Timeout), "{:?}", leader.ends);
+    assert_eq!(leader.counts(), [146; 10]);
 }
 
 #[test]
-fn a_load_that_has_just_fitted_is_taken_for_a_flood_only_after_some_slow_windows() {
-    let mut leader = Leader::new(with_calls(A_SECOND, Gas(50_000)), 1, Duration::ZERO);
-    (leader.confirming, leader.after_seal) =
-        (Duration::from_micros(700), Duration::from_millis(45));
-    a_second_of(&mut leader);
-    leader.confirming *= 2;
-    (0..5).for_each(|_| a_second_of(&mut leader));
-    assert_eq!(leader.counts(), [100, 58, 58, 58, 36, 36]);
-}
-
-#[test]
-fn a_distant_majority_leaves_calls_more_time_only_if_that_lets_them_keep_up() {
+fn a_distant_majority_leaves_calls_their_whole_time_except_in_a_flood() {
     let [able, flooded] =
         [450, 2_000].map(|it| after_an_outage_with(Duration::from_millis(70), it, 13));
-    assert!(able.counts().iter().all(|calls| *calls > A_SECOND), "{:?}", able.seals);
-    assert!(flooded.longest_wait() < Duration::from_millis(102), "{:?}", flooded.seals);
+    assert_eq!(able.queued(), A_SECOND, "{:?}", able.seals);
+    assert!(flooded.waits_ms()[2..].iter().all(|wait| *wait <= 115), "{:?}", flooded.seals);
+}
+
+#[test]
+fn calls_without_plans_make_orders_at_most_ten_milliseconds_later() {
+    let mut leader = Leader::new(with_calls(200, Gas(1_000_000)), 1, Duration::from_secs(9));
+    leader.run_until_sealed(1);
+    assert_eq!((leader.waits_ms(), leader.ends), (vec![96], vec![End::Unplanned]));
+}
+
+/// Followers take 5 ms for each call that they have not planned, and orders' turn comes at 60 ms.
+#[test]
+fn calls_that_only_the_leader_has_planned_make_its_followers_orders_no_later_than_that() {
+    for (shared, settled) in [(0, 13), (50, 58), (90, 95), (100, 100)] {
+        let mut leader = keeping_up(400, 40);
+        (leader.shared_plans, leader.followers_planning) = (shared, Duration::from_millis(5));
+        leader.run_until_sealed(1);
+        assert_eq!(leader.counts(), [settled]);
+        let on_followers = leader.longest_wait() + leader.followers_planning * (settled - shared);
+        assert!(on_followers.as_millis() <= 75, "{on_followers:?}");
+    }
+}
+
+#[test]
+fn a_trial_says_why_it_ended() {
+    assert_eq!(after_an_outage(10, 13).ends, [End::Done; 10]);
+    assert_eq!(after_an_outage(2_000, 40).ends[..3], [End::Timeout, End::Timeout, End::Ceded]);
+    let mut leader = Leader::new(with_calls(2, HEAVY), 1, Duration::from_secs(9));
+    leader.run_until_sealed(1);
+    assert_eq!(leader.ends, [End::Blocked]);
 }
 
 #[test]

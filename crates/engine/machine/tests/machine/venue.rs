@@ -104,7 +104,7 @@ impl Venue {
         if rules > Rules::FIRST {
             venue.apply(Entry::Activate(rules));
         }
-        let terms = MarketTerms::default();
+        let terms = MarketTerms { maintenance: Ppm(30_000), ..MarketTerms::default() };
         let spec = MarketSpec { name: "BTC".into(), tick_value: 100, lot_decimals: 0, terms };
         // It sends no prices.
         let limits = Limits { price_age_max: Millis(u64::MAX), ..Limits::default() };

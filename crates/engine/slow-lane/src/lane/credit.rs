@@ -35,7 +35,7 @@ impl Row for UnpaidRow {
 }
 
 impl SlowLane {
-    fn unpaid_by(&self, customer: AccountId) -> Atoms {
+    pub(super) fn unpaid_by(&self, customer: AccountId) -> Atoms {
         self.unpaid.get(&customer).map_or(Atoms::ZERO, |row| row.0)
     }
 

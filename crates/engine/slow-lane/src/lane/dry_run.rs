@@ -119,7 +119,7 @@ impl SlowLane {
             let host = Host::new(&run.snapshot, exchange, &mut block, wait);
             let mut attempt = Attempt::new(host, &run.queued, allowance);
             attempt.is_dry_run = true;
-            attempt.settle(&listed, standing, false);
+            attempt.settle(&listed, || standing, false);
             // A wrong plan that was not run again has read an account that is now closed to it.
             if attempt.missed.is_some() && attempt.detour.is_none() {
                 run.snapshot.recorder.iter().for_each(|it| drop(it.take()));

@@ -1,7 +1,7 @@
 //! Whether a program's users can leave it, as they must be able to throughout an upgrade's delay.
 
 use super::SlowLane;
-use kestrel_abi::fund::ASIDE_TAG;
+use kestrel_abi::fund::{ASIDE_TAG, CHARTER_TAG, LENDERS_TAG, LOCK_UP_AT, MAGIC};
 use kestrel_exchange::Exchange;
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,15 @@ impl SlowLane {
         Ok(())
     }
 
+    /// Twice a fund's lock-up. Then each lock-up has ended by the middle of the wait, before a fund
+    /// would lift it, so an announcement that is called off shortens none.
+    pub(super) fn delay_for_holders(&self, program: AccountId) -> Millis {
+        let charter = self.storage(program, &[CHARTER_TAG]);
+        let lock_up = charter.and_then(|it| it.get(LOCK_UP_AT..)?.first_chunk().copied());
+        let lock_up = lock_up.filter(|_| self.row.rules.waits_for_holders()).unwrap_or_default();
+        Millis(u64::from_le_bytes(lock_up).saturating_mul(2)).min(UPGRADE_DELAY_MAX)
+    }
+
     /// `keeping_in` comes from [`Self::programs_keeping_users_in`].
     pub(super) fn exits_are_open(
         &self,
@@ -33,8 +42,7 @@ impl SlowLane {
         exchange: &Exchange,
     ) -> bool {
         let waits = self.row.rules.waits_for_users() && !self.waivers.contains_key(&program);
-        !self.snapshot.paused.contains(&program)
-            && !self.stays.paused.contains(&program)
+        !self.is_or_was_paused(program)
             && exchange.can_close_positions(program)
             && (!waits
                 || !keeping_in.contains(&program) && exchange.can_hand_positions_over(program))
@@ -60,6 +68,34 @@ impl SlowLane {
             let upgrading = called.iter().copied().filter(|it| owners.stages.contains_key(it));
             found.extend(upgrading.filter(keeps_in));
         }
+        if self.row.rules.waits_for_holders() {
+            let controls = exchange.controls();
+            let is_restricted = |it: &AccountId| controls.status(*it) != AccountStatus::Active;
+            let restricted = Vec::from_iter(controls.iter().map(|it| it.0).filter(is_restricted));
+            // Shares can be bought or given elsewhere, and a full list of programs does not have the later ones.
+            let may_use_any = restricted.iter().any(|it| self.called.is_full(*it));
+            let keeps_in = |program: &AccountId| match self.is_fund(*program) {
+                true => restricted.iter().any(|it| self.all_shares(*it, *program) > 0),
+                false => may_use_any,
+            };
+            found.extend(owners.stages.keys().copied().filter(keeps_in));
+        }
+        if self.row.rules.waits_for_lenders() {
+            found.extend(owners.stages.keys().copied().filter(|it| self.owes_paused_lender(*it)));
+        }
         found
+    }
+
+    /// Its shares have no price then, so nobody can redeem.
+    fn owes_paused_lender(&self, program: AccountId) -> bool {
+        let list =
+            self.storage(program, &[&[LENDERS_TAG][..], &MAGIC].concat()).unwrap_or_default();
+        let mut lenders = list.as_chunks().0.iter().skip(1).map(|it| u32::from_le_bytes(*it));
+        lenders.any(|it| self.is_or_was_paused(AccountId(it)))
+    }
+
+    /// Whether the operator has paused it, now or at the boundary.
+    fn is_or_was_paused(&self, program: AccountId) -> bool {
+        self.snapshot.paused.contains(&program) || self.stays.paused.contains(&program)
     }
 }

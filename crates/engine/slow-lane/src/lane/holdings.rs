@@ -1,12 +1,13 @@
 //! Finds the funds in which an account has shares, by the rows that the library's `Fund` keeps.
 //!
-//! Any program can write such rows, so only those count that the account has chosen to deal with.
+//! Any program can write such rows, so only those are holdings that the account has chosen to deal with.
+//! A closing would strand the shares, so it heeds the other funds too, unless the operator has paused them.
 
 use super::SlowLane;
 use crate::account_lists::{AccountLists, ListRow};
 use kestrel_abi::fund::{ASIDE_TAG, BALANCES_TAG, CHARTER_TAG};
 use kestrel_types::{
-    AccountId, PAGE_MAX,
+    AccountId, PAGE_MAX, Tie, TieKind,
     funds::{Held, HoldingsPage},
 };
 
@@ -57,5 +58,39 @@ impl SlowLane {
         };
         let shares = ids.by_ref().take(PAGE_MAX as usize).filter_map(shares_in).collect();
         HoldingsPage { shares, next: ids.next() }
+    }
+
+    /// What some accounts have in programs, in order. It looks at every program.
+    pub fn ties(&self, accounts: &[AccountId]) -> Vec<Tie> {
+        let mut ties = Vec::new();
+        let mut note = |account, kind, with| ties.push(Tie { account, kind, with });
+        let programs = Vec::from_iter(self.snapshot.programs.read().ids_from(AccountId(0)));
+        for program in programs {
+            let (is_fund, owner) =
+                (self.is_fund(program), self.ownership(program).and_then(|it| it.owner));
+            for &account in accounts {
+                if owner == Some(account) {
+                    note(account, TieKind::Ownership, program);
+                }
+                let is_chosen = self.may_have_chosen(account, program);
+                let is_heeded = is_chosen || !self.stays.paused.contains(&program);
+                if !is_fund && is_chosen {
+                    note(account, TieKind::Calls, program);
+                } else if is_fund && is_heeded && self.all_shares(account, program) > 0 {
+                    note(account, TieKind::Shares, program);
+                }
+            }
+        }
+        let memory = self.snapshot.memory.read();
+        for (account, deployer) in memory.depositors().filter(|it| accounts.contains(&it.0)) {
+            note(account, TieKind::Memory, deployer);
+        }
+        ties.sort();
+        ties
+    }
+
+    /// Whether a master or one of its sub-accounts, which are among `family`, has a call in the queue.
+    pub fn has_queued_calls(&self, master: AccountId, family: &[AccountId]) -> bool {
+        self.queue.calls_of(&[master].into()).any(|it| family.contains(&it.sender))
     }
 }

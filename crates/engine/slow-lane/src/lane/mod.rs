@@ -175,9 +175,12 @@ impl SlowLane {
 
     /// The most that admitting a call would take from its sender now.
     pub fn escrow_for(&self, sender: AccountId, call: &Call, exchange: &Exchange) -> Atoms {
-        let price = self.price(sender, exchange);
-        let escrow = |()| crate::queue::fee(price, call.gas_limit, call.late_gas_limit);
-        check_limits(call).map_or(Atoms::ZERO, escrow)
+        escrow_at(self.price(sender, exchange), call)
+    }
+
+    /// The same for a sender of this `customer`, if it is any of the next so many `calls`.
+    pub fn debit_max(&self, customer: AccountId, call: &Call, calls: usize) -> Atoms {
+        escrow_at(self.queue.price_max(calls), call) + self.unpaid_by(customer)
     }
 
     /// Starts to load what admitting a call needs.
@@ -198,6 +201,7 @@ impl SlowLane {
     ) -> Result<(), Reject> {
         let queued = self.check(sender, call, exchange)?;
         let customer = self.customer(sender, exchange);
+        self.work.arrived += 1;
         if !self.queue.has_room_for(&queued, customer, self.row.rules) {
             return Err(Reject::QueueFull);
         }
@@ -410,4 +414,9 @@ impl SlowLane {
             + (self.snapshot.owners.read().bytes() + self.snapshot.grants.read().bytes()) as u64
             + (self.snapshot.programs.read().bytes() + self.snapshot.storage.bytes()) as u64
     }
+}
+
+fn escrow_at(price: u64, call: &Call) -> Atoms {
+    let escrow = |()| crate::queue::fee(price, call.gas_limit, call.late_gas_limit);
+    check_limits(call).map_or(Atoms::ZERO, escrow)
 }

@@ -9,6 +9,10 @@ use std::time::Duration;
 /// What a slow block took, on this replica.
 #[derive(Clone, Debug, Default)]
 pub struct BlockWork {
+    /// The calls that it could have settled.
+    pub due: u32,
+    /// The calls that were sent since the seal before, whether or not the queue had room.
+    pub arrived: u32,
     /// The time to plan each of its calls once.
     pub cpu: Duration,
     /// The calls that the planners had listed when settling began.
@@ -52,10 +56,10 @@ impl SlowLane {
         listed.or_else(unlisted).filter(|_| block.has_room())
     }
 
-    /// Whether settling has begun, and has the plan of the next call.
-    pub fn has_next_plan(&self) -> bool {
+    /// How long the next call took to plan, if settling has begun and has that plan.
+    pub fn next_planning(&self) -> Option<Duration> {
         let next = self.block.as_ref().and_then(|it| it.agenda.calls.get(it.calls.len()));
-        next.is_some_and(|it| !matches!(it.rest, Rest::Unplanned))
+        next.filter(|it| !matches!(it.rest, Rest::Unplanned)).map(Listed::planning)
     }
 
     /// Settles the next call, or changes nothing if the allowance is too small. The error says
@@ -86,7 +90,7 @@ impl SlowLane {
         }
         block.agenda.prefetch_after(index, exchange).inspect(|soon| plan.prefetch_lock(*soon));
         let listed = block.agenda.calls[index];
-        let mut cell = matches!(listed.rest, Rest::InTrace).then(|| plan.cell(index)).flatten();
+        let mut cell = None;
         // Without its view, a block could settle nothing.
         let waits = index == 0 || allowance == Allowance::Unlimited;
         let has_expired = self.row.rules.expires_calls_at_settling()
@@ -94,12 +98,15 @@ impl SlowLane {
         let planned_gas = block.gas + listed.planned_gas();
         let host = Host::new(&self.snapshot, exchange, block, waits);
         let mut attempt = Attempt::new(host, queued, allowance);
-        let standing = cell.as_mut().and_then(|cell| cell.0.standing.as_mut());
-        let settled = attempt.settle(&listed, standing, has_expired);
+        let settled = attempt.settle(
+            &listed,
+            || cell.insert(plan.cell(index)?).0.standing.as_mut(),
+            has_expired,
+        );
         let (missed, overran) = (attempt.missed, attempt.overran);
         work.cpu += listed.planning();
         work.messages += attempt.messages;
-        work.quiet += u32::from(matches!(listed.rest, Rest::Ended(_)) && missed.is_none());
+        work.quiet += u32::from(attempt.is_quiet);
         if let Some(cause) = attempt.detour.take()
             && let Some(program) = queued.program()
         {
@@ -123,11 +130,6 @@ impl SlowLane {
         self.plan.calls().len() as u32
     }
 
-    /// The most that a recent one has settled, less a tenth for each since.
-    pub fn recent_most_calls(&self) -> u32 {
-        self.horizon.most as u32
-    }
-
     /// Settles calls until there are at least `count`.
     pub fn settle_at_least(&mut self, exchange: &mut Exchange, count: usize) {
         assert!(count <= self.plan.calls().len(), "the log settles calls that are not due");
@@ -143,6 +145,7 @@ impl SlowLane {
     pub fn seal(&mut self, exchange: &mut Exchange, count: usize) -> SealedBlock {
         self.settle_at_least(exchange, count);
         self.plan.close();
+        self.work.due = self.due_calls();
         self.horizon.sealed(count, self.plan.calls().len());
         let mut block = self
             .block

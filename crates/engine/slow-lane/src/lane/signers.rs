@@ -5,7 +5,7 @@ use crate::tracked::Tracked;
 use kestrel_exchange::{Exchange, Output};
 use kestrel_types::{table::Row, *};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Stands for whichever key announced an upgrade before rules 6.
 const ANY_KEY: KeyId = KeyId(u32::MAX);
@@ -88,6 +88,17 @@ impl SlowLane {
                 }
             });
         for (sender, call) in Vec::from_iter(signed.map(|it| (it.sender, it.id))) {
+            self.expire(sender, call, Millis::ZERO).expect("it is queued");
+        }
+    }
+
+    /// Cancels the calls that each of some accounts had queued, up to a last one. An announced upgrade goes on.
+    pub fn cancel_calls_up_to(&mut self, last: &BTreeMap<AccountId, CallId>) {
+        let theirs = self.queue.calls().iter().filter(|it| {
+            last.get(&it.sender).is_some_and(|last| it.id <= *last)
+                && !matches!(it.call.target, Target::Upgrade(..))
+        });
+        for (sender, call) in Vec::from_iter(theirs.map(|it| (it.sender, it.id))) {
             self.expire(sender, call, Millis::ZERO).expect("it is queued");
         }
     }

@@ -39,7 +39,8 @@ impl SlowLane {
         out: &mut Output,
     ) -> Result<CodeHash, Reject> {
         let now = self.ownership(program).expect("it has an owner");
-        let left = now.upgrade_delay.ok_or(Reject::NotUpgradable)?;
+        let delay = now.upgrade_delay.ok_or(Reject::NotUpgradable)?;
+        let left = delay.max(self.delay_for_holders(program));
         check(now.upgrade.is_none(), Reject::Upgrading)?;
         let Upgrade { code, input, gas_limit, late_gas_limit } = upgrade.clone();
         let (target, grant) = (Target::Upgrade(program, code), Grant::default());

@@ -6,7 +6,7 @@
 //! But if far more computing follows the read than a window has room for, parking is the worse bet.
 
 use super::{forecast::*, lessons::Trust, lessons::*};
-use crate::{queue::Queued, receipt::*, snapshot::*, storage::StorageKey, trace::*};
+use crate::{queue::Queued, race::Race, receipt::*, snapshot::*, storage::StorageKey, trace::*};
 use bytes::Bytes;
 use kestrel_exchange::Arrival;
 use kestrel_types::*;
@@ -185,6 +185,8 @@ impl Ahead<'_> {
         }
         *working_set = run.working_set();
         self.planned.bytes += run.memory_bytes();
+        let race = Race::plan((self.queued, self.basis.snapshot), &run, &call);
+        self.planned.trace.race = race.map(Box::new);
         Standing::Parked(run, call)
     }
 

@@ -4,13 +4,20 @@
 //! second for nothing. It goes only by the log's counts, so followers plan what their leader does.
 
 const CALLS_MIN: usize = 4_096;
+/// How far to plan beyond the largest recent block, in sixteenths of it. A full window gives the first, and
+/// each block that settles all that was planned moves on by one.
+const SPARE: [usize; 4] = [1, 4, 16, 48];
+/// A block that settles less than this fraction of the largest recent one has lost its window.
+const LOST_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Horizon {
-    /// The largest recent block. It fades by a tenth with each.
+    /// The last blocks that settled any calls.
+    recent: [usize; 3],
+    /// The largest of those.
     pub most: usize,
-    /// None while no call slips.
-    calls: Option<usize>,
+    /// An index into [`SPARE`].
+    boldness: usize,
     /// The calls that slipped from the last block.
     slipped: usize,
     /// The blocks in a row that have settled none of their calls.
@@ -20,12 +27,14 @@ pub(crate) struct Horizon {
 impl Horizon {
     /// How many of so many due calls to plan.
     pub fn of(self, due: usize) -> usize {
-        self.calls.map_or(due, |calls| calls.min(due))
+        let most = self.most.max(CALLS_MIN);
+        let fitting = most + most * SPARE[self.boldness] / 16;
+        if self.slipped == 0 { due } else { due.min(fitting) }
     }
 
     /// How many of them the window will need, to keep up with new calls as far as it lately could.
     pub fn needed_of(self, due: usize) -> usize {
-        self.calls.map_or(due, |_| due.saturating_sub(self.slipped).min(self.most))
+        if self.slipped == 0 { due } else { due.saturating_sub(self.slipped).min(self.most) }
     }
 
     /// Whether the seal will wait for the first call, as it does after two such blocks.
@@ -35,13 +44,21 @@ impl Horizon {
 
     /// Notes how many of a block's calls settled.
     pub fn sealed(&mut self, settled: usize, due: usize) {
+        let boldest = SPARE.len() - 1;
+        self.boldness = match settled {
+            // One block that is cut short may be an accident, such as a change of leader.
+            _ if self.slipped == 0 => boldest,
+            _ if settled >= self.of(due) => boldest.min(self.boldness + 1),
+            // A lost window says nothing about what fits in one.
+            _ if settled <= self.most / LOST_DIVISOR => self.boldness,
+            _ => 0,
+        };
+        if settled > 0 {
+            self.recent = [settled, self.recent[0], self.recent[1]];
+            self.most = self.recent.into_iter().fold(0, usize::max);
+        }
         self.missed = if settled == 0 && due > 0 { self.missed.saturating_add(1) } else { 0 };
-        // A lost window says nothing about what fits in one.
-        let faded = if settled == 0 { self.most } else { self.most - self.most / 10 };
-        let was_full = settled < self.of(due) && self.calls.is_some();
-        (self.most, self.slipped) = (faded.max(settled), due - settled);
-        let spare = if was_full && settled > 0 { self.most / 4 } else { self.most };
-        self.calls = (settled < due).then_some(CALLS_MIN.max(self.most + spare));
+        self.slipped = due - settled;
     }
 }
 
@@ -62,13 +79,18 @@ mod tests {
 
     #[test]
     fn full_windows_waste_little_planning() {
-        assert_eq!(blocks(&[16_000; 5])[2..], [(16_000, 20_000); 3]);
+        assert_eq!(blocks(&[16_000; 5])[2..], [(16_000, 17_000); 3]);
     }
 
     #[test]
     fn uneven_windows_waste_little_planning() {
         let planned = blocks(&[16_000, 9_000, 16_000, 9_000, 9_000]).into_iter().map(|it| it.1);
-        assert_eq!(planned.skip(2).max(), Some(20_000));
+        assert_eq!(planned.skip(2).max(), Some(17_000));
+    }
+
+    #[test]
+    fn it_follows_windows_that_have_become_shorter_within_three_blocks() {
+        assert_eq!(blocks(&[32_000, 32_000, 8_000, 8_000, 8_000, 8_000])[5], (8_000, 8_500));
     }
 
     #[test]
@@ -76,6 +98,19 @@ mod tests {
         for outage in [&[0; 8][..], &[5_000], &[5_000, 0, 5_000]] {
             let rooms = [&[16_000; 3], outage, &[16_000]].concat();
             assert_eq!(blocks(&rooms).last().unwrap().0, 16_000, "{outage:?}");
+        }
+    }
+
+    #[test]
+    fn the_first_block_after_an_outage_may_take_four_seconds_of_calls() {
+        for outage in [[0, 0, 0], [1, 0, 1], [6_000, 0, 0]] {
+            let (mut horizon, mut due) = (Horizon::default(), 0);
+            for settled in [15_000; 3].into_iter().chain(outage) {
+                due += 15_000;
+                horizon.sealed(settled, due);
+                due -= settled;
+            }
+            assert_eq!(horizon.of(due + 15_000), due + 15_000, "{outage:?}");
         }
     }
 
@@ -88,8 +123,9 @@ mod tests {
     }
 
     #[test]
-    fn it_doubles_while_all_that_is_planned_settles() {
-        let settled = blocks(&[100, 40_000, 40_000, 40_000]).into_iter().map(|it| it.0);
-        assert_eq!(Vec::from_iter(settled), [100, 4_096, 8_192, 16_384]);
+    fn it_grows_ever_faster_while_all_that_is_planned_settles() {
+        let rooms = [8_000, 8_000, 60_000, 60_000, 60_000, 60_000];
+        let settled = blocks(&rooms).into_iter().map(|it| it.0);
+        assert_eq!(Vec::from_iter(settled.skip(2)), [8_500, 10_625, 21_250, 60_000]);
     }
 }

@@ -36,6 +36,7 @@ impl Plan {
                 && self.list_next(agenda, usize::MAX).is_ok()
             {
                 agenda.reserve();
+                self.0.listed.store(agenda.calls.len(), Relaxed);
             }
         }
     }

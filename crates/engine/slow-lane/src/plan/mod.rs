@@ -6,6 +6,7 @@
 //! `listing` puts finished plans on the block's agenda.
 
 mod ahead;
+mod budget;
 mod forecast;
 mod horizon;
 mod lessons;
@@ -52,6 +53,8 @@ struct Shared {
     needed: usize,
     /// Settling has reached this many calls, so planning them is of no use any more.
     claimed: AtomicUsize,
+    /// How many of the first calls the planners have put on the agenda.
+    listed: AtomicUsize,
     /// Whether any thread has come to plan.
     attended: AtomicBool,
     /// Whether one is running the first call.
@@ -89,6 +92,7 @@ impl Plan {
             needed: horizon.needed_of(calls.len()),
             calls,
             claimed,
+            listed: 0.into(),
             attended: false.into(),
             at_head: false.into(),
             owes_head: horizon.owes_head(),
@@ -209,6 +213,11 @@ impl Plan {
         self.work().schedule.lock().progress()
     }
 
+    /// How many of the first calls were ready when settling began, or are now. It waits for no planner.
+    pub fn ready_calls(&self) -> u32 {
+        self.0.listed.load(Relaxed) as u32
+    }
+
     /// The progress without which the queue would grow, or settling would run calls itself.
     pub fn needed_progress(&self) -> f64 {
         self.0.needed as f64 / self.wanted().max(1) as f64
@@ -246,7 +255,7 @@ impl Plan {
         if let Some(row) = &row {
             let done = match row.is_next {
                 true => (self.run_and_adopt(work, row), None),
-                false => (Vec::new(), Some(self.run(work, row.calls[0]).into())),
+                false => (Vec::new(), Some(self.run(work, row, row.calls[0]).into())),
             };
             let adopt = |index, planned| self.adopt(work, index, planned);
             let (calls, gas) = work.schedule.lock().finish(row, done, adopt);
@@ -265,7 +274,8 @@ impl Plan {
             let note_head =
                 |is_running| (index == 0).then(|| self.0.at_head.store(is_running, Relaxed));
             note_head(true);
-            let verdict = offered.push_mut(self.adopt(work, index, self.run(work, index))).verdict;
+            let verdict =
+                offered.push_mut(self.adopt(work, index, self.run(work, row, index))).verdict;
             note_head(false);
             if !matches!(verdict, Verdict::Right { .. }) {
                 break;
@@ -274,7 +284,10 @@ impl Plan {
         offered
     }
 
-    fn run(&self, work: &Work, index: usize) -> Planned {
+    fn run(&self, work: &Work, row: &Row, index: usize) -> Planned {
+        if row.is_passed_over {
+            return Planned::default();
+        }
         let Shared { snapshot, calls, lessons, stopwatch, .. } = &*self.0;
         let started = stopwatch();
         let run = match work.restrained.get(index) {
@@ -290,7 +303,8 @@ impl Plan {
     fn adopt(&self, work: &Work, index: usize, planned: Planned) -> Offered {
         let verdict = work.forecast.adopt(&self.0.lessons, index, &planned);
         let (gas, receipt_bytes) = (planned.trace.gas(), planned.trace.receipt_bytes());
-        let offered = Offered { verdict, gas, bytes: planned.bytes, receipt_bytes };
+        let has_guessed = planned.trace.stops.iter().any(|it| !matches!(it, Stop::Set { .. }));
+        let offered = Offered { verdict, gas, bytes: planned.bytes, receipt_bytes, has_guessed };
         if let Verdict::Right { .. } = verdict {
             *work.cells[index].lock() = (planned.trace, planned.took);
         }

@@ -9,11 +9,8 @@
 //! A thread that finds a chain's next call unstarted takes several in a row, and adopts each itself.
 //! The program's code and storage then stay in its cache, and threads seldom meet at this lock.
 
-use super::{ahead::Planned, forecast::Verdict};
-use crate::{
-    block::{BLOCK_CALLS_MAX, RECEIPT_BYTES_MAX, gas_max},
-    queue::Queued,
-};
+use super::{ahead::Planned, budget::*, forecast::Verdict, waste::whose};
+use crate::queue::Queued;
 use foldhash::HashMap;
 use kestrel_types::{AccountId, Gas};
 use std::{
@@ -21,9 +18,6 @@ use std::{
     sync::Arc,
 };
 
-/// Planning stops once its traces and parked runs hold this much: enough for a full block of
-/// calls, half of which park.
-const PLAN_BYTES_MAX: usize = BLOCK_CALLS_MAX * (16 << 10);
 /// Calls this close in their chain would have been running at the same time.
 const NEIGHBOURS: usize = 4;
 /// From this score on, a chain runs one call at a time.
@@ -39,6 +33,8 @@ pub(super) struct Row {
     pub calls: Vec<usize>,
     /// Whether all before them are adopted. Otherwise it is one call.
     pub is_next: bool,
+    /// Whether it is one call that is to be left without a plan.
+    pub is_passed_over: bool,
 }
 
 /// A call that has been offered for adoption.
@@ -47,6 +43,7 @@ pub(super) struct Offered {
     pub gas: Gas,
     pub bytes: usize,
     pub receipt_bytes: usize,
+    pub has_guessed: bool,
 }
 
 #[derive(Default)]
@@ -95,9 +92,9 @@ pub(super) struct Schedule {
     ready: BTreeSet<usize>,
     /// One past the latest call that has started.
     reached: usize,
-    gas: Gas,
-    bytes: usize,
-    receipt_bytes: usize,
+    budget: Budget,
+    /// By call.
+    customers: Vec<AccountId>,
     /// By call, its gas limit, which is all that is known of its cost beforehand.
     weights: Vec<Gas>,
     weight: Gas,
@@ -130,7 +127,8 @@ impl Schedule {
         let ready = chains.iter().filter_map(Chain::startable).collect();
         let weights: Vec<_> = calls.iter().map(|queued| queued.call.gas_limit).collect();
         let weight = weights.iter().copied().sum();
-        Self { chains, programs, chain_of, ready, weights, weight, ..Self::default() }
+        let customers = calls.iter().map(|queued| whose(queued)).collect();
+        Self { chains, programs, chain_of, ready, customers, weights, weight, ..Self::default() }
     }
 
     /// The share of its work that is done.
@@ -146,19 +144,12 @@ impl Schedule {
         self.programs.iter().filter_map(|&(program, _, calls)| Some((program?, calls)))
     }
 
-    /// Whether the plan holds all that it may, or all that a block can take.
-    fn is_full(&self) -> bool {
-        self.bytes >= PLAN_BYTES_MAX
-            || self.receipt_bytes >= RECEIPT_BYTES_MAX
-            || self.gas >= gas_max(self.reached)
-    }
-
     /// The call that a free thread would take.
     pub fn next(&self) -> Option<usize> {
         let index = *self.ready.first()?;
         // A full plan still fills its gaps, which settling would otherwise have to run.
-        let gas_max = gas_max(self.reached);
-        ((!self.is_full() || index < self.reached) && self.gas < gas_max + gas_max).then_some(index)
+        let has_room = index < self.reached || !self.budget.is_full(self.reached);
+        (has_room && !self.budget.is_overdrawn(self.reached)).then_some(index)
     }
 
     /// What a free thread should run: at most so many `calls`.
@@ -166,7 +157,11 @@ impl Schedule {
         let first = self.next()?;
         self.running += 1;
         // A row that fills a gap must not open another.
-        let calls = if self.is_full() { 1 } else { calls };
+        let looks_full = self.budget.looks_full(self.reached);
+        let calls = if looks_full { 1 } else { calls };
+        let is_passed_over = looks_full
+            && first >= self.reached
+            && self.budget.has_used_share(self.customers[first]);
         self.ready.pop_first();
         let chain = &mut self.chains[self.chain_of[first]];
         let (is_next, mut weight) = (chain.head() == Some(first), Gas::ZERO);
@@ -180,7 +175,7 @@ impl Schedule {
         self.reached = self.reached.max(chain.unstarted[count - 1] + 1);
         let calls = chain.unstarted.drain(..count).collect();
         self.ready.extend(chain.startable());
-        Some(Row { calls, is_next })
+        Some(Row { calls, is_next, is_passed_over })
     }
 
     /// Takes back a row. Its thread has `offered` the first of its calls, or else left the one `waiting`.
@@ -197,32 +192,36 @@ impl Schedule {
             self.ready.remove(&ready);
         }
         self.running -= 1;
-        self.bytes += offered.iter().map(|it| it.bytes).sum::<usize>();
-        self.receipt_bytes += offered.iter().map(|it| it.receipt_bytes).sum::<usize>();
+        let budget = &mut self.budget;
+        budget.bytes += offered.iter().map(|it| it.bytes).sum::<usize>();
+        budget.spent[RECEIPTS] += offered.iter().map(|it| it.receipt_bytes).sum::<usize>() as u64;
         if let Some(planned) = waiting {
-            self.receipt_bytes += planned.trace.receipt_bytes();
-            self.bytes += planned.bytes;
+            budget.spent[RECEIPTS] += planned.trace.receipt_bytes() as u64;
+            budget.bytes += planned.bytes;
             chain.finished.insert(row.calls[0], planned);
         } else {
             row.calls[offered.len()..].iter().rev().for_each(|it| chain.unstarted.push_front(*it));
         }
-        let (mut offered, before) = (offered.into_iter(), (chain.adopted, self.gas));
+        let (mut offered, before) = (offered.into_iter(), (chain.adopted, budget.spent[GAS]));
         while let Some(head) = chain.head()
-            && let Some(Offered { verdict, gas, bytes, receipt_bytes }) =
+            && let Some(Offered { verdict, gas, bytes, receipt_bytes, has_guessed }) =
                 offered.next().or_else(|| Some(adopt(head, *chain.finished.remove(&head)?)))
         {
             chain.note(verdict);
             if let Verdict::Right { .. } = verdict {
                 chain.adopted += 1;
-                self.gas += gas;
+                budget.spent[GAS] += gas.0;
+                if has_guessed {
+                    budget.note_guess(self.customers[head], [gas.0, receipt_bytes as u64]);
+                }
                 self.weight_adopted += self.weights[head];
             } else {
                 chain.unstarted.push_front(head);
-                self.bytes -= bytes;
-                self.receipt_bytes -= receipt_bytes;
+                budget.bytes -= bytes;
+                budget.spent[RECEIPTS] -= receipt_bytes as u64;
             }
         }
         self.ready.extend(chain.startable());
-        ((chain.adopted - before.0) as u64, self.gas - before.1)
+        ((chain.adopted - before.0) as u64, Gas(budget.spent[GAS] - before.1))
     }
 }

@@ -57,6 +57,6 @@ impl Waste {
     }
 }
 
-fn whose(queued: &Queued) -> AccountId {
+pub(super) fn whose(queued: &Queued) -> AccountId {
     queued.customer.unwrap_or(queued.sender)
 }

@@ -1,8 +1,10 @@
 //! One call, from its start to its end.
 
 mod direct;
+mod race;
 
 pub use direct::Direct;
+pub use race::LostRace;
 
 use crate::fault::{Cause, as_host_call};
 use crate::frame::{Before, Deferred, Frame, Program};
@@ -85,7 +87,7 @@ pub struct Run {
 }
 
 /// What to do with the driver's reply.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Waiting {
     Answer {
         handles_refusal: bool,
@@ -372,6 +374,10 @@ impl Run {
                 let frame = self.top();
                 Ok(Next::Continue(reply::context(&frame.context, frame.unfetched.len())))
             }
+            Request::Pad(total) => {
+                self.meter.charge(Gas(total.0.saturating_sub(self.meter.used().0)))?;
+                Ok(Next::Continue(Answer::Number(self.meter.used().0.into())))
+            }
             Request::Owner => Ok(Next::Continue(if self.top().context.is_traders {
                 Answer::NONE
             } else {
@@ -428,7 +434,8 @@ impl Run {
     fn defer(&mut self, raw: RawRequest) -> Result<Next, Revert> {
         let frame = self.frames.last().expect("a program has started");
         let (code, memory) = (raw.head.of(frame.memory())?, raw.tail.of(frame.memory())?);
-        let script = Script::new(code, memory, self.rules, &mut self.meter)?;
+        let mut script = Script::new(code, memory, self.rules, &mut self.meter)?;
+        script.pack(|_, _| {});
         if script.may_retry() {
             return Err(self.bad_script("a deferred script cannot retry"));
         } else if self.deferred.len() == DEFERRED_MAX {

@@ -16,15 +16,18 @@ thread_local! {
 pub struct Memory(pub Box<[u8; ROOM_BYTES]>);
 
 /// The chunks in which a memory differs from its template's.
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Packed(Vec<(u16, [u8; CHUNK_BYTES])>);
 
 impl Packed {
     pub fn new(memory: &[u8], template: &[u8]) -> Self {
         let ((whole, rest), (usual, usual_rest)) = (memory.as_chunks(), template.as_chunks());
-        let differing = (0..).zip(whole).zip(usual).filter(|((_, own), usual)| own != usual);
         let mut chunks = Vec::with_capacity(16);
-        chunks.extend(differing.map(|((at, own), _)| (at, *own)));
+        for (at, (own, usual)) in whole.iter().zip(usual).enumerate() {
+            if own != usual {
+                chunks.push((at as u16, *own));
+            }
+        }
         if rest != usual_rest {
             let mut last = [0; CHUNK_BYTES];
             last[..rest.len()].copy_from_slice(rest);
@@ -34,9 +37,7 @@ impl Packed {
     }
 
     pub fn unpack(&self, template: &[u8]) -> Memory {
-        let new = || Memory(vec![0; ROOM_BYTES].try_into().expect("it has that length"));
-        let mut memory = SPARES.with_borrow_mut(Vec::pop).unwrap_or_else(new);
-        memory.0[..template.len()].copy_from_slice(template);
+        let mut memory = Memory::holding(template);
         let chunks = memory.0.as_chunks_mut().0;
         self.0.iter().for_each(|(at, chunk)| chunks[usize::from(*at)] = *chunk);
         memory
@@ -52,6 +53,13 @@ pub fn range(at: u16, length: u16) -> Range<usize> {
 }
 
 impl Memory {
+    pub fn holding(bytes: &[u8]) -> Self {
+        let new = || Self(vec![0; ROOM_BYTES].try_into().expect("it has that length"));
+        let mut memory = SPARES.with_borrow_mut(Vec::pop).unwrap_or_else(new);
+        memory.0[..bytes.len()].copy_from_slice(bytes);
+        memory
+    }
+
     /// Leaves it to this thread's next script.
     pub fn give_back(self) {
         SPARES.with_borrow_mut(|spares| {

@@ -15,6 +15,8 @@ use std::{ops::Range, sync::Arc};
 use template::Template;
 use zerocopy::FromBytes;
 
+const NUMBER_BYTES: u16 = size_of::<i128>() as u16;
+
 /// An instruction whose operands all lie within the memory.
 #[derive(Clone, Copy, Debug)]
 struct Step {
@@ -52,7 +54,7 @@ enum Break {
 }
 
 impl Script {
-    /// Charges for a script, and checks it.
+    /// Charges for a script, and checks it. One that will not run at once should be [packed](Self::pack).
     pub fn new(
         code: &[u8],
         memory: &[u8],
@@ -61,17 +63,42 @@ impl Script {
     ) -> Result<Self, Revert> {
         meter.charge(gas::script(code.len(), memory.len()))?;
         let template = Template::of(code, memory).map_err(|fault| fault.trapped(rules))?;
-        let (packed, out) = (Packed::new(memory, &template.memory), Span::default());
         Ok(Self {
             template,
-            packed,
-            memory: None,
+            packed: Packed::default(),
+            memory: Some(Memory::holding(memory)),
             next: 0,
             rules,
-            out,
+            out: Span::default(),
             status_at: None,
             seems_final: false,
         })
+    }
+
+    /// A copy of a packed script, if its next host call is a liquidation whose refusal reverts. The reply that it
+    /// waits for must affect neither that request, nor the way there.
+    pub fn copy_if_it_liquidates_blindly(&self) -> Option<Self> {
+        let steps = &self.template.steps[self.next..];
+        // Only these can neither fail nor branch.
+        let moves = steps.iter().map_while(|step| match step.code {
+            Code::Load | Code::LoadSigned => Some(range(step.to, NUMBER_BYTES)),
+            Code::Copy => Some(range(step.to, step.b)),
+            _ => None,
+        });
+        let ask = steps.get(moves.clone().count()).filter(|step| step.code == Code::Host)?;
+        let (template, packed) = (self.template.clone(), self.packed.clone());
+        let mut copy = Self { template, packed, memory: None, ..*self };
+        let raw = request_at(&copy.unpacked().0.0[..], ask.a).0;
+        let read = [range(ask.a, size_of::<Request>() as u16), raw.head.range(), raw.tail.range()];
+        let status = self.status_at.map(|at| range(at, NUMBER_BYTES));
+        let is_read =
+            |it: Range<usize>| read.iter().any(|at| at.start < it.end && it.start < at.end);
+        let is_blind = !moves.chain(status).chain([self.out.range()]).any(is_read);
+        if is_blind && raw.op == Op::Liquidate as u32 {
+            return Some(copy);
+        }
+        copy.free_memory();
+        None
     }
 
     pub fn may_retry(&self) -> bool {

@@ -67,7 +67,7 @@ async fn refuse_taken_tiers(client: &Client, items: &mut [Numbered<Item>]) -> Re
     let actions = RecordKinds::of(&[RecordKind::Action]);
     let mut query = RecordsQuery::new(Subject::Account(AccountId::VENUE), actions);
     while !rows.is_empty() {
-        let page = records::page(client, &query).await;
+        let page = client.records(&query).await;
         let page = page.context("cannot check the fee tiers, so nothing was changed")?;
         for record in page.records {
             if let Event::Administered(action) = record.event
@@ -102,7 +102,7 @@ impl Opening {
             fees::check_tier(FeeTier(Scale::places(0).parse(it)?), fees)
         })?;
         Ok(Self {
-            reference: row.text("reference")?.parse()?,
+            reference: row.name("reference")?.parse()?,
             owners,
             deposit,
             tier: tier.unwrap_or_default(),

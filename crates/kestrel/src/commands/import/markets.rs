@@ -33,13 +33,29 @@ pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<It
         }
         let found = listed.iter().find(|it| it.spec.name == spec.name);
         match found {
-            Some(it) => ensure!(it.spec == spec, "it is listed with another lot, tick or terms"),
+            Some(it) => ensure!(
+                is_listed_as(&it.spec, &spec, &row)?,
+                "it is listed with another lot, tick or terms"
+            ),
+            None if mangled::names_totals(&spec.name) => {
+                bail!("it looks like a row of totals. Delete it, or else use `kestrel admin list`")
+            }
             None => list(&mut trial, &spec, mark).map_err(|why| explain(why, &spec, mark))?,
         }
         let (name, number) = (spec.name.clone(), found.map(|it| it.id.0.into()));
         Ok(Item::new(name, number, Op::Admin(Admin::ListMarket { spec, mark }.into())))
     };
     Ok(rows.into_iter().map(|(line, row)| (line, row.and_then(|it| check(line, it)))).collect())
+}
+
+/// A row that leaves the margin rates to the venue accepts those that the market has.
+fn is_listed_as(listed: &MarketSpec, read: &MarketSpec, row: &Row) -> Result<bool> {
+    let terms = MarketTerms {
+        maintenance: row.rate("maintenance", parse_rate)?.unwrap_or(listed.terms.maintenance),
+        backstop: row.rate("backstop", parse_rate)?.unwrap_or(listed.terms.backstop),
+        ..read.terms
+    };
+    Ok(*listed == MarketSpec { terms, ..read.clone() })
 }
 
 fn read(row: &Row) -> Result<(MarketSpec, Ticks)> {
@@ -57,7 +73,7 @@ fn read(row: &Row) -> Result<(MarketSpec, Ticks)> {
         position_max: row.optional("position_max", text)?,
     };
     let (tick, mark) = (row.number("tick", text)?, row.number("mark", text)?);
-    listing(row.text("name")?.into(), row.number("lot_decimals", whole)?, [&tick, &mark], terms)
+    listing(row.name("name")?.into(), row.number("lot_decimals", whole)?, [&tick, &mark], terms)
 }
 
 fn list(trial: &mut Exchange, spec: &MarketSpec, mark: Ticks) -> Result<(), Reject> {

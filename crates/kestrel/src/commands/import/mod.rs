@@ -4,6 +4,7 @@
 //! an account by its reference, so a second run finds what the first has done, and keeps no notes.
 
 mod accounts;
+mod mangled;
 mod markets;
 mod number;
 mod sheet;

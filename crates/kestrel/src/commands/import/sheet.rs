@@ -1,5 +1,6 @@
 //! A table as a spreadsheet saves it.
 
+use super::mangled;
 use super::number::{DecimalMark, plain};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::{collections::BTreeMap, io::Read, path::PathBuf};
@@ -38,6 +39,12 @@ pub struct Row {
 impl Row {
     pub fn text(&self, column: &str) -> Result<&str> {
         Ok(self.cells.get(column).with_context(|| format!("`{column}` is empty"))?)
+    }
+
+    /// Text that names something for good, and so must be as it was typed.
+    pub fn name(&self, column: &str) -> Result<&str> {
+        let text = self.text(column)?;
+        mangled::check_name(text).map(|()| text)
     }
 
     /// A number that may be left out. `parse` gets it in the form 1234.5.
@@ -114,6 +121,8 @@ impl SheetArgs {
             }
             return Ok(rows);
         }
+        mangled::check_encoding(text.lines().next().unwrap_or_default())
+            .context("it must be CSV")?;
         bail!("it must be CSV, with a row that names the columns {}", columns.required.join(", "))
     }
 
@@ -124,6 +133,9 @@ impl SheetArgs {
             let is_ignored =
                 title.is_empty() || self.ignore.iter().any(|it| name(it) == name(title));
             let column = known.iter().copied().find(|it| *it == name(title) && !is_ignored);
+            if !is_ignored {
+                mangled::check_encoding(title)?;
+            }
             ensure!(
                 column.is_some() || is_ignored,
                 "the column `{}` is not one of {}; `--ignore` passes over it",
@@ -160,7 +172,10 @@ impl Header {
             ensure!(is_named, "`{}` is in a column without a name", cell.escape_debug());
             // Or a quote that is never closed would swallow all later rows unseen.
             ensure!(!cell.contains('\n'), "a cell has several lines, or an open quote");
-            row.cells.extend(self.layout[at].map(|column| (column, cell.clone())));
+            if let Some(column) = self.layout[at] {
+                mangled::check_encoding(cell)?;
+                row.cells.insert(column, cell.clone());
+            }
         }
         ensure!(
             !may_split_numbers || count == self.titles.len(),

@@ -60,7 +60,12 @@ impl Input {
 
     /// The command that it names, if it is JSON.
     pub fn command_name(&self) -> Option<String> {
-        kestrel_schema::command_of(&serde_json::from_str(&self.text()).ok()?).map(Into::into)
+        kestrel_schema::command_of(&self.value()?).map(Into::into)
+    }
+
+    /// None unless it is JSON.
+    pub fn value(&self) -> Option<Value> {
+        serde_json::from_str(&self.text()).ok()
     }
 
     pub fn for_migration(&self, schema: Option<&[u8]>) -> Result<Vec<u8>> {
@@ -118,10 +123,19 @@ impl Input {
         }
     }
 
-    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_str(&self.text()).context(
-            "the input is not what this example takes, which is JSON with whole numbers, money in \
-             millionths, and no quotes around either",
+    /// As with a schema, an integer may stand in quotes. No example takes text.
+    fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        let unquoted = |(part, is_quoted): (&str, bool)| match is_quoted {
+            true => {
+                let number = part.trim().replace('_', "").parse::<i128>();
+                number.map_or_else(|_| format!("\"{part}\""), |it| it.to_string())
+            }
+            false => part.into(),
+        };
+        let text = self.text();
+        let parts = text.split('"').zip([false, true].into_iter().cycle());
+        serde_json::from_str(&String::from_iter(parts.map(unquoted))).context(
+            "the input is not what this example takes, which is JSON with whole numbers and money in millionths",
         )
     }
 
@@ -233,6 +247,18 @@ mod tests {
         );
         assert_eq!(typed.unwrap(), json.unwrap());
         assert_eq!(input(&["repay"], Some(Example::Lender)).unwrap()[0], 3);
+    }
+
+    #[test]
+    fn an_examples_integer_may_stand_in_quotes() {
+        let redeem = |shares: &str| {
+            let json = format!(r#"{{"redeem": {{"shares": {shares}, "min_amount": 0}}}}"#);
+            input(&[&json], Some(Example::Vault)).ok()
+        };
+        let bare = redeem("100000000000000000001");
+        assert!(bare.is_some());
+        assert_eq!(redeem(r#""100000000000000000001""#), bare);
+        assert_eq!([r#""1.5""#, r#""""#, r#""1"#].map(redeem), [None, None, None]);
     }
 
     #[test]

@@ -193,12 +193,12 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
         }
         ProgramCommand::DryRun(args) => dry_run(&args).await,
         ProgramCommand::Schema { program, common } => {
-            let text = common.connect.connect().await?.schema(program).await?;
+            let text = common.connect.connect_guest().await?.schema(program).await?;
             let schema = Schema::parse(&text.context("the program has no schema")?)?;
             common.output.print(&schema, || schema.to_string())
         }
         ProgramCommand::Show { program, common } => {
-            owning::show(&common.connect.connect().await?, program, &common).await
+            owning::show(&common.connect.connect_guest().await?, program, &common).await
         }
         ProgramCommand::Owner(command) => owning::run(command).await,
         ProgramCommand::Granting(command) => granting::run(command).await,
@@ -208,7 +208,7 @@ pub async fn run(command: ProgramCommand) -> Result<()> {
             reserve(mebibytes, program, &common).await
         }
         ProgramCommand::Place { call, common } => {
-            let client = common.connect.connect().await?;
+            let client = common.connect.connect_guest().await?;
             let ahead = ask!(client, Query::QueuePlace(call), Reply::QueuePlace(ahead) => ahead);
             common.output.print(&ahead, || match ahead {
                 Some(ahead) => format!("call {call} waits behind {ahead} others"),
@@ -322,7 +322,7 @@ async fn cancel(call: CallId, after: Option<u32>, common: &Plain) -> Result<()> 
 
 /// Replicas plan apart. The leader's window is the one that limits calls, so it goes by that.
 async fn slow(program: Option<AccountId>, common: &Plain) -> Result<()> {
-    let status = common.connect.connect().await?.status().await?;
+    let status = common.connect.connect_guest().await?.status().await?;
     let reached = status.replicas.into_iter().filter_map(|(id, replica)| Some((id, replica?)));
     let leader = reached.min_by_key(|(id, _)| Some(*id) != status.leader);
     let mut slow = leader.context("the gateway reaches no replica")?.1.vitals.slow_calls;
@@ -392,8 +392,7 @@ impl CallArgs {
 impl Terms {
     /// The call with its input as JSON, if its bytes depend on the program's schema.
     fn name(&self, target: Target) -> Option<String> {
-        let mut input =
-            self.input.json::<serde_json::Value>().ok().filter(|_| self.input.needs_schema())?;
+        let mut input = self.input.value().filter(|_| self.input.needs_schema())?;
         input.sort_all_objects();
         Some(serde_json::json!([self.call(target, Vec::new()), input]).to_string())
     }

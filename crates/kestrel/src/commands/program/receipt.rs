@@ -63,7 +63,7 @@ pub fn report(receipt: &Receipt, more: &More, terms: &Terms, of: Of) -> Result<(
     let shown = Shown { receipt, result, event_values, trace: trace.as_deref().map(steps) };
     let printed = terms.common.output.print(&shown, || {
         let steps = trace.as_ref().map(ToString::to_string).unwrap_or_default();
-        let mut lines = vec![steps + &headline(receipt, of), costs(receipt)];
+        let mut lines = vec![steps + headline(receipt, of).as_str(), costs(receipt)];
         if let Some(output) = receipt.outcome.as_ref().ok().filter(|output| !output.is_empty()) {
             lines.push(facts([("output", describe_output(output, result, terms))]));
         }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::output::{facts, money, or_dash, word};
-use kestrel_records::{Location, Records, Row, Store};
+use kestrel_records::{Records, Row};
 
 #[derive(clap::Args)]
 pub struct ExplainArgs {
@@ -47,10 +47,9 @@ pub async fn run(args: ExplainArgs) -> Result<()> {
     let markets = Markets::load(&client).await?;
     let listing = markets.find(&args.market)?;
     let (market, numbers) = (listing.id, args.trade.numbers(listing)?);
-    let place =
-        args.records.unwrap_or_else(|| Location::Folder(cluster.dir.join("replica-1.records")));
+    let store = store_of(args.records, &cluster)?;
     let find = move || {
-        let records = Records::of_latest_history(Store::new(&place, &hex::encode(cluster.id))?)?;
+        let records = Records::of_latest_history(store)?;
         for trade in numbers {
             if let Some(block) = records.block_of_trade(market, trade)? {
                 return Ok((trade, records.rows_in(block..block.next())?));

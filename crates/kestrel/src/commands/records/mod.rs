@@ -10,8 +10,9 @@ use crate::markets::Markets;
 use crate::output::describe;
 use ::time::{Date, UtcDateTime, macros::format_description};
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_client::{Client, ClientError, ReadError, SessionError};
-use kestrel_net::remark;
+use kestrel_client::{Client, ClientError, ReadError, RecordCursor, SessionError};
+use kestrel_net::{ClusterConfig, remark};
+use kestrel_records::{Location, Store};
 use kestrel_types::{client_wire::Goodbye, *};
 use std::time::Duration;
 
@@ -44,42 +45,12 @@ pub struct Range {
     day: Option<Millis>,
     /// Start after the record with this cursor
     #[arg(long, value_name = "CURSOR")]
-    after: Option<Cursor>,
+    after: Option<RecordCursor>,
     /// Go on printing as more arrives
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]
     common: Plain,
-}
-
-/// A record's place, as `BLOCK.UPDATE.ITEM`, with an `s` after a slow block's number.
-#[derive(Clone, Copy)]
-struct Cursor(RecordPlace);
-
-impl std::fmt::Display for Cursor {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let RecordPlace { block, update, item } = self.0;
-        write!(
-            f,
-            "{}{}.{update}.{item}",
-            block.number,
-            if block.lane == Lane::Slow { "s" } else { "" }
-        )
-    }
-}
-
-impl std::str::FromStr for Cursor {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let [block, update, item] = text.trim().split('.').collect::<Vec<_>>()[..] else {
-            anyhow::bail!("a cursor is the first word of a record's line, such as 4711.23.0");
-        };
-        let (number, lane) =
-            block.strip_suffix('s').map_or((block, Lane::Fast), |it| (it, Lane::Slow));
-        let block = BlockId { number: number.parse()?, lane };
-        Ok(Self(RecordPlace { block, update: update.parse()?, item: item.parse()? }))
-    }
 }
 
 fn parse_day(text: &str) -> Result<Millis> {
@@ -96,14 +67,13 @@ pub fn time_text(time: Millis) -> String {
     known.and_then(|it| it.format(form).ok()).unwrap_or_else(|| time.to_string())
 }
 
-pub async fn page(client: &Client, query: &RecordsQuery) -> Result<RecordsPage, ClientError> {
-    match client.query(Query::Records(query.clone().into())).await?.1 {
-        Reply::Records(page) => Ok(page),
-        _ => Err(ClientError::Unexpected),
-    }
+/// The store that `--records` names, or else that of `kestrel up`.
+fn store_of(place: Option<Location>, cluster: &ClusterConfig) -> Result<Store> {
+    let place = place.unwrap_or_else(|| Location::Folder(cluster.dir.join("replica-1.records")));
+    Store::new(&place, &hex::encode(cluster.id))
 }
 
-/// The same with the key that caused each record, if the page may have operators' actions and the venue can tell.
+/// A page with the key that caused each record, if the page may have operators' actions and the venue can tell.
 async fn keyed_page(
     client: &Client,
     query: &RecordsQuery,
@@ -111,7 +81,7 @@ async fn keyed_page(
     let has_actions = query.subject == Subject::Account(AccountId::VENUE)
         && BY_A_KEY.iter().any(|it| query.kinds.contains(*it));
     if !has_actions || !client.rules().await?.has_operator_roles() {
-        return Ok((page(client, query).await?, Vec::new()));
+        return Ok((client.records(query).await?, Vec::new()));
     }
     match client.query(Query::Scan(Box::new(query.clone().into()))).await?.1 {
         Reply::Scan(page, keys) => Ok((page, keys)),
@@ -135,7 +105,7 @@ async fn latest_marks(
     let (all, past) =
         (RecordsQuery::new(Subject::Market(market), kinds), Some(RecordPlace::before(end)));
     let RecordsPage { mut records, whole_since, .. } =
-        page(client, &RecordsQuery { newest_first: true, past, limit, ..all }).await?;
+        client.records(&RecordsQuery { newest_first: true, past, limit, ..all }).await?;
     records.retain(|record| !precedes_gap(record, whole_since));
     let mark = |record: Recorded| match record.event {
         Event::Marked(marks) => Some((record.place.block, marks.into_iter().next()?)),
@@ -218,7 +188,7 @@ async fn patient_page(
     query: &RecordsQuery,
     waits: bool,
 ) -> Result<RecordsPage> {
-    patiently(client, waits, async |client| page(client, query).await).await
+    patiently(client, waits, async |client| client.records(query).await).await
 }
 
 /// If it `waits`, a read outlasts any outage, and a restore.
@@ -258,19 +228,8 @@ async fn patiently<T>(
     }
 }
 
-/// Block numbers are used again after a restore, so a cursor must name a record of this history.
 async fn check_cursor(client: &mut Client, query: &RecordsQuery, waits: bool) -> Result<()> {
-    let Some(place) = query.past else { return Ok(()) };
-    let past = Some(RecordPlace { item: place.item.saturating_add(1), ..place });
-    let all = RecordsQuery::new(query.subject, query.kinds);
-    let at_cursor = RecordsQuery { newest_first: true, past, limit: 1, ..all };
-    let found = patient_page(client, &at_cursor, waits).await?;
-    ensure!(
-        found.records.first().is_some_and(|it| it.place == place),
-        "no record has the cursor {}: it is mistyped, or a restore has taken it back",
-        Cursor(place)
-    );
-    Ok(())
+    Ok(patiently(client, waits, async |client| client.check_records_cursor(query).await).await??)
 }
 
 async fn print(
@@ -296,7 +255,7 @@ async fn print(
         _ => true,
     };
     let mut query = RecordsQuery::new(Subject::Account(account), asked);
-    query.past = range.after.map(|Cursor(place)| place);
+    query.past = range.after.map(|RecordCursor(place)| place);
     if let Some(day) = range.day {
         (query.from, query.to) = (day, day + Millis(DAY_MS - 1));
     }
@@ -304,14 +263,12 @@ async fn print(
     loop {
         let read = async |client: &Client| {
             let (page, keys) = keyed_page(client, &query).await?;
-            Ok((custody::first_unknown(client, &page.records).await?, page, keys))
+            Ok((client.check_movements(&page.records).await?, page, keys))
         };
-        let (unknown, page, keys) = patiently(client, range.follow, read).await?;
+        let (checked, page, keys) = patiently(client, range.follow, read).await?;
         // Afterwards, since the restore may come just before the page.
         check_cursor(client, &query, range.follow).await?;
-        if let Some(place) = unknown {
-            return Err(custody::refusal(place));
-        }
+        checked?;
         total = total.map_or(Ok(None), |it| it.add(&page))?;
         if let Some(since) = page.whole_since.filter(|it| told_since.replace(*it) != Some(*it)) {
             remark!("Some blocks before {} were never recorded.", time_text(since));
@@ -323,7 +280,7 @@ async fn print(
             }
             let is_by_a_key = RecordKind::of(event).is_some_and(|it| BY_A_KEY.contains(&it));
             let (cursor, key) =
-                (Cursor(*place), keys.get(at).and_then(|it| it.filter(|_| is_by_a_key)));
+                (RecordCursor(*place), keys.get(at).and_then(|it| it.filter(|_| is_by_a_key)));
             let json = Json { cursor: cursor.to_string(), time: *time, event, key };
             range.common.output.print(&json, || {
                 let by = key.map(|key| format!(" (by key {key})")).unwrap_or_default();

@@ -7,11 +7,13 @@ impl Site {
     /// Lets a venue of earlier rules have the newest.
     pub(super) async fn upgrade(&mut self) {
         self.kill(&ALL);
-        self.venue.cluster.set_replica_args(Vec::new());
-        self.keeps_rules = false;
+        self.venue.cluster.allow_newest_rules();
         self.start(&ALL);
         self.serving(&ALL).await;
-        until("the activation", async || self.command("cluster activate").await.ok()).await;
+        until("the activation", async || {
+            self.command("cluster activate --accept-changes").await.ok()
+        })
+        .await;
         self.next_boundary(1).await;
     }
 
@@ -142,9 +144,8 @@ async fn an_earlier_releases_backup_ends_under_the_newest_rules(rules: u32) {
 
     let (old, other) = (site.path("old-1"), site.path("other"));
     let flags = ["--keep-rules", "--abandoned", text(&old)];
-    let said = site.restore_to(1, &other, "backup", &flags).await.unwrap();
-    assert_says(&said, "with reference rent, is ABANDONED");
-    assert_says(&said, "[2,frozen]} is BACK");
+    let said = site.restore_to(1, &other, "backup", &flags).await.unwrap_err();
+    assert_says(&said, "--keep-rules needs at least rules 6");
 }
 
 #[tokio::test(flavor = "multi_thread")]

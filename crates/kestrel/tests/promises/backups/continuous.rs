@@ -100,6 +100,8 @@ async fn a_restore_to_a_time_undoes_later_trades_but_no_paid_withdrawal() {
     // The ends of both histories are in no file of the records.
     site.lose_all_and_restore("first", place, &first).await;
     assert_eq!(site.collateral(&site.keys[0]).await, at_first - PAID - PAID);
+    // A restore refuses to pass over a history that has shipped entries but no checkpoint.
+    site.shipped_moment(place).await;
     site.lose_all_and_restore("second", place, &second).await;
     assert_eq!(site.collateral(&site.keys[0]).await, at_second - PAID);
     assert_eq!(site.recorded_fills().await, 3);
@@ -182,8 +184,85 @@ async fn no_venue_is_founded_again_beside_its_continuous_backup() {
     site.shipped_moment(text(folder.path())).await;
     site.shelve(&ALL, "old");
     site.lose_records();
+    site.venue.lose_founding_marks();
     site.start_with(&ALL, &["--create"]);
     site.assert_stops_with("has run before").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_runs_without_its_backup_alarms_until_the_operator_ends_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    let mut site = shipping_to(place, "1").await;
+    let moment = site.shipped_moment(place).await;
+    let is_off = |it: &node_wire::ReplicaStatus| it.alarms.iter().any(|it| it.name == "backup_off");
+    site.kill(&ALL);
+    site.venue.cluster.set_replica_args(Vec::new());
+    site.start(&ALL);
+    let lags = |it: &node_wire::ReplicaStatus| is_off(it) && it.backup_lag_ms > Some(0);
+    site.venue.status_when(NodeId(2), "the alarm", lags).await;
+
+    std::fs::remove_file(site.data(2).join("backup_seen")).unwrap();
+    let has_ended = |it: &node_wire::ReplicaStatus| !is_off(it) && it.backup_lag_ms.is_none();
+    site.venue.status_when(NodeId(2), "its end", has_ended).await;
+
+    site.lose_all_and_restore("old", place, &moment).await;
+    site.venue.status_when(NodeId(2), "the restored venue's alarm", lags).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_backup_flag_alarms_on_a_rebuilt_disk_and_after_a_restore_from_a_single_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    let mut site = shipping_to(place, "1").await;
+    site.shipped_moment(place).await;
+    let is_off = |it: &node_wire::ReplicaStatus| it.alarms.iter().any(|it| it.name == "backup_off");
+    site.shelve(&[2], "lost");
+    site.venue.cluster.set_replica_args(Vec::new());
+    site.start(&[2]);
+    site.venue.status_when(NodeId(2), "the new disk's alarm", is_off).await;
+
+    site.back_up_running(1, "single").await;
+    site.shelve(&ALL, "old");
+    site.restore(&ALL, "single", &[]).await;
+    site.venue.status_when(NodeId(3), "the restored venue's alarm", is_off).await;
+
+    // As if an earlier release had made the backup.
+    site.kill(&ALL);
+    let (bare, restored) = (site.path("bare"), site.path("again"));
+    std::fs::remove_file(site.data(1).join("backup_seen")).unwrap();
+    site.back_up(&site.data(1), text(&bare), &["--accept-stale"]).await.unwrap();
+    let flags = ["--abandoned", text(&site.data(2)), "--no-records"].map(String::from);
+    site.restore_to(1, &restored, text(&bare), &flags.each_ref().map(|it| &**it)).await.unwrap();
+    assert!(restored.join("backup_seen").exists());
+}
+
+/// The standby has the old replicas' very addresses, as if it were in another network.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_voters_form_no_majority_beside_a_standby_with_their_addresses() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = text(folder.path());
+    let mut site = shipping_to(place, "1").await;
+    site.shipped_moment(place).await;
+    site.kill(&ALL);
+    site.restore_to(1, &site.path("standby"), place, &[]).await.unwrap();
+    // These may be late replicas of a restore in place, which have yet to hear of it.
+    site.start(&[1, 2]);
+    for id in [1, 2] {
+        site.venue.status_when(NodeId(id), "it to run", |it| it.pulse.term > 0).await;
+    }
+    site.start(&[3]);
+    site.assert_stops_with("has been restored").await;
+
+    site.kill(&ALL);
+    let (fence, aside) = (folder.path().join("history-0/fence"), folder.path().join("aside"));
+    std::fs::rename(&fence, &aside).unwrap();
+    site.start(&ALL);
+    site.serving(&ALL).await;
+    std::fs::rename(&aside, &fence).unwrap();
+    for _ in 0..3 {
+        site.assert_stops_with("has been restored").await;
+    }
 }
 
 /// A stopped venue, whose backup has a fence against replicas 1 and 2.

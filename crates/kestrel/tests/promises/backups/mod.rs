@@ -37,8 +37,6 @@ struct Site {
     shelf: TempDir,
     /// A seller's and a buyer's.
     keys: [KeyFile; 2],
-    /// Whether it stays under earlier rules, even through a restore.
-    keeps_rules: bool,
 }
 
 fn text(path: &Path) -> &str {
@@ -80,14 +78,13 @@ impl Site {
     }
 
     async fn with(options: kestrel_local::Options) -> Self {
-        let keeps_rules = options.replica_args.iter().any(|it| it == "--rules");
         let mut venue = Venue::open_with(&[], options).await;
         venue.stop_recording().await;
         let keys = [1, 2].map(|id| KeyFile::generate(AccountId(id)));
         let open =
             |key: &KeyFile| admin(Admin::OpenAccount { owners: vec![key.public()], deposit: RICH });
         venue.operator.run(keys.iter().map(open).collect()).await;
-        Self { venue, shelf: tempfile::tempdir().unwrap(), keys, keeps_rules }
+        Self { venue, shelf: tempfile::tempdir().unwrap(), keys }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -185,8 +182,7 @@ impl Site {
         let (file, from, id) =
             (self.venue.cluster.config().path(), self.path(name), id.to_string());
         let line = ["restore", "--cluster", text(&file), "--id", &id, "--from", text(&from)];
-        let keep = self.keeps_rules.then_some("--keep-rules");
-        run(&[&line[..], &["--data", text(to)], keep.as_slice(), flags].concat()).await
+        run(&[&line[..], &["--data", text(to)], flags].concat()).await
     }
 
     fn kill(&mut self, ids: &[u64]) {
@@ -206,6 +202,7 @@ impl Site {
     /// Kills replicas, and moves their folders to `NAME-ID`.
     fn shelve(&mut self, ids: &[u64], name: &str) {
         self.kill(ids);
+        self.venue.cluster.allow_newest_rules();
         for id in ids {
             std::fs::rename(self.data(*id), self.path(&format!("{name}-{id}"))).unwrap();
         }

@@ -229,39 +229,6 @@ async fn trusted_disks_take_again_what_only_the_lost_ones_had_paid() {
     assert_says(site.admin(&["withdrawals", "release"]).await.unwrap_err(), "--accept-unknown");
 }
 
-async fn under_earlier_rules_requests_take_them_again(rules: u32) {
-    let mut site = Site::under(rules).await;
-    site.pay_after_a_backup().await;
-    site.next_boundary(2).await;
-    site.shelve(&ALL, "old");
-    site.lose_records();
-    let refusal = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap_err();
-    assert_says(refusal, "add --accept-unknown");
-    let old = site.path("old-2");
-    let said = site.restore_to(2, &site.data(2), "backup", &["--abandoned", text(&old)]).await;
-    let said = said.unwrap();
-    assert_says(&said, "1000 of it CANNOT be taken again");
-    assert_says(
-        &said,
-        "account 2 was sent 1000, and paid 1000 that is not taken again; send it only 0",
-    );
-    site.start(&[2]);
-    site.restore(&[1, 3, 4, 5], "backup", &["--accept-unknown"]).await;
-    site.serving(&ALL).await;
-    let left = (site.collateral(&site.keys[0]).await, site.collateral(&site.keys[1]).await);
-    assert_eq!(left, (RICH - PAID, Atoms::ZERO));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn under_rules_4_requests_take_them_again() {
-    under_earlier_rules_requests_take_them_again(4).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn under_rules_3_requests_take_them_again() {
-    under_earlier_rules_requests_take_them_again(3).await;
-}
-
 /// The second account has a bid in the backup, which it cancels before it withdraws all.
 async fn restored_orders_hold_back_nothing_that_was_paid(mut site: Site) {
     for key in &site.keys[..2] {
@@ -323,7 +290,7 @@ async fn tightened_limits_stay_tight(mut site: Site, from_records: bool) {
 
     let guest = site.guest().await;
     let terms = guest.markets().await.unwrap()[0].spec.terms;
-    assert_eq!((terms.leverage_max, terms.maintenance), (5, MarketTerms::default().maintenance));
+    assert_eq!((terms.leverage_max, terms.maintenance), (5, Ppm(30_000)));
     let (_, Reply::Fund(fund)) = guest.query(Query::Fund).await.unwrap() else { panic!() };
     assert_eq!(fund.position_caps[0], Some(Atoms(7_000_000_000)));
     let (_, Reply::Marks(marks)) = guest.query(Query::Marks).await.unwrap() else { panic!() };

@@ -89,8 +89,8 @@ async fn depose(site: &mut Site, alone: Request, sure: Option<Boundary>) -> (u64
 /// Both openings name the same custodian first. The one before them was acknowledged.
 async fn a_replaced_opening_takes_no_account(rules: Rules, from_records: bool) {
     // A checkpoint would vouch for the entries whose commit the folder is to forget.
-    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-    options.replica_args.extend(["--checkpoint-every=100".into(), format!("--rules={}", rules.0)]);
+    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel")).under(rules.0);
+    options.replica_args.push("--checkpoint-every=100".into());
     let mut site = Site::with(options).await;
     let [early, stranger, customer, custodian] =
         [3, 4, 4, 4].map(|id| KeyFile::generate(AccountId(id)));

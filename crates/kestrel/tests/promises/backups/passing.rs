@@ -70,7 +70,7 @@ async fn a_replica_that_lags_is_not_backed_up_though_its_hosts_clock_is_slow() {
     let [_, follower, ..] = site.venue.replicas().await[..] else { panic!() };
     for name in ["lagging", "later"] {
         site.next_boundary(follower.0).await;
-        site.venue.cluster.pause(NodeName::Replica(follower)).unwrap();
+        site.venue.cluster.pause_fully(NodeName::Replica(follower)).unwrap();
         copy_folder(&site.data(follower.0), &site.path(name));
         site.venue.cluster.resume(NodeName::Replica(follower)).unwrap();
     }

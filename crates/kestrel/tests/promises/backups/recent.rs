@@ -48,3 +48,35 @@ async fn a_restore_without_any_folder_knows_of_the_blocks_that_were_yet_to_be_re
     let log = run(&["log", text(&site.data(3))]).await.unwrap();
     assert_says(log, &format!("[2,1,{}]", nonce / 10_000 * 10_000 + 9_999));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_records_tell_whose_a_later_sub_account_was_and_its_deposit_is_advised_once() {
+    let mut site = Site::open().await;
+    let master = site.keys[0].clone();
+    site.admin(&["deposit", "1", "1000", "--reference", "wrong"]).await.unwrap();
+    let all = site.collateral(&master).await;
+    assert!(site.is_let_in(&master, Op::Withdraw(all.into())).await);
+    site.back_up_running(1, "backup").await;
+    let opened = site.attempt(&master, Op::OpenSubAccount("desk".into())).await;
+    assert_eq!(opened, Some(Event::AccountOpened(AccountId(3))));
+    site.admin(&["deposit", "3", "1000", "--reference", "real"]).await.unwrap();
+    site.admin(&["reverse", "wrong", "--reference", "undo"]).await.unwrap();
+    site.await_records(1).await;
+    site.shelve(&ALL, "lost");
+    site.store(1).remove_folder("_recent-1").unwrap();
+    site.lose_records_of(&[2, 3, 4, 5]);
+
+    let said = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
+    assert_says(said, "real, is abandoned; send it again, but to account 1, which was its master");
+    site.start(&[1]);
+    site.restore(&[2, 3, 4, 5], "backup", &[]).await;
+    site.serving(&ALL).await;
+    assert_says(site.admin(&["account", "3"]).await.unwrap(), "reduce-only");
+
+    site.admin(&["deposit", "1", "1000", "--reference", "real"]).await.unwrap();
+    site.next_boundary(1).await;
+    site.shelve(&ALL, "newer");
+    let old = site.path("newer-1");
+    let said = site.restore_to(1, &site.data(1), "backup", &["--abandoned", text(&old)]).await;
+    assert_eq!(said.as_ref().unwrap().matches("send it again").count(), 1, "{said:?}");
+}

@@ -124,12 +124,14 @@ async fn a_follower_of_the_custody_feed_outlasts_a_restore_unless_that_takes_its
 /// The last release knows no cheaper store.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_records_move_to_a_cheaper_store_while_the_venue_can_go_back() {
-    let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-    options.replica_args.push("--rules=3".into());
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel")).under(3);
     let mut site = Site::with(options).await;
     let cheaper = site.path("cheaper");
     let newest = format!("--rules={}", Rules::NEWEST.0);
-    site.start_with(&ALL, &[&newest, "--cold-records", text(&cheaper), "--cold-after", "0"]);
+    site.start_with(
+        &ALL,
+        &[&newest, "--cold-records", text(&cheaper), "--cold-after=0", "--cold-is-durable"],
+    );
     site.serving(&ALL).await;
     let venue = hex::encode(site.venue.cluster.config().id);
     let own = site.venue.cluster.records_dir(NodeId(1)).join(&venue).join(FIRST_PART);

@@ -62,6 +62,7 @@ async fn a_majority_of_old_voters_with_a_longer_log_and_a_higher_term_is_refused
     site.serving(&[1, 2, 3]).await;
     site.start(&[4]);
     // A wiped replica joins even if it is still told to found a cluster.
+    site.venue.lose_founding_marks();
     site.venue.cluster.start_with(NodeName::Replica(NodeId(5)), &["--create"]).unwrap();
     site.serving(&ALL).await;
     site.kill(&[1, 2]);
@@ -198,7 +199,10 @@ async fn a_copy_of_a_restored_folder_that_had_yet_to_join_does_not_pass_for_it()
     site.shelve(&ALL, "old");
     site.restore(&[1], "backup", &[]).await;
     site.assert_waits(1, "to be restored").await;
+    let waiting = kestrel_net::NodeName::Replica(NodeId(1));
+    site.venue.cluster.pause_fully(waiting).unwrap();
     crate::disks::copy_folder(&site.data(1), &site.path("copy-1"));
+    site.venue.cluster.resume(waiting).unwrap();
     site.restore(&ALL[1..], "backup", &[]).await;
     site.serving(&ALL).await;
     site.trade(&[1]).await;

@@ -12,9 +12,7 @@ fn list(name: &str) -> Op {
 
 impl Site {
     pub(super) async fn under(rules: u32) -> Self {
-        let mut options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
-        options.replica_args.extend(["--rules".into(), rules.to_string()]);
-        Self::with(options).await
+        Self::with(kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel")).under(rules)).await
     }
 
     pub(super) fn operator(&self) -> KeyFile {
@@ -93,7 +91,7 @@ async fn rights_that_the_records_know_as_taken_away_stay_so_and_a_markets_number
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read() {
+async fn they_are_taken_away_after_a_backup_of_rules_3() {
     let mut site = Site::under(3).await;
     site.back_up_and_take_rights_away().await;
     site.await_records(2).await;
@@ -102,14 +100,11 @@ async fn under_rules_3_they_are_taken_away_by_requests_that_its_release_can_read
     assert_says(refusal, "it has viewers");
     let old = site.path("old-2");
     let said = site.restore_to(2, &site.data(2), "backup", &["--abandoned", text(&old)]).await;
-    assert_says(said.unwrap(), "To go back to an earlier release, first run this one");
+    assert_says(said.unwrap(), "under which no venue serves");
     site.start(&[2]);
     site.restore(&[1, 3, 4, 5], "backup", &["--partial"]).await;
     site.serving(&ALL).await;
     site.assert_rights_are_gone().await;
-    site.kill(&[3]);
-    let log = run(&["log", text(&site.data(3))]).await.unwrap().to_lowercase();
-    assert!(log.contains("fork") && !log.contains("amend"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -235,8 +230,10 @@ async fn under_rules_3_a_request_from_before_the_restore_does_not_run_again() {
     site.serving(&ALL).await;
     for session in [session, counted] {
         let again = site.user(&site.keys[0]).await.client.resend(session, &ops, None).wait().await;
-        let expired = Event::Rejected { client_id: None, reason: Reject::Expired };
-        assert_eq!(again.unwrap().update.events[0], expired);
+        assert_eq!(
+            again,
+            Err(kestrel_client::ClientError::Refused(client_wire::Refusal::Superseded))
+        );
     }
 }
 

@@ -57,7 +57,13 @@ async fn a_backup_has_the_fill_that_was_acknowledged_just_before_its_replica_was
     let buyer = site.user(&site.keys[1]).await;
     let mut updates =
         buyer.client.subscribe(Stream::Account(buyer.account), Some(before)).await.unwrap();
-    let (head, StreamItem::Update(update)) = updates.next().await.unwrap() else { panic!() };
+    let mut joiner = Joiner::default();
+    let (head, update) = loop {
+        let (head, StreamItem::Update(part)) = updates.next().await.unwrap() else { panic!() };
+        if let Some(whole) = joiner.take(part) {
+            break (head, whole);
+        }
+    };
     assert_eq!((head, update.head.answer), (told.head, told.update.head.answer));
     assert_eq!(update == told.update, trades[2].0 == 3, "{update:?}");
     let unnumbered = |event: &Event| match event.clone() {
@@ -342,6 +348,13 @@ async fn a_backup_of_the_second_release_restores_whole() {
         restored("saved-2", "boundary 22 2c8a3e592e51dcbe251eab4469a0ef95", &["--accept-unknown"])
             .await;
     assert_eq!(site.trades_after(0).await.unwrap(), [(1, 4_000)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_older_rules_lists_what_an_activation_would() {
+    let site = adopting("saved-2", "boundary 22").await;
+    let said = site.restore_to(1, &site.data(1), "backup", &[]).await.unwrap();
+    assert_says(&said, "account 1 has an owner's wallet");
 }
 
 /// `saved-3` is the same of the third release, after a trade of 0.05 BTC.

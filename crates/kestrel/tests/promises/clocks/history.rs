@@ -208,8 +208,8 @@ async fn an_old_tag_does_not_get_the_end_of_a_later_order_with_its_id() {
     let extras = Some(OrderExtras { tag: Some(OrderTag(77)), trigger: None }.into());
     venue.oracle.run(vec![Op::SetPrices(vec![(MARKET, Ticks(MARK))])]).await;
     maker.run(vec![place(1, Side::Sell, MARK, 3)]).await;
-    let later = place(5, Side::Buy, MARK - 1, 7);
-    taker.run(vec![Op::AddKey(grant.into()), Op::Place { order, extras }, later]).await;
+    taker.run(vec![Op::AddKey(grant.into()), Op::Place { order, extras }]).await;
+    taker.run(vec![place(5, Side::Buy, MARK - 1, 7)]).await;
     age_out_everywhere(&venue, &noisy).await;
     taker.run(vec![Op::cancel(ClientOrderId(5))]).await;
     let cloid = format!("0x{:032x}", 77);

@@ -39,8 +39,7 @@ async fn custody_and_statements_fail_on_a_file_of_another_run_that_no_replica_no
 
 #[tokio::test(flavor = "multi_thread")]
 async fn money_from_before_the_feed_began_does_not_pass_for_another_runs() {
-    let mut options = Options::new(env!("CARGO_BIN_EXE_kestrel"));
-    options.replica_args.push("--rules=1".into());
+    let options = Options::new(env!("CARGO_BIN_EXE_kestrel")).under(1);
     let mut cluster = kestrel_local::LocalCluster::start(options).unwrap();
     let file = cluster.config().path().display().to_string();
     let command = async |line: &str| {

@@ -136,6 +136,50 @@ async fn a_follower_of_the_custody_feed_waits_through_an_outage() {
     while !lines.next_line().await.unwrap().expect("it goes on").contains("afterwards") {}
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_founded_once_even_if_no_volume_is_mounted() {
+    let mut venue = venue_with_a_small_archive().await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    // That many blocks take longer than a replica needs to leave its mark.
+    venue.status_when(all[0], "some blocks", |it| it.pulse.executed.number.0 > 20).await;
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    for id in all {
+        venue.cluster.wipe(id).unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
+    }
+    let last_words = until("a refusal", async || venue.cluster.check_alive().err()).await;
+    assert!(last_words.to_string().contains("--create founds none"), "{last_words}");
+    assert!(venue.cluster.statuses().await.iter().all(|it| it.pulse.term == 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_founding_leaves_the_unmounted_volumes_sound() {
+    let mut venue = venue_with_a_small_archive().await;
+    let all = [1, 2, 3, 4, 5].map(NodeId);
+    for id in all {
+        venue.status_when(id, "some blocks", |it| it.pulse.executed.number.0 > 20).await;
+    }
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    let volumes = all.map(|id| venue.cluster.data_dir(id));
+    for (id, volume) in all.into_iter().zip(&volumes) {
+        std::fs::rename(volume, volume.with_extension("unmounted")).unwrap();
+        venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
+    }
+    let last_words = until("a refusal", async || venue.cluster.check_alive().err()).await;
+    assert!(last_words.to_string().contains("Mount its volumes"), "{last_words}");
+
+    all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    for (id, volume) in all.into_iter().zip(&volumes) {
+        std::fs::remove_dir_all(volume).unwrap();
+        std::fs::rename(volume.with_extension("unmounted"), volume).unwrap();
+        let (witness, _) = kestrel_log::Witness::seen_from_outside(volume).unwrap();
+        let disk = kestrel_disk::RealDisk::read_only(volume);
+        assert_eq!(kestrel_log::doubt_about_end(&disk, id, &witness, None).unwrap(), None);
+        venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
+    }
+    venue.cluster.leader().await.unwrap();
+}
+
 /// A second venue of the same name would take the first one's files for its own.
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_data_folders_found_no_venue_beside_its_records() {
@@ -145,6 +189,7 @@ async fn empty_data_folders_found_no_venue_beside_its_records() {
         fills_in_folder(&venue, id, BlockId::FIRST).await;
     }
     all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    venue.lose_founding_marks();
     for id in all {
         std::fs::remove_dir_all(venue.cluster.data_dir(id)).unwrap();
         venue.cluster.start_with(NodeName::Replica(id), &["--create"]).unwrap();
@@ -162,6 +207,7 @@ async fn no_venue_is_founded_while_its_records_are_away_or_only_one_replica_has_
     let all = [1, 2, 3, 4, 5].map(NodeId);
     fills_in_folder(&venue, all[0], BlockId::FIRST).await;
     all.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
+    venue.lose_founding_marks();
     let stores = all.map(|id| venue.cluster.records_dir(id));
     let aside = venue.cluster.config().dir.join("aside");
     std::fs::rename(&stores[0], &aside).unwrap();

@@ -56,6 +56,23 @@ impl Leading {
         if newest < rules { Err(ChangeError::Lacks(id, rules)) } else { Ok(()) }
     }
 
+    /// A voter that has yet to say which rules it has, while a new cluster's are still to be chosen.
+    pub fn awaited_founder(&self, engine: &Engine) -> Option<NodeId> {
+        let cursor = self.sequencer.cursor();
+        let is_new = cursor.at_boundary && cursor.block == BlockNumber(0);
+        if !is_new || cursor.rules >= engine.health.rules {
+            return None;
+        }
+        let has_told = |id| self.followers.get(&id).is_some_and(|it| it.has_told_health);
+        engine.members().voters.iter().copied().find(|id| *id != engine.id() && !has_told(*id))
+    }
+
+    fn rules_of_all_voters(&self, engine: &Engine) -> Rules {
+        let followers = engine.members().voters.iter().filter(|id| **id != engine.id());
+        let told = followers.filter_map(|id| self.followers.get(id)).map(|it| it.health.rules);
+        told.fold(engine.health.rules, Rules::min)
+    }
+
     /// Logs the activation that waits, if the log stands at a boundary.
     pub(super) fn activate_if_due(&mut self, engine: &mut Engine, now: Duration) {
         let cursor = self.sequencer.cursor();
@@ -68,7 +85,7 @@ impl Leading {
                 Err(why) => return tracing::warn!(%why, "called off an activation"),
             },
             // A new cluster has no history to keep, and no older build to go back to.
-            None if cursor.block == BlockNumber(0) => engine.health.rules,
+            None if cursor.block == BlockNumber(0) => self.rules_of_all_voters(engine),
             None => return,
         };
         if rules > cursor.rules {

@@ -48,6 +48,8 @@ pub struct Cluster {
     cut: BTreeSet<(u64, u64)>,
     /// The round trips that are longer than a step.
     trips_ms: BTreeMap<(u64, u64), u64>,
+    /// The bytes of log that reach a replica in a millisecond, and the microsecond until which its link is busy.
+    narrow: BTreeMap<u64, (u64, u64)>,
     /// By when they arrive: the sender, the receiver and the message.
     under_way: BTreeMap<u64, Vec<(u64, u64, PeerMessage)>>,
     /// Every committed entry, with when it was first seen committed.
@@ -73,6 +75,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             cut: BTreeSet::new(),
             trips_ms: BTreeMap::new(),
+            narrow: BTreeMap::new(),
             under_way: BTreeMap::new(),
             history: Vec::new(),
         }
@@ -193,9 +196,21 @@ impl Cluster {
         }
     }
 
+    pub fn narrow(&mut self, ids: &[u64], bytes_per_ms: u64) {
+        self.narrow.extend(ids.iter().map(|id| (*id, (bytes_per_ms, 0))));
+    }
+
     pub fn bytes_under_way(&self, to: u64) -> usize {
         let messages = self.under_way.values().flatten().filter(|it| it.1 == to);
         messages.map(|it| kestrel_types::codec::encode(&it.2).len()).sum()
+    }
+
+    /// Drops the messages of at least so many bytes that are on their way to a replica, and counts them.
+    pub fn lose_under_way(&mut self, to: u64, bytes: usize) -> usize {
+        let is_lost = |it: &mut (u64, u64, PeerMessage)| {
+            it.1 == to && kestrel_types::codec::encode(&it.2).len() >= bytes
+        };
+        self.under_way.values_mut().map(|it| it.extract_if(.., is_lost).count()).sum()
     }
 
     pub fn heal(&mut self) {
@@ -272,9 +287,24 @@ impl Cluster {
         }
     }
 
+    fn trade_clock_readings(&mut self) {
+        let runs = |node: &Node| node.process.is_some() && !node.frozen;
+        let ids = Vec::from_iter(self.nodes.iter().filter(|it| runs(it.1)).map(|it| *it.0));
+        for (&asker, &peer) in ids.iter().flat_map(|one| ids.iter().map(move |other| (one, other)))
+        {
+            if !self.cut.contains(&(asker, peer)) && !self.cut.contains(&(peer, asker)) {
+                let now = self.now();
+                self.process(asker).consensus.peer_answered(now, NodeId(peer));
+            }
+        }
+    }
+
     pub fn run(&mut self, ms: u64) {
         for _ in 0..ms {
             self.ms += 1;
+            if self.ms.is_multiple_of(100) {
+                self.trade_clock_readings();
+            }
             let (now, mut sent) = (self.now(), Vec::new());
             for (id, node) in self.nodes.iter_mut().filter(|(_, node)| !node.frozen) {
                 node.step(now, |to, message| sent.push((*id, to.0, message)));
@@ -282,7 +312,13 @@ impl Cluster {
             }
             for (from, to, message) in sent {
                 let way_ms = self.trips_ms.get(&(from, to)).map_or(0, |trip| trip / 2);
-                self.under_way.entry(self.ms + way_ms).or_default().push((from, to, message));
+                let link = self.narrow.get_mut(&to).filter(|_| message.brings_log());
+                let leaves_ms = link.map_or(self.ms, |(bytes_per_ms, busy_us)| {
+                    let bytes = kestrel_types::codec::encode(&message).len() as u64;
+                    *busy_us = (*busy_us).max(self.ms * 1_000) + bytes * 1_000 / *bytes_per_ms;
+                    *busy_us / 1_000
+                });
+                self.under_way.entry(leaves_ms + way_ms).or_default().push((from, to, message));
             }
             let later = self.under_way.split_off(&(self.ms + 1));
             for (from, to, message) in

@@ -39,6 +39,16 @@ pub struct Uncovered {
     pub after: Option<Millis>,
 }
 
+/// A time at which the venue ran, and over which it jumped after a step back. Each field names one block.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the venue's time passed that moment, stepped back, and later jumped over it")]
+pub struct Ambiguous {
+    /// The block that ran at that time.
+    pub pass: Millis,
+    /// The last one before the jump.
+    pub jump: Millis,
+}
+
 /// Which moment to lay out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wanted {
@@ -80,7 +90,7 @@ impl BackupPlace {
         let start = position_at(&base.manifest.stamp)?;
         log.write(&[starting_at(&start)])?;
         let end = at.zip(found.map(|it| it.index));
-        let (time, read) = self.fetch_log((history, start), end, &mut log)?;
+        let (time, read) = self.fetch_log((history, start), found.map(|it| it.index), &mut log)?;
         if end.is_some_and(|(at, index)| read.index < index || time != at && read.cursor.time <= at)
         {
             let after = bases.get(chosen + 1).map(|base| base.time);
@@ -137,17 +147,15 @@ impl BackupPlace {
         Ok(base)
     }
 
-    /// Writes whole blocks, each with its slow block, until both the time and the index of `end` are
-    /// past. Gives the last one's time, and how far it has read.
+    /// Writes whole blocks, each with its slow block, up to the entry `end`.
+    /// Gives the last one's time, and how far it has read.
     pub(super) fn fetch_log(
         &self,
         (history, mut read): (HistoryId, Position),
-        end: Option<(Millis, u64)>,
+        end: Option<u64>,
         log: &mut Log,
     ) -> Result<(Millis, Position)> {
-        let is_past = |read: &Position| {
-            end.is_some_and(|(at, index)| read.cursor.time > at && read.index > index)
-        };
+        let is_past = |read: &Position| end.is_some_and(|index| read.index > index);
         let (mut time, mut open_block, mut listed) = (read.cursor.time, Vec::new(), Vec::new());
         while !is_past(&read)
             && let Some(piece) = self.piece_after((history, read.index), &mut listed)?

@@ -116,8 +116,7 @@ impl LogShipper {
             }
         }
         if self.board.shipping.get().head.is_none() {
-            let fresh_at = self.sighting.as_ref().map(|it| it.fresh_at);
-            let age = fresh_at.map(|at| Duration::from_millis(wall.0.saturating_sub(at.0)));
+            let age = self.sighting.as_ref().map(|it| it.age(wall));
             return self.facts.post(|facts| facts.remembered = age.map(|age| (age, now)));
         }
         let lag = log_lag(&self.board, now).unwrap_or_default();

@@ -23,11 +23,13 @@ mod tests;
 mod watch;
 
 pub(crate) use base_shipper::{BaseShipper, ToBaseShipper};
-pub use fetch::{Fetched, Uncovered, Wanted};
+pub use fence::Fence;
+pub use fetch::{Ambiguous, Fetched, Uncovered, Wanted};
 pub(crate) use gaps::Mending;
 pub(crate) use holding::Holding;
 pub(crate) use log_shipper::{LogShipper, ToLogShipper};
 pub use place::BackupPlace;
+pub use sighting::Sighting;
 
 use crate::board::Board;
 use kestrel_records::Store;

@@ -4,6 +4,20 @@ use super::place::*;
 use anyhow::Result;
 use kestrel_types::{HistoryId, Millis};
 
+/// How many bases come before the one that leads to the moment `oldest`, if any does.
+///
+/// The venue's time need not rise with the log. A date after the newest base's was stepped back from, and says
+/// nothing of its base's age. One that is too early must not take younger bases along, so the first young one ends
+/// the search.
+fn needless(bases: &[BaseName], own: HistoryId, oldest: Millis) -> Option<usize> {
+    let bases = &bases[..bases.partition_point(|it| it.upload.history <= own)];
+    let newest = bases.last()?.time;
+    let is_aged = |it: &BaseName| it.time <= oldest;
+    let is_young = |it: &BaseName| !is_aged(it) && it.time <= newest;
+    let first_young = bases.iter().position(is_young).unwrap_or(bases.len());
+    bases[..first_young].iter().rposition(is_aged)
+}
+
 impl BackupPlace {
     /// Keeps every moment from `oldest` on, and all of any history after `own`.
     ///
@@ -11,8 +25,7 @@ impl BackupPlace {
     /// interruption leaves, the next call finds.
     pub(super) fn expire(&self, own: HistoryId, oldest: Millis) -> Result<()> {
         let bases = self.bases()?;
-        let aged = bases.iter().take_while(|it| it.time <= oldest && it.upload.history <= own);
-        let Some(count) = aged.count().checked_sub(1) else { return Ok(()) };
+        let Some(count) = needless(&bases, own, oldest) else { return Ok(()) };
         let (dropped, kept) = bases.split_at(count);
         dropped.iter().try_for_each(|base| self.0.remove(&base.name()))?;
 

@@ -143,12 +143,19 @@ impl Venue {
 
     /// The time of the last block that a restore would get.
     fn reach(&self, at: Option<u64>) -> u64 {
-        let start = (HISTORY, Position::default());
-        let (bases, records) =
-            (self.place.bases_of(HISTORY).unwrap(), |_: &str| Ok(self.place.0.clone()));
-        let end = |at| (at, self.place.last_by(at, &bases, &records).unwrap().index);
-        let end = at.map(Millis).map(end);
-        self.place.fetch_log(start, end, &mut empty_log()).unwrap().0.0
+        let end = at.map(|at| self.last_by(at).unwrap());
+        self.place.fetch_log((HISTORY, Position::default()), end, &mut empty_log()).unwrap().0.0
+    }
+
+    fn last_by(&self, at: u64) -> anyhow::Result<u64> {
+        let (bases, records) = (self.place.bases_of(HISTORY)?, |_: &str| Ok(self.place.0.clone()));
+        Ok(self.place.last_by(Millis(at), &bases, &records)?.index)
+    }
+
+    /// The two times that a restore offers instead.
+    fn choices(&self, at: u64) -> [u64; 2] {
+        let Ambiguous { pass, jump } = self.last_by(at).unwrap_err().downcast().unwrap();
+        [pass.0, jump.0]
     }
 
     fn alarm(&self) -> Option<String> {
@@ -427,7 +434,23 @@ fn an_outage_hides_no_step_back_from_a_restore_to_a_time() {
             name_base(&venue.place, &venue.end);
         }
     }
-    assert_eq!([12_000, 38_000].map(|at| venue.reach(Some(at))), [12_000, 15_000]);
+    assert_eq!([12_000, 50_000].map(|at| venue.reach(Some(at))), [12_000, 15_000]);
+    assert_eq!(venue.choices(38_100), [38_000, 15_000]);
+}
+
+#[test]
+fn a_step_back_hides_no_moment_from_a_restore_to_a_time() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    for error in [3_600_000, 0] {
+        venue.clock_error_ms = error;
+        venue.run(10, 1, &[2]);
+    }
+    assert_eq!([3_602_000, 3_602_100].map(|at| venue.reach(Some(at))), [3_602_000; 2]);
+    venue.clock_error_ms = 3_600_000;
+    venue.run(10, 1, &[2]);
+    let choices = venue.choices(3_602_100);
+    assert_eq!(choices, [3_602_000, 10_000]);
+    assert_eq!(choices.map(|at| venue.reach(Some(at))), choices);
 }
 
 fn claim(cluster: &str, history: u64, hosts: &str) -> Claim {
@@ -453,26 +476,15 @@ fn a_restore_gets_into_a_place_only_if_it_keeps_most_addresses() {
 }
 
 #[test]
-fn known_a_standby_with_the_old_addresses_leaves_no_fence() {
-    let place = place_on(&SimDisk::new(0));
-    place.claim(&claim("a", 0, "east")).unwrap();
-    let is_fenced = ["east", "west"].map(|standby| {
-        place.fence(&[standby.into()]).unwrap();
-        place.fence_against("a", HISTORY, "east").unwrap().is_some()
-    });
-    assert_eq!(is_fenced, [false, true]);
-}
-
-#[test]
 fn a_backup_says_nothing_against_another_cluster() {
     let place = place_on(&SimDisk::new(0));
     place.claim(&claim("a", 0, "east")).unwrap();
     let mut end = Position::default();
     end.cursor.block = BlockNumber(7);
     place.put(&head_name(HISTORY), &Head { shipper: NodeId(1), since: 0, end, last: 0 }).unwrap();
-    place.fence(&["west".into()]).unwrap();
+    place.fence(HISTORY, &["west".into()]).unwrap();
     let says = |cluster| {
-        let fence = place.fence_against(cluster, HISTORY, "east").unwrap();
+        let fence = place.fence_of(cluster, HISTORY).unwrap();
         (place.closed_in(cluster, HISTORY).unwrap().0, fence.is_some())
     };
     assert_eq!(["a", "b"].map(says), [(7, true), (0, false)]);
@@ -515,5 +527,27 @@ fn retention_keeps_just_what_its_oldest_moment_needs() {
             let kept = names.each_ref().map(|name| place.0.has(name).unwrap());
             assert_eq!(kept, [at >= dropped; 4], "base {at}, from {oldest}");
         }
+    }
+}
+
+#[test]
+fn a_checkpoint_with_a_wrong_date_neither_holds_expiry_up_nor_takes_younger_ones_along() {
+    // The bases' times in the order of the log, and those that are left once only moments from 150 on are needed.
+    for (times, left) in [
+        (vec![9_000, 100, 140, 160, 200], vec![140, 160, 200]),
+        (vec![100, 9_000, 9_001, 140, 200], vec![140, 200]),
+        (vec![100, 140, 9_000, 160, 200], vec![140, 9_000, 160, 200]),
+        (vec![9_000, 160, 200], vec![9_000, 160, 200]),
+        (vec![100, 140, 160, 1, 200], vec![140, 160, 1, 200]),
+    ] {
+        let place = place_on(&SimDisk::new(0));
+        place.claim(&claim("a", HISTORY.0, "east")).unwrap();
+        for (index, time) in (1..).zip(times) {
+            let mut at = Position { index, ..Position::default() };
+            at.cursor.time = Millis(time);
+            name_base(&place, &at);
+        }
+        place.expire(HISTORY, Millis(150)).unwrap();
+        assert_eq!(Vec::from_iter(place.bases().unwrap().iter().map(|it| it.time.0)), left);
     }
 }

@@ -54,8 +54,8 @@ pub(crate) struct Executing {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct CallQueue {
     pub length: u32,
-    /// When its oldest call was queued here.
-    pub since: Option<Duration>,
+    /// When its oldest call was queued here, and after which block.
+    pub since: Option<(Duration, BlockNumber)>,
 }
 
 /// The archivist's.
@@ -106,6 +106,8 @@ pub(crate) struct Judging {
     pub disputed: bool,
     /// Whether it leaves vouching to replicas of an earlier release, and to another of its own.
     pub withholds_vouches: bool,
+    /// The blocks whose output a replica that counts has confirmed. Their vouches are never withheld.
+    pub confirmed: kestrel_archive::Blocks,
     /// While it leads: how much longer than here a slow block has lately taken on most replicas.
     pub followers_delay: Duration,
 }

@@ -18,12 +18,14 @@ use crate::{
 };
 use kestrel_checkpoint::*;
 use kestrel_log::LogEntry;
-use kestrel_machine::{Machine, record_hash};
+use kestrel_machine::{Machine, Workers, record_hash};
 use kestrel_types::{BlockId, BlockNumber, Boundary};
-use std::{ops::RangeInclusive, time::Duration};
+use std::{num::NonZeroUsize, ops::RangeInclusive, time::Duration};
 
 /// Further behind than this with no runs on offer, a transfer beats executing the log.
 const EXECUTED_BOUNDARIES_MAX: u64 = 60;
+/// The boundaries after a checkpoint whose blocks are fetched while it loads.
+const LOAD_BOUNDARIES_MAX: u64 = 120;
 /// After this many failed tries, a run counts as damaged wherever it is on offer.
 const SETBACKS_MAX: u32 = 8;
 /// How long the archive may stand still before the log is executed instead.
@@ -76,7 +78,16 @@ pub(super) struct Recovering {
 
 /// Builds the machine that a checkpoint holds, and checks its hash.
 pub(crate) fn load(snapshot: &Snapshot, threads: usize) -> Result<Box<Machine>> {
+    let pool = NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN);
+    let mut machine = load_on(snapshot, threads, Workers::named_pool(["loader"; 2], pool, || ())?)?;
+    machine.set_workers(Workers::INLINE);
+    Ok(machine)
+}
+
+/// The same, while `threads` read for these workers. The machine keeps them.
+fn load_on(snapshot: &Snapshot, threads: usize, workers: Workers) -> Result<Box<Machine>> {
     let (mut machine, mut applied) = (Box::new(Machine::new()), Ok(()));
+    machine.set_workers(workers);
     if snapshot.stamp().boundary.0 > 0 {
         snapshot.read(threads, record_hash, |piece| {
             if applied.is_ok() {
@@ -258,7 +269,11 @@ impl Checkpointer {
         self.wait_for(Some(format!("its checkpoint of boundary {} to load", stamp.boundary)));
         self.report();
         world.send(ToArchivist::Skipped(stamp.boundary));
-        let mut machine = match load(self.store.committed(), self.config.load_threads) {
+        // The blocks that it will skip come meanwhile. What it decides after the load replaces this wish.
+        world.send(ToArchivist::Prefetch(Boundary(stamp.boundary.0 + LOAD_BOUNDARIES_MAX)));
+        // The executor has nothing for its workers to do until it has a machine.
+        let (threads, workers) = (self.config.load_threads, self.config.workers.clone());
+        let mut machine = match load_on(self.store.committed(), threads, workers) {
             Err(crate::Error::Checkpoint(error @ Error::Damaged(_))) => {
                 self.note_damage(&error);
                 return Ok(None);

@@ -24,7 +24,7 @@ use intake::Intake;
 use kestrel_consensus::Committed;
 use kestrel_log::{Body, LogEntry, Position};
 use kestrel_machine::{BoundaryJob, DryRun, Machine};
-use kestrel_seal::{CatchingUp, Following, State};
+use kestrel_seal::{CatchingUp, End, Flood, Following, Plans, State};
 use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
@@ -49,6 +49,8 @@ pub(crate) enum ToExecutor {
     /// The same, for a few entries with a close or a part of a slow block, which have not been decoded.
     Closing(u64, Vec<LogEntry>),
     Trial(TrialOrder),
+    /// How many of a boundary's first calls a follower has planned.
+    Planned(NodeId, Boundary, u32),
     /// The first block to answer it at, and in the box the first to settle a dry run at.
     Query(Caller, BlockId, Box<(Query, BlockId)>),
     Computed(Caller, Box<DryRun>, BlockId),
@@ -75,6 +77,8 @@ struct Running {
     closed_at: Duration,
     /// None once it has tried the open boundary as the leader.
     following: Option<Following>,
+    /// How that trial ended, or will have if the seal comes now.
+    window_end: Option<End>,
 }
 
 #[derive(Default)]
@@ -94,6 +98,8 @@ pub(crate) struct Executor {
     /// The time spent on the last seal.
     sealing: Duration,
     catching_up: CatchingUp,
+    flood: Flood,
+    followers_plans: Plans,
     slow_calls: slow_calls::Recent,
     queries: Queries,
     faults: Faults,
@@ -116,6 +122,8 @@ impl Executor {
             trial: None,
             sealing,
             catching_up,
+            flood: Flood::default(),
+            followers_plans: Plans::default(),
             slow_calls,
             queries,
             faults,
@@ -143,6 +151,7 @@ impl Executor {
             matching,
             closed_at: Duration::ZERO,
             following: None,
+            window_end: None,
         });
         self.note_calls(world);
     }
@@ -183,7 +192,7 @@ impl Executor {
     ) -> Result<()> {
         let Some(running) = &mut self.running else { return Ok(()) };
         running.position.advance(entry);
-        let Body::Venue(entry) = &entry.body else { return Ok(()) };
+        let LogEntry { term, body: Body::Venue(entry), .. } = entry else { return Ok(()) };
         if matches!(entry, Entry::Requests(_)) && std::mem::take(&mut self.faults.skip_requests) {
             return Ok(());
         }
@@ -230,7 +239,14 @@ impl Executor {
             Entry::Requests(_) => running.matching += world.elapsed() - started,
             Entry::Close { block, .. } => {
                 let closing = world.elapsed() - started;
-                running.following = Some(Following::default());
+                trial::tell_plans(&running.machine, self.config.id(), &self.board, world);
+                running.following = block.boundary().map(|_| {
+                    let lengths = self.config.consensus.timing.windows();
+                    match trial::follows_in(*term, &self.board) {
+                        true => Following::from_close(started + closing, lengths, &self.flood),
+                        false => Following::default(),
+                    }
+                });
                 running.closed_at = started
                     .min(running.closed_at + CLOSES_APART_MAX)
                     .max(started.saturating_sub(CALM));
@@ -247,6 +263,12 @@ impl Executor {
                 self.board.time("seal", self.sealing);
                 let settle_us = running.machine.last_slow_block().settle_us;
                 self.board.time("settle", Duration::from_micros(settle_us));
+                let most = self.config.consensus.timing.windows().most();
+                self.flood.note(trial::tally(&running.machine), most);
+                let leads = self.board.ordering.get().role == ReplicaRole::Leader;
+                if let Some(end) = running.window_end.take().or(leads.then_some(End::Missed)) {
+                    self.board.time(end.stage(), Duration::from_micros(settle_us));
+                }
                 self.sealed(*boundary, job.expect("a seal gives a job"), world);
             }
             Entry::Settle { .. } => running.following.iter_mut().for_each(|it| it.heard(started)),
@@ -364,6 +386,9 @@ impl Logic for Executor {
                 world.send(ToDecoder(from, Committed::Entries(entries)));
             }
             ToExecutor::Trial(order) => self.trial = Some(order),
+            ToExecutor::Planned(follower, boundary, calls) => {
+                self.followers_plans.hear(follower, boundary, calls)
+            }
             ToExecutor::Query(caller, at_least, mut query) => {
                 if world.elapsed() < self.faults.mishears_until {
                     query.0 = crate::wrong::mishear(query.0);
@@ -407,7 +432,7 @@ impl Logic for Executor {
             return Ok(or_expiry(self.faults.stalled_until));
         }
         let paused = self.must_pause(head.number);
-        let Some(Running { machine, intake, following, .. }) = &mut self.running else {
+        let Some(Running { machine, intake, following, window_end, .. }) = &mut self.running else {
             return Ok(expiry);
         };
 
@@ -431,7 +456,11 @@ impl Logic for Executor {
         {
             *following = None;
             let after_seal = self.catching_up.expected() + self.board.judging.get().followers_delay;
-            match trial.step(machine, after_seal, world) {
+            let shared_plans = self.followers_plans.shared(trial.boundary);
+            let load = trial::Load { after_seal, is_flooded: self.flood.is_on(), shared_plans };
+            let (state, end) = trial.step(machine, load, world);
+            *window_end = end.or(Some(End::Cut));
+            match state {
                 State::Waiting => return Ok(or_expiry(now + PAUSE)),
                 State::Blocked(_) | State::Done => self.trial = None,
                 State::Settling | State::Computing => {}

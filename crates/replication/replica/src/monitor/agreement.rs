@@ -169,10 +169,6 @@ impl Monitor {
         let verdicts = Verdicts::of(self, world.elapsed());
         let outvoted = verdicts.outvoted();
         let disputed = verdicts.disputed().filter(|_| outvoted.is_none());
-        self.facts.post(|facts| {
-            (facts.diverged, facts.disputed) = (outvoted.is_some(), disputed.is_some());
-            facts.withholds_vouches = self.voice == Voice::Silent;
-        });
         let (own, executed) = (&mut self.own, *self.board.executed.get());
         let agreed = verdicts.agreed(own.agreed, executed, &self.board.notes.get());
         own.agreed = own.agreed.max(agreed.filter(|_| outvoted.is_none()).unwrap_or_default());
@@ -181,6 +177,11 @@ impl Monitor {
                 [boundary.0 - 1, boundary.0].map(|at| last_block(Boundary(at)).next());
             own.confirmed.insert(first..end);
         }
+        self.facts.post(|facts| {
+            (facts.diverged, facts.disputed) = (outvoted.is_some(), disputed.is_some());
+            facts.withholds_vouches = self.voice == Voice::Silent;
+            facts.confirmed.clone_from(&own.confirmed);
+        });
         own.tell(world);
         let tie = disputed.or(verdicts.tied_output(own.agreed).filter(|_| outvoted.is_none()));
         match (std::mem::replace(&mut own.is_tied, tie.is_some()), tie) {

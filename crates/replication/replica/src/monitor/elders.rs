@@ -3,7 +3,8 @@
 //! Replicas of one release share its faults, so two of them are no second opinion. Those of an earlier
 //! release, the *elders*, agree among themselves whatever this one does. So for as long as two of them
 //! keep up, the others never agree with each other: they keep unconfirmed hashes to themselves, go only
-//! by the elders', and let one of their number vouch. That one spares clients a wait if an elder fails.
+//! by the elders', and let one of their number vouch. That one spares clients a wait if an elder fails. The rest
+//! vouch for a block once an elder has confirmed it, which serves a gateway that cannot reach the elders.
 
 use crate::board::Notes;
 use kestrel_types::*;

@@ -11,8 +11,9 @@ mod status;
 
 pub(crate) use aside::{DIVERGED_FILE, set_aside_if_diverged};
 
+use crate::backup::Sighting;
 use crate::room::Relief;
-use crate::{Config, Now, Result, board::*, orderer::ToOrderer, peer::*, stage::*};
+use crate::{Config, Now, Result, board::*, peer::*, stage::*};
 use kestrel_disk::Disk;
 use kestrel_types::{node_wire::*, *};
 use std::{sync::Arc, time::Duration};
@@ -58,6 +59,8 @@ pub(crate) struct Monitor {
     /// The last block seen executed, and since when.
     progress: (BlockNumber, Duration),
     disk_bytes: Option<(Duration, u64)>,
+    /// The backup that the replica had, if it was started without one.
+    former_backup: Option<Sighting>,
 }
 
 impl Monitor {
@@ -69,6 +72,7 @@ impl Monitor {
         now: Now,
     ) -> Self {
         Self {
+            former_backup: None,
             config: config.clone(),
             board: board.clone(),
             facts: board.judging.take_pen(),
@@ -115,25 +119,21 @@ impl Monitor {
         }
     }
 
-    /// Tells the leader how long settling has taken here, or as the leader acts on what it was told.
+    /// Tells the leader how long settling has taken here, or as the leader sums up what it was told.
     fn compare_pace(&mut self, boundary: Boundary, world: &mut dyn World) {
         let (ordering, executing) = (self.board.ordering.get(), self.board.executing.get());
         // The executor may not have posted this boundary's cost yet.
         let mut costs = executing.slow_blocks.iter().rev();
         let Some(cost) = costs.find(|cost| cost.boundary < boundary) else { return };
-        let (id, now, settle_us) = (self.config.id(), world.elapsed(), cost.settle_us);
+        let (id, settle_us) = (self.config.id(), cost.settle_us);
         let window_us = self.config.consensus.timing.settle_window.as_micros() as u64;
-        // Under an overload of orders, a change of leader would only cost more.
         let binds = ordering.pulse.leads && ordering.pulse.lag_ms == 0 && settle_us > window_us / 2;
-        let may_lead = self.pace.note(cost.boundary, settle_us, binds, now) && settle_us > 0;
-        if let Some(leader) = ordering.leader.filter(|leader| may_lead && *leader != id) {
+        self.pace.note(cost.boundary, settle_us, binds);
+        if let Some(leader) = ordering.leader.filter(|leader| settle_us > 0 && *leader != id) {
             world.to_peer(leader, PeerMessage(Body::Pace(cost.boundary, settle_us)));
         }
         let delay = self.pace.followers_delay(ordering.membership.voters.iter().copied());
         self.facts.post(|facts| facts.followers_delay = delay);
-        if let Some(to) = self.pace.successor(ordering.membership.voters.iter().copied(), now) {
-            world.send(ToOrderer::MakeWay(to));
-        }
     }
 
     /// Whether its word must count for nothing. An empty replica has yet to learn who the members are.

@@ -1,7 +1,8 @@
 //! How a replica describes itself to operators.
 
 use super::Monitor;
-use crate::{backup, board::Board, orderer::Lack, stage::World};
+use crate::backup::{self, Sighting};
+use crate::{board::Board, orderer::Lack, stage::World};
 use kestrel_types::{BLOCK_MS, node_wire::*};
 use std::time::Duration;
 
@@ -36,11 +37,21 @@ impl Monitor {
         let (now, disk_free_bytes) = (world.elapsed(), self.disk.free_bytes().unwrap_or(0));
         if self.disk_bytes.is_none_or(|(at, _)| now > at + MEASURE_DISK_EVERY) {
             self.disk_bytes = Some((now, self.disk.used_bytes().unwrap_or_default()));
+            // A new disk gets that file late, and the operator ends a backup by deleting it.
+            let is_off = self.config.backup.is_none();
+            self.former_backup = is_off.then(|| Sighting::of_any_place(&*self.disk)).flatten();
         }
+        let former = self.former_backup.as_ref();
+        let backup_lag =
+            backup::lag(&self.board, now).or(former.map(|it| it.age(world.now().wall)));
+        let backup_off = Vec::from_iter(former.map(Sighting::alarm));
         let board = &self.board;
         let (ordering, executing, saving) =
             (board.ordering.get(), board.executing.get(), board.saving.get());
-        let call_wait = executing.calls.since.map(|since| now.saturating_sub(since));
+        let call_wait = executing.calls.since.map(|(since, _)| now.saturating_sub(since));
+        let executed = ordering.pulse.executed.number.0;
+        let call_wait_blocks =
+            executing.calls.since.map(|(_, since)| executed.saturating_sub(since.0));
         let call_wait_ms = call_wait.unwrap_or_default().as_millis() as u64;
         let placing = board.placing.get();
         let round_trips = placing.round_trips.iter();
@@ -65,7 +76,7 @@ impl Monitor {
             window_us: self.config.consensus.timing.settle_window.as_micros() as u64,
             build: self.config.build.clone(),
             newest_rules: self.config.consensus.rules,
-            vitals: Vitals { call_wait_ms, ..executing.vitals.clone() },
+            vitals: Vitals { call_wait_ms, call_wait_blocks, ..executing.vitals.clone() },
             room_lasts: board.space.get().records.lasts,
             site: world.site_of(self.config.id()),
             round_trips_us: round_trips
@@ -73,11 +84,12 @@ impl Monitor {
                 .collect(),
             lead: placing.lead.clone(),
             copying: *board.copying.get(),
-            backup_lag_ms: backup::lag(board, now).map(|lag| lag.as_millis() as u64),
+            backup_lag_ms: backup_lag.map(|lag| lag.as_millis() as u64),
             backup_shipper: backup::shipper(board),
             loads: world.loads(),
             timings: board.timings(),
-            alarms: [board.alarms(), backup::alarms(board, now), world.alarms()].concat(),
+            alarms: [board.alarms(), backup::alarms(board, now), backup_off, world.alarms()]
+                .concat(),
         }
     }
 }

@@ -5,12 +5,22 @@ use kestrel_disk::Disk;
 use kestrel_machine::{fingerprint, released_fingerprint};
 use kestrel_types::{Rules, codec};
 use serde::{Deserialize, Serialize};
+use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeMap, io};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Its name. A copy of a folder should have it too.
 pub const RULES_FILE: &str = "rules.json";
 const VERSION: u32 = 1;
+
+/// Opens a folder that only processes of this very binary use.
+type OpenShared = fn() -> Option<Arc<dyn Disk>>;
+static SHARED: OnceLock<OpenShared> = OnceLock::new();
+
+/// Has this process leave its build's fingerprints in a folder, or take them from there.
+pub fn share_fingerprints(open: OpenShared) {
+    SHARED.get_or_init(|| open);
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Fingerprints {
@@ -37,13 +47,31 @@ fn text(fingerprint: u128) -> String {
 
 impl Fingerprints {
     pub fn of_this_build(build: &str) -> Self {
+        let rules = match SHARED.get().and_then(|open| open()) {
+            Some(shared) => Self::read_or_take(&*shared),
+            None => Self::take(),
+        };
+        Self { build: build.into(), rules }
+    }
+
+    fn take() -> BTreeMap<Rules, String> {
         // Side by side, or each version would keep an upgraded replica away for longer.
-        let rules = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             let take = |rules| scope.spawn(move || (rules, text(fingerprint(rules))));
             let taking = Vec::from_iter(Rules::supported().map(take));
             taking.into_iter().map(|it| it.join().expect("a workload runs")).collect()
-        });
-        Self { build: build.into(), rules }
+        })
+    }
+
+    fn read_or_take(shared: &dyn Disk) -> BTreeMap<Rules, String> {
+        let left = Self::read_unless_damaged(shared).ok().flatten();
+        if let Some(left) = left.filter(|it| !it.rules.is_empty()) {
+            return left.rules;
+        }
+        let rules = Self::take();
+        // Processes may write at once. If that fails or tears the file, the next takes them again.
+        _ = Self { build: String::new(), rules: rules.clone() }.write(shared);
+        rules
     }
 
     /// Empty for a new folder, one of the first release, or a file that is damaged.
@@ -100,6 +128,17 @@ mod tests {
         let (stored, build) = (Fingerprints::read(&disk).unwrap(), changed(Rules::NEWEST));
         assert!(matches!(stored.check(&build, Rules::NEWEST), Err(Error::ChangedRules(_))));
         stored.check(&build, Rules::FIRST).unwrap();
+    }
+
+    #[test]
+    fn shared_fingerprints_are_taken_once_and_again_if_their_file_is_damaged() {
+        let (shared, right) = (SimDisk::new(0), Fingerprints::take());
+        assert_eq!(Fingerprints::read_or_take(&shared), right);
+        assert_eq!(Fingerprints::read(&shared).unwrap().rules, right);
+        changed(Rules::FIRST).write(&shared).unwrap();
+        assert_eq!(Fingerprints::read_or_take(&shared)[&Rules::FIRST], text(1));
+        shared.replace(RULES_FILE, b"{").unwrap();
+        assert_eq!(Fingerprints::read_or_take(&shared), right);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! Normally forwards go straight in. But whatever is logged must be executed before the next trial
 //! can begin, and a leader that is far behind its log makes way for another. So once execution is
-//! a block behind, forwards wait here, and enter the log only as fast as they are executed. Their
-//! wait is reported as lag, by which gateways refuse the excess.
+//! a block behind, forwards wait here, and enter the log only as fast as they are executed. They also
+//! wait while the links to a majority are full. Their wait is reported as lag, by which gateways refuse the excess.
 //!
 //! Cancels, prices and the operator's actions pass that queue, but never an earlier request of their
 //! own account. They get at most half of the log while others wait.
@@ -159,7 +159,8 @@ impl Admission {
         Some(forward)
     }
 
-    fn sort_out_urgent(&mut self) {
+    /// Lets the urgent requests among those that wait go first.
+    pub fn sort_out_urgent(&mut self) {
         for forward in self.waiting.range_mut((self.unsorted - self.first) as usize..) {
             let (mut passing, mut staying) = (Packer::default(), Packer::default());
             for raw in forward.requests.raw() {

@@ -3,10 +3,13 @@
 use super::placement::Fitness;
 use kestrel_log::Membership;
 use kestrel_types::{NodeId, RoundTrip, RoundTrips};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// The orderer asks to run every 20 ms, so a gap that is longer than this is a pause.
 const PAUSE_MIN: Duration = Duration::from_millis(30);
+/// The time over which pauses are averaged.
+const WATCHED: Duration = Duration::from_secs(1);
 /// A peer that has not answered for this long is at no known distance.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
@@ -60,9 +63,8 @@ impl FallenLeaders {
 pub(super) struct Gauge {
     peers: BTreeMap<NodeId, (Duration, RoundTrips)>,
     ran_at: Option<Duration>,
-    /// Since the last reading: the time, and the sum of the pauses' squares, in microseconds.
-    watched: Duration,
-    pauses_squared: u128,
+    /// When each of the last pauses ended, and how long it was.
+    pauses: VecDeque<(Duration, Duration)>,
     rest: Rest,
 }
 
@@ -81,9 +83,8 @@ impl Gauge {
 
     pub fn runs(&mut self, now: Duration) {
         let gap = now.saturating_sub(self.ran_at.replace(now).unwrap_or(now));
-        self.watched += gap;
         if gap > PAUSE_MIN {
-            self.pauses_squared += gap.as_micros().pow(2);
+            self.pauses.push_back((now, gap));
         }
     }
 
@@ -91,11 +92,12 @@ impl Gauge {
         self.rest.begin(now);
     }
 
-    /// How it has fared since the last call, unless it hears no majority.
+    /// How it has fared of late, unless it hears no majority.
     pub fn read(&mut self, now: Duration, members: &Membership, is_level: bool) -> Option<Fitness> {
+        self.pauses.retain(|(ended, _)| now < *ended + WATCHED);
         // A message meets a pause as often as that is long, and then waits for half of it.
-        let watched_us = std::mem::take(&mut self.watched).as_micros();
-        let pause_us = std::mem::take(&mut self.pauses_squared).checked_div(2 * watched_us)?;
+        let squares: u128 = self.pauses.iter().map(|(_, gap)| gap.as_micros().pow(2)).sum();
+        let pause_us = squares / (2 * WATCHED.as_micros());
         let round_trips = self.round_trips(now);
         let to_majority = |pick: fn(&RoundTrip) -> Duration| {
             let others = members.voters.iter().filter_map(|id| round_trips.get(id)).map(pick);

@@ -1,18 +1,16 @@
 //! Moves the lead to where it serves clients best, holds it where an operator has put it, and says why.
 
-use super::{Orderer, fitness::*, placement::*};
+use super::{Orderer, fitness::*, placement::*, wait::Flaw};
 use crate::board::{Board, Pen, Placing};
 use crate::{Now, peer::*, stage::World};
 use kestrel_consensus::Status;
 use kestrel_types::{Millis, NodeId, node_wire::Lead};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-const JUDGE_EVERY: Duration = Duration::from_secs(1);
 /// A leader that costs every order this much has failed, and no hold keeps it.
 const GAIN_PAST_HOLD: Duration = Duration::from_millis(300);
-/// A leader whose forwards wait for longer may leave its gateways' links unread, and so seem far from them.
-const QUEUE_WAIT_MAX: Duration = Duration::from_millis(300);
+const UNWILLING: &str = "that one is behind, or has lost the lead of late";
 
 /// Why a leader hands over, and how long its successor is to keep the lead.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,45 +22,39 @@ pub(crate) struct Mandate {
 }
 
 /// One term that this replica leads.
-#[derive(Default)]
 pub(super) struct Tenure {
     term: u64,
     reason: String,
     held_until: Duration,
     pub placement: Placement,
-    /// The voter that it is handing over to, once that has its mandate.
-    successor: Option<NodeId>,
     is_relieved_by_operator: bool,
 }
 
 pub(super) struct Steering {
-    gauge: Gauge,
+    pub gauge: Gauge,
     pub fallen: FallenLeaders,
     facts: Pen<Placing>,
     judge_at: Duration,
+    /// The lag up to which a replica is level.
+    level: Duration,
     /// The last that it was given.
     pub mandate: Option<Mandate>,
     pub tenure: Option<Tenure>,
 }
 
 impl Steering {
-    pub fn new(board: &Board) -> Self {
+    pub fn new(board: &Board, level: Duration) -> Self {
         let (gauge, fallen, judge_at, mandate, tenure) = Default::default();
-        Self { gauge, fallen, facts: board.placing.take_pen(), judge_at, mandate, tenure }
+        Self { gauge, fallen, facts: board.placing.take_pen(), judge_at, level, mandate, tenure }
     }
 }
 
 /// What makes a leader hand over.
 pub(super) enum Cause {
-    Operator {
-        hold: Duration,
-    },
+    Operator { hold: Duration },
     Better(Better),
-    SettlesSlowly,
     Unreached,
     Stopping,
-    /// Consensus finds this by itself.
-    Behind,
 }
 
 impl Cause {
@@ -70,10 +62,8 @@ impl Cause {
         match self {
             Self::Operator { .. } => "an operator handed it the lead".into(),
             Self::Better(better) => better.describe(leader),
-            Self::SettlesSlowly => format!("it settles calls faster than replica {leader}"),
             Self::Unreached => format!("no gateway reached replica {leader}"),
             Self::Stopping => format!("replica {leader} was stopped"),
-            Self::Behind => format!("replica {leader} fell behind in executing or syncing"),
         }
     }
 }
@@ -82,6 +72,7 @@ impl Orderer {
     pub(super) fn note_round_trip(&mut self, now: Now, peer: NodeId, took: Duration) {
         let round_trip = self.steering.gauge.answered(now.elapsed, peer, took);
         self.consensus.set_round_trip(peer, round_trip);
+        self.consensus.peer_answered(now, peer);
         self.steering.facts.post(|facts| facts.round_trips.insert(peer, round_trip));
     }
 
@@ -99,26 +90,14 @@ impl Orderer {
         has_begun
     }
 
-    /// Orders come before calls, and the operator's word before both.
-    pub(super) fn make_way_for_faster(&mut self, to: NodeId, world: &mut dyn World) {
-        let may =
-            |it: &Tenure| world.elapsed() >= it.held_until && !it.placement.is_worse(to, self.id);
-        if self.steering.tenure.as_ref().is_some_and(may)
-            && self.make_way(Some(to), &Cause::SettlesSlowly, world)
-        {
-            tracing::warn!(%to, "making way for a replica that settles faster");
-        }
-    }
-
     /// Follows a try at handing over. An operator may also have chosen the leader itself.
     pub(super) fn give_mandate(&mut self, cause: &Cause, world: &mut dyn World) {
         self.follow_term(world.elapsed(), &self.consensus.status(world.now()));
         let Some(tenure) = &mut self.steering.tenure else { return };
         let hold = if let Cause::Operator { hold } = cause { Some(*hold) } else { None };
-        tenure.successor = self.consensus.successor();
         tenure.is_relieved_by_operator = hold.is_some();
         let (reason, hold) = (cause.describe(self.id), hold.unwrap_or_default());
-        if let Some(to) = tenure.successor {
+        if let Some(to) = self.consensus.successor() {
             let mandate = Mandate { term: tenure.term + 1, reason, hold };
             return world.to_peer(to, PeerMessage(Body::Mandate(mandate)));
         }
@@ -133,11 +112,7 @@ impl Orderer {
             self.steering.fallen.see(now, leader, self.consensus.was_handed_over());
         }
         if let Some(tenure) = &mut self.steering.tenure {
-            match self.consensus.successor() {
-                None => (tenure.successor, tenure.is_relieved_by_operator) = (None, false),
-                chosen if chosen != tenure.successor => self.give_mandate(&Cause::Behind, world),
-                Some(_) => {}
-            }
+            tenure.is_relieved_by_operator &= self.consensus.successor().is_some();
         }
         if now < self.steering.judge_at {
             return;
@@ -148,7 +123,12 @@ impl Orderer {
         let members = &self.consensus.committed_position().membership;
         match gauge.read(now, members, self.consensus.is_level()).zip(status.leader) {
             Some((own, leader)) if leader == self.id => self.judge(now, own, world),
-            Some((own, leader)) => world.to_peer(leader, PeerMessage(Body::Fitness(own))),
+            Some((own, leader)) => {
+                let reports = self.board.work.get().map(Body::Work).into_iter();
+                for report in reports.chain([Body::Fitness(own)]) {
+                    world.to_peer(leader, PeerMessage(report));
+                }
+            }
             None => {}
         }
         self.post_lead(now);
@@ -167,7 +147,9 @@ impl Orderer {
             let elected = || Mandate { reason: "it won an election".into(), ..Mandate::default() };
             let Mandate { reason, hold, .. } =
                 mandate.take_if(|it| it.term == term).unwrap_or_else(elected);
-            Tenure { term, reason, held_until: now.saturating_add(hold), ..Tenure::default() }
+            let placement = Placement::new(now, self.consensus.was_handed_over());
+            let held_until = now.saturating_add(hold);
+            Tenure { term, reason, held_until, placement, is_relieved_by_operator: false }
         });
         self.board.alarm("slow_leader", None);
         self.post_lead(now);
@@ -175,39 +157,65 @@ impl Orderer {
 
     fn judge(&mut self, now: Duration, own: Fitness, world: &mut dyn World) {
         let Some(tenure) = &mut self.steering.tenure else { return };
-        if self.admission.delay(now) > QUEUE_WAIT_MAX {
-            tenure.placement.freeze_gateways(now);
+        tenure.placement.round_trips = self.steering.gauge.round_trips(now);
+        tenure.placement.hear_fitness(now, self.id, own);
+        if self.consensus.fills_links() {
+            tenure.placement.links_are_full(now);
         }
-        let voters = &self.consensus.committed_position().membership.voters;
-        let (better, is_held) =
-            (tenure.placement.judge(now, (self.id, own), voters), now < tenure.held_until);
-        let stays = better.and_then(|better| {
-            let why = if is_held && better.gain < GAIN_PAST_HOLD {
-                "an operator's hand-over holds the lead here"
-            } else if better.is_willing
-                && self.make_way(Some(better.id), &Cause::Better(better), world)
-            {
-                tracing::warn!(
-                    why = better.describe(self.id),
-                    "making way for a replica that answers sooner"
-                );
-                self.steering.tenure.as_mut()?.placement.offered(better.id);
-                return None;
-            } else {
-                "that one is behind, or has lost the lead of late"
+        if let Some(work) = *self.board.work.get() {
+            tenure.placement.hear_work(now, self.id, work);
+        }
+        let committed = self.consensus.committed_position();
+        let voters = committed.membership.voters.iter();
+        let lags = BTreeMap::from_iter(voters.map(|id| (*id, self.consensus.lag_of(*id))));
+        let due = tenure.placement.judge(now, self.id, &lags);
+        tracing::trace!(waits = ?tenure.placement.waits, "judged the voters");
+        let (is_held, is_settling) = (now < tenure.held_until, committed.cursor.settling.is_some());
+
+        let mut stays = None;
+        for better in due {
+            let is_level = lags[&better.id].is_some_and(|lag| lag <= self.steering.level);
+            let why = match better.flaw {
+                Flaw::Behind if !is_level => continue,
+                Flaw::Behind => None,
+                _ if is_held && better.gain < GAIN_PAST_HOLD => {
+                    Some("an operator's hand-over holds the lead here")
+                }
+                _ if !better.is_willing => Some(UNWILLING),
+                // A new leader would cut the window short.
+                _ if is_settling => return,
+                _ => None,
             };
-            Some(format!("{}; but {why}", better.describe(self.id)))
-        });
+            if why.is_none() && self.offer(now, better, world) {
+                return self.board.alarm("slow_leader", None);
+            }
+            let why = why.unwrap_or(UNWILLING);
+            stays.get_or_insert_with(|| format!("{}; but {why}", better.describe(self.id)));
+        }
         self.board.alarm("slow_leader", stays);
+    }
+
+    /// Says whether the hand-over began.
+    fn offer(&mut self, now: Duration, better: Better, world: &mut dyn World) -> bool {
+        let has_begun = self.make_way(Some(better.id), &Cause::Better(better), world);
+        if let Some(tenure) = self.steering.tenure.as_mut().filter(|_| has_begun) {
+            let why = better.describe(self.id);
+            tracing::warn!(why, "making way for a replica that answers sooner");
+            tenure.placement.offered(now, better.id);
+        }
+        has_begun
     }
 
     fn post_lead(&self, now: Duration) {
         let lead = self.steering.tenure.as_ref().map(|tenure| {
-            let (left, delays) = (tenure.held_until.saturating_sub(now), &tenure.placement.delays);
+            let (left, waits) = (tenure.held_until.saturating_sub(now), &tenure.placement.waits);
             Lead {
                 reason: tenure.reason.clone(),
                 held_for: (!left.is_zero()).then_some(Millis(left.as_millis() as u64)),
-                delays_us: delays.iter().map(|(id, it)| (*id, it.as_micros() as u64)).collect(),
+                delays_us: waits
+                    .iter()
+                    .map(|(id, it)| (*id, it.total().as_micros() as u64))
+                    .collect(),
             }
         });
         self.steering.facts.post(|facts| facts.lead = lead);

@@ -1,6 +1,8 @@
 //! Where each fast block's time goes, from its close to its last piece, and a line for a slow one.
 
-use crate::board::Board;
+use super::effort::Effort;
+use crate::board::{Board, Pen};
+use crate::orderer::Work;
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber, node_wire::SLOW_BLOCK_MS};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -65,6 +67,8 @@ pub(super) struct Journeys {
     ordered: BTreeMap<BlockNumber, Ordered>,
     /// Of the block whose last piece comes next.
     pub executed: Executed,
+    effort: Effort,
+    work: Pen<Option<Work>>,
     quiet_until: Duration,
     /// Slow blocks since the last line.
     unsaid: u64,
@@ -72,8 +76,9 @@ pub(super) struct Journeys {
 
 impl Journeys {
     pub fn new(board: &Board) -> Self {
-        let (ordered, executed, quiet_until, unsaid) = Default::default();
-        Self { board: board.clone(), ordered, executed, quiet_until, unsaid }
+        let (ordered, executed, effort, quiet_until, unsaid) = Default::default();
+        let work = board.work.take_pen();
+        Self { board: board.clone(), ordered, executed, effort, work, quiet_until, unsaid }
     }
 
     pub fn ordered(&mut self, block: BlockNumber, ordered: Ordered) {
@@ -82,6 +87,7 @@ impl Journeys {
 
     /// The block's last piece has left.
     pub fn finish(&mut self, block: BlockNumber, now: Duration) {
+        self.work.post(|work| *work = self.effort.add(self.executed));
         let board = &self.board;
         let Some(Ordered { late, logged_at, committed_at }) = self.ordered.remove(&block) else {
             return;

@@ -3,7 +3,7 @@
 
 use crate::{Config, board::Board, monitor::ToMonitor, stage::*};
 use kestrel_types::{node_wire::*, *};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 pub(super) struct Voucher {
     id: NodeId,
@@ -15,8 +15,8 @@ pub(super) struct Voucher {
     /// For gateways that lag. They outlast a break in the feed, after which they still hold.
     digests: BTreeMap<BlockId, (BlockDigest, PartDigests)>,
     digests_max: usize,
-    /// Those that no gateway may have yet, since replicas of an earlier release decide.
-    withheld: VecDeque<(BlockId, BlockDigest, PartDigests)>,
+    /// Those that no gateway may have yet, since replicas of an earlier release have yet to confirm them.
+    withheld: BTreeMap<BlockId, (BlockDigest, PartDigests)>,
     /// With whether each wants the parts too.
     links: BTreeMap<LinkId, bool>,
 }
@@ -38,14 +38,16 @@ impl Voucher {
         let Some((digest, parts)) = self.digester.add(chunk).zip(self.parts.add(chunk)) else {
             return;
         };
-        self.withheld.push_back((chunk.block, digest, parts));
+        self.withheld.insert(chunk.block, (digest, parts));
         if self.withheld.len() > self.digests_max {
-            self.withheld.pop_front();
+            self.withheld.pop_first();
         }
-        if !self.board.judging.get().withholds_vouches {
-            while let Some((block, digest, parts)) = self.withheld.pop_front() {
-                self.vouch(block, digest, parts, world);
-            }
+        let judging = self.board.judging.get();
+        let may_vouch = |block| !judging.withholds_vouches || judging.confirmed.contains(&block);
+        for (block, (digest, parts)) in
+            Vec::from_iter(self.withheld.extract_if(.., |it, _| may_vouch(*it)))
+        {
+            self.vouch(block, digest, parts, world);
         }
         self.since_boundary = self.since_boundary.then(digest);
         if let (Some(boundary), Lane::Slow) = (chunk.block.number.boundary(), chunk.block.lane) {
@@ -104,18 +106,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn withheld_vouches_are_given_once_the_replica_counts_again() {
+    fn withheld_vouches_are_given_once_they_are_confirmed_or_the_replica_counts_again() {
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let config = Config::new(kestrel_consensus::Config::new(NodeId(1), 0, vec![], genesis));
         let (board, mut id) = (Board::default(), BlockId::FIRST);
         let (mut voucher, pen) = (Voucher::new(&config, &board), board.judging.take_pen());
-        let given = [false, true, true, false].map(|withholds| {
-            pen.post(|it| it.withholds_vouches = withholds);
+        let steps = [(false, false), (true, false), (true, false), (true, true), (true, false)];
+        let given = steps.into_iter().chain([(false, false)]).map(|(withholds, confirms)| {
+            pen.post(|it| {
+                it.withholds_vouches = withholds;
+                it.confirmed.extend(confirms.then_some(BlockId::FIRST..id));
+            });
             let close = Some(BlockHead { id, ..BlockHead::default() });
             voucher.add(&Chunk { block: id, close, ..Chunk::default() }, &mut Idle);
             id = id.next();
             voucher.digests.len()
         });
-        assert_eq!(given, [1, 1, 1, 4]);
+        assert_eq!(Vec::from_iter(given), [1, 1, 1, 3, 3, 6]);
     }
 }

@@ -31,8 +31,8 @@ pub(crate) enum ToCopier {
     Fetch(Wish),
     /// What a peer has now.
     Offer(NodeId, Blocks),
-    /// A peer of an earlier release does not tell the file's size.
-    Answer(Ticket, PartPiece, Option<u64>),
+    /// With the size of the whole file.
+    Answer(Ticket, PartPiece, u64),
     /// The recorder is done with a file.
     Taken { block: BlockId, was_wrong: bool },
 }
@@ -88,13 +88,7 @@ impl Copier {
         }
     }
 
-    fn receive(
-        &mut self,
-        ticket: Ticket,
-        piece: PartPiece,
-        size: Option<u64>,
-        world: &mut dyn World,
-    ) {
+    fn receive(&mut self, ticket: Ticket, piece: PartPiece, size: u64, world: &mut dyn World) {
         let (now, mut flows) = (world.elapsed(), self.flows.iter_mut());
         let place = |flow: &Flow| flow.questions.iter().position(|it| it.ticket == ticket);
         let Some((at, &source, flow)) = flows.find_map(|(id, flow)| Some((place(flow)?, id, flow)))

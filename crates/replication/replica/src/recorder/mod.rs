@@ -10,6 +10,7 @@ mod due_file;
 mod meter;
 mod noter;
 mod reader;
+mod trail_writer;
 
 pub(crate) use charter::{Charter, ToCharter};
 pub(crate) use copier::{Copier, ToCopier};
@@ -17,6 +18,7 @@ pub use due_file::DUE_FILE;
 pub(crate) use due_file::DueFile;
 pub(crate) use noter::{Noter, Sifter, ToNoter, ToSifter};
 pub(crate) use reader::{PEERS_READER, READERS, RecordsReader, ToRecordsReader};
+pub(crate) use trail_writer::{ToTrailWriter, TrailWriter};
 
 use crate::{
     Config, RecordsConfig, Result,
@@ -28,7 +30,7 @@ use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::Reply;
 use kestrel_disk::Disk;
-use kestrel_records::{Chart, Holdings, Recent, Records, Register, Source, Stock};
+use kestrel_records::{Chart, Holdings, Recent, Records, Register, Source, Stock, Trail};
 use kestrel_types::{BlockId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -78,6 +80,7 @@ pub(crate) struct Recorder {
     due_file: DueFile,
     meter: meter::Meter,
     has_charter: bool,
+    has_trail: bool,
     /// Why the store is away, and when to try it again.
     failure: Option<(String, Duration)>,
     reported: Option<(Report, Duration)>,
@@ -122,6 +125,7 @@ pub(crate) fn stages(
         due_file,
         meter: meter::Meter::new(board),
         has_charter: config.keeps_candles,
+        has_trail: config.order_records.is_some(),
         failure: None,
         reported: None,
     };
@@ -135,6 +139,11 @@ pub(crate) fn stages(
         let sources = (disk.clone(), archive.clone(), records.clone());
         BaseShipper::new((config, settings.lineage.clone()), backup, board, sources, log).into()
     });
+    let trail_writer = config.order_records.clone().map(|place| {
+        let mut trail = Trail::new(place, settings.lineage.clone(), archive.clone(), disk.clone());
+        trail.rest = config.rest.clone();
+        TrailWriter::new(trail, board).into()
+    });
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
     let noter = config.notes_recent.then(|| noter::stages(Recent::new(records.clone())));
@@ -143,6 +152,7 @@ pub(crate) fn stages(
         .chain([recorder.into(), copier.into()])
         .chain(mover)
         .chain(charter)
+        .chain(trail_writer)
         .chain(shipper)
         .chain(noter.into_iter().flatten())
         .collect()
@@ -207,6 +217,9 @@ impl Logic for Recorder {
             }) => {
                 if self.has_charter && confirmed != self.source.confirmed {
                     world.send(ToCharter::Confirmed(confirmed.clone()));
+                }
+                if self.has_trail && confirmed != self.source.confirmed {
+                    world.send(ToTrailWriter(confirmed.clone()));
                 }
                 self.source.doubtful_before = doubtful_before;
                 self.source.has_all_on_offer = has_all_on_offer;

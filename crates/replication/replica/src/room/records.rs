@@ -96,7 +96,9 @@ impl Rationing {
 
         let cure = match hold.is_away {
             true => "mend the records' store, or add space",
-            false => "add space, or restart it with --cold-records, which acts under rules 4",
+            false => {
+                "add space, or restart it with --cold-records, and with --cold-is-durable if that is a shared folder"
+            }
         };
         let filling = lasts.filter(|it| !is_full && *it < WARNING).map(|lasts| {
             format!("its records have room for {} at their present rate; {cure}", span_text(lasts))

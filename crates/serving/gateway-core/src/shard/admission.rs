@@ -9,7 +9,8 @@
 //! gets no quiet client refused.
 //!
 //! Windows have a floor, so that light traffic rides out longer stalls. In a *flood* the floors of all
-//! threads would add up to seconds of queue, so they follow the best throughput of that flood.
+//! threads would add up to seconds of queue, so they follow the best throughput of that flood. A flood
+//! is far more than the venue does, or whatever keeps a queue before a leader that goes on answering.
 
 use crate::Settings;
 use kestrel_types::BLOCK_MS;
@@ -36,6 +37,8 @@ const WAY_MAX: Duration = Duration::from_millis(200);
 /// In a flood, each of so many tenths has brought half as much again as the venue's best.
 const FLOOD_TENTHS: usize = 3;
 const FLOOD_FLOOR_DIVISOR: u64 = 10;
+/// A lag of this much that outlasts as much time is a queue, unless nothing is answered.
+const QUEUE: Duration = Duration::from_millis(400);
 
 /// What is waiting.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +75,8 @@ pub(super) struct Admission {
     grace_window: u64,
     /// Whether the last leader was overloaded when it was last heard.
     was_overloaded: bool,
+    /// Since when the leader's lag has been [`QUEUE`] or more.
+    lags_since: Option<Duration>,
     ticked_at: Option<Duration>,
     woke_at: Option<Duration>,
 }
@@ -106,6 +111,11 @@ impl Admission {
     /// Takes the lag that the leader has reported until now.
     pub fn leader_lagged(&mut self, settings: &Settings, now: Duration, lag: Duration) {
         self.was_overloaded = self.is_refusing(now) && lag >= settings.healthy_age;
+    }
+
+    /// Takes the lag that it reports from now on.
+    pub fn leader_lags(&mut self, now: Duration, lag: Duration) {
+        self.lags_since = (lag >= QUEUE).then(|| self.lags_since.unwrap_or(now));
     }
 
     pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
@@ -158,7 +168,10 @@ impl Admission {
             let much = (self.pace() * 3 / 2).max(settings.window_ops_min) / 10;
             let earlier = if now < self.flood_end { self.flood_fifth } else { 0 };
             self.flood_fifth = earlier.max(self.best_fifth);
-            if self.offered[1..].iter().all(|ops| *ops > much) {
+            let is_far_too_much = self.offered[1..].iter().all(|ops| *ops > much);
+            let is_queued =
+                self.finished[1] > 0 && self.lags_since.is_some_and(|at| now >= at + QUEUE);
+            if is_far_too_much || is_queued {
                 self.flood_end = now + STRAIN;
             }
         }

@@ -76,8 +76,6 @@ pub(super) struct Proving {
 #[derive(Debug)]
 pub(super) struct Connection {
     pub phase: Phase,
-    /// The version that its logon asked for.
-    pub protocol: u16,
     /// Set for the gateway's own process, which checks its users' rights to read by itself.
     pub trusted: bool,
     /// The last block that its client has heard of. Its cursors may be that far on.
@@ -96,6 +94,8 @@ pub(super) struct Connection {
     pub is_single: bool,
     /// Whether its session had a lease at its logon, or it has asked for one since.
     pub has_lease: bool,
+    /// The request that had last renewed that lease at its logon, as far as is known.
+    pub renewed_by: u64,
     /// Its unanswered requests, by rising number.
     pub pending: VecDeque<(u64, Ticket)>,
     /// Set from its welcome until its first requests are over.
@@ -103,6 +103,7 @@ pub(super) struct Connection {
     /// Where the answers to pending requests lie, if its stream has not come that far yet.
     pub deferred: Vec<NotRun>,
     pub overtaken: Overtaken,
+    pub withheld: super::withheld::Withheld,
     pub streams: SmallVec<[Stream; 1]>,
     pub has_subscribed: bool,
     pub questions: usize,
@@ -121,7 +122,6 @@ impl Connection {
     pub fn new(phase: Phase) -> Self {
         Self {
             phase,
-            protocol: CLIENT_PROTOCOL_NEWEST,
             trusted: false,
             seen: BlockId::default(),
             is_unchecked: false,
@@ -132,10 +132,12 @@ impl Connection {
             usage: None,
             is_single: false,
             has_lease: false,
+            renewed_by: 0,
             pending: VecDeque::new(),
             brought: None,
             deferred: Vec::new(),
             overtaken: Overtaken::default(),
+            withheld: <_>::default(),
             streams: SmallVec::new(),
             has_subscribed: false,
             questions: 0,
@@ -147,6 +149,11 @@ impl Connection {
             listed: None,
             is_put_off: false,
         }
+    }
+
+    /// Whether it [watches a key](super::Shard::connect_as) for the gateway's own process.
+    pub fn is_watch(&self) -> bool {
+        self.owning.as_ref().is_some_and(|it| it.may_read_any)
     }
 
     pub fn caller(&self) -> Option<Caller> {
@@ -177,23 +184,13 @@ impl Connection {
         self.pending.remove(self.find(account, id)?).map(|(_, ticket)| ticket)
     }
 
-    /// Lets `write` add frames, and puts them into the client's version of the protocol.
-    fn write(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.output.len();
-        write(&mut self.output);
-        if self.protocol < CLIENT_PROTOCOL_NEWEST {
-            let caller = self.caller();
-            super::older::rewrite(&mut self.output, start, caller);
-        }
-    }
-
-    /// The same for frames that belong to a block, which go after its marker.
+    /// Lets `write` add frames that belong to a block, which go after its marker.
     fn write_in(&mut self, head: BlockHead, write: impl FnOnce(&mut Vec<u8>)) {
         if self.marker.replace(head.id) != Some(head.id) {
             frame::put(&FromGateway::Block(head), &mut self.output);
         }
         self.seen = self.seen.max(head.id);
-        self.write(write);
+        write(&mut self.output);
     }
 
     pub fn unwritten(&self) -> &[u8] {
@@ -239,14 +236,14 @@ impl Connections {
 
     pub fn send(&mut self, conn: ConnId, message: &FromGateway) {
         if let Some(connection) = self.writable(conn, Urgency::High) {
-            connection.write(|out| frame::put(message, out));
+            frame::put(message, &mut connection.output);
         }
     }
 
     /// Sends the refusal of an overload's excess.
     pub fn send_thriftily(&mut self, now: Duration, conn: ConnId, message: &FromGateway) {
         let connection = &mut self.all[conn];
-        connection.write(|out| frame::put(message, out));
+        frame::put(message, &mut connection.output);
         if connection.listed.is_some() || connection.is_put_off {
         } else if connection.trusted || self.prompt_refusals < PROMPT_REFUSALS_MAX {
             self.prompt_refusals += 1;

@@ -32,9 +32,10 @@ impl Shard {
             return;
         };
         let Some(caller) = connection.caller().filter(|_| connection.has_lease) else { return };
-        let seq = connection.last_seq;
+        // It may end before it has resent a renewal, which the venue must not take for a later connection's.
+        let seq = connection.last_seq.max(connection.renewed_by);
         // A client that only probes a gateway logs on in its session too.
-        if seq > 0 {
+        if connection.last_seq > 0 {
             self.send_stand_in(Farewell { caller, seq, tries: 0, repeats: 0, is_too_low: false });
         }
     }

@@ -1,9 +1,10 @@
 //! A shard's admitted requests whose fate the log has not shown yet, in order of admission.
 //!
 //! They are forwarded in that order, the first time and after every change of leader, which keeps
-//! each session's requests in order.
+//! each session's requests in order. A [parked](super::parked) one joins that order later.
 
 use super::ConnId;
+use super::parked::{Parked, is_parked};
 use kestrel_types::{Request, codec::*};
 use smallvec::SmallVec;
 use std::{collections::VecDeque, time::Duration};
@@ -11,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 /// A forward ends with the request that takes it past this size.
 const FORWARD_BYTES: usize = 256 << 10;
 
-/// Names a request for as long as the shard lives.
+/// Names a request for as long as the shard lives, or while it is parked.
 pub(super) type Ticket = u64;
 
 #[derive(Debug)]
@@ -41,6 +42,7 @@ pub(super) struct InFlight {
     /// The loads of connections that have ended, which the leader may still have: since when, their
     /// operations, and whether they are urgent.
     abandoned: VecDeque<(Duration, u32, bool)>,
+    pub parked: Parked,
     ops: u64,
     urgent_ops: u64,
     bytes: usize,
@@ -53,7 +55,7 @@ impl InFlight {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.flights.len() * size_of::<Flight>()
+        self.bytes + (self.flights.len() + self.parked.flights.len()) * size_of::<Flight>()
     }
 
     pub fn oldest(&self) -> Option<&Flight> {
@@ -76,7 +78,7 @@ impl InFlight {
     }
 
     pub fn is_load(&self, ticket: Ticket) -> bool {
-        ticket >= self.loads_from
+        ticket >= self.loads_from && !is_parked(ticket)
     }
 
     fn load(&mut self, ops: u32, urgent: bool) {
@@ -92,11 +94,10 @@ impl InFlight {
     }
 
     pub fn get(&self, ticket: Ticket) -> Option<&Flight> {
+        if is_parked(ticket) {
+            return self.parked.flights.get(&ticket);
+        }
         self.flights.get(ticket.checked_sub(self.first)? as usize)?.as_ref()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (Ticket, &Flight)> {
-        (self.first..).zip(&self.flights).filter_map(|(ticket, it)| Some((ticket, it.as_ref()?)))
     }
 
     pub fn admit(&mut self, flight: Flight) -> Ticket {
@@ -106,8 +107,16 @@ impl InFlight {
         self.first + self.flights.len() as u64 - 1
     }
 
+    pub fn park(&mut self, flight: Flight) -> Ticket {
+        self.bytes += flight.bytes.len();
+        self.parked.add(flight)
+    }
+
     /// Removes a request, unless it is gone already.
     pub fn release(&mut self, ticket: Ticket) -> Option<Flight> {
+        if is_parked(ticket) {
+            return self.parked.flights.remove(&ticket).inspect(|it| self.bytes -= it.bytes.len());
+        }
         let flight = self.flights.get_mut(ticket.checked_sub(self.first)? as usize)?.take()?;
         if self.is_load(ticket) {
             self.unload(flight.ops, flight.urgent);

@@ -34,9 +34,9 @@ impl Shard {
             return Err(Goodbye::Version(CLIENT_PROTOCOL_NEWEST));
         }
         match decode(body).map_err(malformed)? {
-            ToGateway::Logon { version, seen, credentials, seen_at } => {
+            ToGateway::Logon { seen, credentials, seen_at, .. } => {
                 let connection = &mut self.connections.all[conn];
-                (connection.protocol, connection.seen) = (version, seen);
+                connection.seen = seen;
                 connection.knew_no_block = seen == Default::default();
                 self.check_history(conn)?;
                 seen_at.map_or(Ok(()), |time| self.check_seen(conn, Dated(seen, time)))?;
@@ -72,7 +72,7 @@ impl Shard {
             ToGateway::Logon { .. } | ToGateway::History(_) => return Err(Goodbye::OutOfTurn),
             ToGateway::Request { seq, resend, ops, .. } => {
                 let (_, body) = decode_prefix::<(u32, u64, bool)>(body).map_err(malformed)?;
-                return self.request_or_park(conn, Incoming { seq, resend, ops: &ops, body });
+                return self.request(conn, Incoming { seq, resend, ops: &ops, body });
             }
             read @ (ToGateway::Query { .. }
             | ToGateway::Subscribe { .. }
@@ -81,6 +81,7 @@ impl Shard {
                     self.serve_read(conn, read);
                 }
             }
+            ToGateway::Watch { watch, on } => self.set_watch(conn, watch, on),
             ToGateway::WatchBlocks(true) => _ = self.block_watchers.insert(conn),
             ToGateway::WatchBlocks(false) => _ = self.block_watchers.remove(&conn),
             ToGateway::Control { id, node, control } => {

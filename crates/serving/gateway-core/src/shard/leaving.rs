@@ -22,7 +22,7 @@ pub(super) struct Leaving {
 }
 
 impl Shard {
-    /// Starts to end every connection. The owner should bring no new ones.
+    /// Starts to end every connection but those from within the process. The owner should bring no new ones.
     pub fn leave(&mut self) {
         let per_turn = self.connections.all.len().div_ceil(TURNS_MAX).max(PER_TURN_MIN);
         self.leaving = Some(Leaving { per_turn, last_turn: (self.closed.number, self.now) });
@@ -40,8 +40,11 @@ impl Shard {
         }
         *last_turn = (self.closed.number, self.now);
         let per_turn = *per_turn;
-        let open = self.connections.all.keys().filter(|conn| !self.is_closing(*conn));
-        let chosen: Vec<ConnId> = open.take(per_turn).collect();
+        let open = self.connections.all.iter().filter(|(conn, it)| {
+            let is_local = (it.trusted || it.is_watch()) && !self.stand_ins.contains_key(conn);
+            !is_local && !self.is_closing(*conn)
+        });
+        let chosen: Vec<ConnId> = open.map(|(conn, _)| conn).take(per_turn).collect();
         chosen.into_iter().for_each(|conn| self.shut(conn, Goodbye::Stopping));
     }
 }

@@ -35,12 +35,29 @@ impl Shard {
     /// Takes a connection from within the process, for a key whose secret the caller has seen. It is
     /// welcomed if the key is live, and ends when the key is revoked.
     pub fn connect_as(&mut self, now: Duration, account: AccountId, key: [u8; 32]) -> ConnId {
-        let conn = self.open_connection(Phase::Guest);
-        self.greeted.push_back((now, conn));
+        let conn = self.connect_proved(now, (account, key), SessionId(0), Updates::AnswersOnly);
         self.connections.all[conn].owning.get_or_insert_default().may_read_any = true;
-        let (session, signature, updates) = (SessionId(0), [[0; 32]; 2], Updates::AnswersOnly);
+        conn
+    }
+
+    /// Takes a connection whose client has proved its key in another protocol. From its welcome on, it is
+    /// like any native client's.
+    pub fn connect_proved(
+        &mut self,
+        now: Duration,
+        (account, key): (AccountId, [u8; 32]),
+        session: SessionId,
+        updates: Updates,
+    ) -> ConnId {
+        let (conn, signature) = (self.open_connection(Phase::Guest), [[0; 32]; 2]);
+        self.greeted.push_back((now, conn));
         self.look_up_key(conn, Credentials { account, key, session, signature, updates });
         conn
+    }
+
+    /// The next of those that has ended. [`Shard::next_dirty`] names it too, but perhaps after others.
+    pub fn next_ended_watch(&mut self) -> Option<ConnId> {
+        self.ended_watches.pop_first()
     }
 
     fn look_up_key(&mut self, conn: ConnId, credentials: Credentials) {
@@ -54,8 +71,13 @@ impl Shard {
 
     /// Takes what a logon's look-up says of the session and its customer, and leaves what it says of the key.
     pub(super) fn note_logon(&mut self, conn: ConnId, reply: Reply) -> Reply {
-        let Reply::Logon { key, has_lease, customer } = reply else { return reply };
-        self.connections.all[conn].has_lease = has_lease;
+        let (key, lease, customer) = match reply {
+            Reply::Logon { key, has_lease, customer } => (key, has_lease.then_some(0), customer),
+            Reply::LeasedLogon { key, renewed_by, customer } => (key, Some(renewed_by), customer),
+            other => return other,
+        };
+        let connection = &mut self.connections.all[conn];
+        (connection.has_lease, connection.renewed_by) = (lease.is_some(), lease.unwrap_or(0));
         self.note_customer(key.account, customer);
         Reply::Key(key)
     }
@@ -90,6 +112,11 @@ impl Shard {
             self.start_at(conn, Stream::Account(account), cursor.0, cursor < key.last_update);
         }
         Ok(())
+    }
+
+    /// Whether a connection has yet to send its logon.
+    pub fn awaits_logon(&self, conn: ConnId) -> bool {
+        self.connections.all.get(conn).is_some_and(|it| matches!(it.phase, Phase::Greeted(_)))
     }
 
     pub(super) fn expire_logons(&mut self) {

@@ -10,7 +10,6 @@ mod inbound;
 mod leaving;
 mod logon;
 mod lookups;
-mod older;
 mod overtaken;
 mod owning;
 mod pages;
@@ -27,7 +26,9 @@ mod streams;
 mod sweeps;
 mod wants;
 mod watchdog;
+mod watches;
 mod welcomes;
+mod withheld;
 
 pub use connection::{ConnId, Urgency};
 
@@ -61,11 +62,11 @@ pub struct Shard {
     /// Connections that did not take all their output.
     backlogged: BTreeSet<ConnId>,
     block_watchers: BTreeSet<ConnId>,
+    ended_watches: BTreeSet<ConnId>,
     route: Route,
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
     senders: senders::Senders,
-    parked: parked::Parked,
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
     admission: admission::Admission,
@@ -82,6 +83,7 @@ pub struct Shard {
     watchdog: watchdog::Watchdog,
     streams: streams::Streams,
     wants: wants::Wants,
+    watches: watches::Watches,
     staged: publish::Staged,
     recent: recent::Recent,
     reads: reads::Reads,
@@ -139,6 +141,7 @@ impl Shard {
     pub fn disconnect(&mut self, conn: ConnId) {
         self.say_farewell(conn);
         self.detach(conn);
+        self.ended_watches.remove(&conn);
         if self.connections.all.remove(conn).is_some() {
             self.stats.counters.connections_closed += 1;
         }
@@ -163,6 +166,9 @@ impl Shard {
             ToShard::Reply { token, result } if self.sweeps.awaits(token) => self.swept(*result),
             ToShard::Reply { token, result } if self.checks.awaits(token) => {
                 self.time_found(token, *result)
+            }
+            ToShard::Reply { token, result } if self.watches.awaits(token) => {
+                self.census_found(*result)
             }
             ToShard::Reply { token, result } => self.replied(token, *result),
             ToShard::Controlled { token, result } => {
@@ -202,6 +208,7 @@ impl Shard {
         self.sweep();
         self.send_reads();
         self.send_pages();
+        self.tend_watches();
         std::mem::take(&mut self.to_uplink)
     }
 
@@ -267,15 +274,16 @@ impl Shard {
         self.forget_single(conn);
         let Some(connection) = self.connections.all.get_mut(conn) else { return };
         self.senders.leave(connection);
+        self.ended_watches.extend(connection.is_watch().then_some(conn));
         connection.phase = Phase::Closing;
         connection.overtaken.clear(&mut self.overtaken_bytes);
         connection
             .pending
             .drain(..)
             .for_each(|(_, ticket)| self.in_flight.abandon(ticket, self.now));
-        self.parked.forget(conn);
         connection.streams.drain(..).for_each(|stream| self.streams.leave(stream, conn));
         self.block_watchers.remove(&conn);
+        self.watches.forget(conn);
         self.backlogged.remove(&conn);
     }
 }

@@ -1,103 +1,87 @@
-//! Resends for which an overloaded venue has no room.
+//! Requests in flight that wait for room before they are forwarded.
 //!
 //! A resend may have run, so it cannot be refused. But its client alone says that it is one, so it
-//! cannot pass the window either. It waits here, and its connection's later requests wait behind it.
+//! cannot pass the window either. It is parked, and so are its connection's later requests. In every
+//! other respect they are in flight: they are screened on arrival, refused or put in doubt in an
+//! outage, and answered whenever the log shows their fate.
 
-use super::{ConnId, Shard, requests::Incoming};
-use kestrel_types::{client_wire::Goodbye, *};
+use super::in_flight::{Flight, Ticket};
+use super::{ConnId, Shard};
 use std::collections::{BTreeMap, VecDeque};
 
-#[derive(Debug)]
-struct Waiting {
-    seq: u64,
-    resend: bool,
-    urgent: bool,
-    weight: u32,
-    body: Box<[u8]>,
-}
+/// Lower tickets are places in the order of forwarding.
+const FIRST_TICKET: Ticket = 1 << 63;
 
-impl Waiting {
-    fn bytes(&self) -> usize {
-        size_of::<Self>() + self.body.len()
-    }
+pub(super) fn is_parked(ticket: Ticket) -> bool {
+    ticket >= FIRST_TICKET
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Parked {
-    /// Each connection's, with their bytes.
-    lines: BTreeMap<ConnId, (VecDeque<Waiting>, usize)>,
+    pub flights: BTreeMap<Ticket, Flight>,
+    issued: u64,
+    /// Each connection's, in order. They may name flights that are gone.
+    lines: BTreeMap<ConnId, VecDeque<Ticket>>,
+    /// The connections that have a line.
     turns: VecDeque<ConnId>,
-    pub bytes: usize,
 }
 
 impl Parked {
-    pub fn has(&self, conn: ConnId) -> bool {
-        self.lines.contains_key(&conn)
+    pub fn add(&mut self, flight: Flight) -> Ticket {
+        let (conn, ticket) = (flight.conn, FIRST_TICKET + self.issued);
+        self.issued += 1;
+        self.flights.insert(ticket, flight);
+        let line = self.lines.entry(conn).or_insert_with(|| {
+            self.turns.push_back(conn);
+            VecDeque::new()
+        });
+        line.push_back(ticket);
+        ticket
     }
 
-    pub fn forget(&mut self, conn: ConnId) {
-        self.bytes -= self.lines.remove(&conn).map_or(0, |(_, bytes)| bytes);
-    }
-
-    fn pop(&mut self, conn: ConnId) -> Option<Waiting> {
-        let (line, bytes) = self.lines.get_mut(&conn)?;
-        let first = line.pop_front()?;
-        *bytes -= first.bytes();
-        self.bytes -= first.bytes();
-        if line.is_empty() {
-            self.forget(conn);
-        }
-        Some(first)
+    /// The first of a connection's.
+    pub fn first(&mut self, conn: ConnId) -> Option<(Ticket, &Flight)> {
+        let line = self.lines.get_mut(&conn)?;
+        while line.pop_front_if(|ticket| !self.flights.contains_key(ticket)).is_some() {}
+        line.front().map(|ticket| (*ticket, &self.flights[ticket]))
     }
 }
 
 impl Shard {
-    /// Takes a native client's request.
-    pub(super) fn request_or_park(&mut self, conn: ConnId, it: Incoming) -> Result<(), Goodbye> {
-        let must_wait = self.parked.has(conn)
-            || it.resend && !self.has_room_for_resend(conn, it.is_urgent(), it.weight());
-        if !must_wait {
-            return self.request(conn, it);
-        }
-        let (urgent, weight, Incoming { seq, resend, body, .. }) =
-            (it.is_urgent(), it.weight(), it);
-        let waiting = Waiting { seq, resend, urgent, weight, body: body.into() };
-        let (line, bytes) = self.parked.lines.entry(conn).or_default();
-        self.parked.turns.extend(line.is_empty().then_some(conn));
-        *bytes += waiting.bytes();
-        self.parked.bytes += waiting.bytes();
-        line.push_back(waiting);
-        let own_bytes = *bytes + self.senders.join(&mut self.connections.all[conn]).bytes;
-        if self.lacks_bytes_for(own_bytes) { Err(Goodbye::Overloaded) } else { Ok(()) }
-    }
-
-    fn has_room_for_resend(&mut self, conn: ConnId, urgent: bool, weight: u32) -> bool {
+    /// Whether a request that cannot be refused may be forwarded now.
+    pub(super) fn has_room_to_forward(&mut self, conn: ConnId, urgent: bool, ops: u32) -> bool {
         let connection = &mut self.connections.all[conn];
-        let own_ops = self.senders.join(connection).ops + u64::from(weight);
-        connection.caller().is_none_or(|it| it.role == Role::Reader)
-            || connection.brought.is_some_and(|it| it.covers(weight, self.now))
+        let own_ops = self.senders.join(connection).ops + u64::from(ops);
+        connection.brought.is_some_and(|it| it.covers(ops, self.now))
             || self.has_room(urgent, own_ops)
     }
 
-    /// Admits what there is room for. Connections take turns, with one request each.
+    /// Lets go what there is room for. Connections take turns, with one request each.
     pub(super) fn admit_parked(&mut self) {
         let mut stuck = VecDeque::new();
-        while let Some(conn) = self.parked.turns.pop_front() {
-            let first = self.parked.lines.get(&conn).and_then(|(line, _)| line.front());
-            let Some(&Waiting { resend, urgent, weight, .. }) = first else { continue };
-            if resend && !self.has_room_for_resend(conn, urgent, weight) {
+        while let Some(conn) = self.in_flight.parked.turns.pop_front() {
+            let Some((ticket, &Flight { urgent, ops, .. })) = self.in_flight.parked.first(conn)
+            else {
+                self.in_flight.parked.lines.remove(&conn);
+                continue;
+            };
+            if self.has_room_to_forward(conn, urgent, ops) {
+                self.unpark(ticket);
+                self.in_flight.parked.turns.push_back(conn);
+            } else {
                 stuck.push_back(conn);
-            } else if let Some(Waiting { seq, body, .. }) = self.parked.pop(conn) {
-                let (_, ops): (Option<Millis>, Vec<Op>) =
-                    codec::decode(&body).expect("it has been decoded before");
-                if let Err(why) =
-                    self.request(conn, Incoming { seq, resend, ops: &ops, body: &body })
-                {
-                    self.shut(conn, why);
-                }
-                self.parked.turns.extend(self.parked.has(conn).then_some(conn));
             }
         }
-        self.parked.turns = stuck;
+        self.in_flight.parked.turns = stuck;
+    }
+
+    fn unpark(&mut self, ticket: Ticket) {
+        let flight = self.release(ticket).expect("it is first in its line");
+        let (conn, seq) = (flight.conn, flight.seq);
+        // Its wait here says nothing of the venue's queue.
+        let forwarded = self.take_on(Flight { admitted: self.now, ..flight }, false);
+        let pending = &mut self.connections.all[conn].pending;
+        let at = pending.binary_search(&(seq, ticket)).expect("a request in flight is pending");
+        pending[at].1 = forwarded;
     }
 }

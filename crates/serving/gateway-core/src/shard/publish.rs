@@ -4,11 +4,15 @@
 //! have waited longest are written first, and a long fan-out delays those with time to spare.
 
 use super::{
-    ConnId, Shard, Urgency, Write, connection::Phase, in_flight::Ticket, reads::Purpose, recent::*,
+    ConnId, Shard, Urgency, Write,
+    connection::{Caller, Phase},
+    in_flight::Ticket,
+    reads::Purpose,
+    recent::*,
     streams::*,
 };
 use kestrel_types::{client_wire::*, codec::*, *};
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 /// The positions of some variants of [`FromGateway`].
 pub(super) const ITEM_TAG: u8 = 4;
@@ -30,6 +34,9 @@ struct Batch {
     ends: Vec<usize>,
     /// The numbers of the updates that answer requests.
     answers: Vec<(u64, RequestId)>,
+    joiner: Joiner,
+    /// By their numbers, those of them that had held orders, joined with their turns and encoded.
+    whole: BTreeMap<u64, (RequestId, Vec<u8>)>,
     /// The numbers of the updates that revoke keys.
     revocations: Vec<(u64, KeyId)>,
     /// Whether it tells of anything but calls' receipts and the money that they move.
@@ -46,8 +53,37 @@ impl Batch {
         end_of(from - 1)..end_of(to)
     }
 
-    fn update(&self, seq: u64) -> &[u8] {
-        &self.frames[self.span(seq, seq)][ITEM_HEADER_BYTES..]
+    /// The whole answer that begins with this update.
+    fn answer(&self, seq: u64) -> &[u8] {
+        let alone = || &self.frames[self.span(seq, seq)][ITEM_HEADER_BYTES..];
+        self.whole.get(&seq).map_or_else(alone, |(_, whole)| whole)
+    }
+
+    fn join(&mut self, update: Update) {
+        if let Some(whole) = self.joiner.take(update)
+            && let Some(answer) = whole.head.answer
+        {
+            self.whole.insert(whole.head.seq.0, (answer.id, encode(&whole)));
+        }
+    }
+
+    /// Writes items for a caller. A client takes the first message that names its request as the acknowledgement, so
+    /// each of its whole answers goes just before the item that has only a part.
+    fn write_for(
+        &self,
+        caller: Option<Caller>,
+        stream: Stream,
+        (mut from, to): (u64, u64),
+        out: &mut Vec<u8>,
+    ) {
+        if let (Some(caller), Stream::Account(account)) = (caller, stream) {
+            let all = self.whole.range(from..=to);
+            for (&seq, (_, whole)) in all.filter(|(_, (id, _))| caller.sent(account, *id)) {
+                self.write(stream, std::mem::replace(&mut from, seq), seq - 1, out);
+                put_answer(whole, out);
+            }
+        }
+        self.write(stream, from, to, out);
     }
 
     fn write(&self, stream: Stream, from: u64, to: u64, out: &mut Vec<u8>) {
@@ -66,9 +102,14 @@ impl Batch {
         self.ends.shrink_to(BATCH_BYTES_KEPT / size_of::<usize>());
         self.answers.clear();
         self.answers.shrink_to(BATCH_BYTES_KEPT / size_of::<RequestId>());
+        (self.joiner, self.whole) = Default::default();
         self.revocations.clear();
         self.has_more_than_receipts = false;
     }
+}
+
+fn put_answer(update: &[u8], out: &mut Vec<u8>) {
+    frame::put_with(out, |out| out.extend([ANSWERED_TAG].iter().chain(update)));
 }
 
 /// A stream's place in the fan-out.
@@ -170,7 +211,8 @@ impl Shard {
         for item in chunk.updates.raw() {
             let stream = Stream::Account(decode_prefix(item)?.0);
             let Some(channel) = self.streams.channel(stream) else { continue };
-            let Update { head, events } = decode(item)?;
+            let update: Update = decode(item)?;
+            let head = update.head;
             let batch = self.staged.add(channel, (stream, head.seq.0), 0, item)?;
             if let Some(answer) = head.answer {
                 batch.answers.push((head.seq.0, answer.id));
@@ -180,7 +222,7 @@ impl Shard {
                     Some((conn, head.account, answer.id))
                 });
             }
-            for event in &events {
+            for event in &update.events {
                 batch.has_more_than_receipts |=
                     !matches!(event, Event::Receipt(_) | Event::Transfer { .. });
                 match event {
@@ -191,6 +233,7 @@ impl Shard {
                     _ => {}
                 }
             }
+            batch.join(update);
             let answers = batch.answers.len();
             self.staged.ends_rights |= !(batch.revocations.is_empty() && handed_over.is_empty());
             if let (Some(_), 1, Some(at)) = (head.answer, answers, channel.batch) {
@@ -251,7 +294,7 @@ impl Shard {
             if let (Stream::Account(account), 1..) = (stream, singles.count()) {
                 for &(seq, id) in &batch.answers {
                     for conn in singles.awaiting(id) {
-                        self.send_answer(conn, head, batch.update(seq));
+                        self.send_answer(conn, head, batch.answer(seq));
                         self.acknowledged(conn, account, id);
                         is_writing = is_writing && self.offer(conn, write);
                     }
@@ -338,7 +381,8 @@ impl Shard {
                 }
             } else if *cursor < last {
                 sent_from = std::mem::replace(cursor, last) + 1;
-                let write = |out: &mut _| batch.write(stream, sent_from, last, out);
+                let caller = self.connections.all[conn].caller();
+                let write = |out: &mut _| batch.write_for(caller, stream, (sent_from, last), out);
                 let can_wait = head.id.lane == Lane::Slow && !batch.has_more_than_receipts;
                 let connections = &mut self.connections;
                 match stream {
@@ -353,7 +397,7 @@ impl Shard {
         let Stream::Account(account) = stream else { return };
         for &(seq, id) in batch.answers.iter().take_while(|(seq, _)| *seq <= last) {
             let connection = &mut self.connections.all[conn];
-            let update = || batch.update(seq);
+            let update = || batch.answer(seq);
             let Some(at) = connection.find(account, id) else {
                 if seq >= sent_from {
                     self.keep_answer(conn, (account, id), head, || update().to_vec());
@@ -375,9 +419,7 @@ impl Shard {
 
     /// Sends an encoded update as an answer outside the stream.
     pub(super) fn send_answer(&mut self, conn: ConnId, head: BlockHead, update: &[u8]) {
-        self.connections.send_in(conn, head, |out| {
-            frame::put_with(out, |out| out.extend([ANSWERED_TAG].iter().chain(update)));
-        });
+        self.connections.send_in(conn, head, |out| put_answer(update, out));
     }
 
     fn not_run(&mut self, lead: NotRun, began_at: Millis) {

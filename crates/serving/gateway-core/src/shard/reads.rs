@@ -224,6 +224,11 @@ impl Shard {
         self.connections.all.get(conn).is_some_and(|it| !matches!(it.phase, Phase::Closing))
     }
 
+    /// Whether a client has seen a block that this gateway will not reach soon.
+    pub(super) fn is_far_behind(&self, conn: ConnId) -> bool {
+        self.connections.all[conn].seen.number.0 > self.closed.number.0 + AHEAD_BLOCKS_MAX
+    }
+
     pub(super) fn send_reads(&mut self) {
         self.reads.budget = RECALL_BUDGET;
         self.reads.lookups.is_beside_a_pass = self.sweeps.is_under_way();
@@ -239,9 +244,7 @@ impl Shard {
                 self.shut(conn, Goodbye::NoMajority);
             } else if self.open.is_none() {
                 self.reads.rest(conn, purpose);
-            } else if self.connections.all[conn].seen.number.0
-                > self.closed.number.0 + AHEAD_BLOCKS_MAX
-            {
+            } else if self.is_far_behind(conn) {
                 self.shut(conn, Goodbye::Behind);
             } else if self.connections.all[conn].is_unchecked {
                 self.reads.rest(conn, purpose);
@@ -330,7 +333,7 @@ impl Shard {
 
     /// Whether it has work left for another [`Shard::poll`] at once.
     pub fn has_work(&self) -> bool {
-        !self.reads.large.is_empty() || self.sweeps.has_work()
+        !self.reads.large.is_empty() || self.sweeps.has_work() || self.watches.has_work()
     }
 
     /// Passes on the private replies that the feed has reached, and fails those that it is late for.

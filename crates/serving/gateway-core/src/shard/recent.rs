@@ -61,7 +61,7 @@ impl Block {
     }
 }
 
-const FEED: &str = "a block that replicas vouch for is well formed";
+pub(super) const FEED: &str = "a block that replicas vouch for is well formed";
 
 /// The stream and number of an encoded item. `kind` is its position in [`StreamItem`].
 pub(super) fn place_of(kind: u8, item: &[u8]) -> Result<(Stream, u64), Malformed> {
@@ -71,6 +71,13 @@ pub(super) fn place_of(kind: u8, item: &[u8]) -> Result<(Stream, u64), Malformed
         1 => (Stream::Trades(MarketId(owner as u16)), seq),
         _ => (Stream::Book(MarketId(owner as u16)), seq),
     })
+}
+
+/// A place among a block's items.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Bookmark {
+    run: usize,
+    at: usize,
 }
 
 pub(super) enum Recalled {
@@ -121,6 +128,27 @@ impl Recent {
 
     pub fn drop_open(&mut self) {
         self.open = Block::default();
+    }
+
+    /// A closed block's items from a bookmark on, which moves with them, if the block is kept and has this share.
+    pub fn items<'a>(
+        &'a self,
+        id: BlockId,
+        share: Share,
+        mark: &'a mut Bookmark,
+    ) -> Option<(BlockHead, impl Iterator<Item = (Stream, &'a [u8])>)> {
+        let found = self.blocks.binary_search_by_key(&id, |it| it.head.id).ok();
+        let block = found.map(|at| &self.blocks[at]).filter(|it| it.share.covers(share))?;
+        let items = std::iter::from_fn(move || {
+            while mark.at == block.runs.get(mark.run)?.bytes().len() {
+                *mark = Bookmark { run: mark.run + 1, at: 0 };
+            }
+            let run = block.runs[mark.run].bytes();
+            let (item, rest) = decode_prefix::<&[u8]>(&run[mark.at..]).expect(FEED);
+            mark.at = run.len() - rest.len();
+            Some((place_of((mark.run % 3) as u8, item).expect(FEED).0, item))
+        });
+        Some((block.head, items))
     }
 
     /// Looks for a stream's items above `cursor`, and takes the work from `budget`.

@@ -1,6 +1,6 @@
 //! A request's way from a client to the leader, and every answer other than an update.
 
-use super::{ConnId, Shard, admission::Load, in_flight::*, reads::Purpose};
+use super::{ConnId, Shard, admission::Load, in_flight::*, parked::is_parked, reads::Purpose};
 use crate::{Leadership, Route, ToUplink};
 use kestrel_types::{client_wire::*, *};
 use smallvec::SmallVec;
@@ -24,11 +24,11 @@ pub(super) struct Incoming<'a> {
 }
 
 impl Incoming<'_> {
-    pub fn is_urgent(&self) -> bool {
+    fn is_urgent(&self) -> bool {
         self.ops.iter().all(|op| op.class().purpose.is_urgent())
     }
 
-    pub fn weight(&self) -> u32 {
+    fn weight(&self) -> u32 {
         self.ops.iter().map(Op::weight).sum()
     }
 }
@@ -51,7 +51,7 @@ impl Shard {
         let (urgent, weight) = (request.is_urgent(), request.weight());
         self.admission.offered(weight as usize);
         let is_full = self.lacks_bytes_for(used.bytes + body.len()) || self.reads.is_full();
-        let is_too_new = Rules::needed_for(ops) > self.route.rules;
+        let is_too_new = Rules::needed_for(ops).max(self.settings.oldest_rules) > self.route.rules;
         let is_farewell = self.stand_ins.contains_key(&conn);
         let admitted = match caller {
             Some(caller) if is_farewell => Ok(caller),
@@ -93,21 +93,33 @@ impl Shard {
         }
         self.stats.counters.ops += ops.len() as u64;
         let (ops, bytes) = (weight, SmallVec::from_slice(&self.scratch));
-        self.senders.change(&mut self.connections.all[conn], |it| {
-            it.ops += u64::from(ops);
-            it.bytes += self.scratch.len();
-        });
         let (admitted, exposed) = (self.now, resend || is_farewell);
         let flight = Flight { conn, seq, admitted, ops, urgent, exposed, bytes };
+        let is_behind_parked = self.in_flight.parked.first(conn).is_some();
+        let must_wait = is_behind_parked || resend && !self.has_room_to_forward(conn, urgent, ops);
+        let ticket = self.take_on(flight, must_wait);
         let connection = &mut self.connections.all[conn];
-        connection.pending.push_back((seq, self.in_flight.admit(flight)));
+        connection.pending.push_back((seq, ticket));
         connection.has_lease |= asks_for_lease;
-        self.count_brought(conn, ops);
         self.stats.counters.requests += 1;
         if self.route.leadership == Leadership::NoMajority {
             self.doubt(conn, seq, Doubt::NoMajority);
         }
         Ok(())
+    }
+
+    /// Puts a request in flight. One that must wait takes up memory, but none of the window.
+    pub(super) fn take_on(&mut self, flight: Flight, must_wait: bool) -> Ticket {
+        let load = if must_wait { 0 } else { flight.ops };
+        self.senders.change(&mut self.connections.all[flight.conn], |it| {
+            it.ops += u64::from(load);
+            it.bytes += flight.bytes.len();
+        });
+        if must_wait {
+            return self.in_flight.park(flight);
+        }
+        self.count_brought(flight.conn, load);
+        self.in_flight.admit(flight)
     }
 
     /// Refuses a message if its start shows it to be a batch for which there is no room. In a flood
@@ -132,8 +144,7 @@ impl Shard {
             return false;
         }
         let used = self.senders.join(connection);
-        let is_excess = !self.parked.has(conn)
-            && seq > connection.last_seq
+        let is_excess = seq > connection.last_seq
             && ops.any(|op| !op.class().purpose.is_urgent())
             && !self.has_room(false, used.ops + count as u64);
         if is_excess {
@@ -145,8 +156,8 @@ impl Shard {
     }
 
     /// The second half of the room is shared out equally, so that no client can take it from the others.
-    pub(super) fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
-        let all = self.in_flight.bytes() + self.parked.bytes;
+    fn lacks_bytes_for(&self, own_bytes: usize) -> bool {
+        let all = self.in_flight.bytes();
         let half = self.settings.in_flight_bytes_max / 2;
         all > 2 * half || all > half && own_bytes > half / self.senders.count().max(1)
     }
@@ -200,12 +211,19 @@ impl Shard {
         self.connections.send(conn, &FromGateway::InDoubt { seq, why });
     }
 
+    /// Whether requests are forwarded, held or refused.
+    pub fn leadership(&self) -> Leadership {
+        self.route.leadership
+    }
+
     pub(super) fn set_route(&mut self, route: Route) {
         let old = std::mem::replace(&mut self.route, route);
         if old.leadership == Leadership::Led {
             let lag = Duration::from_millis(old.lag_ms.into());
             self.admission.leader_lagged(&self.settings, self.now, lag);
         }
+        let lag_ms = if route.leadership == Leadership::Led { route.lag_ms } else { 0 };
+        self.admission.leader_lags(self.now, Duration::from_millis(lag_ms.into()));
         if route.epoch != old.epoch {
             self.stats.counters.resent += self.in_flight.rewind();
             if old.epoch > 0 {
@@ -219,10 +237,11 @@ impl Shard {
 
     /// Refuses what no leader can have seen, and says that the rest is in doubt.
     fn give_up_holding(&mut self) {
-        let flights =
-            self.in_flight.iter().map(|(ticket, it)| (ticket, it.conn, it.seq, it.exposed));
-        for (ticket, conn, seq, exposed) in flights.collect::<Vec<_>>() {
-            if exposed {
+        let unanswered = (self.connections.all.iter())
+            .flat_map(|(conn, it)| it.pending.iter().map(move |request| (conn, *request)));
+        for (conn, (seq, ticket)) in Vec::from_iter(unanswered) {
+            // One that is no longer in flight waits for its first answer to be found.
+            if self.in_flight.get(ticket).is_none_or(|flight| flight.exposed) {
                 self.doubt(conn, seq, Doubt::NoMajority);
                 continue;
             }
@@ -244,10 +263,11 @@ impl Shard {
         }
     }
 
-    fn release(&mut self, ticket: Ticket) -> Option<Flight> {
+    pub(super) fn release(&mut self, ticket: Ticket) -> Option<Flight> {
         let flight = self.in_flight.release(ticket)?;
+        let load = if is_parked(ticket) { 0 } else { flight.ops };
         self.senders.change(&mut self.connections.all[flight.conn], |it| {
-            it.ops -= u64::from(flight.ops);
+            it.ops -= u64::from(load);
             it.bytes -= flight.bytes.len();
         });
         Some(flight)
@@ -261,7 +281,10 @@ impl Shard {
             self.admission.finished(flight.ops);
         }
         let wait = self.now.saturating_sub(flight.admitted);
-        self.admission.answered_after(wait);
+        // Another gateway's copy answered a parked one, which shows nothing of the way from here.
+        if !is_parked(ticket) {
+            self.admission.answered_after(wait);
+        }
         self.stats.acknowledge.record(wait);
         true
     }

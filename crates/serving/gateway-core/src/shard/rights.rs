@@ -26,7 +26,10 @@ impl Connection {
     /// What to ask the replicas for a client's query.
     pub(super) fn vet(&self, query: Query, rules: Rules) -> Result<Query, ReadError> {
         match query {
-            Query::Sweep(_) | Query::Logon { .. } => Err(ReadError::NotPermitted),
+            Query::Sweep(_) | Query::Logon { .. } | Query::Census(_) => {
+                Err(ReadError::NotPermitted)
+            }
+            Query::Sessions { .. } if !self.trusted => Err(ReadError::NotPermitted),
             _ if query.needs_privacy() && !rules.hides_accounts() => {
                 Err(QueryError::RulesNotActive.into())
             }
@@ -41,6 +44,16 @@ impl Connection {
             {
                 Err(QueryError::RulesNotActive.into())
             }
+            Query::Owed(_) if !rules.pulls_debtors_quotes() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::FirmLimits(_) if !rules.has_firm_limits() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::Recoveries(_) if !rules.has_recoveries() => {
+                Err(QueryError::RulesNotActive.into())
+            }
+            Query::Closing(_) if !rules.closes_accounts() => Err(QueryError::RulesNotActive.into()),
             Query::Permissions(_) if !rules.has_permissions() => {
                 Err(QueryError::RulesNotActive.into())
             }
@@ -109,11 +122,15 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         Query::Withheld(account) | Query::Fees(account) => account,
         Query::PendingWithdrawals { account, .. } => account.or(Some(AccountId::VENUE)),
         Query::Directory { .. } | Query::Operators | Query::Payees(_) => Some(AccountId::VENUE),
+        Query::Closing(_) => Some(AccountId::VENUE),
         Query::Account(account)
         | Query::Viewers(account)
         | Query::Permissions(account)
         | Query::Keys(account)
+        | Query::Recoveries(account)
         | Query::Profile(account)
+        | Query::Owed(account)
+        | Query::FirmLimits(account)
         | Query::WithdrawalRequest { account, .. }
         | Query::Key { account: Some(account), .. }
         | Query::Logon { account, .. }
@@ -128,6 +145,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::Holdings { account, .. }
         | Query::WakeUps { program: account, .. }
         | Query::IsSpent { account, .. }
+        | Query::Sessions { account, .. }
         | Query::Activity { account, .. }
         | Query::Stories { account, .. }
         | Query::Movement { sender: account, .. }
@@ -142,6 +160,7 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         Query::Key { account: None, .. }
         | Query::Holder { .. }
         | Query::Sweep(_)
+        | Query::Census(_)
         | Query::Withdrawals
         | Query::BlockTime(_)
         | Query::Receipt(_)

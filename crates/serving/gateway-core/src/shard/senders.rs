@@ -15,6 +15,9 @@ pub(super) struct Usage {
 /// Each of the venue's keys has a share of its own, so that no operator's work gets prices refused.
 pub(super) type Name = (AccountId, Option<KeyId>);
 
+/// A customer's risk keys have one more between them, so that its bots' flood never gets its kill switch refused.
+const RISK_KEYS: KeyId = KeyId(u32::MAX);
+
 #[derive(Debug, Default)]
 pub(super) struct Senders {
     /// Those that have sent a request under a key that may, each with its number of such connections.
@@ -40,7 +43,10 @@ impl Senders {
         let Some(caller) = connection.caller().filter(|it| it.role != Role::Reader) else {
             return Usage::default();
         };
-        let key = (caller.account == AccountId::VENUE).then_some(caller.key);
+        let key = match caller.role {
+            Role::Risk => Some(RISK_KEYS),
+            _ => (caller.account == AccountId::VENUE).then_some(caller.key),
+        };
         let name = (self.customer_of(caller.account), key);
         connection.usage = Some((name, Usage::default()));
         let (connections, usage) = self.all.entry(name).or_default();

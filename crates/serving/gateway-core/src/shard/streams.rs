@@ -5,6 +5,7 @@
 
 use super::{
     ConnId, Shard, followed::Followed, lookups::ITEMS_PER_PLACE, reads::Purpose, recent::Recalled,
+    withheld::Released,
 };
 use kestrel_types::{client_wire::*, *};
 use rustc_hash::FxHashMap;
@@ -164,6 +165,10 @@ impl Shard {
         self.streams.rounds += 1;
         let (round, joined) = (self.streams.rounds, self.open.unwrap_or_default());
         let follower = Follower { conn, position, round, joined };
+        let connection = &mut self.connections.all[conn];
+        if connection.caller().is_some_and(|it| stream == Stream::Account(it.account)) {
+            connection.withheld = <_>::default();
+        }
         if let Some(old) = self.streams.follower(stream, conn) {
             *old = follower;
         } else {
@@ -362,6 +367,7 @@ impl Shard {
         mut cursor: u64,
         items: Vec<(BlockHead, StreamItem)>,
     ) -> Option<u64> {
+        let mut ready = Vec::new();
         for (head, item) in items {
             let last = item.place().1;
             if !follows(cursor, last) {
@@ -372,26 +378,36 @@ impl Shard {
                 self.connections.send(conn, &FromGateway::Subscribed { stream, after: last - 1 });
             }
             cursor = last;
-            let (mut answer, mut revoked) = (None, false);
-            if let (StreamItem::Update(update), Some(caller)) =
-                (&item, self.connections.all[conn].caller())
-            {
-                answer = update.head.answer.map(|answer| (update.head.account, answer.id));
-                answer.inspect(|it| self.keep_answer(conn, *it, head, || codec::encode(update)));
-                revoked = update.head.account == caller.account
-                    && update.events.contains(&Event::KeyRevoked(caller.key));
-            }
-            let item = FromGateway::Item(item);
-            self.connections.send_in(conn, head, |out| frame::put(&item, out));
-            if let Some((account, id)) = answer {
-                self.acknowledged(conn, account, id);
-            }
-            if revoked {
-                self.shut(conn, Goodbye::Revoked);
-                return None;
-            }
+            let connection = &mut self.connections.all[conn];
+            connection.withheld.pass(connection.caller(), (head, item), &mut ready);
+            ready.drain(..).try_for_each(|item| self.send_item(conn, item))?;
         }
         Some(cursor)
+    }
+
+    /// None if it has ended the connection.
+    fn send_item(&mut self, conn: ConnId, (head, item, whole): Released) -> Option<()> {
+        let (mut answer, mut revoked) = (None, false);
+        if let (StreamItem::Update(update), Some(caller)) =
+            (&item, self.connections.all[conn].caller())
+        {
+            answer = update.head.answer.map(|answer| (update.head.account, answer.id));
+            let encode = || codec::encode(whole.as_ref().unwrap_or(update));
+            answer.inspect(|it| self.keep_answer(conn, *it, head, encode));
+            revoked = update.head.account == caller.account
+                && update.events.contains(&Event::KeyRevoked(caller.key));
+        }
+        for message in whole.map(FromGateway::Answered).into_iter().chain([FromGateway::Item(item)])
+        {
+            self.connections.send_in(conn, head, |out| frame::put(&message, out));
+        }
+        if let Some((account, id)) = answer {
+            self.acknowledged(conn, account, id);
+        }
+        if revoked {
+            self.shut(conn, Goodbye::Revoked);
+        }
+        (!revoked).then_some(())
     }
 
     fn end_stream(&mut self, conn: ConnId, stream: Stream, result: QueryResult) {

@@ -20,15 +20,19 @@ pub(super) struct Wants {
 
 impl Shard {
     pub(super) fn want(&mut self, stream: Stream) {
-        self.wants.recent = self.wants.recent | Share::of(stream);
-        self.tell_wants(self.wants.told | Share::of(stream));
+        self.want_share(Share::of(stream));
+    }
+
+    pub(super) fn want_share(&mut self, share: Share) {
+        self.wants.recent = self.wants.recent | share;
+        self.tell_wants(self.wants.told | share);
     }
 
     pub(super) fn review_wants(&mut self) {
         if self.now >= self.wants.review_at {
             self.wants.review_at = self.now + LINGER_PERIODS * self.settings.share_period;
             let streams = self.streams.channels.keys();
-            let followed = streams.fold(Share::default(), |all, it| all | Share::of(*it));
+            let followed = streams.fold(self.watches.share(), |all, it| all | Share::of(*it));
             let recent = std::mem::replace(&mut self.wants.recent, followed);
             self.tell_wants(recent);
         }

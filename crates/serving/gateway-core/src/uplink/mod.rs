@@ -20,6 +20,8 @@ use std::time::Duration;
 
 /// A replica that has been silent for this long is not relied on.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// No distance explains a longer round trip.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 /// How long clients stay at a gateway that releases no block while the leader goes on, or only
 /// blocks that are older than this.
 const STALL_MAX: Duration = Duration::from_secs(2);
@@ -283,12 +285,15 @@ impl Uplink {
         let mut route =
             Route { awaits_second: false, is_stalled: self.is_stalled(now), ..self.route };
         if let Some(node) = self.usable_leader(now) {
-            let Link { pulse, heard, .. } = self.links[&node];
+            let Link { pulse, heard, ref probes, .. } = self.links[&node];
+            // Probes queue behind the requests on a full link.
+            let on_link = probes.round_trip(now).saturating_sub(ROUND_TRIP_MAX).as_millis() as u32;
+            let lag_ms = pulse.lag_ms.max(on_link);
             if self.target.replace((node, pulse.term)) != Some((node, pulse.term)) {
                 route.epoch += 1;
             }
             self.led_at = heard;
-            (route.leadership, route.lag_ms) = (Leadership::Led, pulse.lag_ms / 100 * 100);
+            (route.leadership, route.lag_ms) = (Leadership::Led, lag_ms / 100 * 100);
             route.awaits_second = self.awaits_second(now, node);
         } else if now < self.led_at + self.settings.hold + self.reports.extra_hold {
             route.leadership = Leadership::Electing;

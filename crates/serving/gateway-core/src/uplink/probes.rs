@@ -1,6 +1,6 @@
 //! Learns how far the log goes before each query, and finds links that work only one way.
 //!
-//! Whatever any gateway has shown is in the logs of a majority. So a query is put only once a
+//! Whatever any gateway has shown is on the disks of a majority. So a query is put only once a
 //! majority has answered a probe that was sent after it came, and then for the furthest block that
 //! any of them has. A link has one probe under way at a time, which serves every query before it.
 

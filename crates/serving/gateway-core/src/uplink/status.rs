@@ -46,6 +46,7 @@ impl Uplink {
             replicas: self.replicas.iter().map(|node| (*node, status_of(node))).collect(),
             build: self.settings.build.into(),
             newest_rules: Rules::NEWEST,
+            oldest_rules: self.settings.oldest_rules,
             rules: self.route.rules,
             head_age_ms: real.saturating_sub(self.head_at).as_millis() as u64,
             connections: self.connections,

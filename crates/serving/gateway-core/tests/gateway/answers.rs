@@ -11,33 +11,6 @@ fn rig_with_user() -> (Rig, usize) {
     (rig, user)
 }
 
-#[test]
-fn an_older_client_is_not_told_that_a_proposal_was_rejected() {
-    for updates in [Updates::AnswersOnly, Updates::FromNow] {
-        let (mut rig, mut older) = (Rig::new(1, Settings::default()), session(0, 0, updates));
-        assert!(older.fall_back_to(CLIENT_PROTOCOL_OLDEST));
-        let user = rig.add(older);
-        rig.capacity = 0;
-        let seq = rig.users[user].session.submit(&[order()], None, ());
-        rig.run_ms(500);
-        let Request { account, id, .. } = rig.venue.queue.pop_front().unwrap();
-        for (session, fate) in
-            [(SessionId(id.session.0 + 1), None), (id.session, Some(&Fate::Unknown))]
-        {
-            let proposal =
-                Proposal { id: ProposalId(1), key: id.key, op: order(), expires: Millis(1) };
-            let answer = Answer { id: RequestId { session, ..id }, ordinal: 0 };
-            rig.venue.emit(
-                account,
-                Some(answer),
-                [Event::Proposed(proposal.into())].into_iter().collect(),
-            );
-            rig.run_ms(300);
-            assert_eq!(rig.users[user].fates().get(&seq), fate);
-        }
-    }
-}
-
 fn acknowledged(rig: &Rig, user: usize) -> Vec<u64> {
     let fates = rig.users[user].fates().into_iter();
     fates.filter(|(_, fate)| matches!(fate, Fate::Acknowledged(..))).map(|(seq, _)| seq).collect()

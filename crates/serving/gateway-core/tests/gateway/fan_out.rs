@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, order};
 use kestrel_client::{Identity, Session};
-use kestrel_gateway_core::{ConnId, Settings, Shard, ToShard, Urgency};
+use kestrel_gateway_core::{ConnId, Route, Settings, Shard, ToShard, Urgency};
 use kestrel_types::{client_wire::*, codec::Packer, *};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ fn before_the_close() -> (Shard, [ConnId; 3], ToShard) {
 /// Three accounts send a request in turn. The block answers the first last, as it does a held taker.
 fn before_a_close_with(are_single: bool, answer_event: Event) -> (Shard, [ConnId; 3], ToShard) {
     let mut shard = Shard::new(Settings::default());
+    shard.handle(NOW, ToShard::Route(Route { rules: Rules::NEWEST, ..Route::default() }));
     shard.handle(NOW, ToShard::FeedStart(BlockId::FIRST));
     let conns = [1, 2, 3].map(AccountId).map(|account| {
         let (role, session_floor, last_update) = (Role::Trader, SessionId(0), UpdateSeq(0));

@@ -8,6 +8,7 @@ mod farewells;
 mod half_dead;
 mod lookups;
 mod overload;
+mod parked;
 mod rig;
 mod rights;
 mod rollback;
@@ -17,6 +18,7 @@ mod streams;
 mod sweeps;
 mod venue;
 mod vouching;
+mod watches;
 
 use kestrel_gateway_core::Settings;
 use kestrel_types::{client_wire::*, *};
@@ -64,7 +66,16 @@ fn heal(rig: &mut Rig) {
 
 #[test]
 fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
-    for seed in 0..400 {
+    check_answers_and_streams(0..400, false);
+}
+
+#[test]
+fn an_answer_has_its_turns_however_it_reaches_its_sender() {
+    check_answers_and_streams(100..300, true);
+}
+
+fn check_answers_and_streams(seeds: std::ops::Range<u64>, holds_orders: bool) {
+    for seed in seeds {
         println!("seed {seed}");
         let settings = Settings {
             feeds: seed as usize % 3 + 1,
@@ -73,6 +84,7 @@ fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
             ..shares::eager()
         };
         let mut rig = Rig::new(seed, settings);
+        rig.venue.holds_orders = holds_orders;
         // In the later seeds users stay away, so that the gateway's share keeps changing.
         let is_shared = seed >= 200;
         rig.activate(if is_shared { Rules::NEWEST } else { Rules::FIRST });
@@ -95,11 +107,12 @@ fn every_answer_is_true_and_every_stream_whole_whatever_fails() {
         for (account, user) in (1..).map(AccountId).zip(&rig.users) {
             let history = rig.venue.history(account);
             assert_eq!(user.session.unanswered().len(), 0);
-            assert_eq!(user.updates(), if account.0 == 1 { vec![] } else { history.clone() });
+            assert_eq!(user.updates(), if account.0 == 1 { vec![] } else { history });
+            let whole = Vec::from_iter(rig.venue.answers(account));
             for (seq, fate) in user.fates() {
                 let answers =
                     |it: &Update| it.head.answer.is_some_and(|answer| answer.id.seq == seq);
-                match (fate, history.iter().find(|(_, update)| answers(update))) {
+                match (fate, whole.iter().find(|(_, update)| answers(update))) {
                     (Fate::Acknowledged(head, update), ran) => {
                         assert_eq!(Some(&(head, update)), ran)
                     }

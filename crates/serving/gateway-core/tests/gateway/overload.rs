@@ -5,7 +5,7 @@ use kestrel_gateway_core::Settings;
 use kestrel_types::{client_wire::*, *};
 
 /// A venue that executes nothing, and a user whose first order has waited for too long.
-fn stuck() -> (Rig, usize) {
+pub fn stuck() -> (Rig, usize) {
     let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
     rig.activate(Rules::NEWEST);
     let [waiting, user] = [1, 2].map(|account| rig.log_on(account, 0, Updates::AnswersOnly));
@@ -23,26 +23,6 @@ fn a_mass_quote_counts_by_its_levels() {
     (0..50).for_each(|_| _ = rig.submit(user, Op::Quote(ladder.clone().into())));
     rig.run_ms(100);
     assert_eq!(rig.venue.queue.len(), 1 + 4);
-}
-
-#[test]
-fn resends_beyond_the_window_wait_at_the_gateway_and_all_run_in_order() {
-    let (mut rig, user) = stuck();
-    let (User { session, conn, .. }, mut bytes) = (&mut rig.users[user], Vec::new());
-    for _ in 0..100 {
-        let ops = vec![order(); 100];
-        let (seq, ops) = (session.submit(&ops, None, ()), ops.into());
-        frame::put(&ToGateway::Request { seq, resend: true, expires: None, ops }, &mut bytes);
-    }
-    session.wrote(session.output().len());
-    rig.gateway.shard.receive(rig.now, conn.unwrap(), &bytes);
-    rig.submit(user, Op::cancel(ClientOrderId(1)));
-    rig.run_ms(100);
-    assert_eq!(rig.venue.queue.len(), 1 + 20);
-    rig.capacity = 1;
-    rig.run_ms(3_000);
-    assert!(rig.venue.ran[1..].iter().map(|it| it.id.seq).eq(1..=101));
-    assert_eq!(rig.users[user].session.unanswered().len(), 0);
 }
 
 #[test]
@@ -68,6 +48,22 @@ fn a_leader_that_makes_way_under_overload_does_not_widen_the_window() {
         assert_eq!(rig.venue.queue.len(), 1 + 20);
         rig.elect(Some(leader));
         rig.run_ms(100);
+    }
+}
+
+/// As behind narrow links, where the usual floor of the window would be many seconds of queue.
+#[test]
+fn a_venue_that_answers_slowly_is_sent_only_a_short_queue() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
+    rig.activate(Rules::NEWEST);
+    let user = rig.log_on(2, 0, Updates::AnswersOnly);
+    rig.capacity = 1;
+    for _ in 0..600 {
+        (0..3).for_each(|_| _ = rig.submit(user, order()));
+        let lag_ms = 10 * rig.venue.queue.len() as u32;
+        rig.replicas.get_mut(&NODES[0]).unwrap().lag_ms = lag_ms;
+        rig.run_ms(10);
+        assert!(rig.venue.queue.len() <= 300, "{} wait", rig.venue.queue.len());
     }
 }
 

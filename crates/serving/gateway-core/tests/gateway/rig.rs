@@ -82,6 +82,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64, settings: Settings) -> Self {
+        let settings = Settings { oldest_rules: Rules::FIRST, ..settings };
         let mut rig = Self {
             gateway: Gateway::new(Duration::ZERO, 1, &NODES, settings),
             venue: Venue::new(),

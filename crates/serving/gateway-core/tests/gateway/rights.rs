@@ -172,7 +172,7 @@ fn each_breach_of_the_protocol_is_named() {
     let request =
         |seq| ToGateway::Request { seq, resend: false, expires: None, ops: [order()].into() };
     for (bytes, expected) in [
-        (frames(&[logon(3)]), "the gateway speaks protocol version 5"),
+        (frames(&[logon(4)]), "the gateway speaks protocol version 5"),
         (frames(&[logon(6)]), "the gateway speaks protocol version 5"),
         (frames(&[ToGateway::Ping]), "starts with one logon"),
         (frames(&[logon(5), logon(5)]), "starts with one logon"),

@@ -68,7 +68,7 @@ pub struct Venue {
     passed: BTreeMap<(AccountId, KeyId, SessionId), u64>,
     streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
     revoked: BTreeSet<(AccountId, KeyId)>,
-    leased: BTreeSet<(AccountId, SessionId)>,
+    leased: BTreeMap<(AccountId, SessionId), u64>,
     /// By sub-account.
     pub masters: BTreeMap<AccountId, AccountId>,
     /// By program. Any action of an owner gives its program up.
@@ -83,6 +83,9 @@ pub struct Venue {
     pub opens_no_session: bool,
     /// No archive can tell a block's time for now.
     pub hides_times: bool,
+    /// Whether every other request's first operation is held. The close tells these turns.
+    pub holds_orders: bool,
+    turns: Vec<(AccountId, Turn)>,
 }
 
 pub fn secret(account: AccountId, key: KeyId) -> kestrel_client::SigningKey {
@@ -100,13 +103,15 @@ impl Venue {
             passed: BTreeMap::new(),
             streams: BTreeMap::new(),
             revoked: BTreeSet::new(),
-            leased: BTreeSet::new(),
+            leased: BTreeMap::new(),
             masters: BTreeMap::new(),
             feed_floor: BlockId::FIRST,
             archive_floor: 0,
             session_floor: SessionId(0),
             opens_no_session: false,
             hides_times: false,
+            holds_orders: false,
+            turns: Vec::new(),
         }
     }
 
@@ -129,7 +134,7 @@ impl Venue {
         }
         *passed = id.seq;
         if matches!(request.ops[0], Op::CancelOnDisconnect(Some(_))) {
-            self.leased.insert((account, id.session));
+            self.leased.insert((account, id.session), id.seq);
         }
         let events = request.ops.iter().map(|op| match op {
             &Op::Manage { program, .. } if self.owners.remove(&program).is_some() => {
@@ -145,8 +150,20 @@ impl Venue {
             Op::RevokeKey(key) if self.revoked.insert((account, *key)) => Event::KeyRevoked(*key),
             _ => Event::Done,
         });
-        let events = events.collect();
-        self.emit(account, Some(Answer { id, ordinal: 0 }), events);
+        let mut events = Vec::from_iter(events);
+        let answer = Answer { id, ordinal: self.ran.len() as u32 };
+        if self.holds_orders && id.seq % 2 == 1 {
+            events.push(Event::Held { orders: 1 });
+            let turn = Turn {
+                answer,
+                place: 0,
+                order_id: OrderId(id.seq),
+                rejected: None,
+                remainder: None,
+            };
+            self.turns.push((account, turn));
+        }
+        self.emit(account, Some(answer), events);
         self.ran.push(request);
     }
 
@@ -166,6 +183,10 @@ impl Venue {
     }
 
     pub fn close(&mut self, time: Millis) {
+        for (account, turn) in std::mem::take(&mut self.turns) {
+            let result = Event::Rejected { client_id: None, reason: Reject::CannotFill };
+            self.emit(account, None, vec![Event::Turn(turn.into()), result]);
+        }
         self.blocks.last_mut().unwrap().head.time = time;
         let head = BlockHead { id: self.open_id().next(), ..BlockHead::default() };
         self.blocks.push(Block { head, ..Block::default() });
@@ -176,6 +197,17 @@ impl Venue {
         let stream = self.streams.get(&account).into_iter().flatten();
         let closed = stream.filter(|(block, _)| *block < self.open());
         closed.map(|(block, update)| (self.blocks[*block].head, update.clone())).collect()
+    }
+
+    /// The answers among those, as their senders must get them.
+    pub fn answers(&self, account: AccountId) -> impl Iterator<Item = (BlockHead, Update)> {
+        self.history(account).into_iter().filter(|it| it.1.head.answer.is_some()).map(|mut it| {
+            if it.1.held_orders() > 0 {
+                it.1.events.pop();
+                it.1.events[0] = Event::Rejected { client_id: None, reason: Reject::CannotFill };
+            }
+            it
+        })
     }
 
     /// A step reads twenty blocks, of a page each.
@@ -216,9 +248,11 @@ impl Venue {
             Query::Logon { account, key, session } => {
                 let found = self.answer(Query::Key { account: Some(account), key })?;
                 let Reply::Key(key) = found else { unreachable!() };
-                let has_lease = self.leased.contains(&(account, session));
                 let customer = *self.masters.get(&account).unwrap_or(&account);
-                Reply::Logon { key, has_lease, customer }
+                match self.leased.get(&(account, session)) {
+                    Some(&renewed_by) => Reply::LeasedLogon { key, renewed_by, customer },
+                    None => Reply::Logon { key, has_lease: false, customer },
+                }
             }
             Query::Ownership(program) => Reply::Ownership(Ownership {
                 reader: self.owners.get(&program).copied(),
@@ -251,7 +285,7 @@ impl Venue {
                     (lead.first..=lead.last).contains(&it.head.seq)
                         && it.head.answer.is_some_and(|answer| answer.id == lead.id)
                 };
-                Reply::FirstAnswer(self.history(lead.account).into_iter().find(|it| answers(&it.1)))
+                Reply::FirstAnswer(self.answers(lead.account).find(|it| answers(&it.1)))
             }
             _ => Reply::Markets(Vec::new()),
         })

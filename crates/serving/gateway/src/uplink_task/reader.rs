@@ -19,7 +19,6 @@ pub(super) fn spawn(beside: &Task) -> io::Result<ToTask> {
         diallers: BTreeMap::new(),
         links: BTreeMap::new(),
         shards: beside.shards.clone(),
-        local: beside.local.clone(),
         own: own.clone(),
         reader: None,
     };

@@ -1,13 +1,18 @@
 //! The actions that `/exchange` takes, as clients spell them.
+//!
+//! An action that ran without a term which it names would not be the one that was signed, so every shape refuses
+//! unknown fields. Those that clients send and the venue has no use for are named with a leading underscore.
 
 use super::making::{CancelAllWire, LeaseWire, ProtectWire, Quotes};
 use super::owning::{GrantWire, ManageWire};
 use super::self_service::OwnersAction;
 use crate::calls::CallWire;
 use crate::error::{Result, invalid};
+use crate::firm_limits::{FirmLimitsWire, KillSwitchWire};
 use crate::signing::Signed;
 use kestrel_types::{decimal::*, *};
-use serde::{Deserialize, Deserializer, de::Error};
+use serde::de::{Error, IgnoredAny};
+use serde::{Deserialize, Deserializer};
 
 /// A triggered market order may trade a tenth beyond its trigger, as on Hyperliquid.
 const MARKET_SLIPPAGE_DIVISOR: u32 = 10;
@@ -16,20 +21,18 @@ const PRICE_PLACES_MAX: u32 = 16;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+#[serde(deny_unknown_fields)]
 pub enum Action {
     Order(OrdersWire),
-    #[serde(alias = "cancelByCloid")]
     Cancel(CancelsWire),
     Modify {
-        #[serde(flatten)]
-        modify: ModifyWire,
+        oid: OrderName,
+        order: OrderWire,
         #[serde(default, rename = "a")]
         always_place: bool,
     },
     BatchModify(ModifiesWire),
-    ScheduleCancel {
-        time: Option<Millis>,
-    },
+    ScheduleCancel(SwitchWire),
     UpdateLeverage {
         asset: MarketId,
         is_cross: bool,
@@ -38,8 +41,11 @@ pub enum Action {
     UpdateIsolatedMargin {
         asset: MarketId,
         ntli: i64,
+        /// A position has one side.
+        #[serde(rename = "isBuy")]
+        _is_buy: Option<bool>,
     },
-    Noop,
+    Noop {},
     #[serde(skip)]
     Owners(OwnersAction),
     KestrelCall(CallWire),
@@ -53,17 +59,28 @@ pub enum Action {
     },
     KestrelQuote(Quotes),
     KestrelProtect(ProtectWire),
+    KestrelVetoRecovery {},
     KestrelCancelAll(CancelAllWire),
     KestrelCancelOnDisconnect(LeaseWire),
+    KestrelKillSwitch(KillSwitchWire),
+    KestrelSetFirmLimits(FirmLimitsWire),
     #[serde(other)]
     Unsupported,
 }
 
-/// A `builder` is passed over, so nobody pays its fee.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct OrdersWire {
     pub orders: Vec<OrderWire>,
     pub grouping: Option<Grouping>,
+    #[serde(rename = "type")]
+    _kind: Option<IgnoredAny>,
+    /// It is passed over, so nobody pays its fee.
+    #[serde(rename = "builder")]
+    _builder: Option<IgnoredAny>,
+    /// Older releases of ccxt name themselves with it.
+    #[serde(rename = "brokerCode")]
+    _broker: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -76,14 +93,30 @@ pub enum Grouping {
     PositionTpsl,
 }
 
+/// Without a time it disarms the switch.
 #[derive(Deserialize)]
-pub struct CancelsWire {
-    pub cancels: Vec<CancelWire>,
+#[serde(deny_unknown_fields)]
+pub struct SwitchWire {
+    pub time: Option<Millis>,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CancelsWire {
+    pub cancels: Vec<CancelWire>,
+    #[serde(rename = "type")]
+    _kind: Option<IgnoredAny>,
+    /// It asks for haste, which all cancels get.
+    #[serde(rename = "f")]
+    _fast: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ModifiesWire {
     pub modifies: Vec<ModifyWire>,
+    #[serde(rename = "type")]
+    _kind: Option<IgnoredAny>,
     #[serde(default, rename = "a")]
     pub always_place: bool,
 }
@@ -104,8 +137,8 @@ impl Action {
         };
         match action {
             // That is how ccxt says that the timer is to be cancelled.
-            Self::ScheduleCancel { time } => {
-                Ok(Self::ScheduleCancel { time: time.filter(|it| it.0 != signed.nonce) })
+            Self::ScheduleCancel(wire) if wire.time == Some(Millis(signed.nonce)) => {
+                Ok(Self::ScheduleCancel(SwitchWire { time: None }))
             }
             Self::Unsupported => invalid(format!("Unsupported action {kind:?}.{}", why_not(&kind))),
             action => Ok(action),
@@ -165,26 +198,32 @@ impl From<OrderName> for OrderRef {
 pub struct CancelWire(pub OrderName);
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct CancelFields {
     o: Option<OrderName>,
     cloid: Option<Cloid>,
+    /// Ids are unique within an account.
+    #[serde(rename = "a", alias = "asset")]
+    _market: Option<IgnoredAny>,
 }
 
 impl TryFrom<CancelFields> for CancelWire {
     type Error = &'static str;
-    fn try_from(CancelFields { o, cloid }: CancelFields) -> std::result::Result<Self, Self::Error> {
-        let name = o.or(cloid.map(OrderName::Cloid));
+    fn try_from(fields: CancelFields) -> std::result::Result<Self, Self::Error> {
+        let name = fields.o.or(fields.cloid.map(OrderName::Cloid));
         name.map(Self).ok_or("expected an order id as `o`, or a `cloid` in hex after 0x")
     }
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ModifyWire {
     pub oid: OrderName,
     pub order: OrderWire,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct OrderWire {
     #[serde(rename = "a")]
     pub market: MarketId,
@@ -203,7 +242,7 @@ pub struct OrderWire {
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase", deny_unknown_fields)]
 enum Kind {
     Limit { tif: Tif },
     Trigger { is_market: bool, trigger_px: String, tpsl: Tpsl },
@@ -295,4 +334,58 @@ pub fn on_tick(spec: &MarketSpec, text: &str, rounds_up: bool) -> Option<Ticks> 
         (fine.parse(text).ok()?, spec.prices().step_in(fine)?.unsigned_abs());
     let ticks = if rounds_up { price.div_ceil(tick) } else { price / tick };
     ticks.try_into().ok().map(Ticks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(action: &str) -> std::result::Result<(), String> {
+        let signature = r#"{"r":"0x1","s":"0x1","v":27}"#;
+        let body = format!(r#"{{"action":{action},"nonce":1,"signature":{signature}}}"#);
+        Action::of(&serde_json::from_str(&body).unwrap()).map(drop).map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn a_misspelt_time_does_not_disarm_the_dead_man_switch() {
+        assert_eq!(read(r#"{"type":"scheduleCancel"}"#), Ok(()));
+        assert_eq!(read(r#"{"type":"scheduleCancel","time":5}"#), Ok(()));
+        let refusal = read(r#"{"type":"scheduleCancel","timestamp":5}"#).unwrap_err();
+        assert!(refusal.contains("unknown field `timestamp`"), "{refusal}");
+    }
+
+    #[test]
+    fn an_action_with_a_term_that_the_venue_lacks_is_refused_by_its_name() {
+        // Each `@` is a place for a further field.
+        let order = r#"{"a":0,"b":true,"p":"1","s":"1","r":false,"t":{"limit":{"tif":"Gtc"@}}@}"#;
+        let wallet = format!("0x{}", "1".repeat(40));
+        let chain = r#""signatureChainId":"0x1","hyperliquidChain":"Mainnet""#;
+        let payment = format!(r#"{chain},"destination":"{wallet}","amount":"1","time":1"#);
+        for action in [
+            r#"{"type":"cancel","cancels":[{"a":0,"o":1@}],"f":true@}"#.into(),
+            r#"{"type":"cancelByCloid","cancels":[{"asset":0,"cloid":"0x1"@}]@}"#.into(),
+            r#"{"type":"updateLeverage","asset":0,"isCross":true,"leverage":2@}"#.into(),
+            r#"{"type":"updateIsolatedMargin","asset":0,"isBuy":true,"ntli":2@}"#.into(),
+            r#"{"type":"noop"@}"#.into(),
+            r#"{"type":"kestrelQuote","quotes":[{"asset":0,"bids":[],"asks":[]@}]@}"#.into(),
+            r#"{"type":"kestrelCall","program":5,"gasLimit":1,"lateGasLimit":1@}"#.into(),
+            r#"{"type":"kestrelRevoke","program":5@}"#.into(),
+            r#"{"type":"kestrelKillSwitch","on":true@}"#.into(),
+            r#"{"type":"kestrelSetFirmLimits","largestOrder":null@}"#.into(),
+            r#"{"type":"createSubAccount","name":"a"@}"#.into(),
+            format!(r#"{{"type":"withdraw3",{payment}@}}"#),
+            format!(r#"{{"type":"usdSend",{payment}@}}"#),
+            format!(r#"{{"type":"approveAgent",{chain},"agentAddress":"{wallet}","nonce":1@}}"#),
+            format!(r#"{{"type":"order","orders":[{order}],"builder":{{"b":"0x1","f":1}}@}}"#),
+            format!(r#"{{"type":"modify","oid":1,"order":{order},"a":true@}}"#),
+            format!(r#"{{"type":"batchModify","modifies":[{{"oid":1,"order":{order}@}}]@}}"#),
+        ] {
+            assert_eq!(read(&action.replace('@', "")), Ok(()), "{action}");
+            for (at, _) in action.match_indices('@') {
+                let odd = format!(r#"{},"stp":"cn"{}"#, &action[..at], &action[at..]);
+                let refusal = read(&odd.replace('@', "")).expect_err(&odd);
+                assert!(refusal.contains("unknown field `stp`"), "{refusal}");
+            }
+        }
+    }
 }

@@ -1,96 +1,190 @@
 //! An action's way through the gateway, from its admission to its response.
 
-use super::{Checked, Cover, Turn, checks::Ticket, statuses};
+use super::{Checked, Cover, Logon, Turn, checks::Ticket, statuses};
 use crate::error::{ApiError, Result};
-use crate::json::{Json, object, text};
-use crate::{Api, Sender, shares::Share, signing::Signed};
+use crate::json::{Json, object};
+use crate::{Api, Caller, Sender, shares::Share, signing::Signed};
+use kestrel_gateway::Handle;
+use kestrel_types::REQUEST_OPS_MAX;
+use std::sync::Arc;
 
 /// An action weighs 1, and 1 more for each so many bytes. Those cost about as much as its signature.
 const BYTES_PER_WEIGHT: usize = 2 << 10;
+/// A heavier one is not checked on a socket's loop.
+const BRIEF_WEIGHT_MAX: usize = 4;
 const TAKES_LEASE: &str = "kestrelCancelOnDisconnect";
-const CANCELS: [&str; 5] =
-    ["cancel", "cancelByCloid", "kestrelCancelAll", "scheduleCancel", TAKES_LEASE];
+const CANCELS: [&str; 6] = [
+    "cancel",
+    "cancelByCloid",
+    "kestrelCancelAll",
+    "kestrelKillSwitch",
+    "scheduleCancel",
+    TAKES_LEASE,
+];
 
 /// An action that has a place in the queue for checks.
 pub struct Admitted {
     sender: Sender,
-    signed: Signed,
+    signed: Box<Signed>,
     ticket: Ticket,
-    is_cancel: bool,
-    cover: Option<Cover>,
+    pub weight: usize,
+}
+
+/// What the actions of one socket have in common.
+pub struct OnSocket {
+    /// That of its loop.
+    pub handle: Handle,
+    pub cover: Cover,
+    pub logon: Option<Logon>,
 }
 
 pub struct Outcome {
     pub body: Json,
-    /// Its block, if it has taken a lease or has asked for none.
-    pub leased_in: Option<kestrel_types::BlockHead>,
+    /// Set if it has asked for a lease or for none, and was accepted or came too late.
+    pub lease: Option<LeaseOutcome>,
+}
+
+pub enum LeaseOutcome {
+    TakenIn(kestrel_types::BlockHead),
+    /// Its time had passed, or a later lease had replaced it.
+    Expired,
 }
 
 impl From<Json> for Outcome {
     fn from(body: Json) -> Self {
-        Self { body, leased_in: None }
+        Self { body, lease: None }
+    }
+}
+
+impl Signed {
+    pub fn is_cancel(&self) -> bool {
+        self.kind().is_ok_and(|it| CANCELS.contains(&&*it))
+    }
+
+    pub fn takes_lease(&self) -> bool {
+        self.kind().is_ok_and(|it| it == TAKES_LEASE)
     }
 }
 
 impl Admitted {
     /// It never waits. The share stands for the action's memory, and then for its response's.
-    pub fn new(api: &Api, sender: Sender, signed: Signed) -> Result<(Self, Share)> {
+    pub fn new(api: &Api, sender: Sender, signed: Box<Signed>) -> Result<(Box<Self>, Share)> {
+        Self::with(api, sender, signed, |weight, is_cancel| {
+            api.checks.join(sender.party, is_cancel, weight, true)
+        })
+    }
+
+    /// The same on a socket, whose loop may have no time for a signature.
+    pub fn on(
+        socket: &OnSocket,
+        Caller { api, sender, .. }: &Caller,
+        mut signed: Box<Signed>,
+        has_time: bool,
+    ) -> Result<(Box<Self>, Share)> {
+        signed.vouched = socket.logon.as_ref().and_then(|it| it.vouch_for(&signed));
+        let is_vouched = signed.vouched.is_some();
+        Self::with(api, *sender, signed, |weight, is_cancel| match weight <= BRIEF_WEIGHT_MAX {
+            true if is_vouched => Ok(Ticket::Free),
+            is_brief => api.checks.join(sender.party, is_cancel, weight, is_brief && has_time),
+        })
+    }
+
+    fn with(
+        api: &Api,
+        sender: Sender,
+        signed: Box<Signed>,
+        ticket: impl FnOnce(usize, bool) -> Result<Ticket>,
+    ) -> Result<(Box<Self>, Share)> {
         let is_cancel = CANCELS.contains(&&*signed.kind()?);
         let weight = 1 + signed.action.get().len() / BYTES_PER_WEIGHT;
         let room =
             if is_cancel { &api.cancels } else { &api.actions }.take_many(sender.party, weight)?;
-        let ticket = api.checks.join(sender.party, is_cancel, weight)?;
-        Ok((Self { sender, signed, ticket, is_cancel, cover: None }, room))
+        let ticket = ticket(weight, is_cancel)?;
+        Ok((Self { sender, signed, ticket, weight }.into(), room))
     }
 
-    /// The same, as posted on a socket.
-    pub fn under(self, cover: Cover) -> Self {
-        Self { cover: Some(cover), ..self }
-    }
-
-    pub fn is_cancel(&self) -> bool {
-        self.is_cancel
-    }
-
-    /// Where it is to run, unless that is here.
-    pub fn runtime(&self) -> Option<&'static tokio::runtime::Handle> {
-        self.ticket.runtime()
+    pub fn is_checked_on_the_spot(&self) -> bool {
+        self.ticket.runtime().is_none()
     }
 
     pub fn takes_lease(&self) -> bool {
-        self.signed.kind().is_ok_and(|it| it == TAKES_LEASE)
+        self.signed.takes_lease()
     }
 
     /// What had no effect for a reason of its own is an `err` status, as on Hyperliquid. Outages and
     /// doubts are HTTP errors, which clients do not take for a rejection.
-    pub async fn run(self, api: &Api, turn: Turn) -> Result<Outcome> {
-        let (Self { sender, signed, ticket, cover, .. }, venue) = (self, &api.venue);
+    ///
+    /// It and its steps are boxed, so that what waits for a block is small. Each of those bytes costs a miss.
+    pub async fn run(
+        self: Box<Self>,
+        api: &Arc<Api>,
+        socket: Option<&OnSocket>,
+        turn: Turn,
+    ) -> Result<Outcome> {
         // ccxt would ask again before every order. It changes nothing, so it needs no signer.
-        if signed.kind().is_ok_and(|it| it == "approveBuilderFee") {
-            drop(ticket);
+        if self.signed.kind().is_ok_and(|it| it == "approveBuilderFee") {
+            drop(self);
+            turn.wait().await;
             let note = "This venue charges no builder fees.";
-            return Ok(turn
-                .take(|| statuses::ok(object! {"type": "default", "kestrelNote": note}))
-                .await
-                .into());
+            return Ok(statuses::ok(object! {"type": "default", "kestrelNote": note}).into());
         }
+        let (venue, logon) = (&api.venue, socket.and_then(|it| it.logon.as_ref()));
         let heard = venue.handle.rules();
-        // The steps before and after the answer are boxed, so that what waits for a block is small.
-        let checked = ticket.run(|| Box::pin(Checked::brought_by(api, sender, &signed))).await;
-        drop(signed);
-        let submit = |mut checked: Checked| {
-            cover.inspect(|it| it.apply(&mut checked, heard));
-            (checked.submit(venue), checked)
-        };
-        let outcome = match turn.take(|| checked.map(submit)).await {
-            Ok((ack, checked)) => Box::pin(checked.response(venue, ack.await)).await,
-            Err(error) => Err(Box::pin(venue.confirm_refusal(heard, error)).await),
+        let checked = Box::pin(self.check(api, logon)).await;
+        let own_turn = turn.wait().await;
+        let outcome = match checked {
+            Ok(mut checked) => {
+                socket.inspect(|it| it.cover.apply(&mut checked));
+                let answer = checked.submit(socket.map_or(&venue.handle, |it| &it.handle));
+                drop(own_turn);
+                let answer = answer.await;
+                logon.inspect(|it| it.note_answer(&checked, &answer));
+                match answer {
+                    Ok(ack) if checked.batch.owners.is_none() => checked.worded(venue, &ack),
+                    other => Box::pin(checked.response(venue, other)).await,
+                }
+            }
+            Err(error) => {
+                drop(own_turn);
+                Err(Box::pin(venue.confirm_refusal(heard, error)).await)
+            }
         };
         match outcome {
-            Err(ApiError::Invalid(why)) => {
-                Ok(text(&object! {"status": "err", "response": why}).into())
-            }
+            Err(ApiError::Invalid(why)) => Ok(statuses::err(&why).into()),
             other => other,
         }
+    }
+
+    async fn check(
+        mut self: Box<Self>,
+        api: &Arc<Api>,
+        logon: Option<&Logon>,
+    ) -> Result<Box<Checked>> {
+        let checked = match self.ticket.runtime() {
+            None => self.check_in_turn(api).await,
+            Some(elsewhere) => {
+                let api = api.clone();
+                let check = async move { (self.check_in_turn(&api).await, self) };
+                let done = elsewhere.spawn(check).await.expect("a panic ends the process");
+                self = done.1;
+                done.0
+            }
+        };
+        let mut checked = match logon {
+            Some(logon) => logon.screen(checked?, &self.signed).await?,
+            None => checked?,
+        };
+        checked.body = checked.ids.is_bound.then_some(self.signed);
+        Ok(checked)
+    }
+
+    async fn check_in_turn(&mut self, api: &Api) -> Result<Box<Checked>> {
+        let ticket = std::mem::replace(&mut self.ticket, Ticket::Free);
+        let checked = ticket.run(|| Checked::brought_by(api, self.sender, &self.signed)).await?;
+        if checked.batch.ops.len() <= REQUEST_OPS_MAX || self.signed.vouched.take().is_none() {
+            return Ok(checked);
+        }
+        // It has no room to name its token, so it is verified.
+        Box::pin(Checked::brought_by(api, self.sender, &self.signed)).await
     }
 }

@@ -1,8 +1,8 @@
 //! Shares the gateway's cores between the actions that wait to have their signatures checked.
 //!
-//! While only a few are being checked, each is checked where it was read. The rest wait here, each
+//! While nobody waits, each is checked where it was read, if that thread has time. The rest wait here, each
 //! party in its own line, and the parties take turns at a few passes. Those who have one run on threads
-//! of their own. Among the sockets' tasks they would starve once reading and refusing a flood took
+//! of their own. On the threads that read, they would starve once reading and refusing a flood took
 //! all the time there.
 
 use crate::error::{ApiError, Result};
@@ -75,6 +75,8 @@ struct Waiting {
 pub struct Pass(Option<Checks>);
 
 pub enum Ticket {
+    /// For a light action that has no signature to be checked.
+    Free,
     OnTheSpot(OwnedSemaphorePermit),
     Now(Pass),
     /// With the time at which it goes stale.
@@ -89,10 +91,16 @@ impl Checks {
     }
 
     /// Refuses at once if the party's line is too slow.
-    pub fn join(&self, party: Party, is_cancel: bool, weight: usize) -> Result<Ticket> {
+    pub fn join(
+        &self,
+        party: Party,
+        is_cancel: bool,
+        weight: usize,
+        has_time: bool,
+    ) -> Result<Ticket> {
         let Lanes { on_the_spot, passes, lanes, .. } = &mut *self.0.lock();
         if *passes > 0 {
-            if let Ok(permit) = on_the_spot.clone().try_acquire_owned() {
+            if has_time && let Ok(permit) = on_the_spot.clone().try_acquire_owned() {
                 return Ok(Ticket::OnTheSpot(permit));
             }
             *passes -= 1;
@@ -159,7 +167,7 @@ impl Drop for Pass {
 impl Ticket {
     /// Where its check is to run, unless that is here.
     pub fn runtime(&self) -> Option<&'static Handle> {
-        (!matches!(self, Self::OnTheSpot(_))).then(|| BACKLOG.handle())
+        (!matches!(self, Self::Free | Self::OnTheSpot(_))).then(|| BACKLOG.handle())
     }
 
     /// Runs a check in its turn. It keeps its pass only until it first waits, as for a look-up.
@@ -168,6 +176,7 @@ impl Ticket {
         check: impl FnOnce() -> F,
     ) -> F::Output {
         let mut pass = match self {
+            Self::Free => (None, None),
             Self::OnTheSpot(permit) => (Some(permit), None),
             Self::Now(pass) => (None, Some(pass)),
             Self::Later(granted, stale_at) => match granted.await {
@@ -197,7 +206,8 @@ mod tests {
     /// One thread's, with all its passes out.
     fn busy() -> (Checks, Vec<Ticket>) {
         let checks = Checks::new(1);
-        let out = (0..2 * PASSES_PER_THREAD).map(|_| checks.join(account(9), false, 1).unwrap());
+        let out =
+            (0..2 * PASSES_PER_THREAD).map(|_| checks.join(account(9), false, 1, true).unwrap());
         (checks.clone(), out.collect())
     }
 
@@ -207,7 +217,7 @@ mod tests {
         let mut waiting = Vec::new();
         for &(name, count, weight) in crowd {
             for _ in 0..count {
-                let ticket = checks.join(account(name.into()), name.is_uppercase(), weight);
+                let ticket = checks.join(account(name.into()), name.is_uppercase(), weight, true);
                 let Ok(Ticket::Later(granted, _)) = ticket else { panic!("it must wait") };
                 waiting.push((name, granted));
             }
@@ -227,9 +237,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_starved_gateway_refuses_no_small_makers_cancel() {
         let (checks, _out) = busy();
-        let _first = checks.join(account(1), true, 1).unwrap();
+        let _first = checks.join(account(1), true, 1, true).unwrap();
         tokio::time::advance(2 * WAIT_MAX).await;
-        let later = Vec::from_iter((0..1_000).map_while(|_| checks.join(account(1), true, 1).ok()));
+        let later =
+            Vec::from_iter((0..1_000).map_while(|_| checks.join(account(1), true, 1, true).ok()));
         assert_eq!(1 + later.len(), FEW_CANCELS);
     }
 
@@ -237,7 +248,8 @@ mod tests {
     async fn a_backlog_is_checked_while_the_sockets_threads_have_no_time() {
         let (checks, (done, checked)) = (Checks::new(1), std::sync::mpsc::channel());
         for number in 0..1_000 {
-            let (ticket, done) = (checks.join(account(number), true, 1).unwrap(), done.clone());
+            let (ticket, done) =
+                (checks.join(account(number), true, 1, true).unwrap(), done.clone());
             let runtime = ticket.runtime().cloned().unwrap_or_else(Handle::current);
             runtime.spawn(ticket.run(async move || Ok(done.send(()))));
         }
@@ -249,7 +261,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_is_refused_at_once_but_neither_its_cancels_nor_a_newcomer() {
         let (checks, out) = busy();
-        let join = |party, is_cancel| checks.join(account(party), is_cancel, 1);
+        let join = |party, is_cancel| checks.join(account(party), is_cancel, 1, true);
         let burst = Vec::from_iter((0..10_000).map(|_| join(1, false).unwrap()));
         tokio::time::sleep(2 * WAIT_MAX).await;
         let later = [join(1, false), join(2, false), join(1, true)];

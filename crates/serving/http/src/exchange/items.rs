@@ -3,14 +3,14 @@
 use super::action::{Action, Grouping, ModifiesWire, ModifyWire, OrderWire, OrdersWire};
 use super::{ITEMS_MAX, Ids, self_service::OwnersAction, signer::Signer};
 use crate::error::{ApiError, Result, invalid};
-use crate::venue::{Markets, Venue, ask};
+use crate::venue::{Markets, Venue};
 use kestrel_types::*;
 use std::sync::Arc;
 
 pub struct Batch {
     /// The response's `type`.
     pub kind: &'static str,
-    /// One for each item, and then the action's mark if it needs one.
+    /// One for each item, then any token that stands for the signature, and then the action's mark.
     pub ops: Arc<[Op]>,
     pub items: Vec<Item>,
     pub markets: Markets,
@@ -31,17 +31,18 @@ impl Batch {
     pub async fn of(
         venue: &Venue,
         (signer, nonce): (&Signer, u64),
+        token: Option<KeyId>,
         action: Action,
         ids: Ids,
     ) -> Result<Self> {
-        let (account, mut markets) = (signer.key.account, Markets::default());
+        let mut markets = Markets::default();
         let mut is_told: fn(usize) -> bool = |_| true;
         let mut owners = None;
         let (kind, results): (_, Vec<Result<Op>>) = match action {
-            Action::Order(OrdersWire { orders, grouping }) => {
+            Action::Order(OrdersWire { orders, grouping, .. }) => {
                 markets = venue.listings(orders.iter().map(|it| it.market)).await?;
-                let place = |(at, wire)| place(&markets, wire, ids.nth(at));
-                let mut ops = Vec::from_iter(counted(&orders)?.iter().enumerate().map(place));
+                let mut ops =
+                    Vec::from_iter(counted(&orders)?.iter().map(|it| place(&markets, it)));
                 if grouping == Some(Grouping::NormalTpsl) && ops.len() > 1 {
                     drop_repeated_tags(&mut ops);
                     ops.insert(0, Ok(bracket_of(&ops)?));
@@ -53,33 +54,36 @@ impl Batch {
                 "cancel",
                 counted(&it.cancels)?.iter().map(|it| Ok(Op::Cancel(it.0.into()))).collect(),
             ),
-            Action::Modify { modify, always_place: true } => {
+            Action::Modify { oid, order, always_place: true } => {
+                let modify = ModifyWire { oid, order };
                 (markets, is_told) = (venue.listings([modify.order.market]).await?, is_second);
-                ("order", cancels_and_places(&markets, &[modify], ids)?)
+                ("order", cancels_and_places(&markets, &[modify])?)
             }
-            Action::BatchModify(ModifiesWire { modifies, always_place: true }) => {
+            Action::BatchModify(ModifiesWire { modifies, always_place: true, .. }) => {
                 markets = venue.listings(modifies.iter().map(|it| it.order.market)).await?;
                 is_told = is_second;
-                ("order", cancels_and_places(&markets, &modifies, ids)?)
+                ("order", cancels_and_places(&markets, &modifies)?)
             }
-            Action::Modify { modify, .. } => {
+            Action::Modify { oid, order, .. } => {
+                let modify = ModifyWire { oid, order };
                 markets = venue.listings([modify.order.market]).await?;
-                ("default", modifies_of(venue, account, &markets, &[modify], true).await?)
+                ("default", modifies_of(&markets, &[modify], true))
             }
             Action::BatchModify(ModifiesWire { modifies, .. }) => {
                 markets = venue.listings(modifies.iter().map(|it| it.order.market)).await?;
-                ("order", modifies_of(venue, account, &markets, counted(&modifies)?, false).await?)
+                ("order", modifies_of(&markets, counted(&modifies)?, false))
             }
             Action::KestrelQuote(it) => {
                 markets = venue.listings(counted(&it.quotes)?.iter().map(|it| it.asset)).await?;
-                ("kestrelQuote", it.to_ops(&markets, signer.key.id, nonce)?)
+                ("kestrelQuote", it.to_ops(&markets, (signer.key.id, nonce), ids.rules)?)
             }
             Action::KestrelCancelOnDisconnect(lease) => {
-                // The engine echoes this name, which tells this attempt's answer from an earlier one's.
-                let attempt = Op::Cancel(OrderRef::Tag(OrderTag(rand::random()).into()));
-                ("default", vec![Ok(lease.into()), Ok(attempt)])
+                let ops = lease.into_ops(nonce, ids.rules)?;
+                ("default", ops.into_iter().map(Ok).collect())
             }
             Action::KestrelGrant(wire) => ("default", vec![Ok(wire.into_op(venue).await?)]),
+            Action::KestrelKillSwitch(wire) => ("default", vec![Ok(wire.into_op(venue)?)]),
+            Action::KestrelSetFirmLimits(wire) => ("default", vec![Ok(wire.into_op(venue)?)]),
             Action::Owners(action) => {
                 let op = Box::pin(action.to_op(venue, signer, nonce)).await;
                 owners = Some(action.into());
@@ -95,10 +99,8 @@ impl Batch {
             }
             other => ("default", Vec::from_iter(setting(other)?.map(Ok))),
         };
-        if results.iter().flatten().any(needs_brackets) && !venue.rules().await?.has_brackets() {
-            return invalid("Brackets, and stops of size 0, need the venue's rules 5.");
-        }
-        let (mut ops, mut items) = (Vec::with_capacity(results.len() + 1), Vec::new());
+        let (mut ops, mut items) =
+            (Vec::with_capacity(results.len() + 2), Vec::with_capacity(results.len()));
         for (at, result) in results.into_iter().enumerate() {
             let (op, fault) = match result {
                 Err(ApiError::Invalid(fault)) => (ids.mark(), Some(fault)),
@@ -107,29 +109,26 @@ impl Batch {
             ops.push(op);
             items.push(Item { is_told: is_told(at), fault });
         }
-        ops.extend((ids.are_numbered || !has_orders(&ops)).then(|| ids.mark()));
+        ops.extend(token.map(Op::under_token).into_iter().chain([ids.mark()]));
         Ok(Self { kind, ops: ops.into(), items, markets, owners })
     }
-}
-
-pub fn has_orders(ops: &[Op]) -> bool {
-    ops.iter().any(|op| matches!(op, Op::Place { .. }))
 }
 
 /// The operation of an action that names no order, unless it has none.
 fn setting(action: Action) -> Result<Option<Op>> {
     Ok(Some(match action {
-        Action::ScheduleCancel { time } => Op::SetDeadMan { at: time },
+        Action::ScheduleCancel(wire) => Op::SetDeadMan { at: wire.time },
         Action::UpdateLeverage { asset, is_cross, leverage } => {
             let mode = if is_cross { MarginMode::Cross } else { MarginMode::Isolated };
             Op::SetLeverage { market: asset, leverage, mode }
         }
-        Action::UpdateIsolatedMargin { asset, ntli } => {
+        Action::UpdateIsolatedMargin { asset, ntli, .. } => {
             Op::AdjustIsolated { market: asset, amount: Atoms(ntli.into()).into() }
         }
         Action::KestrelManage { program, action } => action.into_action()?.of(program),
         Action::KestrelRevoke { program } => Op::Grant { program, grant: None },
         Action::KestrelProtect(wire) => wire.into_op()?,
+        Action::KestrelVetoRecovery {} => Op::VetoRecovery,
         Action::KestrelCancelAll(wire) => Op::CancelAll { market: wire.asset },
         _ => return Ok(None),
     }))
@@ -166,29 +165,21 @@ fn bracket_of(places: &[Result<Op>]) -> Result<Op> {
     }
 }
 
-fn needs_brackets(op: &Op) -> bool {
-    matches!(op, Op::Bracket(_) | Op::Place { order: Order { lots: Lots::WHOLE_POSITION, .. }, .. })
-}
-
 fn is_second(at: usize) -> bool {
     at % 2 == 1
 }
 
 /// Modifies that place a new order whether or not the old one was still there. One whose new order
 /// cannot be read cancels nothing.
-fn cancels_and_places(
-    markets: &Markets,
-    wires: &[ModifyWire],
-    ids: Ids,
-) -> Result<Vec<Result<Op>>> {
+fn cancels_and_places(markets: &Markets, wires: &[ModifyWire]) -> Result<Vec<Result<Op>>> {
     if counted(wires)?.len() > ITEMS_MAX / 2 {
         return invalid(format!("A batch with always_place has at most {} items.", ITEMS_MAX / 2));
     }
-    let pair = |(at, wire): (usize, &ModifyWire)| {
-        let place = place(markets, &wire.order, ids.nth(at));
+    let pair = |wire: &ModifyWire| {
+        let place = place(markets, &wire.order);
         [place.clone().map(|_| Op::Cancel(wire.oid.into())), place]
     };
-    Ok(wires.iter().enumerate().flat_map(pair).collect())
+    Ok(wires.iter().flat_map(pair).collect())
 }
 
 fn counted<T>(items: &[T]) -> Result<&[T]> {
@@ -198,55 +189,32 @@ fn counted<T>(items: &[T]) -> Result<&[T]> {
     }
 }
 
-fn place(markets: &Markets, wire: &OrderWire, id: ClientOrderId) -> Result<Op> {
+fn place(markets: &Markets, wire: &OrderWire) -> Result<Op> {
+    let id = ClientOrderId::TO_BE_NUMBERED;
     let (order, extras) = wire.to_order(&markets.get(wire.market)?.spec, id)?;
     Ok(Op::Place { order, extras: (extras != OrderExtras::default()).then(|| extras.into()) })
 }
 
-async fn modifies_of(
-    venue: &Venue,
-    account: AccountId,
-    markets: &Markets,
-    wires: &[ModifyWire],
-    is_single: bool,
-) -> Result<Vec<Result<Op>>> {
-    let modifies = wires.iter().map(|ModifyWire { oid, order }| {
+fn modifies_of(markets: &Markets, wires: &[ModifyWire], is_single: bool) -> Vec<Result<Op>> {
+    let modify = |ModifyWire { oid, order }: &ModifyWire| {
         let spec = &markets.get(order.market)?.spec;
         let (order, extras) = order.to_order(spec, ClientOrderId::default())?;
-        Ok(Modify { name: (*oid).into(), order, extras })
-    });
-    let rules = venue.rules().await?;
-    if rules.has_modify() {
-        return Ok(modifies.map(|modify| Ok(modify_op(modify?, is_single, rules))).collect());
-    }
-    let replace = async |modify: Result<_>| replace_2(venue, account, modify?).await;
-    Ok(futures_util::future::join_all(modifies.map(replace)).await)
+        Ok(modify_op(Modify { name: (*oid).into(), order, extras }, is_single))
+    };
+    wires.iter().map(modify).collect()
 }
 
 /// Only the engine knows whether a stated trigger or tag is a new one.
 ///
 /// NautilusTrader sends single modifies that name an order by its `cloid` and repeat that. It takes
 /// none for done until it sees a new `oid`.
-fn modify_op(mut modify: Modify, is_single: bool, rules: Rules) -> Op {
+fn modify_op(mut modify: Modify, is_single: bool) -> Op {
     if let (OrderRef::Tag(name), false) = (&modify.name, is_single) {
         modify.extras.tag.take_if(|tag| *tag == **name);
     }
-    if modify.extras == OrderExtras::default() || !rules.has_brackets() {
+    if modify.extras == OrderExtras::default() {
         return Op::Modify(modify.into());
     }
     modify.order.client_id = ClientOrderId::TO_BE_NUMBERED;
     Op::Supersede(modify.into())
-}
-
-/// Stands for a modify until rules 3 are active, by reading the live order first.
-async fn replace_2(venue: &Venue, account: AccountId, modify: Modify) -> Result<Op> {
-    let query = Query::Order { account, order: modify.name.clone() };
-    let Order { price, lots, .. } = modify.order;
-    match ask!(venue, query, Reply::Orders(it) => it)?.1.first() {
-        Some(live) if modify.fits(&live.order, &live.extras) => {
-            Ok(Op::Replace { order: OrderRef::Id(live.order.client_id), price, lots })
-        }
-        Some(_) => invalid(super::statuses::MODIFY_UNFIT),
-        None => invalid(super::statuses::MODIFY_MISSING),
-    }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each of a wallet's actions has a session of its own, so an order names the lease that it is sent under,
 //! and the venue checks that. It also expires about when that lease is known to run out, since a renewal that an
-//! outage held up may revive it. One that cannot name its lease expires no later than that.
+//! outage held up may revive it.
 
 use super::Checked;
 use kestrel_types::*;
@@ -36,26 +36,20 @@ impl Leased {
     }
 
     /// Names this lease in a key's action. Gives the expiry of one that may run only while the lease does.
-    fn bind(
-        &self,
-        (key, nonce): (KeyId, u64),
-        ops: &mut Arc<[Op]>,
-        rules: Rules,
-    ) -> Option<Millis> {
+    fn bind(&self, (key, nonce): (KeyId, u64), ops: &mut Arc<[Op]>) -> Option<Millis> {
         let (is_own, needs_lease) = (key == self.key.id, ops.iter().any(Op::needs_running_lease));
         if is_own && needs_lease {
             self.last_order.fetch_max(nonce, Relaxed);
         }
         let mut last = self.until.load(Relaxed).saturating_sub(1);
-        if let [items @ .., mark @ Op::Cancel(_)] = &**ops
-            && rules.ties_actions_to_leases()
-        {
+        if let [items @ .., mark @ Op::Cancel(_)] = &**ops {
             let end = [Op::under_lease(self.session), mark.clone()];
             *ops = items.iter().cloned().chain(end).collect();
             // Another key may have a lease of the same nonce, which the venue would take for this one.
             last += if is_own { NAMING_LIFE.0.saturating_sub(self.within().0) } else { 0 };
         }
-        needs_lease.then_some(Millis(last))
+        // Nothing renews one that is not known to have been taken, so its name is enough.
+        (needs_lease && self.until().is_some()).then_some(Millis(last))
     }
 
     pub fn until(&self) -> Option<Millis> {
@@ -89,7 +83,7 @@ impl Cover {
     }
 
     /// Call it just before an action is sent.
-    pub(super) fn apply(&self, action: &mut Checked, rules: Rules) {
+    pub(super) fn apply(&self, action: &mut Checked) {
         let (Sessions { known, asked }, key) = (&mut *self.0.lock(), action.signer.key);
         let mut own = known.iter().filter(|it| it.key.account == key.account);
         if let [first @ Op::CancelOnDisconnect(lease), ..] = &*action.batch.ops {
@@ -101,10 +95,9 @@ impl Cover {
             let (lease, (until, last_order)) = (lease.as_deref().cloned(), Default::default());
             let new = || Arc::new(Leased { key, session, lease, ops, until, last_order });
             action.batch.ops = asked.insert(same.cloned().unwrap_or_else(new)).ops.clone();
-        } else if let Some(leased) = own.find(|it| it.until().is_some())
-            && action.expires != Some(EXPIRES_AT_RULES_4)
+        } else if let Some(leased) = own.max_by_key(|it| it.until())
             && action.batch.ops.iter().any(can_change_later_quotes)
-            && let Some(last) = leased.bind((key.id, action.nonce), &mut action.batch.ops, rules)
+            && let Some(last) = leased.bind((key.id, action.nonce), &mut action.batch.ops)
         {
             action.expires = Some(action.expires.map_or(last, |own| own.min(last)));
         }
@@ -123,8 +116,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_order_outlives_what_is_known_of_its_lease_only_if_it_names_that() {
-        let bound = |within, key, orders: usize, rules| {
+    fn an_order_outlives_what_is_known_of_its_lease_only_if_its_own_key_has_that() {
+        let bound = |within, key, orders: usize| {
             let (account, id, session_floor, last_update, until, last_order) = Default::default();
             let own = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
             let (session, mark) = (SessionId(7), Op::cancel(ClientOrderId(1)));
@@ -134,12 +127,11 @@ mod tests {
             let (order, price, lots) = (OrderRef::Id(ClientOrderId(2)), Ticks(1), Lots(1));
             let items = vec![Op::Replace { order, price, lots }; orders];
             let mut ops = items.into_iter().chain([mark]).collect();
-            let last = leased.bind((KeyId(key), 9), &mut ops, rules);
+            let last = leased.bind((KeyId(key), 9), &mut ops);
             (last.expect("it has orders").0, Request::lease_named_by(&ops))
         };
-        assert_eq!(bound(500, 0, 999, Rules::NEWEST), (11_999, Some(SessionId(7))));
-        assert_eq!(bound(3_000, 0, 1, Rules::NEWEST), (12_999, Some(SessionId(7))));
-        assert_eq!(bound(500, 1, 1, Rules::NEWEST), (10_499, Some(SessionId(7))));
-        assert_eq!(bound(500, 0, 1, Rules(5)), (10_499, None));
+        assert_eq!(bound(500, 0, 999), (11_999, Some(SessionId(7))));
+        assert_eq!(bound(3_000, 0, 1), (12_999, Some(SessionId(7))));
+        assert_eq!(bound(500, 1, 1), (10_499, Some(SessionId(7))));
     }
 }

@@ -9,11 +9,13 @@ use kestrel_types::{decimal::Scale, *};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Quotes {
     pub quotes: Vec<LadderWire>,
+    #[serde(rename = "type")]
+    _kind: Option<serde::de::IgnoredAny>,
 }
 
-/// A field with a wrong name would pull a side, or leave a limit off, so those are refused.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LadderWire {
@@ -45,11 +47,41 @@ pub struct LeaseWire {
     within_ms: Option<Millis>,
     #[serde(default)]
     assets: Vec<MarketId>,
+    replaces: Option<Nonces>,
 }
 
-impl From<LeaseWire> for Op {
-    fn from(LeaseWire { within_ms, assets: markets }: LeaseWire) -> Self {
-        Self::CancelOnDisconnect(within_ms.map(|within| Lease { within, markets }.into()))
+/// Those of the wallet's leases that a new one takes over from. Several can be in doubt after a failed move.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a nonce or a list of nonces")]
+enum Nonces {
+    One(u64),
+    Many(Vec<u64>),
+}
+
+const REPLACED_MAX: usize = 32;
+
+impl LeaseWire {
+    pub fn into_ops(self, nonce: u64, rules: Rules) -> Result<Vec<Op>> {
+        let Self { within_ms, assets: markets, replaces } = self;
+        let replaced = match replaces {
+            None => Vec::new(),
+            Some(Nonces::One(old)) => vec![old],
+            Some(Nonces::Many(old)) => old,
+        };
+        if replaced.iter().any(|old| *old >= nonce || within_ms.is_none()) {
+            return invalid("replaces needs withinMs, and must be the nonce of an earlier lease.");
+        }
+        if replaced.len() > REPLACED_MAX {
+            return invalid(format!("replaces can name {REPLACED_MAX} leases at most."));
+        }
+        let lease =
+            Op::CancelOnDisconnect(within_ms.map(|within| Lease { within, markets }.into()));
+        // The engine echoes this name, which tells this attempt's answer from an earlier one's.
+        let attempt = Op::Cancel(OrderRef::Tag(OrderTag(rand::random()).into()));
+        // Earlier rules take any later lease for a replacement.
+        let replaced =
+            replaced.into_iter().filter(|_| rules.names_replaced_leases()).map(SessionId);
+        Ok([lease, attempt].into_iter().chain(replaced.map(Op::replacing_lease)).collect())
     }
 }
 
@@ -66,7 +98,7 @@ impl ProtectWire {
     }
 }
 
-/// The venue does not number a ladder's orders, so they take a run of ids that only this nonce of this
+/// Before rules 7 the venue does not number a ladder's orders, so they take a run of ids that only this nonce of this
 /// key gets. The runs lie below the venue's own ids, and those of an account's keys are years apart.
 fn first_id(key: KeyId, nonce: u64) -> u64 {
     const RUNS: u64 = 1 << 42;
@@ -76,14 +108,22 @@ fn first_id(key: KeyId, nonce: u64) -> u64 {
 }
 
 impl Quotes {
-    pub fn to_ops(&self, markets: &Markets, key: KeyId, nonce: u64) -> Result<Vec<Result<Op>>> {
+    pub fn to_ops(
+        &self,
+        markets: &Markets,
+        (key, nonce): (KeyId, u64),
+        rules: Rules,
+    ) -> Result<Vec<Result<Op>>> {
         let levels = |it: &LadderWire| it.bids.len() + it.asks.len();
         if self.quotes.iter().map(levels).sum::<usize>() > ITEMS_MAX {
             return invalid(format!("A mass quote has at most {ITEMS_MAX} levels in all."));
         }
         let mut next_id = first_id(key, nonce);
         let ladder = |wire: &LadderWire| {
-            let first_id = ClientOrderId(next_id);
+            let first_id = match rules.names_orders_across_accounts() {
+                true => ClientOrderId::TO_BE_NUMBERED,
+                false => ClientOrderId(next_id),
+            };
             next_id += levels(wire) as u64;
             let spec = &markets.get(wire.asset)?.spec;
             let (bids, asks) = (side(spec, &wire.bids, false)?, side(spec, &wire.asks, true)?);

@@ -9,6 +9,7 @@ mod admitted;
 mod checks;
 mod items;
 mod leasing;
+mod logon;
 mod making;
 mod owning;
 mod self_service;
@@ -16,29 +17,33 @@ mod signer;
 mod statuses;
 mod turn;
 
-pub use admitted::{Admitted, Outcome};
+pub use admitted::{Admitted, LeaseOutcome, OnSocket, Outcome};
 pub use checks::Checks;
 pub use leasing::{Cover, Leased};
+pub use logon::Logon;
 pub use signer::Scope;
 pub use turn::{Line, Turn};
 
 use crate::error::{ApiError, Result, invalid};
 use crate::json::object;
 use crate::signing::Signed;
-use crate::{Api, Sender, TokenKind, vaults, venue::Venue};
+use crate::{Api, Sender, vaults, venue::Venue};
 use action::Action;
-use items::{Batch, has_orders};
+use items::Batch;
 use kestrel_client::{Ack, ClientError, Refusal};
+use kestrel_gateway::Handle;
 use kestrel_types::*;
 use self_service::OwnersAction;
 use signer::{Signer, UNNAMED};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+/// The year 2286. A greater nonce is no time in milliseconds, and will never be in range.
+const NONCE_MAX: u64 = 9_999_999_999_999;
 const LEAD_AFTER_RESTORE_MS: u64 = 5_000;
 const NONCE_MAY_PREDATE: &str = "Invalid nonce: it is over 5 s ahead of the venue's time, and so may \
     have been signed before the venue was restored. Set this machine's clock.";
 const NONCE_OUT_OF_RANGE: &str =
-    "Invalid nonce: it must be a time within the last two days or the next one.";
+    "Invalid nonce: it must be a time in milliseconds, within the last two days or the next one.";
 const UNBOUND: &str = "This account takes only actions that are signed for this venue. Give its own \
     address as vaultAddress; see `kestrel permission list`.";
 const LEASE_RESENT: &str =
@@ -49,12 +54,11 @@ const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
 /// The order ids that belong to one signed action: a run that starts at a part of its hash.
 ///
 /// The action cancels one of the last two, which no order has, and the engine echoes that id. Which
-/// one it is tells the engine whether the action is [bound](Request::is_bound) to this venue. Before rules 4
-/// the venue does not number orders, so new ones take the others, and are then the mark themselves.
+/// one it is tells the engine whether the action is [bound](Request::is_bound) to this venue.
 #[derive(Clone, Copy)]
 pub struct Ids {
     first: u64,
-    are_numbered: bool,
+    rules: Rules,
     is_bound: bool,
 }
 
@@ -63,19 +67,17 @@ impl Ids {
 
     fn of(hash: &[u8; 32], is_bound: bool, rules: Rules) -> Self {
         let bits = u64::from_be_bytes(std::array::from_fn(|at| hash[at])) >> 11;
-        Self { first: bits & !(Self::RUN - 1), are_numbered: rules.serves_wallets(), is_bound }
+        Self { first: bits & !(Self::RUN - 1), rules, is_bound }
     }
 
-    /// For a fill that no order made, since clients need a number: the last of some run.
-    pub fn of_no_order(tid: u64) -> ClientOrderId {
-        ClientOrderId(tid % (1 << 43) * Self::RUN + Self::RUN - 1)
-    }
-
-    fn nth(self, index: usize) -> ClientOrderId {
-        match self.are_numbered {
-            true => ClientOrderId::TO_BE_NUMBERED,
-            false => ClientOrderId(self.first + index as u64),
-        }
+    /// For a fill that no order made, since clients need a number: a place that no order gets, in the
+    /// trade's own run. Each side has its own, since neither may have had an order.
+    pub fn of_no_order(tid: u64, side: Side) -> ClientOrderId {
+        let place = match side {
+            Side::Buy => Self::RUN - 1,
+            Side::Sell => Self::RUN - 3,
+        };
+        ClientOrderId(tid % (1 << 43) * Self::RUN + place)
     }
 
     fn mark(self) -> Op {
@@ -85,28 +87,15 @@ impl Ids {
 
     fn appear_in(self, answer: &Update) -> bool {
         answer.events.iter().any(|event| match *event {
-            Event::Placed { order: Order { client_id: id, .. }, .. }
-            | Event::Rejected { client_id: Some(id), .. }
-            | Event::Gone(OrderRef::Id(id)) => (self.first..self.first + Self::RUN).contains(&id.0),
+            Event::Rejected { client_id: Some(id), .. } | Event::Gone(OrderRef::Id(id)) => {
+                (self.first..self.first + Self::RUN).contains(&id.0)
+            }
             _ => false,
         })
     }
 }
 
 type Submitted = std::result::Result<Ack, ClientError>;
-
-/// The refusal of an action that names no account. A gateway may have accepted it before rules 4, and
-/// stalled. That copy expires at the activation, unless it has an expiry of its own.
-#[derive(Clone, Copy)]
-struct Unnamed {
-    may_yet_run: bool,
-}
-
-impl Unnamed {
-    fn refuse<T>(self) -> Result<T> {
-        if self.may_yet_run { Err(ApiError::NotNow(UNNAMED)) } else { invalid(UNNAMED) }
-    }
-}
 
 /// Whether a nonce may have been signed before the venue was restored.
 fn may_predate(venue: &Venue, nonce: u64) -> bool {
@@ -120,19 +109,20 @@ struct Checked {
     nonce: u64,
     /// Whether its nonce lies so far ahead that it needs room.
     is_early: bool,
-    /// Set if it lacks its account's name, and is sent only to find an answer that it has had.
-    recalled: Option<Unnamed>,
     /// Why it must not run now, although it may have before.
     bar: Option<&'static str>,
     expires: Option<Millis>,
     ids: Ids,
     batch: Batch,
+    attempt: Option<Box<logon::Attempt>>,
+    /// Kept if a copy of it may have run under a logon.
+    body: Option<Box<Signed>>,
 }
 
 impl Checked {
     /// An action that does not name this venue must come with a token of a kind that vouches for it.
     /// A resend still finds its first answer.
-    async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
+    async fn brought_by(api: &Api, sender: Sender, signed: &Signed) -> Result<Box<Self>> {
         if signed.vault_address.is_some() {
             return Self::by_token(api, sender, signed).await;
         }
@@ -140,23 +130,25 @@ impl Checked {
         let checked = Self::by_token(api, sender, signed).await?;
         let needed =
             self_service::token_needed(&api.venue, sender, &checked.signer, &checked.batch).await?;
-        if needed <= sender.token_kind().unwrap_or(TokenKind::Trade) {
+        if needed <= sender.may_bring {
             return Ok(checked);
         }
         checked.only_as_resend(&api.venue, ApiError::NeedsToken(needed)).await
     }
 
     /// Refuses it unless its nonce is spent. Sent as expired, it then only finds its first answer.
-    async fn only_as_resend(self, venue: &Venue, refusal: ApiError) -> Result<Self> {
-        match self.signer.has_spent(venue, self.nonce).await? {
-            true => Ok(Self { expires: Some(Millis::ZERO), ..self }),
-            false => Err(refusal),
-        }
+    async fn only_as_resend(
+        mut self: Box<Self>,
+        venue: &Venue,
+        refusal: ApiError,
+    ) -> Result<Box<Self>> {
+        self.expires = Some(Millis::ZERO);
+        if self.signer.has_spent(venue, self.nonce).await? { Ok(self) } else { Err(refusal) }
     }
 
     /// An account's revoked token still lets its bot cancel, and learn what became of an action that
     /// has run. The operator's counts as no token.
-    async fn by_token(api: &Api, sender: Sender, signed: &Signed) -> Result<Self> {
+    async fn by_token(api: &Api, sender: Sender, signed: &Signed) -> Result<Box<Self>> {
         let (venue, scope) = (&api.venue, sender.scope);
         let only_cancels =
             matches!(&*signed.kind()?, "cancel" | "cancelByCloid" | "kestrelCancelAll" | "noop");
@@ -170,33 +162,12 @@ impl Checked {
         Self::of(venue, scope, signed).await?.only_as_resend(venue, ApiError::RevokedToken).await
     }
 
-    /// One that names no account may have run before rules 4 asked for that. It is sent only if it
-    /// cannot run now, and all its refusals are alike, so that none shows who is a customer.
-    async fn of(venue: &Venue, scope: Scope, signed: &Signed) -> Result<Self> {
-        // They are read once, so that no action is numbered that was not asked for its name.
-        let rules = match (scope, signed.vault_address) {
-            (Scope::Any, _) | (_, Some(_)) => venue.rules().await?,
-            _ => venue.present_rules().await?,
-        };
-        if !scope.lacks_name(signed, rules) {
-            return Self::within(venue, (scope, rules), signed).await;
+    /// One that names no account is refused before anything else, so that no refusal shows who is a customer.
+    async fn of(venue: &Venue, scope: Scope, signed: &Signed) -> Result<Box<Self>> {
+        if scope == Scope::Named && signed.vault_address.is_none() {
+            return invalid(UNNAMED);
         }
-        let now = venue.head().await?.time.0;
-        let unnamed = Unnamed { may_yet_run: signed.expires_after.is_some_and(|it| now <= it) };
-        match Self::within(venue, (Scope::Any, rules), signed).await {
-            Ok(it) if it.signer.has_spent(venue, it.nonce).await? => {
-                Ok(Self { recalled: Some(unnamed), ..it })
-            }
-            Ok(_) | Err(ApiError::Invalid(_)) => unnamed.refuse(),
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn within(
-        venue: &Venue,
-        (scope, rules): (Scope, Rules),
-        signed: &Signed,
-    ) -> Result<Self> {
+        let rules = venue.rules().await?;
         let action = Action::of(signed)?;
         let (mut now, nonce) = (venue.head().await?.time.0, signed.nonce);
         let may_predate = may_predate(venue, nonce);
@@ -210,32 +181,47 @@ impl Checked {
             // The gateway's last block may be from before a pause or an outage.
             now = venue.next_time().await?.0;
         }
-        if nonce >= now + DAY_MS {
-            return invalid(NONCE_OUT_OF_RANGE);
-        }
         let bar = bar_at(now);
-        let signer = Signer::of(venue, (scope, rules), signed).await?;
+        let signer = Signer::of(venue, scope, signed).await?;
         if scope != Scope::Account(signer.key.account) {
             // So that it draws on its master's share. While nobody can say whose it is, it has its own.
             _ = venue.master_of(signer.key.account).await;
         }
         let ids = Ids::of(&signer.hash, signed.vault_address.is_some(), rules);
-        let batch = Batch::of(venue, (&signer, nonce), action, ids).await?;
+        let batch =
+            Batch::of(venue, (&signer, nonce), signed.vouched.map(|it| it.token), action, ids)
+                .await?;
         // An action that is barred may have run in its day. Sent as expired, it cannot run now, but
         // still finds that answer.
         let expires =
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
-        let needs_old_rules = scope.lacks_name(signed, Rules::NEWEST);
-        let expires = expires.or(needs_old_rules.then_some(EXPIRES_AT_RULES_4));
-        let is_early = bar.is_none()
-            && nonce > now + NONCE_LEAD.0
-            && venue.rules().await?.spares_the_present();
-        Ok(Self { signer, nonce, is_early, recalled: None, bar, expires, ids, batch })
+        let is_early = nonce > now + NONCE_LEAD.0;
+        let checked = Box::new(Self {
+            signer,
+            nonce,
+            is_early,
+            bar,
+            expires,
+            ids,
+            batch,
+            attempt: None,
+            body: None,
+        });
+        if nonce < now + DAY_MS {
+            return Ok(checked);
+        }
+        let may_run_later = nonce <= NONCE_MAX;
+        let refusal = match may_run_later {
+            true => ApiError::NotNow(NONCE_OUT_OF_RANGE),
+            false => ApiError::Invalid(NONCE_OUT_OF_RANGE.into()),
+        };
+        // It would take up room for good. But it may have run before the venue's time stepped back.
+        Box::pin(checked.only_as_resend(venue, refusal)).await
     }
 
-    fn submit(&self, venue: &Venue) -> impl Future<Output = Submitted> + use<> {
+    fn submit(&self, handle: &Handle) -> impl Future<Output = Submitted> + use<> {
         let ops = self.batch.ops.clone();
-        venue.handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
+        handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
     }
 
     /// After a step back, a wallet's floor can lie in the future. Its new cancels then run under their nonce
@@ -243,8 +229,9 @@ impl Checked {
     /// Gives the expiry of such a cancel, after which no gateway would pass it on.
     async fn expiry_below_the_floor(&self, venue: &Venue) -> Result<Option<Millis>> {
         let (now, nonce) = (venue.head().await?.time.0, self.nonce);
+        let first = &self.batch.ops[0];
         let is_cancel =
-            self.batch.kind == "cancel" || matches!(self.batch.ops[0], Op::CancelAll { .. });
+            self.batch.kind == "cancel" || matches!(first, Op::CancelAll { .. }) || first.is_kill();
         let is_recent = (nonce.saturating_sub(NONCE_LEAD.0)..nonce + DAY_MS).contains(&now);
         if !is_cancel || !is_recent || may_predate(venue, nonce) {
             return Ok(None);
@@ -259,18 +246,20 @@ impl Checked {
         Ok(passes.then(|| self.expires.map_or(last, |own| own.min(last))))
     }
 
-    async fn response(mut self, venue: &Venue, mut submitted: Submitted) -> Result<Outcome> {
+    /// Without its signature, a gateway can only guess in which order an action's fields were signed. So a copy
+    /// under a logon may have the mark of either.
+    fn is_answered_by(&self, answer: &Update) -> bool {
+        let hashes =
+            self.body.iter().flat_map(|it| [false, true].map(|reorders| it.hash(reorders)));
+        let mut others = hashes.flatten().map(|hash| Ids::of(&hash, true, self.ids.rules));
+        self.ids.appear_in(answer) || others.any(|it| it.appear_in(answer))
+    }
+
+    async fn response(&mut self, venue: &Venue, mut submitted: Submitted) -> Result<Outcome> {
         let never_ran =
             |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
-        let is_another = submitted.as_ref().is_ok_and(|it| !self.ids.appear_in(&it.update));
-        // A mark follows orders only if their gateway asked for a name, whichever block they ran in.
-        let had_name = |it: &Ack| {
-            has_orders(&self.batch.ops) && it.update.per_op().count() > self.batch.items.len()
-        };
-        if let Some(unnamed) = self.recalled
-            && (never_ran(&submitted) || is_another || submitted.as_ref().is_ok_and(had_name))
-        {
-            return unnamed.refuse();
+        if never_ran(&submitted) {
+            Box::pin(logon::check_token(venue, self)).await?;
         }
         if never_ran(&submitted)
             && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
@@ -282,14 +271,22 @@ impl Checked {
             if !self.signer.find_new_home(venue, self.nonce).await? {
                 return invalid(statuses::rejection(Reject::NotPermitted));
             }
-            submitted = self.submit(venue).await;
+            submitted = self.submit(&venue.handle).await;
         }
         if never_ran(&submitted) && !self.ids.is_bound && self.signer.must_bind(venue).await? {
             return invalid(UNBOUND);
         }
+        if never_ran(&submitted) && self.is_early {
+            // Any copy that is still on its way can find room, so a refusal is final only once the nonce is spent.
+            if !matches!(self.signer.has_spent(venue, self.nonce).await, Ok(true)) {
+                return Err(ApiError::Early);
+            }
+            submitted = self.submit(&venue.handle).await;
+            if submitted.is_err() && !never_ran(&submitted) {
+                return Err(ApiError::Early);
+            }
+        }
         let ack = match submitted {
-            // It may run if it is sent again, so this is no rejection.
-            _ if never_ran(&submitted) && self.is_early => return Err(ApiError::Early),
             Err(ClientError::Refused(Refusal::Superseded)) => {
                 if let [Op::Move(sent), ..] = &*self.batch.ops
                     && self_service::was_redone(venue, &self.signer, self.nonce, sent).await?
@@ -303,34 +300,51 @@ impl Checked {
             }
             other => other?,
         };
-        let is_refused_as = |why| matches!(ack.update.events[..], [Event::Rejected { reason, .. }, ..] if reason == why);
+        let general = self.worded(venue, &ack);
+        let Some(action) = self.batch.owners.as_deref().filter(|_| self.has_run_as(&ack.update))
+        else {
+            return general;
+        };
+        if let (OwnersAction::VaultTransfer { .. }, Some(&Event::Queued { call, .. })) =
+            (action, ack.update.events.first())
+        {
+            let response = Box::pin(vaults::settled(venue, self.signer.key.account, call)).await?;
+            return Ok(statuses::ok(response).into());
+        }
+        match Box::pin(action.response(venue, &ack.update)).await {
+            Some(response) => Ok(statuses::ok(response).into()),
+            None => general,
+        }
+    }
+
+    fn has_run_as(&self, answer: &Update) -> bool {
+        let is_barred = self.bar.is_some() && statuses::barred(answer) == Some(Reject::Expired);
+        self.is_answered_by(answer) && !is_barred
+    }
+
+    /// The response that an answer gives by itself. An owner's action may have more to look up.
+    fn worded(&self, venue: &Venue, ack: &Ack) -> Result<Outcome> {
+        let is_refused_as = |why| statuses::barred(&ack.update) == Some(why);
         self.signer.note_home(venue, !is_refused_as(Reject::NotPermitted));
-        if !self.ids.appear_in(&ack.update) {
+        if !self.is_answered_by(&ack.update) {
             return invalid(format!("Invalid nonce: duplicate nonce {}.", self.nonce));
         }
         if let Some(why) = self.bar.filter(|_| is_refused_as(Reject::Expired)) {
             return invalid(why);
         }
-        if let (Some(OwnersAction::VaultTransfer { .. }), Some(&Event::Queued { call, .. })) =
-            (self.batch.owners.as_deref(), ack.update.events.first())
+        if let [Op::CancelOnDisconnect(_), ..] = *self.batch.ops
+            && let [Event::Rejected { reason: Reject::Expired, .. }, ..] = ack.update.events[..]
         {
-            let response = Box::pin(vaults::settled(venue, self.signer.key.account, call)).await?;
-            return Ok(statuses::ok(response).into());
+            let body = statuses::err(&statuses::rejection(Reject::Expired));
+            return Ok(Outcome { body, lease: Some(LeaseOutcome::Expired) });
         }
-        let own = match &self.batch.owners {
-            Some(action) => Box::pin(action.response(venue, &ack.update)).await,
-            None => None,
-        };
-        let body = match own {
-            Some(response) => statuses::ok(response),
-            None => statuses::response(&self.batch, &ack.update)?,
-        };
+        let body = statuses::response(&self.batch, &ack.update)?;
         let [Op::CancelOnDisconnect(_), Op::Cancel(attempt), ..] = &*self.batch.ops else {
             return Ok(body.into());
         };
         if !ack.update.events.contains(&Event::Gone(attempt.clone())) {
             return invalid(LEASE_RESENT);
         }
-        Ok(Outcome { body, leased_in: Some(ack.head) })
+        Ok(Outcome { body, lease: Some(LeaseOutcome::TakenIn(ack.head)) })
     }
 }

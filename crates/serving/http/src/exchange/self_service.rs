@@ -17,18 +17,25 @@ const VALID_UNTIL: &str = "valid_until ";
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+#[serde(deny_unknown_fields)]
 pub enum OwnersAction {
     Withdraw3 {
         destination: Hex<20>,
         amount: String,
+        #[serde(flatten)]
+        _signed_as: TypedFields,
     },
     UsdSend {
         destination: Hex<20>,
         amount: String,
+        #[serde(flatten)]
+        _signed_as: TypedFields,
     },
     ApproveAgent {
         agent_address: Hex<20>,
         agent_name: Option<String>,
+        #[serde(flatten)]
+        _signed_as: TypedFields,
     },
     CreateSubAccount {
         name: String,
@@ -49,10 +56,25 @@ pub enum OwnersAction {
         trade: bool,
         #[serde(default)]
         owner: bool,
+        #[serde(default)]
+        one_logon: bool,
     },
     KestrelRevokeToken {
         id: KeyId,
     },
+}
+
+/// What only the check of a typed signature reads.
+#[derive(Deserialize)]
+pub struct TypedFields {
+    #[serde(rename = "signatureChainId")]
+    _chain_id: Option<String>,
+    #[serde(rename = "hyperliquidChain")]
+    _chain: Option<String>,
+    #[serde(rename = "time")]
+    _time: Option<u64>,
+    #[serde(rename = "nonce")]
+    _nonce: Option<u64>,
 }
 
 /// A token's. It needs all its digits, so that nobody takes a short one.
@@ -95,7 +117,7 @@ pub async fn was_redone(
     sent: &Movement,
 ) -> Result<bool> {
     let history = venue.handle.history();
-    if history == HistoryId::ORIGINAL || !venue.rules().await?.holds_withdrawals() {
+    if history == HistoryId::ORIGINAL {
         return Ok(false);
     }
     let hold = ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.hold;
@@ -115,7 +137,7 @@ pub async fn was_redone(
 
 /// The least kind of token that vouches for an unbound action.
 ///
-/// An owner's call can give away whatever the account holds in a program. The operator's own bots may
+/// An owner's call can give away whatever the account holds in a program. A sandbox's or a local bot may
 /// send those until the account keeps an owner token apart.
 pub async fn token_needed(
     venue: &Venue,
@@ -126,7 +148,7 @@ pub async fn token_needed(
     let is_owners = match &*batch.ops {
         [Op::Call(_), ..] if batch.owners.is_none() => {
             signer.key.role == Role::Owner
-                && (sender.token_kind().is_some()
+                && (matches!(sender.scope, Scope::Account(_))
                     || Box::pin(has_owner_token(venue, signer.key.account)).await?)
         }
         ops => {
@@ -138,12 +160,7 @@ pub async fn token_needed(
 }
 
 async fn has_owner_token(venue: &Venue, account: AccountId) -> Result<bool> {
-    Ok(venue.rules().await?.has_owners()
-        && venue
-            .keys(account)
-            .await?
-            .iter()
-            .any(|it| TokenKind::of_key(it.1.key) == TokenKind::Owner))
+    Ok(venue.keys(account).await?.iter().any(|it| TokenKind::of_key(it.1.key) == TokenKind::Owner))
 }
 
 impl OwnersAction {
@@ -159,26 +176,15 @@ impl OwnersAction {
     ];
 
     pub async fn to_op(&self, venue: &Venue, signer: &Signer, nonce: u64) -> Result<Op> {
-        let (account, has_all) = (signer.key.account, venue.rules().await?.has_sub_accounts());
-        let money = async |text: &str| {
-            let atoms = match Scale::MONEY.parse(text) {
-                Err(_)
-                    if ask!(venue, Query::Rules, Reply::Rules(it) => it)?.1.reads_exponents() =>
-                {
-                    Scale::MONEY.parse_float(text)
-                }
-                plain => plain,
-            };
-            Ok::<_, ApiError>(Atoms(atoms?))
+        let account = signer.key.account;
+        let money = |text: &str| {
+            Scale::MONEY.parse(text).or_else(|_| Scale::MONEY.parse_float(text)).map(Atoms)
         };
         let funds = match *self {
-            // Only before rules 4, when a token does not choose the account.
             Self::Withdraw3 { .. } if !signer.is_named => return invalid(UNNAMED),
-            Self::Withdraw3 { destination: to, ref amount } => {
-                let amount = money(amount).await?;
-                if has_all
-                    && ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.two_step
-                {
+            Self::Withdraw3 { destination: to, ref amount, .. } => {
+                let amount = money(amount)?;
+                if ask!(venue, Query::Withdrawals, Reply::Withdrawals(it) => it)?.1.two_step {
                     let destination = to.to_string().parse().expect("it is short ASCII");
                     Funds::RequestWithdrawal { amount, destination }
                 } else if to == signer.address {
@@ -189,8 +195,11 @@ impl OwnersAction {
                     );
                 }
             }
-            Self::KestrelNewToken { secret: Secret(secret), trade, owner } => {
-                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) };
+            Self::KestrelNewToken { secret: Secret(secret), trade, owner, one_logon } => {
+                if owner && one_logon {
+                    return invalid("An owner token cannot have oneLogon. Make two tokens.");
+                }
+                let token = Token { account, secret, kind: kind_of(trade, owner, one_logon) };
                 let key = PublicKey::Ed25519(token.public());
                 return Ok(Op::AddKey(KeyGrant { key, role: Role::Reader }.into()));
             }
@@ -201,11 +210,8 @@ impl OwnersAction {
                     false => invalid(format!("No live token has id {id}.")),
                 };
             }
-            _ if !has_all => {
-                return invalid("This action needs rules 5, which are yet to be activated.");
-            }
-            Self::UsdSend { destination: to, ref amount } => {
-                Funds::Transfer { amount: money(amount).await?, to: venue.payee(to).await? }
+            Self::UsdSend { destination: to, ref amount, .. } => {
+                Funds::Transfer { amount: money(amount)?, to: venue.payee(to).await? }
             }
             Self::SubAccountTransfer { sub_account_user: address, is_deposit, usd } => {
                 let Some(sub_account) = venue.account_at(address) else {
@@ -220,7 +226,7 @@ impl OwnersAction {
             Self::CreateSubAccount { ref name } => {
                 return Ok(Op::OpenSubAccount(name.as_str().into()));
             }
-            Self::ApproveAgent { agent_address: address, ref agent_name } => {
+            Self::ApproveAgent { agent_address: address, ref agent_name, .. } => {
                 return Ok(Op::ApproveAgent(
                     agent(address, agent_name.as_deref().unwrap_or_default())?.into(),
                 ));
@@ -238,13 +244,11 @@ impl OwnersAction {
                 Some(text(&object! {"type": "createSubAccount", "data": venue.address_of(*opened)}))
             }
             (
-                &Self::KestrelNewToken { secret: Secret(secret), trade, owner },
+                &Self::KestrelNewToken { secret: Secret(secret), trade, owner, one_logon },
                 Event::KeyAdded(id),
             ) => {
-                let token = Token { account, secret, kind: TokenKind::asked(trade, owner) };
-                // The key has been added, so no error may say that nothing was done.
-                let keys = venue.keys(account).await.unwrap_or_default();
-                let token = as_added(token, *id, &keys).text();
+                let token = Token { account, secret, kind: kind_of(trade, owner, one_logon) };
+                let token = token.text();
                 let address = venue.address_of(account);
                 let data =
                     object! {"id": id, "token": token, "account": account, "address": address};
@@ -255,11 +259,8 @@ impl OwnersAction {
     }
 }
 
-/// A gateway of 0.5.0 makes a trade token of a body that asks for a read token, and the body may come again here.
-fn as_added(token: Token, id: KeyId, keys: &[(KeyId, KeyGrant)]) -> Token {
-    let earlier = Token { kind: TokenKind::Trade, ..token };
-    let added = (id, PublicKey::Ed25519(earlier.public()));
-    if keys.iter().any(|it| (it.0, it.1.key) == added) { earlier } else { token }
+fn kind_of(trade: bool, owner: bool, one_logon: bool) -> TokenKind {
+    if one_logon { TokenKind::Logon } else { TokenKind::asked(trade, owner) }
 }
 
 /// The address zero only ends the agent of that name.
@@ -273,19 +274,4 @@ fn agent(address: Hex<20>, name: &str) -> Result<Agent> {
         None => (name, None),
     };
     Ok(Agent { name: name.into(), key: (address.0 != [0; 20]).then(|| address.into()), until })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_resend_gets_the_trade_token_that_an_earlier_release_made() {
-        let token = |kind| Token { account: AccountId(3), secret: [7; 32], kind };
-        let keys = [(KeyId(1), TokenKind::Trade), (KeyId(2), TokenKind::Read)].map(|(id, kind)| {
-            (id, KeyGrant { key: PublicKey::Ed25519(token(kind).public()), role: Role::Reader })
-        });
-        let kinds = [1, 2, 3].map(|id| as_added(token(TokenKind::Read), KeyId(id), &keys).kind);
-        assert_eq!(kinds, [TokenKind::Trade, TokenKind::Read, TokenKind::Read]);
-    }
 }

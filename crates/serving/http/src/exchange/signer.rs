@@ -6,7 +6,7 @@
 use crate::Hex;
 use crate::directory::Signing;
 use crate::error::{Result, invalid};
-use crate::signing::{Dialect, Reading, Signed};
+use crate::signing::{Dialect, Reading, Signed, Vouched};
 use crate::venue::{Venue, ask};
 use kestrel_types::*;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -28,11 +28,6 @@ pub const UNNAMED: &str = "This action could have been signed for another venue.
 impl Scope {
     pub fn of_token(account: AccountId) -> Self {
         if account == AccountId::VENUE { Self::Any } else { Self::Account(account) }
-    }
-
-    /// Whether an action has to name its account, and does not.
-    pub fn lacks_name(self, signed: &Signed, rules: Rules) -> bool {
-        self == Self::Named && signed.vault_address.is_none() && rules.shares_addresses()
     }
 }
 
@@ -95,12 +90,11 @@ async fn look_up(venue: &Venue, signing: Signing, guesses: &[Guess]) -> Result<(
 }
 
 impl Signer {
-    pub async fn of(
-        venue: &Venue,
-        (scope, rules): (Scope, Rules),
-        signed: &Signed,
-    ) -> Result<Self> {
-        let mut account = named_account(venue, (scope, rules), signed.vault_address)?;
+    pub async fn of(venue: &Venue, scope: Scope, signed: &Signed) -> Result<Self> {
+        if let Some(Vouched { key, address, reorders, .. }) = signed.vouched {
+            return Ok(Self { key, hash: signed.hash(reorders)?, address, is_named: true });
+        }
+        let mut account = named_account(venue, scope, signed.vault_address)?;
         // A wallet without a token cannot look its account up, so it may name only the venue.
         account.take_if(|it| {
             *it == AccountId::VENUE
@@ -137,9 +131,6 @@ impl Signer {
 
     /// Whether its account runs only actions that sign this venue's name.
     pub async fn must_bind(&self, venue: &Venue) -> Result<bool> {
-        if !venue.rules().await?.has_permissions() {
-            return Ok(false);
-        }
         let query = Query::Permissions(self.key.account);
         Ok(!ask!(venue, query, Reply::Permissions(it) => it)?.1.allow(Permission::UnboundActions))
     }
@@ -165,16 +156,11 @@ impl Signer {
     }
 }
 
-fn named_account(
-    venue: &Venue,
-    (scope, rules): (Scope, Rules),
-    vault: Option<Hex<20>>,
-) -> Result<Option<AccountId>> {
+fn named_account(venue: &Venue, scope: Scope, vault: Option<Hex<20>>) -> Result<Option<AccountId>> {
     match (vault.map(|address| venue.account_at(address)), scope) {
         (Some(None), _) => invalid("vaultAddress is not the address of an account of this venue."),
         (Some(account), _) => Ok(account),
         (None, Scope::Any) => Ok(None),
-        _ if !rules.shares_addresses() => Ok(None),
         (None, Scope::Account(account)) => Ok(Some(account)),
         (None, Scope::Named) => invalid(UNNAMED),
     }

@@ -9,8 +9,8 @@ use kestrel_types::{decimal::DecimalText, *};
 use serde::Serialize;
 use std::borrow::Cow;
 
-pub const MODIFY_MISSING: &str = "Cannot modify canceled or filled order";
-pub const MODIFY_UNFIT: &str = "A modify can change only price and size, and under rules 5 a trigger and a cloid; cancel and place \
+const MODIFY_MISSING: &str = "Cannot modify canceled or filled order";
+const MODIFY_UNFIT: &str = "A modify can change only the price, the size, the trigger and the cloid; cancel and place \
     for the rest, or set always_place.";
 const ENTRY_FAILED: &str = "Order is canceled, since its parent order failed.";
 const LADDER_UNFIT: &str = "A ladder has at most 500 levels, each side best first, and their prices must neither \
@@ -49,12 +49,29 @@ pub fn ok(response: impl Serialize) -> Json {
     text(&object! {"status": "ok", "response": response})
 }
 
+/// The response to an action that had no effect.
+pub fn err(why: &str) -> Json {
+    text(&object! {"status": "err", "response": why})
+}
+
+/// Why nothing of an action has run, if that was for its time or its key.
+pub fn barred(answer: &Update) -> Option<Reject> {
+    let rejection = |events: &[Event]| match events[0] {
+        Event::Rejected { reason, .. } => Some(reason),
+        _ => None,
+    };
+    let mut reasons = answer.per_op().map(rejection);
+    match reasons.next()?? {
+        Reject::NotPermitted => Some(Reject::NotPermitted),
+        // A held order can expire by itself, after the rest of its action has run.
+        Reject::Expired => reasons.all(|it| it.is_some()).then_some(Reject::Expired),
+        _ => None,
+    }
+}
+
 pub fn response(batch: &Batch, answer: &Update) -> Result<Json> {
-    if let Some(Event::Rejected {
-        reason: reason @ (Reject::Expired | Reject::NotPermitted), ..
-    }) = answer.events.first()
-    {
-        return invalid(rejection(*reason));
+    if let Some(reason) = barred(answer) {
+        return invalid(rejection(reason));
     }
     let is_bracket = matches!(batch.ops[..], [Op::Bracket(_), ..]);
     let told = batch.items.iter().zip(&*batch.ops).zip(answer.per_op()).filter(|it| it.0.0.is_told);

@@ -21,11 +21,18 @@ impl Line {
 }
 
 impl Turn {
-    /// Does something after all that joined earlier have. One that has nothing to do must call it too.
-    pub async fn take<T>(mut self, deed: impl FnOnce() -> T) -> T {
-        if let Some(before) = &mut self.before {
+    /// Waits for all that joined earlier. The next goes once the result is dropped. One that has nothing to do must
+    /// wait too.
+    pub async fn wait(mut self) -> Self {
+        if let Some(before) = self.before.take() {
             _ = before.await;
         }
+        self
+    }
+
+    /// Does something in its turn.
+    pub async fn take<T>(self, deed: impl FnOnce() -> T) -> T {
+        let _own = self.wait().await;
         deed()
     }
 }

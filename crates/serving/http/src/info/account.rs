@@ -36,13 +36,28 @@ impl Summary {
 
 /// None unless the caller may read all of the account.
 async fn funding(caller: &Caller, user: Hex<20>) -> Result<Option<BTreeMap<MarketId, Funded>>> {
-    let account = match caller.account(user).await {
-        Ok(Some(account)) => account,
-        Ok(None) | Err(ApiError::Hidden) => return Ok(None),
-        Err(error) => return Err(error),
-    };
+    let Some(account) = wholly_shown(caller, user).await? else { return Ok(None) };
     let (_, funded) = ask!(caller.api.venue, Query::Funded(account), Reply::Funded(it) => it)?;
     Ok(Some(funded.into_iter().collect()))
+}
+
+/// None unless the caller may read all of the account, and that owes something.
+async fn owed(caller: &Caller, user: Hex<20>, shown: &AccountInfo) -> Result<Option<Atoms>> {
+    let venue = &caller.api.venue;
+    // An account that owes can withdraw nothing, which spares most reads a query.
+    if shown.withdrawable > Atoms::ZERO || !venue.rules().await?.pulls_debtors_quotes() {
+        return Ok(None);
+    }
+    let Some(account) = wholly_shown(caller, user).await? else { return Ok(None) };
+    let (_, owed) = ask!(venue, Query::Owed(account), Reply::Owed(it) => it)?;
+    Ok((owed > Atoms::ZERO).then_some(owed))
+}
+
+async fn wholly_shown(caller: &Caller, user: Hex<20>) -> Result<Option<AccountId>> {
+    match caller.account(user).await {
+        Err(ApiError::Hidden) => Ok(None),
+        other => other,
+    }
 }
 
 async fn read(
@@ -99,14 +114,17 @@ pub async fn state(caller: &Caller, user: Hex<20>) -> Result<Answer> {
             );
         }
     }
-    Ok(Answer::of(object! {
-        "marginSummary": all.json(),
-        "crossMarginSummary": cross.json(),
-        "crossMaintenanceMarginUsed": money(account.maintenance_margin),
-        "withdrawable": money(account.withdrawable),
-        "assetPositions": positions,
-        "time": time,
-    }))
+    Ok(Answer::of(
+        object! {
+            "marginSummary": all.json(),
+            "crossMarginSummary": cross.json(),
+            "crossMaintenanceMarginUsed": money(account.maintenance_margin),
+            "withdrawable": money(account.withdrawable),
+            "assetPositions": positions,
+            "time": time,
+        }
+        .and("kestrelOwed", owed(caller, user, &account).await?.map(money)),
+    ))
 }
 
 fn position_json(

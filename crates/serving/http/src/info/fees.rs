@@ -11,10 +11,7 @@ use serde_json::json;
 /// Clients expect one pair of rates for all markets. They get the highest, so that no fee surprises them.
 pub async fn user_fees(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let (venue, account) = (&caller.api.venue, caller.account(user).await?);
-    let fees = match venue.rules().await?.has_fee_tiers() {
-        true => ask!(venue, Query::Fees(account), Reply::Fees(it) => it)?.1,
-        false => FeesInfo::default(),
-    };
+    let (_, fees) = ask!(venue, Query::Fees(account), Reply::Fees(it) => it)?;
     let markets = venue.recent_markets().await?;
     let listed = || markets.0.iter().filter(|it| it.status != MarketStatus::Settled);
     let highest = |tier| {

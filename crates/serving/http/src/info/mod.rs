@@ -86,6 +86,9 @@ pub enum Info {
     Portfolio {
         user: Hex<20>,
     },
+    KestrelFirmLimits {
+        user: Hex<20>,
+    },
     KestrelProtections {
         user: Hex<20>,
     },
@@ -220,6 +223,9 @@ pub async fn read(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
         Info::UserRateLimit { user } => account::rate_limit(caller, user).await?,
         Info::Portfolio { user } => return portfolio::portfolio(caller, user).await,
         Info::KestrelProtections { user } => account::protections(caller, user).await?,
+        Info::KestrelFirmLimits { user } => {
+            Answer::of(crate::firm_limits::read(caller, user).await?)
+        }
         Info::ExtraAgents { user } => profile::agents(caller, user).await?,
         Info::SubAccounts { user } => profile::sub_accounts(caller, user).await?,
         Info::UserRole { user } => profile::role(caller, user).await?,

@@ -75,16 +75,14 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
     let Some(account) = caller.account(user).await? else { return invalid("Unknown user.") };
     let (profile, keys) = tokio::try_join!(venue.profile(account), venue.keys(account))?;
     let tokens = keys.iter().filter(|it| it.1.role == Role::Reader);
-    let [traders, owners] = [TokenKind::Trade, TokenKind::Owner].map(|kind| {
-        let of_kind = tokens.clone().filter(|it| TokenKind::of_key(it.1.key) == kind);
-        Vec::from_iter(of_kind.map(|it| it.0))
-    });
+    let [traders, logons, owners] =
+        [TokenKind::Trade, TokenKind::Logon, TokenKind::Owner].map(|kind| {
+            let of_kind = tokens.clone().filter(|it| TokenKind::of_key(it.1.key) == kind);
+            Vec::from_iter(of_kind.map(|it| it.0))
+        });
     let tokens = Vec::from_iter(tokens.map(|it| it.0));
-    let mut pending = Vec::new();
-    if venue.rules().await?.has_sub_accounts() {
-        let query = Query::PendingWithdrawals { account: Some(account), after: None };
-        pending = ask!(venue, query, Reply::WithdrawalRequests(it) => it)?.1;
-    }
+    let query = Query::PendingWithdrawals { account: Some(account), after: None };
+    let (_, pending) = ask!(venue, query, Reply::WithdrawalRequests(it) => it)?;
     let row = |WithdrawalRequest { withdrawal: it, destination, .. }| {
         object! {"reference": it.reference, "usdc": money(it.amount), "destination": destination}
     };
@@ -92,6 +90,7 @@ pub async fn own(caller: &Caller, user: Hex<20>) -> Result<Answer> {
         "status": profile.status,
         "tokens": tokens,
         "tradeTokens": traders,
+        "logonTokens": logons,
         "ownerTokens": owners,
         "pendingWithdrawals": Vec::from_iter(pending.into_iter().map(row)),
     }))

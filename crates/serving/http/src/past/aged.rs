@@ -90,7 +90,8 @@ impl Tally {
         let Some(past) = self.past else { return };
         self.whole_since = self.whole_since.max(page.whole_since.unwrap_or_default());
         // Any id may look like one of the venue's, and then mostly names an update that is yet to come.
-        let is_numbered = self.order_id.is_none() && !id.was_numbered_after(last);
+        let is_undated = self.order_id.is_none() && self.floor == BlockId::default();
+        let is_numbered = is_undated && !id.was_numbered_after(last);
         let is_before = |RecordPlace { block, update, .. }| {
             block <= self.floor || (is_numbered && id.was_numbered_after(update))
         };
@@ -138,10 +139,11 @@ impl Past<'_> {
         let kept = &self.venue.first_sizes.0;
         let resume = |it: &&mut OrderStory| {
             it.stated?;
-            let origin = if it.id.is_numbered() { None } else { Some(places.get(&it.id)?.origin) };
-            let (order_id, floor) = origin.unzip();
-            let look_back = (floor == Some(BlockId::default())).then_some(LOOK_BACK_ROWS);
-            let floor = floor.unwrap_or_default();
+            let origin = places.get(&it.id).map(|place| place.origin);
+            let order_id = if it.id.is_numbered() { None } else { Some(origin?.0) };
+            let floor = origin.unwrap_or_default().1;
+            let may_be_older = order_id.is_some() && floor == BlockId::default();
+            let look_back = may_be_older.then_some(LOOK_BACK_ROWS);
             let new = Tally { order_id, floor, look_back, ..Tally::default() };
             let known = kept.lock().get(&(self.account, it.id, order_id)).copied();
             Some((it.id, (**it, known.filter(|it| it.top <= head.id).unwrap_or(new))))

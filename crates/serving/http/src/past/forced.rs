@@ -21,7 +21,7 @@ fn as_order(Happening { head, event, .. }: &Happening) -> Option<OrderStory> {
     let (tif, extras) = (TimeInForce::ImmediateOrCancel, OrderExtras::default());
     let reduce_only = !matches!(fill.kind, FillKind::Maker | FillKind::Taker | FillKind::Takeover);
     Some(OrderStory {
-        id: Ids::of_no_order(crate::shapes::trade_id(market, trade)),
+        id: Ids::of_no_order(crate::shapes::trade_id(market, trade), side),
         market,
         fate: OrderFate::Filled,
         lots: Lots(0),
@@ -29,4 +29,36 @@ fn as_order(Happening { head, event, .. }: &Happening) -> Option<OrderStory> {
         stated: Some((head.time, lots)),
         changed: Some((head.id, head.time)),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settled(trade: u64, side: Side) -> ClientOrderId {
+        let (order_id, tag, fee, realised, position) = Default::default();
+        let fill = Fill {
+            client_id: None,
+            order_id,
+            tag,
+            market: MarketId(0),
+            trade: TradeSeq(trade),
+            side,
+            price: Ticks(9),
+            lots: Lots(1),
+            lots_left: Lots(0),
+            kind: FillKind::Settled,
+            fee,
+            realised,
+            position,
+        };
+        let (head, event) = (BlockHead::default(), Event::Filled(fill.into()));
+        as_order(&Happening { head, update: UpdateSeq(1), place: 0, event }).unwrap().id
+    }
+
+    #[test]
+    fn each_side_of_a_settlement_has_an_id_of_its_own() {
+        let ids = [1, 2].map(|trade| [Side::Buy, Side::Sell].map(|side| settled(trade, side)));
+        assert_eq!(std::collections::BTreeSet::from_iter(ids.as_flattened()).len(), 4);
+    }
 }

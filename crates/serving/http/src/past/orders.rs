@@ -74,19 +74,16 @@ fn block_of(story: &OrderStory) -> Option<BlockId> {
 
 /// Clients keep orders by name, and would take such a refusal for the end of the real order.
 fn drop_refused_namesakes(stories: &mut Vec<OrderStory>) {
-    let (mut ids, mut tags) = (HashSet::new(), HashMap::new());
+    let (mut ids, mut tags) = (HashSet::new(), HashSet::new());
     for it in stories.iter().filter(|it| !it.fate.is_refusal()) {
         ids.insert(it.id);
-        if let Some(tag) = it.tag() {
-            tags.entry(tag).or_insert(it.stated.map(|it| it.0));
-        }
+        tags.extend(it.tag());
     }
     // Only its placing told an ended order's tag, so one that has lost that may have had any.
     let unknown_until = stories.iter().filter(|it| it.terms.is_none()).filter_map(block_of).max();
     let is_namesake = |it: &OrderStory| {
-        let taken_at = it.tag().and_then(|tag| tags.get(&tag));
         ids.contains(&it.id)
-            || taken_at.is_some_and(|at| *at <= it.stated.map(|it| it.0))
+            || it.tag().is_some_and(|tag| tags.contains(&tag))
             || (it.tag().is_some() && block_of(it) <= unknown_until)
     };
     stories.retain(|it| !(it.fate.is_refusal() && is_namesake(it)));
@@ -209,14 +206,28 @@ mod tests {
         OrderStory { id, market, fate, lots, terms: None, stated: None, changed }
     }
 
+    fn refused(id: u64, tag: Option<u128>, block: u64) -> OrderStory {
+        let extras = OrderExtras { tag: tag.map(OrderTag), trigger: None };
+        let (side, price, tif) = (Side::Buy, Ticks(9), TimeInForce::PostOnly);
+        let terms = Some(OrderTerms { side, price, tif, reduce_only: false, extras });
+        OrderStory { terms, ..story(id, OrderFate::Rejected(Reject::WouldCross), Some(block)) }
+    }
+
+    #[test]
+    fn no_refusal_is_listed_under_an_accepted_orders_tag_whenever_that_was_stated() {
+        for at in [1, 9].map(Millis) {
+            let stated = Some((at, Lots(1)));
+            let accepted = OrderStory { fate: OrderFate::Open, stated, ..refused(1, Some(7), 1) };
+            let namesake =
+                OrderStory { stated: Some((Millis(5), Lots(1))), ..refused(2, Some(7), 5) };
+            let mut stories = vec![namesake, refused(3, Some(8), 6), accepted];
+            drop_refused_namesakes(&mut stories);
+            assert_eq!(Vec::from_iter(stories.iter().map(|it| it.id.0)), [3, 1]);
+        }
+    }
+
     #[test]
     fn no_refusal_is_listed_under_a_name_that_an_aged_order_may_have_had() {
-        let refused = |id, tag: Option<u128>, block| {
-            let extras = OrderExtras { tag: tag.map(OrderTag), trigger: None };
-            let (side, price, tif) = (Side::Buy, Ticks(9), TimeInForce::PostOnly);
-            let terms = Some(OrderTerms { side, price, tif, reduce_only: false, extras });
-            OrderStory { terms, ..story(id, OrderFate::Rejected(Reject::WouldCross), Some(block)) }
-        };
         let mut list = OrderList::default();
         list.add_ended(vec![
             refused(1, None, 2),

@@ -4,7 +4,7 @@ mod money;
 mod orders;
 
 pub use money::{Traded, fills, liquidations, traded, transfers};
-pub use orders::{OrderShape, order, order_state, order_states, shaped};
+pub use orders::{OrderShape, order, order_row, order_state, order_states, shaped};
 
 use crate::hex_text::{Hex, to_text};
 use crate::info::Days;
@@ -102,6 +102,9 @@ pub fn meta<'a>(markets: impl Iterator<Item = &'a MarketInfo> + Clone) -> impl S
             "isDelisted": market.status == MarketStatus::Settled,
             "kestrelTick": price(&market.spec, Ticks(1)),
             "kestrelStatus": market.status,
+            "kestrelMaintenanceRate": rate(market.spec.terms.maintenance.0),
+            "kestrelBackstopRate": rate(market.spec.terms.backstop.0),
+            "kestrelLiquidationFee": rate(market.spec.terms.liquidation_fee.0),
         }
     };
     let leverages = BTreeSet::from_iter(markets.clone().map(|it| it.spec.terms.leverage_max));

@@ -137,7 +137,7 @@ fn fill(spec: &MarketSpec, it: &Traded) -> Object<impl Fields> {
         "dir": direction,
         "closedPnl": money(it.realised),
         "hash": NO_HASH,
-        "oid": first.client_id.unwrap_or(Ids::of_no_order(tid)),
+        "oid": first.client_id.unwrap_or(Ids::of_no_order(tid, first.side)),
         "crossed": first.kind == FillKind::Taker || first.kind.is_liquidation(),
         "fee": money(it.fee),
         "tid": tid,

@@ -24,8 +24,13 @@ pub async fn order_states(venue: &Venue, stories: &[OrderStory]) -> Result<Vec<J
 
 /// An order with its status.
 pub fn order_state(spec: &MarketSpec, it: &OrderStory) -> Json {
+    text(&order_row(spec, it))
+}
+
+/// The same, to be written as a part of other text.
+pub fn order_row(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
     let time = it.changed.map(|it| it.1).or(it.stated.map(|it| it.0));
-    text(&object! {"status": status(it), "statusTimestamp": time, "order": terms(spec, it)})
+    object! {"status": status(it), "statusTimestamp": time, "order": terms(spec, it)}
 }
 
 pub fn order(spec: &MarketSpec, it: &OrderStory) -> Json {
@@ -85,11 +90,14 @@ fn terms(spec: &MarketSpec, it: &OrderStory) -> impl Serialize {
 /// In Hyperliquid's words.
 fn status(it: &OrderStory) -> &'static str {
     let is_untouched = it.stated.is_some_and(|(_, lots)| lots == it.lots);
+    let may_be_immediate = it.terms.is_none_or(|terms| terms.tif.is_immediate());
     match it.fate {
         OrderFate::Open => "open",
         OrderFate::Triggered => "triggered",
         OrderFate::Filled => "filled",
-        OrderFate::Removed(RemoveReason::Unfilled) if is_untouched => "iocCancelRejected",
+        OrderFate::Removed(RemoveReason::Unfilled) if is_untouched && may_be_immediate => {
+            "iocCancelRejected"
+        }
         OrderFate::Removed(RemoveReason::SelfTrade) => "selfTradeCanceled",
         OrderFate::Removed(RemoveReason::MarginShort) => "marginCanceled",
         OrderFate::Removed(RemoveReason::ReduceOnly) => "reduceOnlyCanceled",
@@ -103,5 +111,30 @@ fn status(it: &OrderStory) -> &'static str {
         OrderFate::Rejected(Reject::CannotFill | Reject::TooManyMatches) => "iocCancelRejected",
         OrderFate::Rejected(Reject::PositionLimit) => "perpMaxPositionRejected",
         OrderFate::Rejected(_) => "rejected",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_that_ends_untouched_is_named_by_its_kind_and_its_reason() {
+        let ended = |tif, reason| {
+            let (client_id, market, lots) = (ClientOrderId(1), MarketId(0), Lots(1));
+            let (side, price, reduce_only) = (Side::Buy, Ticks(9), false);
+            let order = Order { client_id, market, side, price, lots, tif, reduce_only };
+            let placed = Event::Placed { order, order_id: OrderId(1), extras: None };
+            let removed = Event::Removed { client_id, market, lots, reason };
+            let after = |story, event| OrderStory::after(story, BlockHead::default(), event);
+            status(&[placed, removed].iter().fold(None, after).unwrap())
+        };
+        let rejected = RemoveReason::Rejected(Reject::WouldIncrease);
+        assert_eq!(
+            ended(TimeInForce::ImmediateOrCancel, RemoveReason::Unfilled),
+            "iocCancelRejected"
+        );
+        assert_eq!(ended(TimeInForce::GoodTillCancel, RemoveReason::Unfilled), "canceled");
+        assert_eq!(ended(TimeInForce::GoodTillCancel, rejected), "reduceOnlyRejected");
     }
 }

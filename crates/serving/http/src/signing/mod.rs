@@ -35,6 +35,20 @@ pub struct Signed {
     /// That of the socket that brought it.
     #[serde(skip)]
     pub regular: Option<Arc<Regular>>,
+    /// Set if its socket's logon stands for its signature.
+    #[serde(skip)]
+    pub vouched: Option<Vouched>,
+}
+
+/// The wallet with which a socket has logged on.
+#[derive(Clone, Copy)]
+pub struct Vouched {
+    pub key: kestrel_types::KeyInfo,
+    pub address: Hex<20>,
+    /// The key of the socket's token in that account.
+    pub token: kestrel_types::KeyId,
+    /// As in its [`Dialect`].
+    pub reorders: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -85,9 +99,10 @@ impl Signed {
             r#type: Cow<'a, str>,
         }
         // Most clients put it first, which spares a pass over the rest.
-        let first = self.action.get().strip_prefix(r#"{"type":"#);
-        match first.map(|it| <&str>::deserialize(&mut serde_json::Deserializer::from_str(it))) {
-            Some(Ok(kind)) => Ok(kind.into()),
+        let rest = self.action.get().strip_prefix(r#"{"type":""#).unwrap_or_default();
+        let letters = rest.bytes().take_while(u8::is_ascii_alphanumeric).count();
+        match rest.split_at(letters) {
+            (kind, after) if after.starts_with('"') => Ok(kind.into()),
             _ => Ok(serde_json::from_str::<Typed>(self.action.get())?.r#type),
         }
     }
@@ -104,15 +119,14 @@ impl Signed {
     /// Who signed that. A wrong guess, like a forged action, gives an address that nobody has.
     pub fn signer(&self, Reading { message, .. }: &Reading) -> Option<Hex<20>> {
         let recover = || self.signature.recover(message);
-        let key = match &self.regular {
-            Some(regular) => regular.signer((message, &self.signature), recover),
-            None => recover(),
-        };
-        key.as_ref().map(address_of)
+        match &self.regular {
+            Some(regular) => regular.signer((message, &self.signature, self.nonce), recover),
+            None => recover().as_ref().map(address_of),
+        }
     }
 
     /// The hash of everything that the signature covers.
-    fn hash(&self, reorders: bool) -> Result<[u8; 32]> {
+    pub fn hash(&self, reorders: bool) -> Result<[u8; 32]> {
         let mut bytes = Vec::with_capacity(self.action.get().len());
         packing::pack(self.action.get(), reorders, &mut bytes)?;
         bytes.extend(self.nonce.to_be_bytes());
@@ -188,15 +202,21 @@ impl Wallet {
 
     /// The body of an `/exchange` request.
     pub fn sign(&self, action: Value, nonce: u64) -> Value {
+        self.sign_for(None, action, nonce)
+    }
+
+    /// The same with a `vaultAddress`, if one is given.
+    pub fn sign_for(&self, vault_address: Option<Hex<20>>, action: Value, nonce: u64) -> Value {
         let action = crate::json::text(&action);
         let blank = Signature { r: Hex([0; 32]), s: Hex([0; 32]), v: 0 };
         let mut signed = Signed {
             action,
             nonce,
             signature: blank,
-            vault_address: None,
+            vault_address,
             expires_after: None,
             regular: None,
+            vouched: None,
         };
         let message = signed.reading(Dialect::default()).expect("an action has a type").message;
         signed.signature = self.sign_message(message);

@@ -3,7 +3,7 @@
 //! A topic has a task, its source, for as long as anyone subscribes. One more task gathers what all
 //! sources make of a block before any socket is written, so that each takes one write.
 
-use super::{link::write_now, outbox::Outbox};
+use super::outbox::Outbox;
 use crate::error::Result;
 use crate::info::Grouping;
 use axum::body::Bytes;
@@ -21,12 +21,6 @@ use tokio_util::task::AbortOnDropHandle;
 const QUIET: Duration = Duration::from_millis(2);
 const GATHER_MAX: Duration = Duration::from_millis(20);
 const NEWS_MAX: usize = 16_384;
-/// One task writes about so much to its group of sockets, which takes it about 12 ms.
-const GROUP_BYTES: usize = 16 << 20;
-/// A write itself takes as long as copying so much.
-const WRITE_BYTES: usize = 8 << 10;
-/// A group is written in so many steps, and orders and their answers get their turn in between.
-const STEPS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Topic {
@@ -189,35 +183,16 @@ async fn hand_out(mut received: mpsc::Receiver<News>) {
             }
             sleep(QUIET).await;
         }
-        let (now, mut bytes) = (Instant::now(), 0);
+        let now = Instant::now();
         for News { round: Round { audience, number }, messages, is_for_all } in gathered.drain(..) {
-            let size: usize = messages.iter().map(Bytes::len).sum();
             for it in audience.listeners.lock().all.values_mut() {
                 let is_due =
                     number >= it.first_round && (std::mem::take(&mut it.is_new) || is_for_all);
-                bytes += if is_due { size } else { 0 };
                 if is_due && it.outbox.leave(audience.topic, &messages, now) {
                     to_write.push(it.outbox.clone());
                 }
             }
         }
-        let groups = 1 + (bytes + to_write.len() * WRITE_BYTES) / GROUP_BYTES;
-        let group = to_write.len().div_ceil(groups);
-        while !to_write.is_empty() {
-            let sockets = to_write.split_off(to_write.len().saturating_sub(group));
-            tokio::spawn(write_in_turn(sockets));
-        }
-    }
-}
-
-/// Waking each socket's writer would cost more, and fill every thread's queue ahead of orders and answers.
-/// And a gateway that is short of time just skips some books.
-async fn write_in_turn(sockets: Vec<Outbox>) {
-    let step = sockets.len().div_ceil(STEPS);
-    for (count, outbox) in (1_usize..).zip(sockets) {
-        write_now(&outbox);
-        if count.is_multiple_of(step) {
-            tokio::task::yield_now().await;
-        }
+        to_write.drain(..).for_each(|outbox| outbox.announce_market_data());
     }
 }

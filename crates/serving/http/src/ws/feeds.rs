@@ -1,7 +1,9 @@
 //! What each subscription sends.
 
 use super::user::{Asked, Kind, UserFeed};
-use super::{Outbox, broadcast::Topic, frames::message, lag::Lag, sources, views::View};
+use super::{
+    Outbox, broadcast::Topic, follower::Followers, frames::message, lag::Lag, sources, views::View,
+};
 use crate::error::{Result, invalid};
 use crate::{Caller, Hex, coins, info::Grouping, json::object, past::Past, shapes};
 use futures_util::{FutureExt, future::BoxFuture};
@@ -92,7 +94,7 @@ pub struct Subscriber {
     pub subscription: Arc<Value>,
     pub asked: Asked,
     pub place: Place,
-    pub fills_first: super::FillsFirst,
+    pub followers: Arc<Followers>,
     /// The subscription, until it is confirmed.
     pub unconfirmed: Arc<parking_lot::Mutex<Option<Arc<Value>>>>,
 }
@@ -155,11 +157,12 @@ impl Subscriber {
     }
 
     /// What confirms it, given the time from which its first messages are whole, unless they are.
-    fn confirmation(&mut self) -> impl FnOnce(Option<Millis>) {
-        |since| {
-            let mut unconfirmed = self.unconfirmed.lock();
+    fn confirmation(&self) -> impl FnOnce(Option<Millis>) + use<> {
+        let (outbox, unconfirmed) = (self.outbox.clone(), self.unconfirmed.clone());
+        move |since| {
+            let mut unconfirmed = unconfirmed.lock();
             if let Some(subscription) = unconfirmed.take() {
-                respond(&self.outbox, &subscription, "kestrelSince", since);
+                respond(&outbox, &subscription, "kestrelSince", since);
             }
         }
     }
@@ -216,16 +219,17 @@ impl Subscriber {
         if matches!(kind, Kind::Events | Kind::Orders) && !self.place.take(kind, account) {
             return invalid(format!("{ALREADY_SUBSCRIBED}: {}", self.subscription));
         }
-        let (api, party) = (self.caller.api.clone(), self.caller.sender.party);
-        let fills_first = self.fills_first.clone();
-        let (outbox, asked, confirm) = (self.outbox.clone(), self.asked, self.confirmation());
-        let confirm = |since| {
+        let (api, party) = (&self.caller.api, self.caller.sender.party);
+        let (seat, confirm) = (self.followers.seat(account, kind).await?, self.confirmation());
+        let confirm = Box::new(|since| {
             drop(turn);
             confirm(since);
-        };
-        let (past, room) =
-            (Past { venue: &api.venue, account, party }, api.followed_orders.nothing(party));
-        UserFeed::new(kind, user, past, &outbox, room).run(asked, &fills_first, confirm).await
+        });
+        let (life, room) = (self.place.life.clone(), api.followed_orders.nothing(party));
+        let feed = UserFeed::new(kind, (user, account), life, room);
+        let past = Past { venue: &api.venue, account, party };
+        let opening = Box::pin(feed.open(past, self.asked, &seat, confirm)).await?;
+        Err(seat.follow(opening).await)
     }
 
     async fn view(&mut self, user: Hex<20>, view: View) -> Result<Infallible> {

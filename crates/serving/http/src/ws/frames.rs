@@ -1,15 +1,19 @@
 //! Messages as the bytes of their WebSocket frames. A server's frames are not masked, so the same
 //! bytes serve any number of sockets.
 
-use crate::json::object;
+use crate::{error::ApiError, json::object};
 use axum::body::Bytes;
+use kestrel_gateway::Ending;
 use serde::Serialize;
 use std::cell::Cell;
+use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 /// Some clients limit the size of a frame.
-const FRAGMENT_BYTES: usize = 64 << 10;
+pub const FRAGMENT_BYTES: usize = 64 << 10;
+/// What a control frame has room for, beside the code.
+const REASON_BYTES_MAX: usize = 123;
 
 thread_local! {
     /// Where a message is worded before its size is known.
@@ -42,7 +46,27 @@ pub fn ping() -> Bytes {
     control(Control::Ping, &[])
 }
 
-pub fn close(code: CloseCode, reason: &str) -> Bytes {
+/// A client that has fallen behind learns why, if it soon reads on.
+pub fn last_words(why: Ending) -> Bytes {
+    let behind = ApiError::Behind.to_string();
+    match why {
+        Ending::Closed => close(CloseCode::Normal, ""),
+        Ending::Behind => [error(&behind), close(CloseCode::Policy, &behind)].concat().into(),
+    }
+}
+
+/// For input that cannot be read, with the code that RFC 6455 has for it.
+pub fn close_for(fault: &Error) -> Bytes {
+    match fault {
+        Error::Utf8(_) => close(CloseCode::Invalid, "A text message must be UTF-8."),
+        Error::Capacity(why) => close(CloseCode::Size, &why.to_string()),
+        Error::Protocol(why) => close(CloseCode::Protocol, &why.to_string()),
+        _ => last_words(Ending::Closed),
+    }
+}
+
+fn close(code: CloseCode, reason: &str) -> Bytes {
+    let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
     control(Control::Close, &[&u16::from(code).to_be_bytes(), reason.as_bytes()].concat())
 }
 

@@ -47,13 +47,14 @@ pub struct Leases {
     pub cover: Cover,
     /// One for each account at most, with the task that pings the client for it.
     held: Vec<(Session, AbortOnDropHandle<()>)>,
-    /// Those that the venue may have taken. They are not renewed, but would stand in for the others.
+    /// Those that the venue may have taken, or has found expired. They are not renewed. If none is held, orders
+    /// are sent under them, so that none outlives the maker's move to another socket.
     doubted: Vec<Session>,
 }
 
 impl Leases {
-    pub fn new(handle: Handle, outbox: Outbox) -> Self {
-        Self { handle, outbox, cover: Cover::default(), held: Vec::new(), doubted: Vec::new() }
+    pub fn new(handle: Handle, outbox: Outbox, cover: Cover) -> Self {
+        Self { handle, outbox, cover, held: Vec::new(), doubted: Vec::new() }
     }
 
     /// The last action that asked for a lease was accepted. It replaces all others of its account.
@@ -82,7 +83,7 @@ impl Leases {
         self.update_cover();
     }
 
-    /// The last action that asked for a lease may have run.
+    /// The last action that asked for a lease may have run, or has expired.
     pub fn doubted(&mut self, line: &mut Line) {
         let asked = self.cover.take_asked();
         let new = asked.filter(|new| !self.all().any(|it| Arc::ptr_eq(&it.leased, new)));
@@ -110,19 +111,16 @@ impl Leases {
         }
     }
 
-    /// Renews those that have run out or are about to, so that the next orders do not expire with them.
+    /// Whether one has run out or is about to.
+    pub fn needs_reviving(&self) -> bool {
+        self.held.iter().any(|it| it.0.needs_reviving())
+    }
+
+    /// Renews those, so that the next orders do not expire with them.
     pub async fn revive(&mut self, line: &mut Line) {
-        if self.held.is_empty() {
-            return;
-        }
-        let next_close = self.handle.head().unwrap_or_default().time + Millis(BLOCK_MS);
-        for (session, _) in &mut self.held {
-            // The socket's later posts wait meanwhile, and its cancels with them.
-            let may_wait = session.revived_at.is_none_or(|at| at.elapsed() >= session.within());
-            if may_wait && session.leased.until() <= Some(next_close) {
-                session.renew(line.join(), self.outbox.clone()).await;
-                session.revived_at = Some(Instant::now());
-            }
+        for (session, _) in self.held.iter_mut().filter(|it| it.0.needs_reviving()) {
+            session.renew(line.join(), self.outbox.clone()).await;
+            session.revived_at = Some(Instant::now());
         }
     }
 
@@ -163,11 +161,18 @@ impl Session {
         Duration::from_millis(self.lease.within.0)
     }
 
+    fn needs_reviving(&self) -> bool {
+        let next_close = self.handle.head().unwrap_or_default().time + Millis(BLOCK_MS);
+        // The socket's later posts wait meanwhile, and its cancels with them.
+        let may_wait = self.revived_at.is_none_or(|at| at.elapsed() >= self.within());
+        may_wait && self.leased.until() <= Some(next_close)
+    }
+
     fn renewal(&self) -> Op {
         Op::CancelOnDisconnect(Some(self.lease.clone().into()))
     }
 
-    /// The session's next request. Make it in its turn, since its number tells the venue of the last order before it.
+    /// The session's next request. Make it in its turn, since its number tells rules 6 of the last order before it.
     fn request(&self, expires: Option<Millis>, ops: &[Op]) -> Request {
         let mut last = self.last_seq.lock();
         *last = Lease::first_seq_after(self.leased.last_order()).max(*last + 1);

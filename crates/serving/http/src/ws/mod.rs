@@ -1,16 +1,17 @@
 //! `/ws`: subscriptions, and requests posted over the socket.
 //!
-//! A socket has one task that reads and runs its actions, and one that writes. Each subscription and each
-//! posted read is a task too, and all of them write to the socket's [`Outbox`].
+//! A socket lives on one of the gateway's poll loops, as a [`codec`]. That loop runs its actions, and a
+//! [`follower`] for each account. Subscriptions' starts, posted reads and the sources of market data run on the
+//! HTTP runtime. All of them write to the socket's [`Outbox`].
 
 mod broadcast;
 mod candles;
+mod codec;
 mod feeds;
-mod fills_first;
+mod follower;
 mod frames;
 mod lag;
 mod leases;
-mod link;
 mod orders;
 mod outbox;
 mod posts;
@@ -20,27 +21,27 @@ mod sources;
 mod tests;
 mod user;
 mod views;
+mod wire;
 
 pub use broadcast::Broadcasts;
-pub use link::open;
+pub use codec::open;
 
 use crate::error::{ApiError, Result, invalid};
 use crate::{Caller, progress::Progress};
 use feeds::{ALREADY_SUBSCRIBED, Feed, Place, Places, Subscriber};
-use fills_first::FillsFirst;
-use futures_util::{FutureExt, StreamExt, future::Fuse};
-use link::{End, Writer};
+use follower::Followers;
+use futures_util::FutureExt;
+use kestrel_gateway::Handle;
 use outbox::Outbox;
 use posts::Posts;
+use running::Running;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{collections::HashMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
-use tokio::io::{AsyncRead, AsyncWrite};
+use std::sync::Arc;
+use std::{collections::HashMap, convert::Infallible, time::Duration};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
-use tokio_tungstenite::tungstenite::Message;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_tungstenite::tungstenite::Utf8Bytes;
 use user::Asked;
 
 const FEEDS_MAX: usize = 1_000;
@@ -51,11 +52,6 @@ const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// One that has waited so long is said to be pending, since nktkas gives it up for good after 10 s.
 const PENDING_AFTER: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// A client that only listens still answers the pings that it is sent.
-const LOOKS_PER_PING: u64 = 4;
-const SILENT_LOOKS_MAX: u32 = 12;
-/// How long a stopping gateway waits for a client to close its end.
-const LINGER: Duration = Duration::from_millis(500);
 const NO_BLOCKS: &str = "This gateway gets no blocks or no answers in time, so subscriptions are behind until it does. Another may be level.";
 
 #[derive(Deserialize)]
@@ -75,45 +71,48 @@ enum Method {
     },
 }
 
-struct Socket {
+/// What takes a socket's messages.
+struct Session {
     caller: Caller,
     outbox: Outbox,
+    /// What runs for it on the runtime, until it ends.
     tasks: JoinSet<()>,
-    /// By name, each with what keeps its [`Place`].
-    feeds: HashMap<Feed, (AbortHandle, Arc<()>)>,
+    followers: Arc<Followers>,
+    /// By name.
+    feeds: HashMap<Feed, Followed>,
     places: Arc<parking_lot::Mutex<Places>>,
-    fills_first: FillsFirst,
     posts: Posts,
-    watch: Arc<Watch>,
+    stuck_at: StuckAt,
 }
 
-/// What is seen of a socket, and of its gateway, at regular looks.
-#[derive(Default)]
-struct Watch {
-    silent_looks: AtomicU32,
-    /// Where the gateway stood still, if it did at the last look.
-    stuck_at: parking_lot::Mutex<Option<Progress>>,
+/// What is left to do for a message.
+enum Rest {
+    Action(posts::Delayed),
+    Other(Utf8Bytes),
 }
 
-impl Watch {
-    async fn keep(self: Arc<Self>, caller: Caller, outbox: Outbox) {
-        for look in 1_u64.. {
-            let before = caller.api.venue.progress();
-            if tokio::time::timeout(LOOK_EVERY, caller.lapsed()).await.is_ok()
-                || self.silent_looks.fetch_add(1, Relaxed) >= SILENT_LOOKS_MAX
-            {
-                return;
-            }
-            // An open, silent socket would pass for a quiet market. But the official SDK never
-            // reconnects, and the whole venue may be down, so it is told and not closed.
-            let is_stuck = caller.api.venue.progress().is_none_since(before);
-            *self.stuck_at.lock() = is_stuck.then_some(before);
-            if is_stuck {
-                outbox.push(frames::error(&NO_BLOCKS).into());
-            }
-            if look.is_multiple_of(LOOKS_PER_PING) {
-                outbox.ping();
-            }
+struct Followed {
+    task: AbortHandle,
+    /// It keeps the subscription's [`Place`].
+    _life: Arc<()>,
+}
+
+/// Where the gateway stood still, if it did at the last look.
+type StuckAt = Arc<parking_lot::Mutex<Option<Progress>>>;
+
+/// Looks at the gateway regularly. Its end, when the caller's token lapses, has the socket closed.
+async fn keep_watch(caller: Caller, outbox: Outbox, stuck_at: StuckAt) {
+    loop {
+        let before = caller.api.venue.progress();
+        if tokio::time::timeout(LOOK_EVERY, caller.lapsed()).await.is_ok() {
+            return outbox.close();
+        }
+        // An open, silent socket would pass for a quiet market. But the official SDK never
+        // reconnects, and the whole venue may be down, so it is told and not closed.
+        let is_stuck = caller.api.venue.progress().is_none_since(before);
+        *stuck_at.lock() = is_stuck.then_some(before);
+        if is_stuck {
+            outbox.push(frames::error(&NO_BLOCKS).into());
         }
     }
 }
@@ -125,92 +124,45 @@ pub fn check_can_serve(venue: &crate::Venue) -> Result<()> {
     if is_stuck { Err(away.into()) } else { Ok(()) }
 }
 
-/// Serves a connection whose messages may have so many bytes.
-pub async fn serve(
-    caller: Caller,
-    io: impl AsyncRead + AsyncWrite + Send + 'static,
-    bytes_max: usize,
-) {
-    let (input, output) = tokio::io::split(io);
-    let outbox = Outbox::new(caller.api.turns.clone(), caller.sender.party);
-    let (tasks, feeds, places, watch): (_, _, _, Arc<Watch>) = Default::default();
-    let watching =
-        AbortOnDropHandle::new(tokio::spawn(watch.clone().keep(caller.clone(), outbox.clone())));
-    let posts = Posts::new(caller.clone(), outbox.clone());
-    let socket = Socket {
-        caller: caller.clone(),
-        outbox: outbox.clone(),
-        tasks,
-        feeds,
-        places,
-        fills_first: FillsFirst::default(),
-        posts,
-        watch,
-    };
-    let reading = socket.posts.running.clone().beside(socket.read(input, bytes_max));
-    let mut reading = AbortOnDropHandle::new(tokio::spawn(reading));
-    let stop = caller.api.venue.handle.stop_notice();
-    let writer = Writer::new(outbox.clone(), output, move || caller.is_live()).await;
-    let writing = AbortOnDropHandle::new(tokio::spawn(writer.clone().run()));
-    let end = tokio::select! {
-        biased;
-        end = writing => end.unwrap_or(End::Closed),
-        _ = &mut reading => End::Closed,
-        _ = watching => End::Closed,
-    };
-    // Unread input would reset the connection, and lose the last answers on their way.
-    let reading = Some(reading).filter(|it| stop.is_given() && !it.is_finished());
-    outbox.discard();
-    writer.close(end).await;
-    if let Some(reading) = reading {
-        _ = tokio::time::timeout(LINGER, reading).await;
+impl Session {
+    fn new(caller: Caller, handle: Handle, outbox: Outbox, running: Running) -> Self {
+        let (feeds, places, stuck_at): (_, _, StuckAt) = Default::default();
+        let followers =
+            Followers::new(caller.clone(), outbox.clone(), handle.clone(), running.tasks()).into();
+        let posts = Posts::new(caller.clone(), handle, outbox.clone(), running);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(keep_watch(caller.clone(), outbox.clone(), stuck_at.clone()));
+        tasks.spawn(posts.drain_at_stop());
+        Self { caller, outbox, tasks, followers, feeds, places, posts, stuck_at }
     }
-}
 
-impl Socket {
-    async fn read(mut self, input: impl AsyncRead + Unpin, bytes_max: usize) {
-        let mut messages = link::messages(input, self.outbox.clone(), bytes_max).await;
-        let mut stop = pin!(self.caller.api.venue.handle.stop_notice().given().fuse());
-        let mut drained = pin!(Fuse::terminated());
-        loop {
-            let message = tokio::select! {
-                biased;
-                () = &mut stop => {
-                    drained.set(self.posts.drain().fuse());
-                    continue;
-                }
-                () = &mut drained => {
-                    self.posts.abandon_leases();
-                    self.outbox.close();
-                    continue;
-                }
-                message = messages.next() => match message {
-                    Some(Ok(message)) if !message.is_close() => message,
-                    _ => return,
-                },
-            };
-            self.watch.silent_looks.store(0, Relaxed);
-            self.posts.renew_leases();
-            let Message::Text(text) = message else { continue };
-            if let Some((id, signed)) = posts::action_in(&text) {
-                drop(text);
-                self.posts.act(id, signed).await;
-            } else if let Err(error) = self.handle(&text).await {
-                self.outbox.fail(&error).await;
-            }
+    /// Most messages are actions that can begin at once, and leave nothing to [finish](Self::finish).
+    fn take(&mut self, text: Utf8Bytes) -> Option<Rest> {
+        match posts::action_in(&text) {
+            Some((id, signed)) => self.posts.act_at_once(id, signed).map(Rest::Action),
+            None => Some(Rest::Other(text)),
         }
     }
 
+    async fn finish(mut self: Box<Self>, rest: Rest) -> Box<Self> {
+        match rest {
+            Rest::Action(delayed) => self.posts.finish(delayed).await,
+            Rest::Other(text) => {
+                if let Err(error) = self.handle(&text).await {
+                    self.outbox.fail(&error).await;
+                }
+            }
+        }
+        self
+    }
+
     fn is_stuck(&self) -> bool {
-        self.watch
-            .stuck_at
-            .lock()
-            .is_some_and(|at| self.caller.api.venue.progress().is_none_since(at))
+        self.stuck_at.lock().is_some_and(|at| self.caller.api.venue.progress().is_none_since(at))
     }
 
     async fn handle(&mut self, text: &str) -> Result<()> {
         if std::iter::from_fn(|| self.tasks.try_join_next()).count() > 0 {
-            self.feeds.retain(|_, (task, _)| !task.is_finished());
+            self.feeds.retain(|_, it| !it.task.is_finished());
         }
         let outbox = &self.outbox;
         match serde_json::from_str(text)? {
@@ -223,11 +175,12 @@ impl Socket {
                 return invalid(format!("A subscription has at most {SUBSCRIBE_BYTES_MAX} bytes."));
             }
             Method::Unsubscribe { subscription } => {
-                let Some((task, _)) = self.feeds.remove(&Feed::deserialize(&subscription)?.name())
+                let Some(followed) = self.feeds.remove(&Feed::deserialize(&subscription)?.name())
                 else {
                     return invalid(format!("Already unsubscribed: {subscription}"));
                 };
-                task.abort();
+                followed.task.abort();
+                drop(followed);
                 let echo = json!({"method": "unsubscribe", "subscription": subscription});
                 outbox.send("subscriptionResponse", &echo).await;
             }
@@ -259,11 +212,12 @@ impl Socket {
         }
         let place = Place { all: self.places.clone(), life: Arc::downgrade(&life) };
         let asked = Asked::now(&caller.api.venue);
-        let (fills_first, subscription) = (self.fills_first.clone(), Arc::new(subscription));
+        let (followers, subscription) = (self.followers.clone(), Arc::new(subscription));
         let unconfirmed = Arc::new(Some(subscription.clone()).into());
         let subscriber =
-            Subscriber { caller, outbox, subscription, asked, place, fills_first, unconfirmed };
-        self.feeds.insert(name, (self.tasks.spawn(follow(subscriber, feed, lull)), life));
+            Subscriber { caller, outbox, subscription, asked, place, followers, unconfirmed };
+        let task = self.tasks.spawn(follow(subscriber, feed, lull));
+        self.feeds.insert(name, Followed { task, _life: life });
         Ok(())
     }
 }

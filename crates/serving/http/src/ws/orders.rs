@@ -1,8 +1,9 @@
 //! Follows an account's orders from a list of them on, through its events.
 
 use crate::past::{OrderList, PAGE_ROWS};
+use foldhash::HashMap;
 use kestrel_types::*;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 #[derive(Default)]
 pub struct LiveOrders {
@@ -37,11 +38,6 @@ impl LiveOrders {
         self.stories.len()
     }
 
-    /// Whether the list was read at this block or later, and so may lack the orders of its fills.
-    pub fn were_listed_after(&self, block: BlockId) -> bool {
-        block <= self.listed
-    }
-
     /// Takes an accepted order's latest state.
     fn note(&mut self, story: OrderStory) {
         if story.fate.is_live() {
@@ -70,16 +66,42 @@ impl LiveOrders {
     pub fn follow(&mut self, Happening { head, event, .. }: &Happening) -> Option<OrderStory> {
         let id = OrderStep::of(event)?.id;
         if head.id > self.listed {
-            self.told_to = HashMap::new();
+            self.told_to = HashMap::default();
         } else if self.told_to.get(&id).is_none_or(|told| Some(head.id) <= *told) {
             return None;
         }
         let story = OrderStory::after(self.stories.get(&id).map(|it| **it), *head, event)?;
-        if story.fate.is_refusal() {
+        if matches!(event, Event::Declined { .. }) {
             return Some(story).filter(|it| !self.has_namesake(it));
         }
         self.note(story);
         Some(story)
+    }
+}
+
+/// Tells each order that its turn has rejected as one that was never placed, as its answer does.
+pub fn decline_rejected(events: &mut [Happening]) {
+    let is_rejection = |it: &Happening| {
+        matches!(it.event, Event::Removed { reason: RemoveReason::Rejected(_), .. })
+    };
+    if !events.iter().any(is_rejection) {
+        return;
+    }
+    let mut placed_at = HashMap::default();
+    for at in 0..events.len() {
+        let Some(OrderStep { id, .. }) = OrderStep::of(&events[at].event) else { continue };
+        let earlier = placed_at.remove(&id);
+        match events[at].event {
+            Event::Placed { .. } => _ = placed_at.insert(id, at),
+            Event::Removed { reason: RemoveReason::Rejected(reason), .. } => {
+                let placing =
+                    earlier.map(|it| std::mem::replace(&mut events[it].event, Event::Done));
+                if let Some(Event::Placed { order, extras, .. }) = placing {
+                    events[at].event = Event::Declined { order, extras, reason };
+                }
+            }
+            _ => {}
+        }
     }
 }
 
@@ -104,7 +126,9 @@ pub fn removed_unasked(events: &[Happening]) -> Vec<(MarketId, ClientOrderId)> {
             Event::Removed { client_id, reason: RemoveReason::Unfilled, .. }
                 if immediate == Some(client_id) => {}
             Event::Removed {
-                reason: RemoveReason::CancelAll | RemoveReason::Superseded, ..
+                reason:
+                    RemoveReason::CancelAll | RemoveReason::Superseded | RemoveReason::Rejected(_),
+                ..
             } => {}
             Event::Removed { client_id, market, .. } => removed.push((market, client_id)),
             _ => {}

@@ -5,15 +5,15 @@
 //! that room until it is written, even if its task has ended. Market data is shared by all
 //! sockets. Of a book or a price only the newest waits, and trades wait only for so long.
 
-use super::{broadcast::Topic, frames, link::Wire};
+use super::{broadcast::Topic, frames};
 use crate::error::ApiError;
 use crate::shares::{Party, Shares};
 use axum::body::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::Serialize;
-use std::{any::Any, collections::VecDeque, sync::Arc};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use std::{any::Any, collections::VecDeque, sync::Arc, task::Waker};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 const QUEUED_MESSAGES_MAX: usize = 64;
@@ -53,8 +53,8 @@ pub struct Outbox {
 
 struct Shared {
     mail: Mutex<Mail>,
-    bell: Notify,
-    wire: tokio::sync::Mutex<Option<Wire>>,
+    for_output: Waker,
+    for_market_data: Waker,
     places: Arc<Semaphore>,
     own_turns: Arc<Semaphore>,
     own_snapshots: Arc<Semaphore>,
@@ -74,15 +74,14 @@ struct Mail {
 }
 
 impl Outbox {
-    pub fn new(turns: Shares, party: Party) -> Self {
+    pub fn new(turns: Shares, party: Party, [for_output, for_market_data]: [Waker; 2]) -> Self {
         let [places, own_turns, own_snapshots] =
             [QUEUED_MESSAGES_MAX, TURNS_MAX, SNAPSHOTS_MAX].map(|it| Semaphore::new(it).into());
-        let (mail, bell, wire) = Default::default();
         Self {
             shared: Arc::new(Shared {
-                mail,
-                bell,
-                wire,
+                mail: Mutex::default(),
+                for_output,
+                for_market_data,
                 places,
                 own_turns,
                 own_snapshots,
@@ -166,10 +165,10 @@ impl Outbox {
 
     fn post(&self, add: impl FnOnce(&mut Mail)) {
         Some(&mut *self.shared.mail.lock()).filter(|mail| !mail.is_last).map(add);
-        self.wake();
+        self.shared.for_output.wake_by_ref();
     }
 
-    /// Adds market data without waking the writer. True if it is the first since the last write.
+    /// Adds market data without telling the loop. True if it is the first since the last write.
     pub fn leave(&self, topic: Topic, messages: &[Bytes], now: Instant) -> bool {
         let mut mail = self.shared.mail.lock();
         if mail.is_last {
@@ -186,17 +185,8 @@ impl Outbox {
         !std::mem::replace(&mut mail.has_market_data, true)
     }
 
-    /// Held by whoever writes. None before the socket has a writer, and once that closes it.
-    pub fn wire(&self) -> &tokio::sync::Mutex<Option<Wire>> {
-        &self.shared.wire
-    }
-
-    pub fn wake(&self) {
-        self.shared.bell.notify_one();
-    }
-
-    pub async fn wait_for_mail(&self) {
-        self.shared.bell.notified().await;
+    pub fn announce_market_data(&self) {
+        self.shared.for_market_data.wake_by_ref();
     }
 
     /// Takes all that is waiting. True if the socket is then to be closed.
@@ -205,7 +195,9 @@ impl Outbox {
             &mut *self.shared.mail.lock();
         into.extend([ping.take(), pong.take()].into_iter().flatten().map(Queued::from));
         into.append(queue);
-        into.extend(states.drain().map(|(_, frames)| frames.into()));
+        if !states.is_empty() {
+            into.extend(states.drain().map(|(_, frames)| frames.into()));
+        }
         queue.shrink_to(QUEUED_MESSAGES_MAX);
         *has_market_data = false;
         *is_last
@@ -228,6 +220,10 @@ mod tests {
 
     const PARTY: Party = Party::Known(Scope::Any);
 
+    fn outbox(turns: &Shares) -> Outbox {
+        Outbox::new(turns.clone(), PARTY, [(); 2].map(|()| Waker::noop().clone()))
+    }
+
     fn large() -> String {
         "x".repeat(SMALL_BYTES)
     }
@@ -235,7 +231,7 @@ mod tests {
     #[test]
     fn a_large_message_holds_its_task_and_its_turn_until_it_is_written() {
         let turns = Shares::new(1);
-        let (outbox, mut queue) = (Outbox::new(turns.clone(), PARTY), VecDeque::new());
+        let (outbox, mut queue) = (outbox(&turns), VecDeque::new());
         assert!(outbox.send_any_size("a", large).now_or_never().is_none());
         assert!(turns.take(PARTY).is_err(), "its task has ended, but it is still queued");
         assert!(outbox.send_any_size("b", || 1).now_or_never().is_some());
@@ -248,7 +244,7 @@ mod tests {
     #[test]
     fn a_slow_socket_leaves_turns_to_its_callers_others() {
         let turns = Shares::new(TURNS_MAX + 1);
-        let [slow, sound] = [(); 2].map(|()| Outbox::new(turns.clone(), PARTY));
+        let [slow, sound] = [(); 2].map(|()| outbox(&turns));
         let held = Vec::from_iter(std::iter::from_fn(|| slow.turn().now_or_never()));
         assert_eq!(held.len(), TURNS_MAX);
         assert!(sound.turn().now_or_never().is_some());
@@ -256,8 +252,8 @@ mod tests {
 
     #[test]
     fn a_slow_socket_leaves_places_for_the_snapshots_of_its_callers_others() {
-        let (places, party) = (Shares::new(64), Party::Known(crate::exchange::Scope::Any));
-        let [slow, sound] = [(); 2].map(|()| Outbox::new(Shares::new(1), party));
+        let places = Shares::new(64);
+        let [slow, sound] = [(); 2].map(|()| outbox(&Shares::new(1)));
         let _held =
             Vec::from_iter(std::iter::from_fn(|| slow.snapshot_turn(&places).now_or_never()));
         assert!(sound.snapshot_turn(&places).now_or_never().is_some());

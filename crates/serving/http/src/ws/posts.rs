@@ -3,21 +3,21 @@
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
 use super::{frames, leases::Leases, running::Running};
 use crate::error::{ApiError, Result, invalid};
-use crate::exchange::{Admitted, Line, Outcome};
+use crate::exchange::{Admitted, LeaseOutcome, Line, Logon, OnSocket, Outcome};
 use crate::signing::{Regular, Signed};
 use crate::{Caller, info, json::object};
 use axum::{body::Bytes, http::StatusCode};
 use futures_util::FutureExt;
+use kestrel_gateway::Handle;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{sync::Arc, time::Duration};
-use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{sync::Arc, time::Duration, time::Instant};
+use tokio::{sync::OwnedSemaphorePermit, sync::Semaphore, task::JoinSet};
 
 /// Reads of one socket that run or wait to be sent, since their replies can be large.
 const READS_MAX: usize = 16;
 const ACTIONS_MAX: usize = 8_192;
-/// A socket that floods lets the others be read after so many.
-const REFUSALS_PER_TURN: u64 = 8;
 /// ccxt drops its socket at a message of 10 MiB.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// How often, and how far apart, a moment without actions is looked for.
@@ -42,80 +42,105 @@ struct Posted<'a> {
 #[derive(Deserialize)]
 struct PostedAction<'a> {
     r#type: &'a str,
-    payload: Signed,
+    payload: Box<Signed>,
 }
 
-pub fn action_in(message: &str) -> Option<(u64, Signed)> {
+pub fn action_in(message: &str) -> Option<(u64, Box<Signed>)> {
     let Posted { method, id, request } = serde_json::from_str(message).ok()?;
     ((method, request.r#type) == ("post", "action")).then_some((id, request.payload))
 }
 
-pub struct Posts {
+/// What is left to do for a posted action that could not begin at once.
+pub enum Delayed {
+    Action(u64, Box<Signed>),
+    Refusal(u64, ApiError),
+}
+
+/// What an action has done about a lease, or the status of its failure.
+type Ran = std::result::Result<Option<LeaseOutcome>, StatusCode>;
+
+/// What a socket's posts need for as long as they run.
+struct Common {
     caller: Caller,
     outbox: Outbox,
+    socket: OnSocket,
+    /// Set once the gateway is stopping.
+    is_draining: AtomicBool,
+    /// Set once all posts then have their answers. The socket closes through no doing of its client's.
+    is_drained: AtomicBool,
+}
+
+pub struct Posts {
+    common: Arc<Common>,
     reads: Arc<Semaphore>,
     reading: JoinSet<()>,
     actions: Arc<Semaphore>,
-    pub running: Running,
+    running: Running,
     regular: Arc<Regular>,
     line: Line,
     leases: Leases,
-    /// Set once the gateway is stopping.
-    is_draining: bool,
-    refusals: u64,
+    /// When the loop has no more time to check signatures.
+    busy_from: Instant,
 }
 
 impl Drop for Posts {
     fn drop(&mut self) {
+        if self.common.is_drained.load(SeqCst) {
+            self.leases.abandon();
+        }
         self.leases.disconnect(&mut self.line);
     }
 }
 
 impl Posts {
-    pub fn new(caller: Caller, outbox: Outbox) -> Self {
+    pub fn new(caller: Caller, handle: Handle, outbox: Outbox, running: Running) -> Self {
         let [reads, actions] = [READS_MAX, ACTIONS_MAX].map(|it| Arc::new(Semaphore::new(it)));
-        let (reading, running, line) = Default::default();
-        let leases = Leases::new(caller.api.venue.handle.clone(), outbox.clone());
+        let (reading, line, cover, is_draining, is_drained) = Default::default();
+        let socket = OnSocket { handle, cover, logon: Logon::of(&caller) };
+        let leases = Leases::new(socket.handle.clone(), outbox.clone(), socket.cover.clone());
         let room = caller.api.tables.nothing(caller.sender.party);
         let regular = Arc::new(Regular::new(room, caller.api.table_pace.clone()));
-        Self {
-            caller,
-            outbox,
-            reads,
-            reading,
-            actions,
-            running,
-            regular,
-            line,
-            leases,
-            is_draining: false,
-            refusals: 0,
-        }
+        let common = Arc::new(Common { caller, outbox, socket, is_draining, is_drained });
+        let busy_from = Instant::now();
+        Self { common, reads, reading, actions, running, regular, line, leases, busy_from }
     }
 
     /// Call it for each sign of life, before acting on it.
-    pub fn renew_leases(&mut self) {
+    pub fn hear(&mut self, busy_from: Instant) {
+        self.busy_from = busy_from;
         self.leases.renew_if_due(&mut self.line);
     }
 
-    /// Refuses all further posts, and waits until the others have their answers.
-    pub fn drain(&mut self) -> impl Future<Output = ()> + use<> {
-        self.is_draining = true;
-        let (reads, actions) = (self.reads.clone(), self.actions.clone());
+    /// Once the gateway stops, refuses all further posts, and closes the socket when the others have their answers.
+    pub fn drain_at_stop(&self) -> impl Future<Output = ()> + use<> {
+        let (common, reads, actions) =
+            (self.common.clone(), self.reads.clone(), self.actions.clone());
         async move {
+            common.socket.handle.stop_notice().given().await;
+            common.is_draining.store(true, SeqCst);
             _ = reads.acquire_many(READS_MAX as u32).await;
             _ = actions.acquire_many(ACTIONS_MAX as u32).await;
+            common.is_drained.store(true, SeqCst);
+            common.outbox.close();
         }
     }
 
-    /// The socket is about to close through no doing of its client's.
-    pub fn abandon_leases(&mut self) {
-        self.leases.abandon();
+    /// Waits for one of some places. None if the gateway is stopping, and has refused the post.
+    async fn place_among(&self, places: &Arc<Semaphore>, id: u64) -> Option<OwnedSemaphorePermit> {
+        let is_draining = || self.common.is_draining.load(SeqCst);
+        if !is_draining() {
+            let place = places.clone().acquire_owned().await;
+            if !is_draining() {
+                return place.ok();
+            }
+        }
+        let why = kestrel_client::ClientError::Ended(kestrel_client::Goodbye::Stopping.into());
+        self.refuse(id, why.into()).await;
+        None
     }
 
-    async fn refuse_for_stop(&mut self, id: u64) {
-        let why = kestrel_client::ClientError::Ended(kestrel_client::Goodbye::Stopping.into());
-        self.outbox.send_frames(refusal(id, &why.into())).await;
+    async fn refuse(&self, id: u64, error: ApiError) {
+        self.common.outbox.send_frames(refusal(id, &error)).await;
     }
 
     /// Waits a little for a moment at which no action is unanswered.
@@ -134,29 +159,27 @@ impl Posts {
             Ok(Post::Info(request)) => self.read(id, request).await,
             Ok(Post::Action(signed)) => match serde_json::from_value(signed) {
                 Ok(signed) => self.act(id, signed).await,
-                Err(error) => self.outbox.send_frames(refusal(id, &error.into())).await,
+                Err(error) => self.refuse(id, error.into()).await,
             },
-            Err(error) => self.outbox.send_frames(refusal(id, &error.into())).await,
+            Err(error) => self.refuse(id, error.into()).await,
         }
     }
 
     async fn read(&mut self, id: u64, request: Value) {
-        if self.is_draining {
-            return self.refuse_for_stop(id).await;
-        }
         while self.reading.try_join_next().is_some() {}
-        let place = self.reads.clone().acquire_owned().await;
-        let (caller, outbox) = (self.caller.clone(), self.outbox.clone());
+        let Some(place) = self.place_among(&self.reads, id).await else { return };
+        let common = self.common.clone();
         self.reading.spawn(async move {
+            let Common { caller, outbox, .. } = &*common;
             let read = async {
                 let kind = request["type"].clone();
-                let read = info::answer(&caller, request).await?;
+                let read = info::answer(caller, request).await?;
                 let frames = {
                     let data = read.value.into_json()?;
                     let payload = object! {"type": kind, "data": &*data};
                     answer(id, "info", &payload.and("kestrelSince", read.since))
                 };
-                send_read(&caller, &outbox, frames).await
+                send_read(caller, outbox, frames).await
             };
             if let Err(error) = read.await {
                 outbox.send_frames(refusal(id, &error)).await;
@@ -165,51 +188,87 @@ impl Posts {
         });
     }
 
-    /// An action that has been read runs, even if the socket closes.
-    pub async fn act(&mut self, id: u64, mut signed: Signed) {
-        if self.is_draining {
-            return self.refuse_for_stop(id).await;
+    /// Begins an action, or else gives what must be awaited before the socket's next message.
+    pub fn act_at_once(&mut self, id: u64, signed: Box<Signed>) -> Option<Delayed> {
+        let must_wait = self.common.is_draining.load(SeqCst)
+            || signed.takes_lease()
+            || self.leases.needs_reviving();
+        let place = if must_wait { None } else { self.actions.clone().try_acquire_owned().ok() };
+        let Some(place) = place else { return Some(Delayed::Action(id, signed)) };
+        self.begin(id, signed, place).err().map(|error| Delayed::Refusal(id, error))
+    }
+
+    pub async fn finish(&mut self, delayed: Delayed) {
+        match delayed {
+            Delayed::Action(id, signed) => self.act(id, signed).await,
+            Delayed::Refusal(id, error) => self.refuse(id, error).await,
         }
-        signed.regular = Some(self.regular.clone());
-        let place = self.actions.clone().acquire_owned().await;
-        let (api, outbox) = (self.caller.api.clone(), self.outbox.clone());
-        let (action, room) = match Admitted::new(&api, self.caller.sender, signed) {
-            Ok(admitted) => admitted,
-            Err(error) => {
-                self.refusals += 1;
-                if self.refusals.is_multiple_of(REFUSALS_PER_TURN) {
-                    tokio::task::yield_now().await;
-                }
-                return outbox.send_frames(refusal(id, &error)).await;
-            }
-        };
-        if !action.is_cancel() {
+    }
+
+    async fn act(&mut self, id: u64, signed: Box<Signed>) {
+        let Some(place) = self.place_among(&self.actions, id).await else { return };
+        if !signed.is_cancel() {
             self.leases.revive(&mut self.line).await;
         }
-        let action = action.under(self.leases.cover.clone());
-        let (takes_lease, turn) = (action.takes_lease(), self.line.join());
-        let elsewhere = action.runtime();
+        let begun = match signed.takes_lease() {
+            true => self.take_lease(id, signed, place).await,
+            false => self.begin(id, signed, place),
+        };
+        if let Err(error) = begun {
+            self.refuse(id, error).await;
+        }
+    }
+
+    /// An action that has begun runs, even if the socket closes.
+    fn begin(&mut self, id: u64, signed: Box<Signed>, place: OwnedSemaphorePermit) -> Result<()> {
+        let now = Instant::now();
+        let (weight, run) = self.admit(id, signed, place, now)?;
+        self.running.act(now, run.map(move |_| weight));
+        Ok(())
+    }
+
+    /// Gives its weight, and what runs it and answers it.
+    fn admit(
+        &mut self,
+        id: u64,
+        mut signed: Box<Signed>,
+        place: OwnedSemaphorePermit,
+        now: Instant,
+    ) -> Result<(usize, impl Future<Output = Ran> + use<>)> {
+        signed.regular = Some(self.regular.clone());
+        let (common, has_time) = (self.common.clone(), now < self.busy_from);
+        let (action, room) = Admitted::on(&common.socket, &common.caller, signed, has_time)?;
+        let (weight, turn) = (action.weight, self.line.join());
         let run = async move {
-            let (frames, outcome) = match action.run(&api, turn).await {
-                Ok(Outcome { body, leased_in }) => (answer(id, "action", &body), Ok(leased_in)),
+            let Common { caller, outbox, socket, .. } = &*common;
+            let (frames, outcome) = match action.run(&caller.api, Some(socket), turn).await {
+                Ok(Outcome { body, lease }) => (answer(id, "action", &body), Ok(lease)),
                 Err(error) => (refusal(id, &error), Err(error.status())),
             };
             outbox.push(Queued::keeping(frames, (place, room)));
             outcome
         };
-        if elsewhere.is_none() && !takes_lease {
-            return self.running.add(run.map(drop));
-        }
-        let task = elsewhere.cloned().unwrap_or_else(Handle::current).spawn(run);
-        if !takes_lease {
-            return;
-        }
-        // Later posts wait, since they count on the lease.
-        match task.await {
-            Ok(Ok(Some(block))) => self.leases.accepted(block, &mut self.line),
-            Ok(Err(StatusCode::GATEWAY_TIMEOUT)) => self.leases.doubted(&mut self.line),
+        Ok((weight, run))
+    }
+
+    /// Later posts wait, since they count on the lease.
+    async fn take_lease(
+        &mut self,
+        id: u64,
+        signed: Box<Signed>,
+        place: OwnedSemaphorePermit,
+    ) -> Result<()> {
+        let (_, run) = self.admit(id, signed, place, Instant::now())?;
+        match tokio::spawn(run).await {
+            Ok(Ok(Some(LeaseOutcome::TakenIn(block)))) => {
+                self.leases.accepted(block, &mut self.line)
+            }
+            Ok(Ok(Some(LeaseOutcome::Expired)) | Err(StatusCode::GATEWAY_TIMEOUT)) => {
+                self.leases.doubted(&mut self.line)
+            }
             _ => drop(self.leases.cover.take_asked()),
         }
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{Api, info, shapes};
 use axum::body::Bytes;
 use futures_util::FutureExt;
 use kestrel_types::*;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// Books and prices are sent this often even if nothing changed, because bots act on their arrival.
@@ -99,6 +99,8 @@ pub fn next_beat(venue: &Venue) -> Instant {
 ///
 /// Amid trading, replicas answer only as a block closes. A question that is put once a block's delta has
 /// come is too late for that block, so a busy book is asked for ahead.
+///
+/// Under pressure, all but the best prices are told only on the beat.
 async fn book(
     venue: &Venue,
     market: &MarketInfo,
@@ -119,14 +121,26 @@ async fn book(
             continue;
         };
         let is_repeated = !only_best && Instant::now() >= repeat_at;
-        let is_for_all = is_repeated || told.as_ref() != Some(&sides);
+        let gives_way = !only_best && venue.handle.is_pressed();
+        let is_for_all = is_repeated || !gives_way && told.as_ref() != Some(&sides);
         let made = match only_best {
             true => message("bbo", &shapes::best(&market.spec, head.time, &sides)),
             false => message("l2Book", &shapes::book(&market.spec, head.time, &sides)),
         };
         round.publish(vec![made], is_for_all).await;
         if is_for_all {
-            (told, repeat_at) = (Some(sides), Instant::now() + REPEAT);
+            told = Some(sides);
+            repeat_at = if gives_way { next_beat(venue) } else { Instant::now() + REPEAT };
+        }
+        if gives_way {
+            let mut pause = pin!(timeout_at(repeat_at, audience.wait_for_newcomer()));
+            loop {
+                tokio::select! {
+                    delta = deltas.next() => changed = delta?.0.id,
+                    _ = &mut pause => break,
+                }
+            }
+            continue;
         }
         if head.id.number.0 < changed.number.0 + BUSY_BLOCKS {
             wanted = BlockId { number: BlockNumber(head.id.number.0 + 1), lane: Lane::Fast };

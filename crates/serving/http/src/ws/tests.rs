@@ -1,124 +1,121 @@
 //! Market data's way from its sources to sockets, on a clock that stands still while anything runs.
 
 use super::broadcast::{Audience, Broadcasts, Seat, Topic};
-use super::link::{End, Writer, write_now};
-use super::{frames::message, outbox::Outbox};
+use super::{frames::last_words, frames::message, outbox::Outbox, wire::Wire};
 use crate::{exchange::Scope, shares::Party, shares::Shares};
+use kestrel_gateway::Ending;
 use kestrel_types::MarketId;
-use parking_lot::Mutex;
-use std::io::{IoSlice, Result};
-use std::task::{Context, Poll};
-use std::{collections::HashSet, pin::Pin, sync::Arc, time::Duration};
-use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::{task, task::JoinHandle, time::sleep};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Wake, Waker};
+use std::{io::IoSlice, sync::Arc, time::Duration};
+use tokio::time::sleep;
 
 const BLOCK: Duration = Duration::from_millis(100);
 
-/// Notes where the messages of each write lie in memory, and which tasks wrote.
-#[derive(Clone, Default)]
-struct Writes(Arc<Mutex<Vec<Vec<usize>>>>, Arc<Mutex<HashSet<task::Id>>>);
+#[derive(Default)]
+struct Rings(AtomicUsize);
 
-impl AsyncWrite for Writes {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        _: &mut Context,
-        all: &[IoSlice],
-    ) -> Poll<Result<usize>> {
-        let mut places = Vec::from_iter(all.iter().map(|it| it.as_ptr().addr()));
-        places.sort_unstable();
-        self.0.lock().push(places);
-        self.1.lock().insert(task::id());
-        Poll::Ready(Ok(all.iter().map(|it| it.len()).sum()))
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<()>> {
-        Poll::Ready(Ok(()))
+impl Wake for Rings {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Relaxed);
     }
 }
 
-/// A socket whose topics each tell the number of every block, in a kilobyte.
-async fn socket(
-    broadcasts: &Broadcasts,
-    topics: &[Topic],
-    output: impl AsyncWrite + Unpin + Send + 'static,
-) -> (Vec<Seat>, JoinHandle<bool>) {
-    let source = async |audience: Arc<Audience>| {
-        audience.begin_round();
-        for block in 1.. {
-            sleep(BLOCK).await;
-            let made = message("a", &format!("<{block}>{:1000}", ""));
-            audience.begin_round().publish(vec![made], true).await;
+struct Socket {
+    wire: Wire,
+    for_market_data: Arc<Rings>,
+    _seats: Vec<Seat>,
+}
+
+impl Socket {
+    /// One whose topics each tell the number of every block, in a kilobyte.
+    async fn new(broadcasts: &Broadcasts, topics: &[Topic]) -> Self {
+        let source = async |audience: Arc<Audience>| {
+            audience.begin_round();
+            for block in 1.. {
+                sleep(BLOCK).await;
+                let made = message("a", &format!("<{block}>{:1000}", ""));
+                audience.begin_round().publish(vec![made], true).await;
+            }
+            unreachable!()
+        };
+        let (for_market_data, mut _seats) = (Arc::<Rings>::default(), Vec::new());
+        let wakers = [Waker::noop().clone(), for_market_data.clone().into()];
+        let outbox = Outbox::new(Shares::new(1), Party::Known(Scope::Any), wakers);
+        for topic in topics {
+            _seats.push(broadcasts.join(*topic, source, &outbox, || ()).await.unwrap());
         }
-        unreachable!()
-    };
-    let (outbox, mut seats) = (Outbox::new(Shares::new(1), Party::Known(Scope::Any)), Vec::new());
-    for topic in topics {
-        seats.push(broadcasts.join(*topic, source, &outbox, || ()).await.unwrap());
+        Self { wire: Wire::new(outbox), for_market_data, _seats }
     }
-    let writing = tokio::spawn(async move {
-        let writer = Writer::new(outbox, output, || true).await;
-        let end = writer.clone().run().await;
-        let is_behind = end == End::Behind;
-        writer.close(end).await;
-        is_behind
-    });
-    (seats, writing)
+
+    /// Writes all that waits at once, and says where its messages lie in memory.
+    fn write(&mut self) -> Vec<usize> {
+        assert!(self.wire.refill(|| true));
+        let mut pieces = [IoSlice::new(&[]); 16];
+        let count = self.wire.name(&mut pieces);
+        let mut places = Vec::from_iter(pieces[..count].iter().map(|it| it.as_ptr().addr()));
+        places.sort_unstable();
+        self.wire.wrote(pieces.iter().map(|it| it.len()).sum());
+        places
+    }
+
+    fn write_up_to(&mut self, bytes: usize, heard: &mut Vec<u8>) {
+        let until = heard.len() + bytes;
+        while heard.len() < until && self.wire.refill(|| true) {
+            let mut piece = [IoSlice::new(&[])];
+            if self.wire.name(&mut piece) == 0 {
+                return;
+            }
+            let count = piece[0].len().min(until - heard.len());
+            heard.extend(&piece[0][..count]);
+            self.wire.wrote(count);
+        }
+    }
 }
 
 /// What a client hears in 30 s at half the pace of a topic, and whether it was closed for that.
 /// A quick one beside it must hear of every block.
 async fn read_slowly(topic: Topic) -> (String, bool) {
-    let (broadcasts, quick, (output, mut input)) =
-        (Broadcasts::start(), Writes::default(), tokio::io::duplex(2_000));
-    let (_seats, writing) = socket(&broadcasts, &[topic], output).await;
-    let _quick = socket(&broadcasts, &[topic], quick.clone()).await;
-    let mut heard = Vec::new();
+    let (broadcasts, mut heard, mut is_closed) = (Broadcasts::start(), Vec::new(), false);
+    let mut slow = Socket::new(&broadcasts, &[topic]).await;
+    let mut quick = Socket::new(&broadcasts, &[topic]).await;
     sleep(BLOCK / 2).await;
     for _ in 0..300 {
         sleep(BLOCK).await;
-        (&mut input).take(500).read_to_end(&mut heard).await.unwrap();
+        assert_eq!(quick.write().len(), 1);
+        if !is_closed && !slow.wire.keeps_up(BLOCK) {
+            slow.wire.end(last_words(Ending::Behind));
+            is_closed = true;
+        }
+        slow.write_up_to(500, &mut heard);
     }
-    assert_eq!(quick.0.lock().len(), 300);
-    (String::from_utf8_lossy(&heard).into(), writing.is_finished() && writing.await.unwrap())
+    (String::from_utf8_lossy(&heard).into(), is_closed)
 }
 
 #[tokio::test(start_paused = true)]
 async fn five_books_reach_each_socket_in_one_write_a_block_and_are_never_copied() {
-    let (broadcasts, mut held) = (Broadcasts::start(), Vec::new());
-    let all = Vec::from_iter((0..300).map(|_| Writes::default()));
-    for writes in &all {
+    let (broadcasts, mut all) = (Broadcasts::start(), Vec::new());
+    for _ in 0..300 {
         let books = [0, 1, 2, 3, 4].map(|it| Topic::Book(MarketId(it)));
-        held.push(socket(&broadcasts, &books, writes.clone()).await);
+        all.push(Socket::new(&broadcasts, &books).await);
     }
-    sleep(10 * BLOCK + BLOCK / 2).await;
-    let first = all[0].0.lock().clone();
-    assert_eq!(Vec::from_iter(first.iter().map(Vec::len)), [5; 10]);
-    assert!(all.iter().all(|it| *it.0.lock() == first));
-    let tasks = HashSet::<_>::from_iter(all.iter().flat_map(|it| it.1.lock().clone()));
-    assert_eq!(tasks.len(), 10, "one task writes a block to all");
+    sleep(BLOCK / 2).await;
+    for block in 1..=10 {
+        sleep(BLOCK).await;
+        let writes = Vec::from_iter(all.iter_mut().map(Socket::write));
+        assert!(writes.iter().all(|it| it.len() == 5 && *it == writes[0]));
+        assert!(all.iter().all(|it| it.for_market_data.0.load(Relaxed) == block));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn market_data_takes_nothing_along_to_a_client_that_may_read_no_more() {
-    let (outbox, writes) =
-        (Outbox::new(Shares::new(1), Party::Known(Scope::Any)), Writes::default());
-    let writer = Writer::new(outbox.clone(), writes.clone(), || false).await;
-    outbox.push(message("userFills", &()).into());
-    task::spawn(async move { write_now(&outbox) }).await.unwrap();
-    assert_eq!(writer.run().await, End::Closed);
-    assert!(writes.0.lock().is_empty());
+    let (mut socket, mut heard) = (Socket::new(&Broadcasts::start(), &[]).await, Vec::new());
+    socket.wire.outbox.push(message("userFills", &()).into());
+    assert!(!socket.wire.refill(|| false));
+    socket.wire.end(last_words(Ending::Closed));
+    socket.write_up_to(1_000, &mut heard);
+    assert_eq!(heard, [0x88, 2, 0x03, 0xe8], "only the frame that closes it");
 }
 
 #[tokio::test(start_paused = true)]

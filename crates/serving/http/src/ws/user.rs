@@ -2,23 +2,21 @@
 //! back from another gateway has missed some of it.
 
 use super::orders::{LiveOrders, removed_unasked, successor_to_repeat};
-use super::{FillsFirst, Outbox, frames::message, lag::Lag};
+use super::{Outbox, follower::Seat, frames::message};
 use crate::error::{ApiError, Result};
-use crate::json::{Json, object, text};
+use crate::json::{Array, Json, object, text};
 use crate::past::{OrderList, PAGE_ROWS, Partial, Past, page_of};
 use crate::shapes::{self, Traded};
 use crate::{Hex, Venue, shares::Share, venue::ask};
 use axum::body::Bytes;
-use futures_util::FutureExt;
-use kestrel_gateway::Subscription;
 use kestrel_types::*;
 use serde_json::{Value, json};
-use std::{collections::HashMap, convert::Infallible, time::Instant};
+use std::{sync::Weak, time::Instant};
 
 /// The most rows in one message, which is then about 1 MB. Clients drop a socket at a large one.
-const MESSAGE_ROWS: usize = PAGE_ROWS;
+pub const MESSAGE_ROWS: usize = PAGE_ROWS;
 /// So many rows or events are sent without a turn, and so many live orders followed without room.
-const FEW_ROWS: usize = 64;
+pub const FEW_ROWS: usize = 64;
 const FEW_ORDERS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -40,7 +38,11 @@ impl Kind {
         }
     }
 
-    fn needs(self, event: &Event) -> bool {
+    pub fn has_fills(self) -> bool {
+        matches!(self, Self::Events | Self::Fills { .. })
+    }
+
+    pub fn needs(self, event: &Event) -> bool {
         match self {
             Self::Fills { .. } => matches!(event, Event::Filled(_)),
             Self::Funding | Self::Ledger => matches!(event, Event::Transfer { .. }),
@@ -55,16 +57,33 @@ struct Snapshot {
     since: Option<Millis>,
 }
 
-pub struct UserFeed<'a> {
-    kind: Kind,
+pub struct UserFeed {
+    pub kind: Kind,
+    /// The last update that it has told.
+    pub cursor: u64,
+    /// The last block of its past.
+    start: BlockId,
     user: Hex<20>,
-    past: Past<'a>,
-    outbox: &'a Outbox,
+    account: AccountId,
+    /// It ends when the client unsubscribes.
+    life: Weak<()>,
     /// The orders that later events may be about, if the feed needs them.
     orders: Option<LiveOrders>,
     /// For the most that those have been, since their tables do not shrink.
     room: Share,
 }
+
+/// A subscription that has read its past, and is yet to be confirmed.
+pub struct Opening {
+    pub feed: UserFeed,
+    /// The last update that a snapshot of orders may show, if the socket has other subscriptions to the account.
+    pub reaches: u64,
+    past: Partial<News>,
+    confirm: Confirm,
+}
+
+/// It is given the time from which the first messages are whole, unless they are.
+type Confirm = Box<dyn FnOnce(Option<Millis>) + Send + Sync>;
 
 /// When a client subscribed. Clients order straight afterwards.
 #[derive(Clone, Copy)]
@@ -101,57 +120,75 @@ struct News {
     transfers: Vec<Happening>,
 }
 
-impl<'a> UserFeed<'a> {
-    pub fn new(kind: Kind, user: Hex<20>, past: Past<'a>, outbox: &'a Outbox, room: Share) -> Self {
-        Self { kind, user, past, outbox, orders: None, room }
+impl News {
+    fn rows(&self) -> usize {
+        self.orders.len() + self.removed.len() + self.fills.len() + self.transfers.len()
+    }
+}
+
+impl Opening {
+    pub fn is_large(&self) -> bool {
+        self.past.value.rows() > FEW_ROWS
     }
 
-    /// `confirm` is given the time from which its first messages are whole, unless they are.
-    pub async fn run(
-        mut self,
-        asked: Asked,
-        fills_first: &FillsFirst,
-        confirm: impl FnOnce(Option<Millis>),
-    ) -> Result<Infallible> {
-        let (venue, stream) = (self.past.venue, Stream::Account(self.past.account));
-        let has_fills = matches!(self.kind, Kind::Events | Kind::Fills { .. });
-        let told = has_fills.then(|| fills_first.join(self.past.account));
-        let stream_end =
-            || async move { ask!(venue, Query::StreamEnd(stream), Reply::StreamEnd(it) => it) };
-        let (start, end) = stream_end().await?;
-        let Partial { value: news, since } = self.recall(asked, start).await?;
-        if self.kind == Kind::Orders && fills_first.has_feed_of(self.past.account) {
-            fills_first.told(self.past.account, stream_end().await?.1).await;
+    pub async fn begin(self, venue: &Venue, outbox: &Outbox) -> Result<UserFeed> {
+        let Self { feed, past: Partial { value: news, since }, confirm, .. } = self;
+        if feed.is_wanted() {
+            confirm(since);
+            feed.send(venue, news, Some(Snapshot { since }), outbox).await?;
         }
-        let cursor = news.first_removal.map_or(end, |update| update.0 - 1);
-        let rows = news.orders.len() + news.fills.len() + news.transfers.len();
-        let turn = if rows > FEW_ROWS { Some(self.outbox.turn().await) } else { None };
-        let mut items = venue.handle.subscribe(stream, Some(cursor)).await?;
-        confirm(since);
-        self.send(news, Some(Snapshot { since }), turn).await?;
-        let (mut next, mut lag) = (None::<(BlockHead, StreamItem)>, Lag::default());
-        loop {
-            if let Some(told) = &told {
-                told.send_replace(end.max(items.cursor() - u64::from(next.is_some())));
-            }
-            let first = match &mut next {
-                Some(first) => first,
-                None => next.insert(items.next().await?),
-            };
-            // Before it takes a turn, which a feed of fills may need.
-            let until = match self.kind {
-                Kind::Orders => fills_first.told(self.past.account, first.1.place().1).await,
-                _ => u64::MAX,
-            };
-            let needs = |event: &Event| self.orders.is_some() || self.kind.needs(event);
-            let (head, events, turn) =
-                next_batch(&mut items, &mut next, until, needs, self.outbox).await?;
-            lag.check(head, venue, self.outbox).await;
-            if events.is_empty() {
-                continue;
-            }
-            let news = self.follow(events, start).await?;
-            self.send(news, None, turn).await?;
+        Ok(feed)
+    }
+}
+
+impl UserFeed {
+    pub fn new(
+        kind: Kind,
+        (user, account): (Hex<20>, AccountId),
+        life: Weak<()>,
+        room: Share,
+    ) -> Self {
+        let (cursor, start, orders) = Default::default();
+        Self { kind, cursor, start, user, account, life, orders, room }
+    }
+
+    pub async fn open(
+        mut self,
+        past: Past<'_>,
+        asked: Asked,
+        seat: &Seat,
+        confirm: Confirm,
+    ) -> Result<Opening> {
+        let query = Query::StreamEnd(Stream::Account(past.account));
+        let stream_end = async || ask!(past.venue, query.clone(), Reply::StreamEnd(it) => it);
+        let (start, end) = stream_end().await?;
+        let past = self.recall(past, asked, start).await?;
+        let may_pass_fills = self.kind == Kind::Orders && !seat.is_alone();
+        let reaches = if may_pass_fills { stream_end().await?.1 } else { 0 };
+        (self.cursor, self.start) = (past.value.first_removal.map_or(end, |it| it.0 - 1), start.id);
+        Ok(Opening { feed: self, reaches, past, confirm })
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.life.strong_count() > 0
+    }
+
+    /// Takes the events of the updates up to the `last`.
+    pub async fn tell(
+        &mut self,
+        venue: &Venue,
+        (events, last): (&[Happening], u64),
+        outbox: &Outbox,
+    ) -> Result<()> {
+        let events = &events[events.partition_point(|it| it.update.0 <= self.cursor)..];
+        self.cursor = self.cursor.max(last);
+        if !events.iter().any(|it| self.kind.needs(&it.event)) || !self.is_wanted() {
+            return Ok(());
+        }
+        let news = self.follow(events)?;
+        match self.kind {
+            Kind::Orders => send_orders(venue, outbox, news.orders).await,
+            _ => Box::pin(self.send(venue, news, None, outbox)).await,
         }
     }
 
@@ -166,8 +203,13 @@ impl<'a> UserFeed<'a> {
     }
 
     /// The past up to the end of block `start`, or of a later one for orders. The stream brings the rest.
-    async fn recall(&mut self, asked: Asked, start: BlockHead) -> Result<Partial<News>> {
-        let (past, mut news, mut since) = (self.past, News::default(), None);
+    async fn recall(
+        &mut self,
+        past: Past<'_>,
+        asked: Asked,
+        start: BlockHead,
+    ) -> Result<Partial<News>> {
+        let (mut news, mut since) = (News::default(), None);
         // Its messages cannot say that they are a snapshot, so `userEvents` repeats nothing. No block
         // that closed after the client asked is older than `start` by more than the time since.
         let waited = asked.at.elapsed().as_millis() as u64 + BLOCK_MS;
@@ -187,11 +229,7 @@ impl<'a> UserFeed<'a> {
             self.follow_from(&list.value)?;
             (since, news.orders) = (list.since.max(list.value.cut), list.value.stories);
         }
-        if matches!(self.kind, Kind::Events | Kind::Fills { .. }) {
-            // Only for their tags, which newer fills have themselves.
-            if past.venue.rules().await?.are_frozen() {
-                self.follow_from(&past.open_orders().await?.value)?;
-            }
+        if self.kind.has_fills() {
             let traded = |events: Vec<_>| shapes::traded(&events, self.combines());
             Partial { value: news.fills, since } =
                 past.rows(recent(Topic::Fills), extent, traded).await?;
@@ -215,47 +253,44 @@ impl<'a> UserFeed<'a> {
         self.kind == Kind::Fills { combine: true }
     }
 
-    async fn follow(&mut self, mut events: Vec<Happening>, start: BlockHead) -> Result<News> {
-        let removed = removed_unasked(&events);
-        events.retain(|it| it.head.id > start.id);
-        let (mut orders, mut fills) = (Vec::new(), shapes::traded(&events, self.combines()));
-        if let Some(live) = &mut self.orders {
-            let mut tags = HashMap::new();
-            for it in &events {
-                let Some(story) = live.follow(it) else { continue };
-                if let (Event::Filled(fill), Some(tag)) = (&it.event, story.tag()) {
-                    tags.insert(trade_of(fill), tag);
+    fn follow(&mut self, events: &[Happening]) -> Result<News> {
+        let removed = if self.kind == Kind::Events { removed_unasked(events) } else { Vec::new() };
+        let events = &events[events.partition_point(|it| it.head.id <= self.start)..];
+        let (mut orders, mut fills) = (Vec::new(), Vec::new());
+        match &mut self.orders {
+            None => fills = shapes::traded(events, self.combines()),
+            Some(live) => {
+                for story in events.iter().filter_map(|it| live.follow(it)) {
+                    orders.push(story);
+                    orders.extend(successor_to_repeat(&orders));
                 }
-                orders.push(story);
-                orders.extend(successor_to_repeat(&orders));
             }
-            for it in &mut fills {
-                it.tag = it.tag.or(tags.get(&trade_of(&it.first)).copied());
-            }
-            let early = fills.partition_point(|it| live.were_listed_after(it.head.id));
-            self.past.tag(&mut fills[..early]).await?;
         }
         self.make_room(self.orders.as_ref().map_or(0, LiveOrders::count))?;
-        events.retain(|it| Topic::of(&it.event).any(|topic| Some(topic) == self.kind.transfers()));
-        Ok(News { orders, removed, first_removal: None, fills, transfers: events })
+        let of_topic =
+            |topic| events.iter().filter(move |it| Topic::of(&it.event).any(|own| own == topic));
+        let transfers = self.kind.transfers().into_iter().flat_map(of_topic).cloned().collect();
+        Ok(News { orders, removed, first_removal: None, fills, transfers })
     }
 
     /// A snapshot is sent even if it is empty.
     async fn send(
         &self,
+        venue: &Venue,
         news: News,
         snapshot: Option<Snapshot>,
-        turn: Option<Outbox>,
+        outbox: &Outbox,
     ) -> Result<()> {
-        let Past { venue, account, .. } = self.past;
-        let outbox = turn.as_ref().unwrap_or(self.outbox);
+        if self.kind == Kind::Orders {
+            return send_orders(venue, outbox, news.orders).await;
+        }
         let liquidations = match self.kind {
             Kind::Events => shapes::liquidations(venue, self.user, &news.fills).await?,
             _ => Vec::new(),
         };
         let fills = || shapes::fills(venue, self.user, news.fills);
         let transfers =
-            shapes::transfers(venue, (account, self.user), &news.transfers).await?.into_iter();
+            shapes::transfers(venue, (self.account, self.user), &news.transfers).await?.into_iter();
         let (channel, field, rows): (_, _, Box<dyn Iterator<Item = Json> + Send>) = match self.kind
         {
             Kind::Events => {
@@ -284,10 +319,6 @@ impl<'a> UserFeed<'a> {
                 let markets = venue.listings(news.orders.iter().map(|it| it.market)).await?;
                 let row = move |it| shapes::shaped(&markets, &it, shapes::order_state);
                 let rows = Box::new(news.orders.into_iter().filter_map(row));
-                if self.kind == Kind::Orders {
-                    send_rows(outbox, rows, false, |it| message("orderUpdates", &it)).await;
-                    return Ok(());
-                }
                 ("userHistoricalOrders", "orderHistory", rows)
             }
             Kind::Fills { .. } => ("userFills", "fills", Box::new(fills().await?)),
@@ -309,6 +340,20 @@ impl<'a> UserFeed<'a> {
     }
 }
 
+/// Every action has such a row, so they are written straight into their message.
+async fn send_orders(venue: &Venue, outbox: &Outbox, mut orders: Vec<OrderStory>) -> Result<()> {
+    let markets = venue.listings(orders.iter().map(|it| it.market)).await?;
+    // One that was rejected for naming no market has no coin or units.
+    orders.retain(|it| markets.get(it.market).is_ok());
+    let spec = |it: &OrderStory| &markets.0[usize::from(it.market.0)].spec;
+    for orders in orders.chunks(MESSAGE_ROWS) {
+        let rows = orders.iter().map(|it| shapes::order_row(spec(it), it));
+        let frames = message("orderUpdates", &Array(rows));
+        outbox.send_frames(frames).await;
+    }
+    Ok(())
+}
+
 async fn send_rows(
     outbox: &Outbox,
     rows: impl IntoIterator<Item = Json>,
@@ -322,46 +367,11 @@ async fn send_rows(
     }
 }
 
-fn trade_of(fill: &Fill) -> (MarketId, TradeSeq) {
-    (fill.market, fill.trade)
-}
-
 /// Sockets give a payment's time among its other fields.
 fn flat_funding(mut transfer: Value) -> Value {
     let mut payment = transfer["delta"].take();
     payment["time"] = transfer["time"].take();
     payment
-}
-
-/// The last block and the events of the next update, and of those that have come with it, as all of
-/// one block do. It leaves out the updates of which the feed `needs` nothing.
-/// If they are many, the rest stay undecoded until it has a turn, which it gives too. After a page
-/// of them it ends with their block, and leaves the following item in `next`. It takes no update
-/// after the one numbered `until`.
-async fn next_batch(
-    items: &mut Subscription,
-    next: &mut Option<(BlockHead, StreamItem)>,
-    until: u64,
-    needs: impl Fn(&Event) -> bool,
-    outbox: &Outbox,
-) -> Result<(BlockHead, Vec<Happening>, Option<Outbox>)> {
-    let (mut last, mut events, mut turn) = (BlockHead::default(), Vec::<Happening>::new(), None);
-    while let Some(item) = next.take_if(|(head, item)| {
-        let is_same_block = events.last().is_some_and(|it| it.head.id == head.id);
-        item.place().1 <= until && (events.len() < MESSAGE_ROWS || is_same_block)
-    }) {
-        last = item.0;
-        if let (head, StreamItem::Update(update)) = item
-            && update.events.iter().any(&needs)
-        {
-            if turn.is_none() && events.len() + update.events.len() > FEW_ROWS {
-                turn = Some(outbox.turn().await);
-            }
-            events.extend(Happening::all_of(head, update));
-        }
-        *next = items.next().now_or_never().transpose()?;
-    }
-    Ok((last, events, turn))
 }
 
 #[cfg(test)]

@@ -4,8 +4,12 @@
 //! slice of about 3 ms. Since Linux 6.12, a thread that asks for shorter slices takes a core as soon
 //! as it wakes, without getting a larger share or needing a privilege. Older kernels ignore that.
 
+#[cfg(target_os = "linux")]
+mod giving_way;
 mod loads;
 
+#[cfg(target_os = "linux")]
+pub use giving_way::give_way;
 pub use loads::{Job, Loads};
 
 /// What a thread does.
@@ -56,6 +60,12 @@ fn set(niceness: i32, slice_us: u64) {
 /// Elsewhere, a priority belongs to the whole process.
 #[cfg(not(target_os = "linux"))]
 fn set(_: i32, _: u64) {}
+
+/// Only Linux has an idle class.
+#[cfg(not(target_os = "linux"))]
+pub fn give_way(_: impl Fn(&str) -> bool + Send + 'static) -> std::io::Result<()> {
+    Ok(())
+}
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {

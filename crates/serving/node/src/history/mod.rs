@@ -4,11 +4,13 @@ mod addendum;
 mod appeal;
 mod lobby;
 pub(crate) mod observer;
+mod remnant;
 mod settle;
 mod stores;
 
 pub(crate) use addendum::{Sources, tell_addenda};
 pub(crate) use appeal::appeal;
+pub(crate) use remnant::Remnant;
 pub(crate) use settle::Settler;
 pub(crate) use stores::Stores;
 
@@ -82,6 +84,7 @@ pub(crate) struct History {
     lineage: Lineage,
     /// None once it is abandoned.
     seen: Mutex<Option<Sightings>>,
+    remnant: Arc<Remnant>,
     stop: crossbeam_channel::Sender<anyhow::Result<()>>,
 }
 
@@ -90,11 +93,12 @@ impl History {
     pub fn new(
         (folder, owner): (PathBuf, Owner),
         (running, linker): (Running, Linker),
+        remnant: Arc<Remnant>,
         stop: crossbeam_channel::Sender<anyhow::Result<()>>,
     ) -> Self {
         let lineage = running.begun.lineage();
         let seen = Mutex::new(Some(Sightings::new()));
-        Self { folder, owner, linker, running: running.into(), lineage, seen, stop }
+        Self { folder, owner, linker, running: running.into(), lineage, seen, remnant, stop }
     }
 
     pub fn lineage(&self) -> &Lineage {
@@ -127,7 +131,10 @@ impl History {
         }
         let (own, theirs) = (self.lineage.history(), other.id);
         if own == theirs {
-            return Ok(());
+            return self.remnant.meet(peer).map_err(|why| {
+                _ = self.stop.send(Err(why));
+                io::ErrorKind::ConnectionAborted.into()
+            });
         }
         tracing::warn!(%peer, %theirs, "refused a replica of another history");
         Err(io::Error::other(format!("it is of {theirs}, not of {own}")))

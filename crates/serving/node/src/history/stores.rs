@@ -2,11 +2,13 @@
 //!
 //! They are only ever evidence against it. One that is away says nothing, and holds up a start only briefly.
 
+use super::Remnant;
 use anyhow::{Error, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use kestrel_records::Store;
-use kestrel_replica::BackupConfig;
+use kestrel_replica::{BackupConfig, Fence};
 use kestrel_types::{BlockNumber, HistoryId};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How long a start after a reboot, or with `--trust-disk`, waits to hear from them.
@@ -43,32 +45,44 @@ impl Stores {
     /// Fails if they show that the venue was restored without the replica at an address.
     pub fn check(&self, address: &str) -> Result<()> {
         let (found, answers) = unbounded();
-        for (look, found) in self.looks(address).zip(std::iter::repeat(found)) {
+        for (look, found) in self.looks(address, None).zip(std::iter::repeat(found)) {
             spawn(move || _ = found.send(look()))?;
         }
         in_time(answers).flatten().next().map_or(Ok(()), Err)
     }
 
-    /// Tells `stop` once they show that. It returns after the first look.
-    pub fn watch(&self, address: &str, stop: &Sender<Result<()>>) -> Result<()> {
+    /// Tells `stop` once they show that, and the `remnant` of any other restore. It returns after the first look.
+    pub fn watch(
+        &self,
+        address: &str,
+        remnant: Arc<Remnant>,
+        stop: &Sender<Result<()>>,
+    ) -> Result<()> {
         let (looking, looked): (_, Receiver<()>) = unbounded();
-        for (look, looking) in self.looks(address).zip(std::iter::repeat(looking)) {
+        for (look, looking) in self.looks(address, Some(remnant)).zip(std::iter::repeat(looking)) {
             keep_looking(stop, looking, look)?;
         }
         _ = looked.recv_timeout(LOOK_EVERY);
         Ok(())
     }
 
-    fn looks(&self, address: &str) -> impl Iterator<Item = Look> {
+    fn looks(&self, address: &str, remnant: Option<Arc<Remnant>>) -> impl Iterator<Item = Look> {
         let (Self { history, records, backup }, address) = (self.clone(), address.to_owned());
         let at_backup = backup.zip(Some(address.clone())).map(|(backup, address)| -> Look {
             Box::new(move || {
-                Ok(backup.place.fence_against(&backup.cluster, history, &address)?.map(|file| {
-                    anyhow!(
-                        "the venue has been restored on other hosts, and this replica would trade \
-                         beside it. If that restore was given up, delete {file}"
+                let fence = backup.place.fence_of(&backup.cluster, history)?;
+                let is_left_out = fence.as_ref().is_some_and(|it| !it.hosts.contains(&address));
+                let word = fence.map(|Fence { file, .. }| {
+                    let place = if is_left_out { " on other hosts" } else { "" };
+                    format!(
+                        "the venue has been restored{place}, and this replica would trade beside \
+                         it. If that restore was given up, delete {file}"
                     )
-                }))
+                });
+                Ok(match is_left_out {
+                    true => word.map(Error::msg),
+                    false => remnant.as_ref().and_then(|it| it.hear(word).err()),
+                })
             })
         });
         let at_records: Look = Box::new(move || {

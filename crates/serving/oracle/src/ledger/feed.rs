@@ -1,15 +1,14 @@
 //! One market's quotes, of which only a new one is ever sent.
 
-use super::Due;
+use super::replays::{Replays, Verdict};
+use super::{Ages, Due, Resumption};
 use crate::skip::{Reason, Skip};
 use kestrel_types::{Limits, MarkInfo, MarketId, MarketInfo, MarketSpec, Millis, Ticks};
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 use tokio::time::Instant;
 
-/// More than a source sends to a new connection.
-const PRICES_KEPT: usize = 1_024;
-/// Those come in a burst. A live source's next quote must pass before the feeder gives up on its connection.
-const REPLAY: Duration = Duration::from_millis(300);
+/// For this long after a restarted feeder's first quote, others may be ones that the last feeder had.
+const WATCH: Duration = Duration::from_millis(300);
 
 /// A quote that is readable and recent.
 #[derive(Clone, Copy)]
@@ -21,10 +20,11 @@ pub(super) struct Offer {
     pub exact: f64,
     /// The source's own time for it.
     pub time: Option<Millis>,
+    /// As in [`crate::quote::Quote`].
+    pub is_carried: bool,
     /// How often the source's prices had changed by then.
     pub changes: u64,
-    /// How often the source may have begun to repeat itself by then.
-    pub resumptions: u64,
+    pub resumption: Resumption,
     pub expires: Instant,
 }
 
@@ -34,16 +34,15 @@ pub(super) struct Feed {
     /// The newest quote so far, and whether it has yet to be sent.
     newest: Option<Offer>,
     is_waiting: bool,
-    /// Whether it is a line without a time that only repeats what has been sent.
+    /// Whether it may only repeat what has been sent, and so must confirm no jump.
     is_repeat: bool,
     /// Since when its price has been the same. None if that may be since before the feeder started.
     still_since: Option<Instant>,
-    /// Those of the last offer. After one more, the next quote may be a copy.
+    /// The number of the last offer's. After another, the next quote may be a copy.
     resumptions: u64,
-    /// Until then, the source may be replaying its past to a new connection.
-    replays_until: Option<Instant>,
-    /// The last prices that were kept for sending.
-    past: VecDeque<Ticks>,
+    /// The time of the last update that carried a price over.
+    carried_at: Option<Millis>,
+    pub replays: Replays,
     /// Until the first quote: the last price that this key sent before the feeder started. If a jump
     /// waits, also the latest time that its quote can have had.
     earlier: Option<(Ticks, Option<Millis>)>,
@@ -68,7 +67,7 @@ pub(crate) struct MarketHealth {
 impl Feed {
     pub fn new(info: MarketInfo, symbol: String) -> Self {
         let (newest, is_waiting, still_since, resumptions, taken, failure) = Default::default();
-        let (earlier, watches_until, is_repeat, replays_until, past) = Default::default();
+        let (earlier, watches_until, is_repeat, carried_at, replays) = Default::default();
         Self {
             info,
             symbol,
@@ -77,8 +76,8 @@ impl Feed {
             is_repeat,
             still_since,
             resumptions,
-            replays_until,
-            past,
+            carried_at,
+            replays,
             earlier,
             watches_until,
             taken,
@@ -96,7 +95,7 @@ impl Feed {
     }
 
     pub fn forget_newest(&mut self) {
-        (self.newest, self.is_waiting) = (None, false);
+        (self.newest, self.carried_at, self.is_waiting) = (None, None, false);
     }
 
     pub fn note_earlier(&mut self, market: MarketId, price: Ticks, latest: Option<Millis>) {
@@ -110,39 +109,43 @@ impl Feed {
     pub fn offer(
         &mut self,
         offer: Offer,
-        ages: super::Ages,
+        ages: Ages,
+        is_live: bool,
         now: Instant,
     ) -> Result<Option<Skip>, Skip> {
-        let may_repeat =
-            std::mem::replace(&mut self.resumptions, offer.resumptions) != offer.resumptions;
+        if offer.is_carried {
+            return self.carry(offer);
+        }
+        let resumptions = offer.resumption.number;
+        let may_repeat = std::mem::replace(&mut self.resumptions, resumptions) != resumptions;
+        let verdict = match ages.is_stream && offer.time.is_none() {
+            true => self.replays.judge(offer.exact, offer.resumption, is_live, now),
+            false => Verdict::New,
+        };
         let earlier = self.earlier.take();
         if earlier.is_some() {
-            self.watches_until = Some(now + REPLAY);
+            self.watches_until = Some(now + WATCH);
         }
         // A server's price may have stood for any time, whatever this key has sent meanwhile.
         if offer.time.is_none() && !ages.is_pipe && self.watches_until >= Some(now) {
-            self.keep(offer);
+            self.newest = Some(offer);
             return Err(Reason::NotNewer.because("it has no time, and has yet to move"));
         }
         if let Some((price, latest)) = earlier
             && price == offer.price
             && offer.time.map_or(ages.is_relayed || latest.is_some(), |time| Some(time) <= latest)
         {
-            self.keep(offer);
+            self.newest = Some(offer);
             let quote = if latest.is_some() { "wild quote" } else { "quote" };
             return Err(
                 Reason::NotNewer.because(format!("this key may have sent that {quote} before"))
             );
         }
-        if may_repeat && self.newest.is_some() {
-            self.replays_until = Some(now + REPLAY);
-        }
-        let may_replay = ages.is_stream && self.replays_until >= Some(now);
         let same = self.newest.filter(|newest| newest.price == offer.price);
         let is_new = match self.newest.and_then(|it| it.time).zip(offer.time) {
             // A time may be as coarse as a second, and then the order of arrival decides.
             Some((last, time)) => time > last || (time == last && same.is_none() && !may_repeat),
-            None if may_replay => !self.past.contains(&offer.price),
+            None if verdict == Verdict::Replayed => false,
             None => same.is_none() || !may_repeat,
         };
         if !is_new {
@@ -161,22 +164,36 @@ impl Feed {
             let why = format!("it has no time, and has not changed {span}");
             return Err(Reason::Unchanged.because(why));
         }
-        let is_sent = self.is_repeat || !self.is_waiting;
-        self.is_repeat = !ages.is_relayed && offer.time.is_none() && same.is_some() && is_sent;
-        self.keep(offer);
+        let is_same_line = !ages.is_relayed && offer.time.is_none() && same.is_some();
+        Ok(self.send_next(offer, is_same_line || verdict == Verdict::Familiar))
+    }
+
+    /// Sends the last price again, for an update that says nothing against it. It stays the
+    /// newest as of its own time, so that no update hides a price that comes a little out of order.
+    fn carry(&mut self, update: Offer) -> Result<Option<Skip>, Skip> {
+        let is_held = |it: &Offer| it.exact == update.exact && it.resumption == update.resumption;
+        let Some(held) = self.newest.filter(is_held) else {
+            return Err(Reason::NoQuote.because("it has no price, and the last was not taken"));
+        };
+        if update.time <= held.time.max(self.carried_at) {
+            return Err(Reason::NotNewer.because("its update is no newer than the last"));
+        }
+        self.carried_at = update.time;
+        Ok(self.send_next(Offer { time: held.time, ..update }, true))
+    }
+
+    /// Gives the skip of the quote that it displaces.
+    fn send_next(&mut self, offer: Offer, may_be_copy: bool) -> Option<Skip> {
+        let is_unsent = self.is_waiting && !self.is_repeat;
+        let stands_in = is_unsent && self.newest.is_some_and(|it| it.price == offer.price);
+        (self.newest, self.is_repeat) = (Some(offer), may_be_copy && !stands_in);
         let displaced = std::mem::replace(&mut self.is_waiting, true);
-        Ok(displaced.then(|| Reason::Superseded.because("a newer quote came in the same block")))
+        displaced.then(|| Reason::Superseded.because("a newer quote came in the same block"))
     }
 
-    /// Whether a quote is one of its first on a connection, which a live source's may be dropped for.
+    /// Whether the last quote was one of its first on a connection, which a live source's may be dropped for.
     pub fn is_opening(&self, now: Instant) -> bool {
-        self.replays_until.max(self.watches_until) >= Some(now)
-    }
-
-    fn keep(&mut self, offer: Offer) {
-        self.newest = Some(offer);
-        self.past.truncate(PRICES_KEPT - 1);
-        self.past.push_front(offer.price);
+        self.replays.has_moved() || self.watches_until >= Some(now)
     }
 
     /// The number and price of a repeat that waits to be sent.

@@ -2,6 +2,7 @@
 
 mod changes;
 mod feed;
+mod replays;
 mod strangers;
 #[cfg(test)]
 mod tests;
@@ -54,9 +55,16 @@ struct Arrival {
     at: Instant,
     /// As in [`Message`].
     since: Instant,
-    /// The ledger's counts, with this message.
+    /// The ledger's, with this message.
     changes: u64,
-    resumptions: u64,
+    resumption: Resumption,
+}
+
+/// The last message from which on the source may repeat its quotes, such as a connection's opening.
+#[derive(Clone, Copy, PartialEq)]
+struct Resumption {
+    number: u64,
+    at: Instant,
 }
 
 pub(crate) struct Ledger {
@@ -65,8 +73,9 @@ pub(crate) struct Ledger {
     changes: changes::Changes,
     /// How many quotes there have been.
     heard: u64,
-    /// How many messages there have been from which on the source may repeat its quotes.
-    resumptions: u64,
+    resumption: Resumption,
+    /// The number of the last since which some market has had prices that are no replay.
+    live: Option<u64>,
     /// The venue's time at some instant.
     clock: (Millis, Instant),
     /// By name, which outlasts a restore where a number may not.
@@ -104,7 +113,8 @@ impl Ledger {
             ages,
             changes,
             heard,
-            resumptions: 0,
+            resumption: Resumption { number: 0, at: clock.1 },
+            live: None,
             clock,
             feeds,
             markets,
@@ -179,8 +189,8 @@ impl Ledger {
             Some((feed.drop_confirming_repeat(marks)?, name.clone()))
         };
         for (number, name) in Vec::from_iter(self.feeds.iter_mut().filter_map(drop)) {
-            let skip =
-                Reason::Repeated.because("a jump needs another price, or a line with a time");
+            let skip = Reason::Repeated
+                .because("a jump needs another price, or the same with a time of its own");
             self.skip(Some((&name, number)), skip);
         }
     }
@@ -191,10 +201,12 @@ impl Ledger {
 
     /// Takes the quotes of one message, and says whether the source seems alive.
     pub fn hear(&mut self, quotes: Vec<Result<Quote, Skip>>, of: &Message, now: Instant) -> bool {
-        self.resumptions += u64::from(of.may_repeat);
+        if of.may_repeat {
+            self.resumption = Resumption { number: self.resumption.number + 1, at: now };
+        }
         self.changes.hear(quotes.iter().flatten().filter(|it| it.time.is_none()));
-        let (changes, resumptions) = (self.changes.count, self.resumptions);
-        let arrival = Arrival { at: now, since: of.since, changes, resumptions };
+        let (changes, resumption) = (self.changes.count, self.resumption);
+        let arrival = Arrival { at: now, since: of.since, changes, resumption };
         let is_stranger = |it: &&Quote| !self.markets.contains_key(&it.symbol.to_uppercase());
         self.strangers.keep(quotes.iter().flatten().filter(is_stranger), arrival);
         self.take(quotes, arrival)
@@ -213,15 +225,23 @@ impl Ledger {
         let differs = |(name, it): &&(String, Offer)| {
             *first.entry((name.clone(), it.time)).or_insert(it.price) != it.price
         };
-        let ambiguous: HashSet<_> =
-            offers.iter().filter(differs).map(|(name, it)| (name.clone(), it.time)).collect();
+        let ambiguous: HashSet<_> = offers
+            .iter()
+            .filter(|it| !it.1.is_carried)
+            .filter(differs)
+            .map(|(name, it)| (name.clone(), it.time))
+            .collect();
         let mut is_usable = false;
         for (name, offer) in offers {
             let feed = self.feeds.get_mut(&name).expect("it was just weighed");
+            let is_live = self.live == Some(arrival.resumption.number);
             let taken = match ambiguous.contains(&(name.clone(), offer.time)) {
                 true => Err(Reason::Ambiguous.because("one message has two prices for one time")),
-                false => feed.offer(offer, self.ages, arrival.at),
+                false => feed.offer(offer, self.ages, is_live, arrival.at),
             };
+            if feed.replays.shows_life(arrival.resumption) {
+                self.live = self.live.max(Some(arrival.resumption.number));
+            }
             is_usable |= taken.is_ok() || feed.is_opening(arrival.at);
             if let Err(skip) | Ok(Some(skip)) = taken {
                 self.skip(Some((&name, offer.number)), skip);
@@ -237,13 +257,14 @@ impl Ledger {
             return self.skip(None, Reason::OtherSymbol.because(detail));
         };
         (self.source_failure, self.heard) = (None, self.heard + 1);
-        let (number, Arrival { at, since, changes, resumptions }) = (self.heard, arrival);
+        let (number, Arrival { at, since, changes, resumption }) = (self.heard, arrival);
         for name in names {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
                 let expires = self.expiry(time, since, at)?;
                 let exact = quote.price.parse().unwrap_or_default();
-                Ok(Offer { number, price, exact, time, changes, resumptions, expires })
+                let is_carried = quote.is_carried;
+                Ok(Offer { number, price, exact, time, is_carried, changes, resumption, expires })
             });
             match offer {
                 Ok(offer) => to.push((name, offer)),

@@ -214,8 +214,7 @@ fn without_a_time_a_snapshot_or_a_cached_answer_is_new_only_if_it_differs() {
 
 #[test]
 fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
-    let mut rig = Rig::new("--fixed-symbol BTC --price @");
-    rig.ledger.ages.is_stream = true;
+    let mut rig = Rig::stream();
     let mut connects = |prices: [&str; 3]| {
         rig.now += Duration::from_secs(7);
         rig.hear_with(prices[0], |message| message.may_repeat = true);
@@ -230,8 +229,7 @@ fn quotes_that_a_stuck_stream_replays_to_each_connection_are_sent_once() {
 
 #[test]
 fn a_quote_that_may_be_a_replay_keeps_its_connection_open_for_the_next() {
-    let mut rig = Rig::new("--fixed-symbol BTC --price @");
-    rig.ledger.ages.is_stream = true;
+    let mut rig = Rig::stream();
     let mut shows_life = |price: &str, may_repeat| {
         rig.now += Duration::from_secs(2);
         let message = Message { text: price.into(), since: rig.now, end: End::Frame, may_repeat };
@@ -343,9 +341,7 @@ fn a_line_without_a_time_is_believed_only_as_long_as_a_price_may_stand_still() {
 #[test]
 fn a_repeated_line_holds_a_mark_but_confirms_no_jump() {
     let mut rig = Rig::new("");
-    let (market, mark_time, low, high, votes) = Default::default();
-    let (trust, mark, jump) = (kestrel_types::Trust::Jumping, Ticks(5), Some(Ticks(50)));
-    let marks = [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }];
+    let marks = jump_from_5_to_50();
     let mut gives = |lines| {
         rig.hear_with(lines, |_| ());
         rig.ledger.drop_confirming_repeats(&marks);
@@ -470,4 +466,144 @@ fn a_crowd_of_other_symbols_loses_no_new_markets_quote_in_silence() {
     let due = rig.ledger.take_due(rig.now);
     rig.ledger.answered(&due[0], None, rig.now);
     rig.ledger.outcome().unwrap();
+}
+
+/// A stream whose rows are `{"s": symbol, "p": price, "t": time}`.
+fn timed_stream() -> Rig {
+    let mut rig = Rig::new("--symbol @.s --price @.p --time @.t");
+    rig.ledger.ages = Ages { is_stream: true, is_pipe: false, ..rig.ledger.ages };
+    assert_eq!(rig.gives(r#"{"s":"BTC","p":5,"t":T-900}"#), "BTC=5");
+    rig
+}
+
+#[test]
+fn a_streams_update_without_a_price_keeps_the_last_one_fresh() {
+    let mut rig = timed_stream();
+    assert_eq!(rig.gives(r#"{"s":"BTC","t":T-500}"#), "BTC=5");
+    assert_eq!(rig.gives(r#"{"s":"BTC","t":T-500}"#), "not_newer");
+    assert_eq!(rig.gives(r#"{"s":"BTC","t":T-9000}"#), "too_old");
+    assert_eq!(rig.gives(r#"{"s":"BTC"}"#), "no_quote");
+    assert_eq!(rig.gives(r#"{"s":"ETH","t":T-400}"#), "no_quote");
+    assert_eq!(rig.gives(r#"{"s":"BTC","p":6,"t":T-600}"#), "BTC=6", "no update hides a price");
+    assert_eq!(rig.gives(r#"{"s":"BTC","t":T-400}"#), "BTC=6");
+
+    rig.hear_with(r#"{"s":"BTC","t":T-300}"#, |message| message.end = End::Length);
+    assert_eq!(rig.block(), "no_quote", "a poll gives whole rows");
+}
+
+#[test]
+fn an_update_keeps_no_price_fresh_that_may_have_changed_unseen() {
+    for (between, may_repeat) in [
+        ("", true),
+        (r#"{"s":"BTC","p":6,"t":T-9000}"#, false),
+        (r#"{"s":"BTC","p":6,"t":"soon"}"#, false),
+        (r#"{"s":"BTC","p":6}"#, false),
+        (r#"{"s":"BTC","p":"","t":T-800}"#, false),
+        (r#"{"s":"BTC","p":null,"t":T-800}"#, false),
+        (r#"{"s":"BTC","p":6,"#, false),
+        (r#"{"p":6,"t":T-800}"#, false),
+    ] {
+        let mut rig = timed_stream();
+        rig.hear_with(between, |message| message.may_repeat = may_repeat);
+        rig.block();
+        let gives = rig.gives(r#"{"s":"BTC","t":T-500}"#);
+        assert!(["no_quote", "bad_price"].contains(&&*gives), "{gives} after {between}");
+        assert_eq!(rig.gives(r#"{"s":"BTC","p":7,"t":T-400}"#), "BTC=7");
+        assert_eq!(rig.gives(r#"{"s":"BTC","t":T-300}"#), "BTC=7");
+    }
+}
+
+#[test]
+fn an_update_neither_confirms_a_jump_nor_holds_back_the_price_that_starts_one() {
+    let mut rig = timed_stream();
+    let mut gives = |messages: &[&str]| {
+        messages.iter().for_each(|it| rig.hear_with(it, |_| ()));
+        rig.ledger.drop_confirming_repeats(&jump_from_5_to_50());
+        rig.block()
+    };
+    let wild = [r#"{"s":"BTC","p":50,"t":T-800}"#, r#"{"s":"BTC","t":T-700}"#];
+    assert_eq!(gives(&wild), "superseded BTC=50");
+    assert_eq!(gives(&[r#"{"s":"BTC","t":T-600}"#]), "repeated");
+    assert_eq!(gives(&[r#"{"s":"BTC","p":50,"t":T-500}"#]), "BTC=50");
+}
+
+impl Rig {
+    /// A stream of bare prices.
+    fn stream() -> Self {
+        let mut rig = Self::new("--fixed-symbol BTC --price @");
+        rig.ledger.ages.is_stream = true;
+        rig
+    }
+
+    /// After a pause it connects, and gets a price every two seconds. Gives those that are sent.
+    fn connects_slowly(&mut self, pause_ms: u64, prices: &[u32]) -> String {
+        self.now += Duration::from_millis(pause_ms);
+        self.hear_with("", |message| message.may_repeat = true);
+        let sent = prices.iter().filter_map(|price| {
+            self.now += Duration::from_secs(2);
+            Some(self.gives(&price.to_string()).strip_prefix("BTC=")?.to_owned())
+        });
+        Vec::from_iter(sent).join(" ")
+    }
+}
+
+#[test]
+fn a_stuck_streams_replay_is_dropped_however_slowly_it_comes() {
+    let mut rig = Rig::stream();
+    assert_eq!(rig.connects_slowly(0, &[4, 5, 6, 7]), "4 5 6 7");
+    for _ in 0..3 {
+        assert_eq!(rig.connects_slowly(3_100, &[5, 6, 7]), "");
+    }
+    assert_eq!(rig.connects_slowly(100, &[5, 6, 7]), "", "it hangs up in place of falling silent");
+    assert_eq!(rig.connects_slowly(3_100, &[6, 7, 6, 5]), "6 5", "it has come back to life");
+}
+
+#[test]
+fn a_replay_that_skips_prices_is_dropped() {
+    let mut rig = Rig::stream();
+    assert_eq!(rig.connects_slowly(0, &[4, 5, 6, 7, 8, 9]), "4 5 6 7 8 9");
+    for replay in [&[4, 6, 8][..], &[5, 9], &[4, 5, 7, 9], &[4, 6, 8]] {
+        assert_eq!(rig.connects_slowly(3_100, replay), "");
+    }
+    assert_eq!(rig.connects_slowly(3_100, &[9, 10, 9]), "10 9");
+}
+
+#[test]
+fn known_a_replay_with_a_price_that_was_not_heard_lately_is_believed() {
+    let mut rig = Rig::stream();
+    rig.connects_slowly(0, &Vec::from_iter((1..=200).map(|it| 2 * it)));
+    assert_eq!(rig.connects_slowly(3_100, &[2, 6]), "6");
+    assert_eq!(rig.connects_slowly(3_100, &[398, 399, 400]), "399 400");
+}
+
+#[test]
+fn a_live_stream_loses_no_quote_to_a_reconnection() {
+    let mut rig = Rig::stream();
+    assert_eq!(rig.connects_slowly(0, &[5, 6, 7, 5, 6]), "5 6 7 5 6");
+    assert_eq!(rig.connects_slowly(500, &[7, 5, 7]), "7 5 7");
+    assert_eq!(rig.connects_slowly(500, &[5, 6]), "5 6");
+    assert_eq!(
+        rig.connects_slowly(500, &[5, 6]),
+        "",
+        "it has shown nothing new for two connections"
+    );
+}
+
+#[test]
+fn a_steady_market_outlasts_reconnections_to_a_stream_on_which_another_moves() {
+    let mut rig = Rig::new("--quotes $.* --symbol key --price @");
+    rig.ledger.ages.is_stream = true;
+    for price in 5..9 {
+        rig.hear_with("", |message| message.may_repeat = true);
+        rig.gives(&format!(r#"{{"BTC":{price},"ETH":2}}"#));
+        rig.now += Duration::from_secs(4);
+        assert_eq!(rig.gives(r#"{"BTC":4,"ETH":2}"#), "BTC=4 ETH=2");
+        rig.now += Duration::from_secs(4);
+    }
+}
+
+fn jump_from_5_to_50() -> [MarkInfo; 1] {
+    let (market, mark_time, low, high, votes) = Default::default();
+    let (trust, mark, jump) = (kestrel_types::Trust::Jumping, Ticks(5), Some(Ticks(50)));
+    [MarkInfo { market, trust, mark, mark_time, low, high, jump, votes }]
 }

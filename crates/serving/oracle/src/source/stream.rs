@@ -64,7 +64,7 @@ impl Stream {
             timeout(PATIENCE, self.open(pings)).await.context("it does not answer")??;
         let opened = Instant::now();
         let (mut looked, mut quoted, mut ping_at) = (opened, opened, opened);
-        let mut is_first = true;
+        hear(Ok(Message { text: String::new(), since: opened, end: End::Frame, may_repeat: true }));
         loop {
             if looked >= ping_at {
                 let ping = socket.send(pings.next(looked));
@@ -82,8 +82,7 @@ impl Stream {
                 Ok(Some(frame)) => {
                     let text = String::from_utf8_lossy(&frame?.into_data()).into();
                     let since = pings.waiting_since().unwrap_or(now);
-                    let may_repeat = std::mem::take(&mut is_first);
-                    if hear(Ok(Message { text, since, end: End::Frame, may_repeat })) {
+                    if hear(Ok(Message { text, since, end: End::Frame, may_repeat: false })) {
                         quoted = now;
                         // A source that gives one snapshot and hangs up has not recovered.
                         if now - opened > PATIENCE {

@@ -28,6 +28,8 @@ struct Search {
     telling: Lots,
     /// The last refused order with its id. That is told only if none was accepted.
     refused: Option<OrderStory>,
+    /// The end of one that its turn rejected, until the search has passed its placing too.
+    rejection: Option<Event>,
 }
 
 impl Search {
@@ -44,6 +46,7 @@ impl Search {
             told,
             telling,
             refused: None,
+            rejection: None,
         }
     }
 
@@ -71,8 +74,26 @@ impl Search {
         if is_later || !self.wants(part) {
             return;
         }
-        if matches!(event, Event::Declined { .. }) && self.ended != Some((*update, *place)) {
-            self.refused = self.refused.or_else(|| OrderStory::after(None, *head, event));
+        if let Some(end) = self.rejection.take_if(|_| matches!(event, Event::Placed { .. })) {
+            // It has traded nothing, so it had shrunk to the size with which it ended.
+            let placed = OrderStory::after(None, *head, event).zip(OrderStep::of(&end));
+            let placed = placed.and_then(|(placed, end)| {
+                Some(OrderStory { stated: Some((head.time, end.lots?)), ..placed })
+            });
+            self.refused = self.refused.or_else(|| OrderStory::after(placed, *head, &end));
+            return;
+        }
+        if self.rejection.is_some() {
+            return;
+        }
+        let is_refusal = OrderStep::of(event).is_some_and(|it| it.fate.is_refusal());
+        if is_refusal && self.ended != Some((*update, *place)) {
+            match event {
+                Event::Declined { .. } => {
+                    self.refused = self.refused.or_else(|| OrderStory::after(None, *head, event))
+                }
+                _ => self.rejection = Some(event.clone()),
+            }
             return;
         }
         if part == Part::Used && self.has(Part::Replaced) {
@@ -151,7 +172,13 @@ impl Past<'_> {
             {
                 if let Event::Placed { order, .. } = it.event {
                     let search = Search::new((order.client_id, self.head));
-                    return self.tell(vec![Search { tag: Some(tag), ..search }], false);
+                    let told = self.tell(vec![Search { tag: Some(tag), ..search }], false)?;
+                    let story = told.as_ref().ok().and_then(|it| it.orders[0]);
+                    if !story.is_some_and(|it| it.fate.is_refusal()) {
+                        return Ok(told);
+                    }
+                    refused = refused.or(story);
+                    continue;
                 }
                 refused = refused.or_else(|| OrderStory::after(None, it.head, &it.event));
             }

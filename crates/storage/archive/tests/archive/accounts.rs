@@ -323,3 +323,30 @@ fn the_newest_fills_cost_no_more_in_a_longer_archive() {
     // Each also reads its own oldest page.
     assert!(long < short + 8_000, "{long} and {short}");
 }
+
+#[test]
+fn a_held_order_that_shrinks_and_is_rejected_at_its_turn_has_traded_nothing() {
+    let (client_id, market, order_id, price) = (ClientOrderId(7), MARKET, OrderId(1), Ticks(9));
+    let (side, tif, tag) = (Side::Buy, TimeInForce::GoodTillCancel, OrderTag(5));
+    let order = Order { client_id, market, side, price, lots: Lots(3), tif, reduce_only: true };
+    let extras = Some(Box::new(OrderExtras { tag: Some(tag), trigger: None }));
+    let shrunk = |lots| Event::Replaced { client_id, market, order_id, price, lots: Lots(lots) };
+    let reason = RemoveReason::Rejected(Reject::WouldIncrease);
+    let end = Event::Removed { client_id, market, lots: Lots(1), reason };
+    let events = [Event::Placed { order, order_id, extras }, shrunk(2), shrunk(1), end];
+    let updates = Vec::from_iter((1..).zip(events).map(|(seq, event)| Update {
+        head: UpdateHead { account: ACCOUNTS[0], seq: UpdateSeq(seq), answer: None },
+        events: [event].into(),
+    }));
+    let head = BlockHead { id: BlockId::FIRST, time: Millis(100), count: 0 };
+    let (updates, close) = (updates.iter().collect(), Some(head));
+    let blocks = vec![vec![Chunk { block: head.id, updates, close, ..Chunk::default() }]];
+    let reader = Run { blocks, ..Run::default() }.archive(u64::MAX).reader();
+    let past = reader.past(ACCOUNTS[0], FIRST, head.id);
+    let [by_id, by_tag] = [OrderRef::Id(client_id), OrderRef::Tag(tag.into())].map(Orders::Named);
+    for wanted in [Orders::Ended(1), by_id, by_tag] {
+        let story = past.stories(&wanted, &[]).unwrap().orders[0].unwrap();
+        let due = (OrderFate::Rejected(Reject::WouldIncrease), Lots(1), Some((head.time, Lots(1))));
+        assert_eq!((story.fate, story.lots, story.stated), due, "{wanted:?}");
+    }
+}

@@ -100,6 +100,43 @@ fn a_first_answer_is_found_although_a_blocks_answers_are_out_of_order() {
 }
 
 #[test]
+fn a_first_answer_has_its_turns_however_many_pages_lie_between() {
+    const REQUESTS: u32 = 20_000;
+    let (account, block) = (AccountId(1), BlockId::FIRST);
+    let answer = |ordinal: u32| {
+        let id = RequestId { key: KeyId(0), session: SessionId(1), seq: u64::from(ordinal) + 1 };
+        Answer { id, ordinal }
+    };
+    let result = |ordinal: u32| Event::Gone(OrderRef::Id(ClientOrderId(ordinal.into())));
+    let answers =
+        (0..REQUESTS).map(|it| (Some(answer(it)), [Event::Done, Event::Held { orders: 1 }]));
+    let turns = (0..REQUESTS).map(|it| {
+        let turn = Turn {
+            answer: answer(it),
+            place: 0,
+            order_id: OrderId(1),
+            rejected: None,
+            remainder: None,
+        };
+        (None, [Event::Turn(turn.into()), result(it)])
+    });
+    let updates = Vec::from_iter(answers.chain(turns).zip(1..).map(|((answer, events), seq)| {
+        let head = UpdateHead { account, seq: UpdateSeq(seq), answer };
+        Update { head, events: events.into_iter().collect() }
+    }));
+    let close = Some(BlockHead { id: block, time: Millis(1), count: REQUESTS });
+    let chunk = Chunk { block, updates: updates.iter().collect(), close, ..Chunk::default() };
+    let archive = filled(&Arc::new(SimDisk::new(0)), u64::MAX, &[vec![chunk]]);
+    for ordinal in [0, 777, REQUESTS - 1] {
+        let (id, first, last) = (answer(ordinal).id, UpdateSeq(1), UpdateSeq(REQUESTS.into()));
+        let found = archive.reader().first_answer(NotRun { account, id, first, last }).unwrap();
+        let whole =
+            Update { head: updates[ordinal as usize].head, events: [result(ordinal)].into() };
+        assert_eq!(found.map(|it| it.1), Some(whole));
+    }
+}
+
+#[test]
 fn what_retention_dropped_is_too_old_and_never_said_not_to_have_run() {
     let (disk, blocks) = (Arc::new(SimDisk::new(1)), blocks(1, 60));
     let archive = filled(&disk, 200_000, &blocks);

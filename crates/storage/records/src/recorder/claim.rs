@@ -76,7 +76,7 @@ impl Recorder {
             *catalog.write() = None;
         }
         if catalog.read().is_some() {
-            return Ok(());
+            return hosts::follow(store, &store.hosts, lineage);
         }
         // Only the archive has a restore's last blocks as they now are. An empty one is yet to be
         // filled, but only from the checkpoint on: damage may have made it forget what has aged out.
@@ -94,7 +94,7 @@ impl Recorder {
             store.create(SHARED, "replicas\n".into())?;
         }
         tidy(store, lineage, can_make)?;
-        if let Some(Cold { store: cold, .. }) = store.cold.as_deref() {
+        if let Some(cheaper @ Cold { store: cold, .. }) = store.cold.as_deref() {
             let is_own = |part: Part| {
                 store
                     .has(
@@ -109,6 +109,7 @@ impl Recorder {
                 self.check_may_change(cold, source)?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
                 cold.create(SHARED, "replicas\n".into())?;
+                cheaper.enrol(self.id)?;
                 cold.make_durable()?;
                 if !has_moved(store, cold)? {
                     store.replace(MOVED_TO, cold.location().to_string().into())?;

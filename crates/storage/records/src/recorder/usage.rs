@@ -3,7 +3,7 @@
 use super::{Recorder, Source};
 use crate::part::Part;
 use kestrel_types::{BLOCK_MS, DAY_MS};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 /// What the smallest file takes on most volumes.
 const FILE_BYTES_MIN: u64 = 4 << 10;
@@ -51,8 +51,9 @@ impl Recorder {
         if !store.is_folder() {
             return Usage::default();
         }
-        let stays =
-            store.cold.is_none() || !source.may_move || self.records.cold_failure.lock().is_some();
+        let is_away = self.records.cold_failure.lock().is_some();
+        let may_move = source.may_move && !self.records.keeps_all.load(Relaxed);
+        let stays = store.cold.is_none() || is_away || !may_move;
         Usage {
             bytes: self.records.catalog.read().as_ref().map_or(0, |it| it.own_bytes),
             bytes_a_day: bytes.checked_div(blocks).filter(|_| stays).unwrap_or(0)

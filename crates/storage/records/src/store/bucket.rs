@@ -6,7 +6,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result};
 use object_store::{aws::AmazonS3, path::Path};
 use std::collections::BTreeSet;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A larger file of a backup travels in pieces of this size, since each request has a time limit.
 pub const PIECE_BYTES: usize = 16 << 20;
@@ -14,7 +14,17 @@ pub const PIECE_BYTES: usize = 16 << 20;
 pub struct Bucket {
     objects: AmazonS3,
     root: Path,
-    runtime: Runtime,
+    runtime: Handle,
+    _threads: Threads,
+}
+
+/// Ends a runtime without waiting for it, since an async caller may be the last to hold the store.
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 fn prefix_of(folder: &Path) -> String {
@@ -30,16 +40,32 @@ impl Bucket {
         let (objects, root) = (s3_client(bucket, variable)?, Path::parse(root)?);
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("records-s3").enable_all();
-        Ok(Self { objects, root, runtime: runtime.build()? })
+        let threads = runtime.build()?;
+        let runtime = threads.handle().clone();
+        Ok(Self { objects, root, runtime, _threads: Threads(Some(threads)) })
     }
 
     fn path(&self, name: &str) -> Path {
         self.root.parts().chain(name.split('/').map(Into::into)).collect()
     }
 
+    /// Makes a request about a file. The library reports every 404 as a missing file, also that of a bucket
+    /// which is gone or of a proxy in front of it. So that answer counts only if the bucket can be listed.
+    fn request<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let answer = self.runtime.block_on(request);
+        if let Err(Error::NotFound { path, .. }) = &answer {
+            let one = PaginatedListOptions { max_keys: Some(1), ..<_>::default() };
+            match self.runtime.block_on(self.objects.list_paginated(Some(path), one)) {
+                Ok(_) | Err(Error::InvalidPath { .. }) => {}
+                Err(error) => return Err(Error::Generic { store: "S3", source: error.into() }),
+            }
+        }
+        answer
+    }
+
     pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let (path, mode) = (self.path(name), PutMode::Create.into());
-        match self.runtime.block_on(self.objects.put_opts(&path, bytes.into(), mode)) {
+        match self.request(self.objects.put_opts(&path, bytes.into(), mode)) {
             // A bucket also says this while another's write is under way, which may yet fail.
             Err(Error::AlreadyExists { .. }) if self.has(name)? => Ok(false),
             other => other.map(|_| true),
@@ -47,14 +73,14 @@ impl Bucket {
     }
 
     pub fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.runtime.block_on(self.objects.put(&self.path(name), bytes.into())).map(drop)
+        self.request(self.objects.put(&self.path(name), bytes.into())).map(drop)
     }
 
     pub fn upload(&self, name: &str, bytes: Bytes) -> Result<()> {
         if bytes.len() <= PIECE_BYTES {
             return self.replace(name, bytes);
         }
-        self.runtime.block_on(async {
+        self.request(async {
             let mut upload = self.objects.put_multipart(&self.path(name)).await?;
             let send = async {
                 for piece in bytes.chunks(PIECE_BYTES) {
@@ -71,14 +97,14 @@ impl Bucket {
     }
 
     pub fn has(&self, name: &str) -> Result<bool> {
-        match self.runtime.block_on(self.objects.head(&self.path(name))) {
+        match self.request(self.objects.head(&self.path(name))) {
             Err(Error::NotFound { .. }) => Ok(false),
             other => other.map(|_| true),
         }
     }
 
     pub fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
-        self.runtime.block_on(async {
+        self.request(async {
             let options = GetOptions { range: Some(range), ..GetOptions::default() };
             let path = self.path(name);
             let got = match self.objects.get_opts(&path, options).await {
@@ -122,7 +148,7 @@ impl Bucket {
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
-        match self.runtime.block_on(self.objects.copy(&self.path(from), &self.path(to))) {
+        match self.request(self.objects.copy(&self.path(from), &self.path(to))) {
             // Some stores cannot copy, and each says so in its own way.
             Err(error) if !matches!(error, Error::NotFound { .. }) => {
                 self.replace(to, self.read(from, GetRange::Offset(0))?.0)?;
@@ -133,6 +159,6 @@ impl Bucket {
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.runtime.block_on(self.objects.delete(&self.path(name)))
+        self.request(self.objects.delete(&self.path(name)))
     }
 }

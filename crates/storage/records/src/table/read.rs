@@ -5,6 +5,7 @@ use crate::Store;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use object_store::GetRange;
+use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, FixedLenByteArrayType, Int64Type};
@@ -209,6 +210,11 @@ impl<'a> Group<'a> {
     /// Whether a column of words may have one that passes a test. It goes by the dictionary, and decodes no row.
     pub fn may_have(&self, column: impl Into<usize>, test: impl Fn(&[u8]) -> bool) -> Result<bool> {
         let Some(chunk) = self.metadata.columns().get(column.into()) else { return Ok(true) };
+        // The writer gives a dictionary up once that is large, and it then lacks the later words.
+        let encodings = chunk.page_encoding_stats_mask();
+        if !encodings.is_some_and(|it| it.is_only(Encoding::RLE_DICTIONARY)) {
+            return Ok(true);
+        }
         let count = self.metadata.num_rows() as usize;
         let mut pages = SerializedPageReader::new(self.piece.clone(), chunk, count, None)?;
         let Some(Page::DictionaryPage { buf, .. }) = pages.get_next_page()? else {
@@ -253,5 +259,24 @@ impl<'a> Group<'a> {
         ensure!(levels.len() == self.rows.len(), Damaged);
         let mut values = values.into_iter().map(into);
         Ok(levels.iter().map(|level| if *level == 1 { values.next() } else { None }).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_is_found_that_came_after_the_writer_gave_its_dictionary_up() {
+        let word = |number: usize| format!("{number:0100}");
+        for (count, has_whole_dictionary) in [(10, true), (20_000, false)] {
+            let mut writer =
+                TableWriter::new(&[Column { name: "word", holds: Type::Word }]).unwrap();
+            (0..count).for_each(|it| writer.add_row(|row| row.text(0_usize, word(it))).unwrap());
+            let file = TableFile::of_bytes(writer.finish(Times::default()).unwrap()).unwrap();
+            let group = file.group(0).unwrap();
+            let may_have = |it| group.may_have(0_usize, |own| own == word(it).as_bytes()).unwrap();
+            assert_eq!([count - 1, count].map(may_have), [true, !has_whole_dictionary]);
+        }
     }
 }

@@ -11,6 +11,9 @@ use std::{sync::Arc, time::Duration};
 
 type Objects = BTreeMap<String, Vec<u8>>;
 
+/// While an object has this name, the bucket answers as if it did not exist.
+const NO_BUCKET: &str = "no bucket";
+
 /// Has only what every S3-compatible store has: it neither deletes in bulk nor copies.
 struct PlainBucket {
     endpoint: String,
@@ -36,8 +39,8 @@ impl PlainBucket {
             _ => None,
         };
         let place = "s3://bucket".parse().unwrap();
-        let mut store = Store::with_variables(&place, "venue", &variable).unwrap();
-        store.hosts = vec![host.into()];
+        let store = Store::with_variables(&place, "venue", &variable).unwrap();
+        store.hosts.set(vec![host.into()]);
         store
     }
 }
@@ -52,6 +55,9 @@ fn serve(mut tcp: &TcpStream, objects: &mut Objects) -> Option<()> {
     let [method, target, ..] = Vec::from_iter(head.first()?.split(' '))[..] else { return None };
     let (key, mut extra) = (target.trim_start_matches("/bucket/"), String::new());
     let (status, body) = match (method, objects.get(key)) {
+        _ if objects.contains_key(NO_BUCKET) => {
+            (404, "<Error><Code>NoSuchBucket</Code></Error>".into())
+        }
         _ if method == "POST" || header("x-amz-copy-source").is_some() => {
             (400, "<Error><Code>NotImplemented</Code></Error>".into())
         }
@@ -132,5 +138,50 @@ fn a_drill_leaves_a_live_bucket_alone_until_the_operator_hands_it_over() {
         bucket.objects.lock().retain(|key, _| !key.ends_with(to_delete));
         run(&mut [&mut drill], 0..1);
         assert_eq!(drill.stored_rows(), venue.rows);
+    }
+}
+
+#[test]
+fn a_bucket_that_is_missing_is_away_and_has_lost_no_file() {
+    let bucket = PlainBucket::start();
+    let store = bucket.store("live");
+    let each_request = || {
+        [
+            unless_lost(store.has("file")).map(drop),
+            unless_lost(store.download("file")).map(drop),
+            unless_lost(store.rename("file", "other")).map(drop),
+            store.remove("file"),
+            unless_lost(store.create("new", "bytes".into())).map(drop),
+            unless_lost(store.upload("new", "bytes".into())).map(drop),
+        ]
+        .map(|it| it.is_ok())
+    };
+    assert_eq!(each_request(), [true; 6]);
+    bucket.objects.lock().insert(NO_BUCKET.into(), vec![]);
+    assert_eq!(each_request(), [false; 6]);
+}
+
+#[test]
+fn a_replicas_own_bucket_or_cheaper_store_stays_its_venues_while_the_others_are_replaced() {
+    let (venue, hosts) =
+        (Venue::new(2).run_to(300, 1), |all: &str| all.chars().map(String::from).collect());
+    for is_cheaper in [false, true] {
+        let (bucket, folder) = (PlainBucket::start(), tempfile::tempdir().unwrap());
+        let cold = Cold { store: bucket.store(""), after: Millis::ZERO, is_durable: false };
+        let store = match is_cheaper {
+            true => store_in(folder.path()).with_cold(cold, NodeId(1)),
+            false => cold.store,
+        };
+        let mut replica = Replica::on(1, store.clone(), &original()).archiving(&venue.blocks);
+        for (second, members) in [(0, "abcde"), (9, "dexyz")] {
+            store.hosts.set(hosts(members));
+            run(&mut [&mut replica], second..second + 9);
+        }
+        let is_taken_by = |members| {
+            let restoring = bucket.store("");
+            restoring.hosts.set(hosts(members));
+            restoring.check_is_not_others().is_ok()
+        };
+        assert_eq!(["dexyz", "abcde"].map(is_taken_by), [true, false]);
     }
 }

@@ -8,7 +8,11 @@ use tempfile::tempdir;
 
 /// A replica that keeps 200 blocks in its own folder.
 fn replica(id: u64, own: &Path, cold: &Path, lineage: &Lineage) -> Replica {
-    let cold = Cold { store: store_in(cold), after: Millis(200 * BLOCK_MS) };
+    declaring(true, id, [own, cold], lineage)
+}
+
+fn declaring(is_durable: bool, id: u64, [own, cold]: [&Path; 2], lineage: &Lineage) -> Replica {
+    let cold = Cold { store: store_in(cold), after: Millis(200 * BLOCK_MS), is_durable };
     Replica::on(id, store_in(own).with_cold(cold, NodeId(id)), lineage)
 }
 
@@ -27,7 +31,7 @@ fn moved_files_are_read_where_they_are_and_never_fetched_back() {
     mover.crash();
     run(&mut [&mut mover, &mut peer, &mut wiped], 30..40);
     assert_eq!([own, blank].map(parts), [2, 0]);
-    let behind = Cold { store: store_in(cold), after: Millis::ZERO };
+    let behind = Cold { store: store_in(cold), after: Millis::ZERO, is_durable: true };
     let store = store_in(blank).with_cold(behind, NodeId(3));
     assert!(store.has_records().unwrap(), "it founds no venue");
     assert_eq!(rows_in_sight(cold), venue.rows);
@@ -47,13 +51,27 @@ fn moved_files_are_read_where_they_are_and_never_fetched_back() {
 }
 
 #[test]
-fn known_a_shared_cheaper_store_has_the_only_copy_of_old_files() {
-    let (venue, folders) = (Venue::new(1).run_to(600, 1), [(); 3].map(|()| tempdir().unwrap()));
-    let [own, others, cold] = folders.each_ref().map(|it| it.path());
-    let [mut first, mut second] = [(1, own), (2, others)]
-        .map(|(id, folder)| replica(id, folder, cold, &original()).archiving(&venue.blocks));
-    run(&mut [&mut first, &mut second], 0..30);
-    assert_eq!([own, others, cold].map(|it| it.join(SECOND_PART).exists()), [false, false, true]);
+fn replicas_that_share_a_cheaper_folder_keep_their_copies_unless_it_is_declared_durable() {
+    let (venue, folders) = (Venue::new(1).run_to(600, 1), [(); 4].map(|()| tempdir().unwrap()));
+    let [own, others, blank, cold] = folders.each_ref().map(|it| it.path());
+    let start = |id, folder| declaring(false, id, [folder, cold], &original());
+    let mut first = start(1, own).archiving(&venue.blocks);
+    run(&mut [&mut first], 0..10);
+    assert_eq!([own, cold].map(parts), [2, 6], "a folder of its own is as good a copy");
+
+    let mut second = start(2, others).archiving(&venue.blocks);
+    let mut wiped = start(3, blank).archiving(venue.blocks.last());
+    run(&mut [&mut first, &mut second, &mut wiped], 10..40);
+    first.is_short_of_room = true;
+    run(&mut [&mut first, &mut second, &mut wiped], 40..41);
+    for folder in [own, others, blank, cold] {
+        assert_eq!(rows_in_sight(folder), venue.rows);
+    }
+    let usage = first.recorder.stock(&first.source(&[]), <_>::default()).usage;
+    assert!(usage.bytes_a_day > 0, "its room is running out");
+
+    run(&mut [&mut replica(2, others, cold, &original()).archiving(&venue.blocks)], 41..50);
+    assert_eq!(parts(others), 2);
 }
 
 #[test]
@@ -239,7 +257,7 @@ fn a_drill_writes_nothing_to_a_store_of_the_venue() {
         });
         stores.rotate_left(is_cheaper.into());
         let [own, store] = stores;
-        let own = own.with_cold(Cold { store, after: Millis::ZERO }, NodeId(1));
+        let own = own.with_cold(Cold { store, after: Millis::ZERO, is_durable: true }, NodeId(1));
         let mut drill = Replica::on(1, own, &original()).archiving(&venue.blocks);
         let error = drill.recorder.work(&drill.source(&[]), <_>::default()).unwrap_err();
         assert!(format!("{error:#}").contains("another venue keeps its records"), "{error:#}");

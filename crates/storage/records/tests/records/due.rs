@@ -2,7 +2,7 @@
 
 use crate::{all_of, fast, original, venue::*};
 use kestrel_archive::Blocks;
-use kestrel_records::{Recorder, Source};
+use kestrel_records::{Holdings, Recorder, Source};
 use kestrel_types::*;
 use std::time::Duration;
 
@@ -91,4 +91,21 @@ fn once_every_disk_is_new_only_the_operator_can_give_the_old_records_up() {
     voters.all.iter_mut().for_each(|it| it.given_up_before = BlockId::FIRST);
     voters.run(&[0, 1, 2], 3);
     assert!(voters.answers());
+}
+
+#[test]
+fn word_from_before_an_activation_excuses_no_later_gap() {
+    let mut voters = Voters::new([due_from(151), None, None]);
+    let (first, ids) = (&mut voters.all[0], [1, 2].map(NodeId));
+    let mut word = |due: Blocks, all_keep_records, second| {
+        let now = Duration::from_secs(second);
+        first.recorder.hear(NodeId(2), Holdings { due, ..<_>::default() }, now);
+        let source = Source { all_keep_records, ..first.source(&ids) };
+        while first.recorder.work(&source, now).unwrap() {}
+        first.recorder.stock(&source, now).excused.contains(&fast(75))
+    };
+    let (before, after) = (fast(1)..fast(51), fast(101)..fast(1 << 60));
+    word([before.clone()].into(), false, 1);
+    assert!(!word([before.clone()].into(), true, 2), "the same word, which was delayed");
+    assert!(word([before, after].into(), true, 3), "those blocks really had no records");
 }

@@ -11,6 +11,7 @@ mod restores;
 mod runs;
 mod saved;
 mod scans;
+mod trail;
 mod venue;
 
 use kestrel_archive::Blocks;

@@ -130,8 +130,13 @@ fn the_records_tell_which_blocks_can_lie_before_a_time() {
     let time = venue.blocks.iter().find(|it| it.block == fast(345)).unwrap().close.unwrap().time;
     let extent = kestrel_records::Extent { lineage: original(), end: fast(501) };
     assert_eq!(
-        extent.split_at(&store_in(folder.path()), fast(50), time).unwrap(),
+        extent.split_at(&store_in(folder.path()), fast(50), &(Millis::ZERO..=time)).unwrap(),
         ([fast(101)..fast(301), fast(401)..fast(501)].into(), Some(fast(301)))
+    );
+    let late = venue.blocks.iter().find(|it| it.block == fast(450)).unwrap().close.unwrap().time;
+    assert_eq!(
+        extent.split_at(&store_in(folder.path()), fast(50), &(late..=late)).unwrap(),
+        (std::iter::once(fast(101)..fast(401)).collect(), Some(fast(401)))
     );
 }
 
@@ -158,4 +163,41 @@ fn a_continuous_backup_gets_a_lost_file_again_and_a_damaged_one() {
     to.replace(&names[1], damaged.into()).unwrap();
     ship(10..60);
     assert!(read() == whole);
+}
+
+#[test]
+fn a_reversal_means_a_deposit_only_if_its_timeline_came_from_that_one_however_long_ago() {
+    // It has the movement in the last block before the quiet ones that fill its files.
+    let with = |mut venue: Venue, (account, funds), reference: &str| {
+        let movement = Movement { reference: reference.parse().unwrap(), funds };
+        let moved = Moved { movement, account: AccountId(1), block: BlockNumber(0), repeat: false };
+        let head = UpdateHead { account, seq: UpdateSeq(1), answer: None };
+        let update = Update { head, events: [Event::Moved(moved.into())].into() };
+        venue.blocks.last_mut().unwrap().updates = [&update].into_iter().collect();
+        venue.run_to(400, u32::MAX)
+    };
+    let deposit = (AccountId(1), Funds::Deposit { account: AccountId(1), amount: Atoms(5) });
+    let reversal = (AccountId::VENUE, Funds::ReverseDeposit("wire".parse().unwrap()));
+    let first = Venue::new(1).run_to(100, u32::MAX);
+    let second = with(first.clone().run_to(150, u32::MAX), deposit, "wire");
+    for (parent, forks, is_reversed) in [
+        (second.restored_to(fast(200)), vec![(4, fast(50)), (8, fast(200))], true),
+        (first.clone(), vec![(8, fast(50))], false),
+    ] {
+        let folder = tempdir().unwrap();
+        let third = with(parent.run_to(250, u32::MAX), reversal.clone(), "undo");
+        let last = lineage(&[(12, fast(50))]);
+        for (venue, lineage) in
+            [(&second, lineage(&[(4, fast(50))])), (&third, lineage(&forks)), (&first, last)]
+        {
+            run(
+                &mut [&mut Replica::new(1, folder.path(), &lineage).archiving(&venue.blocks)],
+                0..1,
+            );
+        }
+        let mut found = kestrel_records::Abandoned::new(original(), fast(50), Millis::ZERO);
+        found.read(&store_in(folder.path())).unwrap();
+        let counts = (found.flows.deposits().len(), found.flows.movements().len());
+        assert_eq!(counts, if is_reversed { (0, 2) } else { (1, 1) });
+    }
 }

@@ -71,8 +71,10 @@ fn a_cheaper_store_and_a_backups_place_take_the_real_files_for_them() {
 
     let extent = Extent { lineage: original(), end: fast(401) };
     extent.restore(&store_in(old), &store_in(cold)).unwrap();
-    let store =
-        store_in(own).with_cold(Cold { store: store_in(cold), after: Millis::ZERO }, NodeId(1));
+    let store = store_in(own).with_cold(
+        Cold { store: store_in(cold), after: Millis::ZERO, is_durable: true },
+        NodeId(1),
+    );
     run(&mut [&mut Replica::on(1, store, &original()).archiving(&real.blocks)], 0..1);
     assert_eq!((rows_in_sight(own), rows_in_sight(cold)), (vec![], real.rows));
 }

@@ -138,7 +138,8 @@ impl Venue {
             name: "\"A,B\"".into(),
             tick_value: 9,
             lot_decimals: 2,
-            terms: <_>::default(),
+            // The default of the release that saved these rows.
+            terms: MarketTerms { maintenance: Ppm(30_000), ..<_>::default() },
         };
         let (mark, last_trade, funding_index) =
             (Ticks(u32::MAX), TradeSeq(4), FundingIndex(amount.0));

@@ -1,10 +1,14 @@
 //! What each second cost, and what it did.
 
 use super::clocks::Clocks;
+use super::replay::Outcome;
+use super::traffic::Sent;
 use super::waits::Timeline;
 use cpu_time::ThreadTime;
 use kestrel_machine::Detour;
+use kestrel_machine::TurnCounts;
 use kestrel_types::*;
+use kestrel_workers::path::Stages;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -64,6 +68,10 @@ pub struct Costs {
     pub staged_ops: u64,
     /// How often an operation that ran elsewhere had the books filed for it.
     pub early_filings: u64,
+    pub turns: TurnCounts,
+    /// Each block's critical path, with the settling before it, if that was measured.
+    pub paths: Vec<Stages>,
+    pub replay: Option<Outcome>,
     feed: Mutex<(Digester, BlockDigest)>,
     timeline: Mutex<Timeline>,
 }
@@ -76,6 +84,9 @@ impl Costs {
             engine,
             staged_ops: 0,
             early_filings: 0,
+            turns: <_>::default(),
+            paths: Vec::new(),
+            replay: None,
             feed: Mutex::default(),
             timeline: Mutex::default(),
         }
@@ -102,10 +113,9 @@ impl Costs {
         result
     }
 
-    /// Counts a piece of orders, which ends so many seconds into the run.
-    pub fn count_ops(&self, second: usize, end: f64, ops: usize) {
-        self.timeline.lock().pieces.push((end * 1e3, ops as u64));
-        self.seconds.lock()[second].ops += ops as u64;
+    pub fn count_ops(&self, second: usize, Sent { until, ops, .. }: Sent) {
+        self.timeline.lock().pieces.push((until.as_secs_f64() * 1e3, ops));
+        self.seconds.lock()[second].ops += ops;
     }
 
     pub fn count_woken(&self, second: usize, detours: &[Detour]) {
@@ -172,6 +182,10 @@ impl Costs {
         println!(
             "{staged:.1}% of the operations ran in shards, and {} had the books filed early; feed {feed:08x}",
             self.early_filings
+        );
+        let TurnCounts { abreast, serial, planned_in_vain } = self.turns;
+        println!(
+            "{abreast} turns were side by side and {serial} serial; {planned_in_vain} were planned in vain"
         );
         println!("stage     CPU ms   wall ms   longest step");
         let mut order_wall_ms = 0.0;

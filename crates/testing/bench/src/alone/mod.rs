@@ -1,10 +1,12 @@
 //! A scenario's own traffic through one state machine, with no log, network or clients.
 //!
-//! It tells what each second costs each of a replica's threads, in CPU time. Every call settles, so
-//! the same scenario always does the same work, and ends with the same hash.
+//! It tells what each second costs each of a replica's threads, in CPU time. Unless the seal is
+//! replayed, every call settles, so the same scenario always does the same work and ends with the same hash.
 
 mod clocks;
 mod costs;
+mod paths;
+mod replay;
 mod setup;
 #[cfg(test)]
 mod tests;
@@ -18,6 +20,8 @@ use clocks::Clocks;
 use costs::{Costs, Stage};
 use kestrel_machine::{Allowance, BoundaryJob, Machine, Output, Requests, Trial, Workers};
 use kestrel_types::*;
+use kestrel_workers::path;
+use replay::Replay;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -56,12 +60,26 @@ pub struct Args {
     /// Also count each second's events by kind.
     #[arg(long)]
     events: bool,
+    /// Also give each block's critical path by stage.
+    #[arg(long)]
+    path: bool,
+    /// Let the seal's policy decide which calls settle, on a machine that is so many times slower.
+    #[arg(long, value_name = "SLOWDOWN")]
+    replay_seal: Option<f64>,
 }
 
 /// Prints a line for each second, and last a summary.
 pub fn run(args: &Args) -> Result<()> {
+    let is_usable = |slowdown| (0.001..=1_000.0).contains(&slowdown);
+    anyhow::ensure!(args.replay_seal.is_none_or(is_usable), "a slowdown is from 0.001 to 1000");
     let (costs, hash) = measure(Scenario::load(&args.scenario)?, args)?;
-    costs.print(hash);
+    if args.path && !costs.paths.is_empty() {
+        paths::print(&costs.paths);
+    }
+    match &costs.replay {
+        Some(outcome) => outcome.print(),
+        None => costs.print(hash),
+    }
     Ok(())
 }
 
@@ -80,7 +98,7 @@ fn measure(scenario: Scenario, args: &Args) -> Result<(Costs, StateHash)> {
     let (pieces, incoming) = sync_channel(16);
     let (outputs, to_encode) = sync_channel(256);
     let (jobs, to_hash) = sync_channel::<(usize, BoundaryJob)>(2);
-    let hash = std::thread::scope(|scope| {
+    let (hash, (paths, replay)) = std::thread::scope(|scope| {
         scope.spawn(move || traffic.offer(seconds, !args.no_calls, costs, workers, &pieces));
         scope.spawn(move || encode(to_encode, costs, workers, args));
         let hasher = scope.spawn(move || {
@@ -89,14 +107,16 @@ fn measure(scenario: Scenario, args: &Args) -> Result<(Costs, StateHash)> {
             to_hash.into_iter().map(run).last().map(|sealed| sealed.hash)
         });
         let thread = MatchingThread { machine: &mut machine, costs, outputs, jobs, args };
-        workers.lead(|| {
+        let measured = workers.lead(|| {
             clocks.add_own();
-            thread.run(incoming, scope);
+            thread.run(incoming, scope)
         });
-        hasher.join().expect("hashing does not fail")
+        (hasher.join().expect("hashing does not fail"), measured)
     });
+    (all_costs.paths, all_costs.replay) = (paths, replay.map(|it| it.outcome));
     all_costs.staged_ops = machine.staged_ops() - staged_before;
     all_costs.early_filings = machine.early_filings() - filings_before;
+    all_costs.turns = machine.turn_counts();
     machine.check_conservation().map_err(|why| anyhow!(why))?;
     Ok((all_costs, hash.unwrap_or_default()))
 }
@@ -137,24 +157,53 @@ struct MatchingThread<'a, 'm> {
 }
 
 impl<'a> MatchingThread<'a, '_> {
-    fn run(mut self, incoming: Receiver<(usize, Piece)>, scope: &'a Scope<'a, '_>) {
-        let (costs, mut planners) = (self.costs, Vec::new());
-        for (second, piece) in incoming {
+    fn run(
+        mut self,
+        incoming: Receiver<(usize, Piece)>,
+        scope: &'a Scope<'a, '_>,
+    ) -> (Vec<path::Stages>, Option<Replay>) {
+        let (costs, mut planners, mut paths) = (self.costs, Vec::new(), Vec::new());
+        if self.args.path || self.args.replay_seal.is_some() {
+            path::record(|| cpu_time::ThreadTime::now().as_duration());
+        }
+        let mut replay = self.args.replay_seal.map(|slowdown| Replay::new(self.machine, slowdown));
+        let mut second = 0;
+        loop {
+            let piece;
+            (second, piece) = match incoming.recv() {
+                Ok(next) => next,
+                // Empty blocks go on closing until the backlog has settled.
+                Err(_) if replay.as_ref().is_some_and(|it| it.is_draining(self.machine)) => {
+                    (second, Piece::Close)
+                }
+                Err(_) => break,
+            };
             let machine = &mut *self.machine;
             match piece {
                 Piece::Prices(it) => {
                     costs.time_engine(second, Stage::Prices, || run_prices(machine, &it))
                 }
-                Piece::Orders(it) => {
-                    costs.time_engine(second, Stage::Orders, || run_orders(machine, &it))
+                Piece::Orders(it, sent) => {
+                    costs.count_ops(second, sent);
+                    costs.time_engine(second, Stage::Orders, || run_orders(machine, &it));
+                    replay.iter_mut().for_each(|replay| replay.ran_orders(machine, sent));
                 }
-                Piece::Close => self.close(second),
+                Piece::Close => {
+                    self.close(second);
+                    paths.push(path::take());
+                    replay.iter_mut().for_each(|replay| replay.ran_close(self.machine));
+                }
             }
             self.put_out(second);
             if let Some(boundary) = self.machine.open_boundary() {
                 planners.drain(..).map(std::thread::ScopedJoinHandle::join).for_each(drop);
-                let job =
-                    costs.time_engine(second, Stage::Settle, || run_calls(self.machine, boundary));
+                let job = costs.time_engine(second, Stage::Settle, || {
+                    let _stage = path::stage("settle");
+                    match &mut replay {
+                        Some(replay) => replay.settle(self.machine, boundary),
+                        None => run_calls(self.machine, boundary),
+                    }
+                });
                 costs.count_woken(second, &self.machine.last_work().detours);
                 self.put_out(second);
                 self.jobs.send((second, job)).expect("the hasher outlives this thread");
@@ -168,6 +217,7 @@ impl<'a> MatchingThread<'a, '_> {
             }
         }
         self.await_encoder();
+        (paths, replay)
     }
 
     fn close(&mut self, second: usize) {
@@ -175,9 +225,12 @@ impl<'a> MatchingThread<'a, '_> {
         self.await_encoder();
         self.await_encoder();
         self.costs.time_engine(second, Stage::Close, || {
+            let matching = path::stage("match");
             while self.machine.work_towards_close(closing_time(self.machine)) {
                 self.put_out(second);
             }
+            drop(matching);
+            let _stage = path::stage("close");
             run_close(self.machine);
             self.put_out(second);
         });

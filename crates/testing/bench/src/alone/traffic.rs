@@ -1,7 +1,6 @@
 //! A scenario's requests, as the decoded pieces of a log.
 
 use super::costs::{Costs, Stage};
-use crate::layout::{Part, Share};
 use crate::programs::Programs;
 use crate::roster::{Roster, flaky_swing};
 use crate::shard::Schedule;
@@ -10,6 +9,7 @@ use kestrel_machine::{Requests, Workers};
 use kestrel_types::{codec::Packer, *};
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc::SyncSender};
+use std::time::Duration;
 
 /// When a block's pieces end, in ms. They get shorter, as a leader's do.
 const CUTS: [u64; 8] = [20, 40, 58, 72, 83, 91, 96, 100];
@@ -17,8 +17,24 @@ const PIECE_BYTES: usize = 256 << 10;
 
 pub enum Piece {
     Prices(Arc<Requests>),
-    Orders(Arc<Requests>),
+    Orders(Arc<Requests>, Sent),
     Close,
+}
+
+/// When the requests of a piece fell due, and how many there are.
+#[derive(Clone, Copy, Default)]
+pub struct Sent {
+    pub from: Duration,
+    pub until: Duration,
+    pub ops: u64,
+    pub calls: u64,
+}
+
+impl Sent {
+    /// Ends the piece, and begins the next.
+    fn cut(&mut self, until: Duration) -> Self {
+        Self { until, ..std::mem::replace(self, Self { from: until, ..Self::default() }) }
+    }
 }
 
 /// Requests on their way into the log. Every account's first key sends them, or its second signs them.
@@ -82,12 +98,13 @@ impl Traffic<'_> {
         to: &SyncSender<(usize, Piece)>,
     ) {
         let Self { workload, roster, programs, makers, mut outgoing } = self;
-        let all = Share { part: Part { number: 1, of: 1 }, thread: 0, threads: 1 };
+        let all = (0..workload.senders()).collect();
         let mut schedule = Schedule::new(workload, &roster, all, makers);
         schedule.programs = programs;
         let mut restores = workload.swings().filter(|swing| !swing.withdraws).peekable();
         // As in a replica, the matching thread does not pay for freeing them.
         let mut lent = VecDeque::<Arc<Requests>>::new();
+        let mut sent = Sent::default();
         for block in 0..seconds as u64 * BLOCKS_PER_BOUNDARY {
             let second = (block / BLOCKS_PER_BOUNDARY) as usize;
             let send = |piece| to.send((second, piece)).expect("the machine takes every piece");
@@ -108,20 +125,18 @@ impl Traffic<'_> {
                     let account = roster.sender(swing.sender);
                     outgoing.admin(Admin::Deposit { account, amount: flaky_swing() });
                 }
-                let mut ops = 0;
                 while let Some(due) = schedule.pop(end) {
                     let is_call = matches!(due.ops[0], Op::Call(_));
-                    ops += if is_call { 0 } else { due.ops.len() };
                     if with_calls || !is_call {
+                        *(if is_call { &mut sent.calls } else { &mut sent.ops }) +=
+                            due.ops.len() as u64;
                         outgoing.push(roster.sender(due.client as u32), due.ops);
                     }
                     if outgoing.packer.size() >= PIECE_BYTES {
-                        costs.count_ops(second, due.at.as_secs_f64(), std::mem::take(&mut ops));
-                        send(Piece::Orders(decode(&mut outgoing)));
+                        send(Piece::Orders(decode(&mut outgoing), sent.cut(due.at)));
                     }
                 }
-                costs.count_ops(second, end, ops);
-                send(Piece::Orders(decode(&mut outgoing)));
+                send(Piece::Orders(decode(&mut outgoing), sent.cut(Duration::from_secs_f64(end))));
             }
             send(Piece::Close);
         }

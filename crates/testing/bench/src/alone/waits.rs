@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use kestrel_types::BLOCK_MS;
 
 /// A piece's operations are taken to arrive at so many even times.
-const ARRIVALS: u64 = 20;
+pub const ARRIVALS: u64 = 20;
 const BLOCKS_SHOWN: usize = 8;
 
 /// All times are wall time, in ms.

@@ -2,17 +2,19 @@
 
 use super::{PRICES, SIZES, frames};
 use crate::workload::{Maker, Ops, Workload};
-use kestrel_http::Wallet;
+use kestrel_http::{Hex, Wallet};
 use kestrel_types::*;
 use serde_json::{Value, json};
 
 /// The most items in one action.
 const ITEMS_MAX: usize = REQUEST_OPS_MAX - 1;
+/// A nonce may be two days old.
+const HEAD_START_MS: u64 = 24 * 60 * 60 * 1_000;
 
 /// An action that is ready to be posted.
 #[derive(Debug)]
 pub struct Action {
-    /// It is the post's id too.
+    /// Its number among [`kestrel_check::Wallets`], and the post's id.
     pub nonce: u64,
     /// What the venue is to make of its items.
     pub ops: Ops,
@@ -22,16 +24,31 @@ pub struct Action {
 /// An item's operation and its text, and how many of the scenario's operations it stands for.
 type Item = (Op, Value, u32);
 
+/// A nonce is the millisecond at which its action falls due, or the first after it that any of the
+/// wallets has yet to use.
 pub struct Signer {
-    wallet: Wallet,
-    /// The nonce that stands for time zero.
+    wallets: Vec<Wallet>,
+    /// Its account's own address, if its actions name that.
+    vault: Option<Hex<20>>,
+    head_start: u64,
+    /// The wall clock at time zero.
     zero: u64,
-    last_nonce: u64,
+    last_number: u64,
 }
 
 impl Signer {
-    pub fn new(wallet: Wallet, zero: Millis) -> Self {
-        Self { wallet, zero: zero.0, last_nonce: 0 }
+    pub fn new(wallets: Vec<Wallet>, zero: Millis) -> Self {
+        Self { wallets, vault: None, head_start: 0, zero: zero.0, last_number: 0 }
+    }
+
+    /// For a socket with one logon. That has one wallet, which can do the work of `wallets` only with nonces
+    /// that begin in the past.
+    pub fn logging_on(self, vault: Hex<20>, wallets: u8) -> Self {
+        Self { vault: Some(vault), head_start: if wallets > 1 { HEAD_START_MS } else { 0 }, ..self }
+    }
+
+    pub fn starting_at(self, zero: Millis) -> Self {
+        Self { zero: zero.0, ..self }
     }
 
     /// The actions for the request that `maker` has just drawn, each with its count of operations.
@@ -51,7 +68,7 @@ impl Signer {
             match op {
                 Op::Place { order, .. } => orders.push(place(order)),
                 Op::Replace { order: OrderRef::Id(id), price, .. } => {
-                    modifies.push(modify(maker.order_at(workload, id, price)))
+                    modifies.push(modify(maker.order_at(workload, due_ms as f64 / 1e3, id, price)))
                 }
                 Op::Cancel(OrderRef::Id(id)) => cancels.push(cancel(workload, id, 1)),
                 Op::CancelAll { .. } => sweeps += 1,
@@ -87,15 +104,17 @@ impl Signer {
     }
 
     fn post(&mut self, action: Value, ops: Ops, due_ms: u64) -> Action {
-        let nonce = (self.zero + due_ms).max(self.last_nonce + 1);
-        self.last_nonce = nonce;
-        let payload = self.wallet.sign(action, nonce);
+        let count = self.wallets.len() as u64;
+        let number = ((self.zero - self.head_start + due_ms) * count).max(self.last_number + 1);
+        self.last_number = number;
+        let payload =
+            self.wallets[(number % count) as usize].sign_for(self.vault, action, number / count);
         let text = format!(
-            r#"{{"method":"post","id":{nonce},"request":{{"type":"action","payload":{payload}}}}}"#
+            r#"{{"method":"post","id":{number},"request":{{"type":"action","payload":{payload}}}}}"#
         );
         let mut frame = Vec::with_capacity(text.len() + 8);
         frames::put_text(text, &mut frame);
-        Action { nonce, ops, frame: frame.into() }
+        Action { nonce: number, ops, frame: frame.into() }
     }
 }
 

@@ -91,7 +91,8 @@ fn actions_stand_for_every_operation_and_name_only_orders_that_were_placed() {
     let mut maker = Maker::new(workload, 0).listing_swept();
     let mut sent =
         Vec::from_iter(std::iter::from_fn(|| maker.preload(workload)).flatten().map(tagged));
-    let (mut signer, mut live) = (Signer::new(Wallet::generate(), Millis(1)), BTreeSet::new());
+    let (mut signer, mut live) =
+        (Signer::new(vec![Wallet::generate()], Millis(1)), BTreeSet::new());
     for _ in 0..200 {
         let ops = maker.request(workload, 0.0);
         let actions = signer.sign(workload, &mut maker, ops.clone(), 0);
@@ -106,5 +107,23 @@ fn actions_stand_for_every_operation_and_name_only_orders_that_were_placed() {
             });
         }
         assert!(live.is_empty() || !matches!(ops.last(), Some(Op::CancelAll { .. })));
+    }
+}
+
+#[test]
+fn a_large_bot_has_enough_wallets_for_its_nonces_to_keep_to_the_clock() {
+    let text = "makers = 1\nresting_orders = 0\n[[phase]]\nduration_s = 1\nops_per_s = 2500";
+    let workload = &Workload::new(Scenario::parse(text).unwrap());
+    let count = u64::from(workload.wallets_of(0).get());
+    assert_eq!(count, 3);
+    let wallets = (0..count).map(|_| Wallet::generate()).collect();
+    let (mut signer, mut maker) = (Signer::new(wallets, Millis(7_000)), Maker::new(workload, 0));
+    let mut at = 0.0;
+    while let Some(due) = maker.next_due(workload, at) {
+        let (ops, due_ms) = (maker.request(workload, due), (due * 1e3) as u64);
+        for (action, _) in signer.sign(workload, &mut maker, ops, due_ms) {
+            assert!((7_000 + due_ms..7_050 + due_ms).contains(&(action.nonce / count)));
+        }
+        at = due;
     }
 }

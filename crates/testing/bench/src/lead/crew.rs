@@ -4,11 +4,13 @@ use super::Mail;
 use crate::layout::Share;
 use crate::link::{self, Cue, LINK_VERSION, ToLead};
 use crate::measure::Tally;
+use crate::scenario::Scenario;
 use anyhow::{Result, bail, ensure};
 use crossbeam_channel::Sender;
 use kestrel_check::Summary;
 use kestrel_net::{Linker, NodeName};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -32,24 +34,27 @@ pub async fn accept(listener: TcpListener, linker: Linker, mail: Sender<Mail>) {
 }
 
 pub struct Crew {
-    scenario: u64,
+    scenario: Scenario,
     parts: u32,
     threads: BTreeMap<usize, (Share, UnboundedSender<Cue>)>,
     reached: usize,
     dismissed: bool,
+    /// The longest notice of time zero that any thread needs.
+    pub notice: Duration,
     pub tally: Tally,
     pub summary: Summary,
     pub wrongs: Vec<String>,
 }
 
 impl Crew {
-    pub fn new(scenario: u64, parts: u32) -> Self {
+    pub fn new(scenario: &Scenario, parts: u32) -> Self {
         Self {
-            scenario,
+            scenario: scenario.clone(),
             parts,
             threads: BTreeMap::new(),
             reached: 0,
             dismissed: false,
+            notice: Duration::ZERO,
             tally: Tally::default(),
             summary: Summary::default(),
             wrongs: Vec::new(),
@@ -65,7 +70,7 @@ impl Crew {
         let link::Hello { version, scenario, share } = hello;
         let part = share.part;
         ensure!(version == LINK_VERSION, "part {part} runs another version of kestrel");
-        ensure!(scenario == self.scenario, "part {part} has a different scenario");
+        ensure!(scenario == self.scenario.fingerprint(), "part {part} has a different scenario");
         ensure!(part.of == self.parts, "part {part} is not one of {}", self.parts);
         let clashes = |other: &Share| {
             other.part == part && (*other == share || other.threads != share.threads)
@@ -83,7 +88,10 @@ impl Crew {
         let is_missing = |number: &u32| {
             let mut shares =
                 self.threads.values().filter(|(share, _)| share.part.number == *number);
-            shares.next().is_none_or(|(first, _)| shares.count() + 1 < first.threads as usize)
+            shares.next().is_none_or(|(first, _)| {
+                let expected = first.threads + u32::from(first.part.has_bystanders(&self.scenario));
+                shares.count() + 1 < expected as usize
+            })
         };
         (1..=self.parts).filter(is_missing).collect()
     }
@@ -101,6 +109,7 @@ impl Crew {
                 self.wrongs.extend(progress.wrongs);
                 self.wrongs.truncate(WRONGS_MAX);
             }
+            Some(ToLead::Needs(notice)) => self.notice = self.notice.max(notice),
             Some(ToLead::Reached) => self.reached += 1,
             Some(ToLead::Failed(why)) => bail!("{} failed: {why}", who()),
             None if self.dismissed => {}
@@ -111,7 +120,7 @@ impl Crew {
 
     /// Gives every thread a cue.
     pub fn cue(&mut self, cue: &Cue) {
-        self.reached *= usize::from(matches!(cue, Cue::MidSettle(_)));
+        self.reached *= usize::from(matches!(cue, Cue::MidSettle(_) | Cue::Enough));
         self.dismissed = matches!(cue, Cue::Done);
         // A link that has ended is reported by its reader.
         self.threads.values().for_each(|(_, cues)| drop(cues.send(cue.clone())));

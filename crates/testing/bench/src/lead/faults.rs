@@ -25,6 +25,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A replica ends a partition by its own timer, so the outage is taken to end this much earlier.
 const TIMER_SLACK: Duration = Duration::from_millis(20);
+/// A node that limps runs and is frozen in turn, for times far below every timeout.
+const LIMP_RUNS: Duration = Duration::from_millis(20);
+const LIMP_STANDS: Duration = Duration::from_millis(30);
 
 /// Refuses the faults that need the replicas' processes.
 pub fn check_remote(scenario: &Scenario) -> Result<()> {
@@ -47,6 +50,8 @@ struct Ledger {
     /// The voters among them that cannot reach the others.
     absent: Vec<NodeId>,
     outage_since: Option<Millis>,
+    /// The nodes that a `pause` has frozen, and that limping must not wake.
+    paused: Vec<NodeName>,
 }
 
 pub struct Saboteur {
@@ -99,6 +104,7 @@ impl Run {
         if fault.target == Target::Makers && !fault.mid_settle {
             return Ok(None);
         }
+        self.await_followers(fault).await;
         let missed =
             if fault.mid_settle { "no leader was seen settling" } else { "no leader was seen" };
         let leader = timeout_at(self.end, self.await_moment(fault)).await.ok().context(missed)?;
@@ -116,12 +122,17 @@ impl Run {
             self.with.replicas.mark_faulted(id);
             self.begin(fault.action, id, until).await?;
         }
-        let absent = if fault.action == Action::Stall { &[][..] } else { &replicas };
+        let still_votes = matches!(fault.action, Action::Stall | Action::Limp);
+        let absent = if still_votes { &[][..] } else { &replicas };
         self.note_absence(absent, true);
         let at_s = (began - self.zero).as_secs_f64();
         let report = FaultReport { at_s, action: fault.action, replicas: replicas.clone() };
         self.with.mail.send(Mail::Say(report.to_string())).ok();
 
+        if fault.action == Action::Limp {
+            let nodes = Vec::from_iter(replicas.iter().copied().map(NodeName::Replica));
+            self.limp(&nodes, until).await?;
+        }
         sleep_until(until - TIMER_SLACK).await;
         self.note_absence(absent, false);
         sleep_until(until).await;
@@ -145,11 +156,49 @@ impl Run {
         let mut rng = rng_for(self.seed, Purpose::Faults, index as u64);
         let gateway = self.with.config.gateways.choose(&mut rng).context("there is no gateway")?;
         let node = NodeName::Gateway(gateway.id);
-        self.stop(action, node)?;
         let at_s = self.zero.elapsed().as_secs_f64();
         self.with.mail.send(Mail::Say(format!("{action:?} at {at_s:.3} s: {node}"))).ok();
+        if action == Action::Limp {
+            return self.limp(&[node], until).await;
+        }
+        self.stop(action, node)?;
         sleep_until(until).await;
         self.revive(action, node)
+    }
+
+    /// Each sleep is a little long, so the stops drift against the blocks and meet every part of one.
+    async fn limp(&self, nodes: &[NodeName], until: Instant) -> Result<()> {
+        let signal = |send: fn(&LocalCluster, NodeName) -> Result<()>| {
+            self.locally(|cluster| {
+                let paused = self.ledger.lock().paused.clone();
+                let is_up = |node: &&_| cluster.pid(**node).is_some() && !paused.contains(node);
+                nodes.iter().filter(is_up).try_for_each(|node| send(cluster, *node))
+            })
+        };
+        while Instant::now() + LIMP_RUNS + LIMP_STANDS <= until {
+            sleep(LIMP_RUNS).await;
+            signal(LocalCluster::pause)?;
+            sleep(LIMP_STANDS).await;
+            signal(LocalCluster::resume)?;
+        }
+        Ok(())
+    }
+
+    /// Faults of the leader wait for one, so on a slow machine they may last beyond this one's time.
+    async fn await_followers(&self, fault: Fault) {
+        let are_too_few = || {
+            let (leader, ledger) = (self.with.replicas.leader(), self.ledger.lock());
+            self.unfaulted_followers(&ledger, leader).len() < fault.count as usize
+        };
+        // Any later, the end of the load would cut it short.
+        let is_in_time = || Instant::now() + Duration::from_secs_f64(fault.for_s) < self.end;
+        while fault.target == Target::Follower && are_too_few() && is_in_time() {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn unfaulted_followers(&self, ledger: &Ledger, leader: Option<NodeId>) -> Vec<NodeId> {
+        self.voters().filter(|id| Some(*id) != leader && !ledger.faulted.contains(id)).collect()
     }
 
     /// Waits for a leader, and if need be until it is settling. A follower can fail without one.
@@ -181,10 +230,7 @@ impl Run {
         let mut ledger = self.ledger.lock();
         let mut chosen: Vec<_> = leader.into_iter().collect();
         if fault.target == Target::Follower {
-            chosen = self
-                .voters()
-                .filter(|id| Some(*id) != leader && !ledger.faulted.contains(id))
-                .collect();
+            chosen = self.unfaulted_followers(&ledger, leader);
             ensure!(
                 chosen.len() >= fault.count as usize,
                 "only {} followers are unfaulted",
@@ -202,6 +248,7 @@ impl Run {
         match action {
             Action::Kill | Action::Pause => self.stop(action, NodeName::Replica(id)),
             Action::Wipe => self.locally(|cluster| cluster.wipe(id)),
+            Action::Limp => Ok(()),
             Action::Stall => self.control(id, node_wire::Fault::Stall { for_ms }).await,
             Action::Partition => self.control(id, node_wire::Fault::Isolate { for_ms }).await,
             Action::Upgrade | Action::RollBack | Action::Activate => {
@@ -219,6 +266,7 @@ impl Run {
     fn stop(&self, action: Action, node: NodeName) -> Result<()> {
         self.locally(|cluster| {
             if action == Action::Pause {
+                self.ledger.lock().paused.push(node);
                 return cluster.pause(node);
             }
             cluster.kill(node);
@@ -229,7 +277,10 @@ impl Run {
     fn revive(&self, action: Action, node: NodeName) -> Result<()> {
         match action {
             Action::Kill | Action::Wipe => self.locally(|cluster| cluster.restart(node)),
-            Action::Pause => self.locally(|cluster| cluster.resume(node)),
+            Action::Pause => {
+                remove_one(&mut self.ledger.lock().paused, node);
+                self.locally(|cluster| cluster.resume(node))
+            }
             _ => Ok(()),
         }
     }
@@ -266,8 +317,8 @@ impl Run {
     }
 }
 
-fn remove_one(replicas: &mut Vec<NodeId>, id: NodeId) {
-    if let Some(index) = replicas.iter().position(|other| *other == id) {
-        replicas.swap_remove(index);
+fn remove_one<T: PartialEq>(nodes: &mut Vec<T>, node: T) {
+    if let Some(index) = nodes.iter().position(|other| *other == node) {
+        nodes.swap_remove(index);
     }
 }

@@ -119,6 +119,10 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
             (cluster.config().clone(), Some(Arc::new(Mutex::new(cluster))))
         }
     };
+    ensure!(
+        !scenario.tls || config.gateways.iter().all(|gateway| !gateway.address.is_loopback()),
+        "the scenario has `tls = true`, but this cluster has a gateway on loopback, without TLS"
+    );
     let (linker, roster) = (Linker::new(&config, NodeName::Tool)?, Roster::new(workload, &config)?);
     config.replicas.retain(|_| !args.null);
     let mut address = args.lead.clone().unwrap_or(Address::loopback(0));
@@ -132,7 +136,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     witness.is_blind = args.null;
     let mut lead = Lead {
         loaders: Loaders::start(args, scenario, &config, &address)?,
-        crew: Crew::new(scenario.fingerprint(), args.own_part().of),
+        crew: Crew::new(scenario, args.own_part().of),
         venue: Venue::connect(workload, &roster, &config, witness)?,
         replicas: Replicas::watch(&config, &linker, &mailbox.0),
         workload,
@@ -166,14 +170,7 @@ fn measure(args: &BenchArgs, workload: &Workload) -> Result<Report> {
     let Lead { mut crew, venue, replicas, problems, .. } = lead;
     crew.summary.merge(venue.desk.books.witness.finish()?);
     let wrongs = [crew.wrongs, venue.desk.books.wrongs, problems].concat();
-    Ok(Report::new(
-        scenario,
-        &crew.tally,
-        observed,
-        replicas.recoveries(),
-        crew.summary.finish(),
-        wrongs,
-    ))
+    Ok(Report::new(&crew.tally, observed, replicas.recoveries(), crew.summary.finish(), wrongs))
 }
 
 fn start_cluster(
@@ -191,6 +188,7 @@ fn start_cluster(
         gateways: args.gateway_count(&workload.scenario),
         replica_args: [held_back, &args.replica_arg].concat(),
         gateway_args: args.gateway_arg.clone(),
+        tls: workload.scenario.tls,
         ..Options::new(&old.binary)
     };
     if !args.null {

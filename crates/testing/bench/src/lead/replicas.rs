@@ -1,7 +1,7 @@
 //! Watches every replica through the run, whoever or whatever makes it fail.
 
 use super::Mail;
-use crate::measure::{RecoveryReport, ReplicaReport, median};
+use crate::measure::{RecoveryReport, ReplicaReport, WindowReport, median};
 use anyhow::Result;
 use crossbeam_channel::Sender;
 use kestrel_check::Record;
@@ -32,6 +32,8 @@ struct Seen {
     checkpoints: u64,
     recoveries: Vec<Recovery>,
     lag_ms_max: u32,
+    /// The windows that it ended as the leader: about when, why, and after how many ms of settling.
+    windows: Vec<(Instant, String, f64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -151,6 +153,18 @@ impl Replicas {
         self.0.lock().iter().map(report).collect()
     }
 
+    /// The settling windows that have ended since `zero`, in order.
+    pub fn windows(&self, zero: Instant) -> Vec<WindowReport> {
+        let mut all = Vec::new();
+        for (&replica, seen) in &*self.0.lock() {
+            for (at, end, settle_ms) in seen.windows.iter().filter(|it| it.0 >= zero).cloned() {
+                all.push(WindowReport { at_s: (at - zero).as_secs_f64(), replica, end, settle_ms });
+            }
+        }
+        all.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+        all
+    }
+
     /// Every catch-up that a replica has finished since time zero.
     pub fn recoveries(&self) -> Vec<RecoveryReport> {
         let all = self.0.lock();
@@ -191,6 +205,20 @@ impl Seen {
         }
         self.checkpoints += status.checkpoints.saturating_sub(self.status.checkpoints);
         self.recoveries.extend(status.recovery.filter(|_| status.recovery != self.status.recovery));
+        self.note_windows(&status.timings);
         self.status = status;
+    }
+
+    fn note_windows(&mut self, timings: &[Timing]) {
+        for timing in timings {
+            let Some(end) = timing.stage.strip_prefix("window_") else { continue };
+            // A restart begins the counts anew.
+            let is_earlier = |it: &&Timing| it.stage == timing.stage && it.count <= timing.count;
+            let earlier = self.status.timings.iter().find(is_earlier).cloned().unwrap_or_default();
+            let count = timing.count - earlier.count;
+            let total_ms = timing.total_us.saturating_sub(earlier.total_us) as f64 / 1e3;
+            let window = |_| (Instant::now(), end.to_owned(), total_ms / count as f64);
+            self.windows.extend((0..count).map(window));
+        }
     }
 }

@@ -31,6 +31,8 @@ impl Lead<'_> {
         let (first, zero) = self.next_boundary()?;
         let (after, spins_per_us) = (zero - Instant::now(), programs.spins_per_us);
         self.crew.cue(&Cue::Start { after, programs });
+        // Until then, the prices of the setup go on.
+        self.wait_up_to(Duration::MAX, |_| Instant::now() + NOTICE >= zero)?;
         if !self.is_null {
             self.venue.start(zero);
         }
@@ -42,15 +44,16 @@ impl Lead<'_> {
             mail: self.mailbox.0.clone(),
             builds: self.builds.clone(),
         };
-        let faults = saboteur.start(scenario, zero.into(), replica_faults);
+        let mut faults = saboteur.start(scenario, zero.into(), replica_faults);
         self.wait_up_to(Duration::MAX, |_| Instant::now() >= zero)?;
         self.say(format!("running for {} s", scenario.duration_s()));
         self.zero = Some(zero);
 
         let (state_bytes, term) = (self.replicas.mark_time_zero(), self.replicas.term());
-        let (length, mut usage) = (Duration::from_secs_f64(scenario.duration_s()), Usage::new()?);
+        let (mut length, mut usage) =
+            (Duration::from_secs_f64(scenario.duration_s()), Usage::new()?);
         usage.sample(&self.processes());
-        let mut levels = Vec::new();
+        let (mut levels, mut outcomes, mut calm_s) = (Vec::new(), Vec::new(), 0);
         for second in 1..=scenario.duration_s().ceil() as u64 {
             let until = zero + Duration::from_secs(second).min(length);
             self.wait_timing_liquidations(Duration::MAX, |_| Instant::now() >= until)?;
@@ -59,16 +62,27 @@ impl Lead<'_> {
             if second.is_multiple_of(LEVELS_EVERY_S) {
                 levels.push(self.levels(second, &usage));
             }
+            while let Some(outcome) = faults.try_join_next() {
+                outcomes.push(outcome?);
+            }
+            calm_s += u32::from(faults.is_empty());
+            if scenario.after_faults_s.is_some_and(|after| calm_s > after) {
+                self.crew.cue(&Cue::Enough);
+                length = until - zero;
+                break;
+            }
         }
         // The first slow block with the run's calls settles two boundaries in.
         let replicas = self.replicas.report(Boundary(first.0 + 2)..=Boundary(u64::MAX));
+        let windows = self.replicas.windows(zero);
         let elections = self.replicas.term().saturating_sub(term);
         self.wait_timing_liquidations(LIQUIDATION_PATIENCE, |lead| lead.venue.has_liquidated())?;
         self.venue.stop_timing_liquidations();
         self.await_crew()?;
 
         let mut caused = Vec::new();
-        for outcome in self.runtime.block_on(faults.join_all()) {
+        outcomes.extend(self.runtime.block_on(faults.join_all()));
+        for outcome in outcomes {
             match outcome {
                 Ok(report) => caused.extend(report),
                 Err(error) => self.problems.push(format!("{error:#}")),
@@ -78,15 +92,18 @@ impl Lead<'_> {
         let processes = usage.report(length);
         Ok(Observed {
             null_venue: self.is_null,
+            length_s: length.as_secs_f64(),
             spins_per_us,
             vault_position_left: None,
             state_bytes,
             replicas,
+            windows,
             elections,
             faults: caused,
             processes,
             levels,
             machine_cores: usage.machine_cores(),
+            stolen_s: usage.stolen_s(),
             liquidation_waits,
         })
     }
@@ -153,7 +170,7 @@ impl Lead<'_> {
             lead.venue.closed.is_some_and(|(head, _)| head.id.lane == Lane::Fast)
         })?;
         let (head, heard) = self.venue.closed.context("no block has closed")?;
-        let notice = (NOTICE.as_millis() as u64).div_ceil(BLOCK_MS);
+        let notice = ((NOTICE + self.crew.notice).as_millis() as u64).div_ceil(BLOCK_MS);
         let boundary = Boundary((head.id.number.0 + notice).div_ceil(BLOCKS_PER_BOUNDARY));
         Ok((
             boundary,

@@ -19,16 +19,20 @@ pub struct Usage {
     used: BTreeMap<String, Used>,
     /// The busy cores of the whole machine before each look.
     busy_cores: Vec<f64>,
+    /// The stolen time at the start and at the last look.
+    stolen_ticks: [Option<u64>; 2],
 }
 
 impl Usage {
     pub fn new() -> Result<Self, sysinfo::Error> {
-        Ok(Self { system: System::new()?, used: BTreeMap::new(), busy_cores: Vec::new() })
+        let (used, busy_cores) = Default::default();
+        Ok(Self { system: System::new()?, used, busy_cores, stolen_ticks: [stolen_ticks(); 2] })
     }
 
     /// Looks at these processes. Counting starts at the first look under a name.
     pub fn sample(&mut self, processes: &[(String, u32)]) {
         self.system.refresh_cpu_usage();
+        self.stolen_ticks[1] = stolen_ticks();
         self.busy_cores
             .push(self.system.cpus().iter().map(|cpu| f64::from(cpu.usage()) / 100.0).sum());
         let pids: Vec<_> = processes.iter().map(|(_, pid)| Pid::from_u32(*pid)).collect();
@@ -63,6 +67,12 @@ impl Usage {
         between_looks.iter().sum::<f64>() / between_looks.len().max(1) as f64
     }
 
+    /// The processor time that the host has taken from this virtual machine, in seconds.
+    pub fn stolen_s(&self) -> Option<f64> {
+        let [first, last] = self.stolen_ticks;
+        Some(last?.saturating_sub(first?) as f64 / rustix::param::clock_ticks_per_second() as f64)
+    }
+
     pub fn report(&self, over: Duration) -> Vec<ProcessReport> {
         let report = |(name, used): (&String, &Used)| ProcessReport {
             name: name.clone(),
@@ -70,5 +80,24 @@ impl Usage {
             memory_bytes_max: used.memory_bytes_max,
         };
         self.used.iter().map(report).collect()
+    }
+}
+
+/// Only Linux tells it.
+fn stolen_ticks() -> Option<u64> {
+    steal_column(&std::fs::read_to_string("/proc/stat").ok()?)
+}
+
+/// The first line sums all cores, and this is its eighth number. See `proc_stat(5)`.
+fn steal_column(stat: &str) -> Option<u64> {
+    stat.lines().next()?.split_whitespace().nth(8)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn stolen_time_is_that_of_all_cores() {
+        let stat = "cpu  459845 0 44496 432636 2613 0 397 63496 5 6\ncpu0 1 2 3 4 5 6 7 8 9 10\n";
+        assert_eq!(super::steal_column(stat), Some(63_496));
     }
 }

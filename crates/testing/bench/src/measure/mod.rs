@@ -7,5 +7,5 @@ mod waits;
 
 pub use report::*;
 pub use tally::*;
-pub use text::show_ms;
+pub use text::{show_counts, show_ms};
 pub use waits::Waits;

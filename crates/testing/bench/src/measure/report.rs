@@ -1,7 +1,7 @@
 //! The report of a run, as it is written to JSON. `docs/contributors/benchmarks.md` explains each key.
 
 use super::{CallCounts, OpCounts, Second, Tally, Waits};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::Action;
 use kestrel_check::{Coverage, Verdict};
 use kestrel_types::NodeId;
 use serde::Serialize;
@@ -17,13 +17,16 @@ const LATENESS_MAX_MS: f64 = 10.0;
 #[derive(Debug)]
 pub struct Observed {
     pub null_venue: bool,
+    pub length_s: f64,
     pub spins_per_us: f64,
     pub state_bytes: u64,
     pub replicas: Vec<ReplicaReport>,
+    pub windows: Vec<WindowReport>,
     pub elections: u64,
     pub faults: Vec<FaultReport>,
     pub processes: Vec<ProcessReport>,
     pub machine_cores: f64,
+    pub stolen_s: Option<f64>,
     pub levels: Vec<Levels>,
     pub liquidation_waits: Waits,
     pub vault_position_left: Option<f64>,
@@ -50,6 +53,8 @@ pub struct Report {
     pub null_venue: bool,
     pub spins_per_us: f64,
     pub bystander_wait_ms: Quantiles,
+    pub bystander_lateness_ms: Quantiles,
+    pub bystander_ops: OpCounts,
     pub web_wait_ms: Quantiles,
     pub books_read: u64,
     pub book_age_ms: Quantiles,
@@ -63,7 +68,9 @@ pub struct Report {
     pub replicas: Vec<ReplicaReport>,
     pub processes: Vec<ProcessReport>,
     pub machine_cores: f64,
+    pub stolen_s: Option<f64>,
     pub levels: Vec<Levels>,
+    pub windows: Vec<WindowReport>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -89,6 +96,14 @@ pub struct RecoveryReport {
     pub replica: NodeId,
     pub level_after_s: f64,
     pub replay_speed: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WindowReport {
+    pub at_s: f64,
+    pub replica: NodeId,
+    pub end: String,
+    pub settle_ms: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -161,7 +176,6 @@ impl From<&Second> for SecondReport {
 impl Report {
     /// `wrongs` are violations that the checker does not know of.
     pub fn new(
-        scenario: &Scenario,
         tally: &Tally,
         observed: Observed,
         recoveries: Vec<RecoveryReport>,
@@ -178,7 +192,7 @@ impl Report {
         let fewest = replicas.iter().map(|replica| (replica.faulted, replica.checkpoints)).min();
         let (ack_gap_ms, ack_gap_ends_at_ms) = tally.ack_gap_ms();
         let empty = Second::default();
-        let seconds = 0..scenario.duration_s().ceil() as u32;
+        let seconds = 0..observed.length_s.ceil() as u32;
         Self {
             version: REPORT_VERSION,
             ops: tally.ops,
@@ -202,6 +216,8 @@ impl Report {
             null_venue: observed.null_venue,
             spins_per_us: observed.spins_per_us,
             bystander_wait_ms: (&tally.bystander_waits).into(),
+            bystander_lateness_ms: (&tally.bystander_lateness).into(),
+            bystander_ops: tally.bystander_ops,
             web_wait_ms: (&tally.web_waits).into(),
             books_read: tally.book_ages.count(),
             book_age_ms: (&tally.book_ages).into(),
@@ -215,7 +231,9 @@ impl Report {
             replicas,
             processes,
             machine_cores: observed.machine_cores,
+            stolen_s: observed.stolen_s,
             levels: observed.levels,
+            windows: observed.windows,
             seconds: seconds.map(|n| tally.seconds.get(&n).unwrap_or(&empty).into()).collect(),
         }
     }

@@ -92,8 +92,11 @@ pub struct Tally {
     pub read_lateness: Waits,
     /// Load threads that the system allowed to go before others.
     pub threads_with_precedence: u32,
-    /// If some makers are faulted, the order waits of the others.
+    /// The bystanders' order waits.
     pub bystander_waits: Waits,
+    /// How late their own thread sent and read.
+    pub bystander_lateness: Waits,
+    pub bystander_ops: OpCounts,
     /// The order waits of the bots alone.
     pub web_waits: Waits,
     /// From the time of each book that a bot got until it was read.
@@ -120,6 +123,14 @@ impl Tally {
         *self.reasons.entry(format!("{what}: {why}")).or_default() += count;
     }
 
+    /// Says that all of it was measured by the bystanders' thread.
+    pub fn count_as_bystanders(&mut self) {
+        self.bystander_waits = self.overall(|second| &second.order_waits);
+        self.bystander_lateness = self.send_lateness.clone();
+        self.bystander_lateness.merge(&self.read_lateness);
+        self.bystander_ops = self.ops;
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.ops += other.ops;
         self.calls += other.calls;
@@ -133,6 +144,8 @@ impl Tally {
         self.send_lateness.merge(&other.send_lateness);
         self.read_lateness.merge(&other.read_lateness);
         self.bystander_waits.merge(&other.bystander_waits);
+        self.bystander_lateness.merge(&other.bystander_lateness);
+        self.bystander_ops += other.bystander_ops;
         self.threads_with_precedence += other.threads_with_precedence;
         self.web_waits.merge(&other.web_waits);
         self.book_ages.merge(&other.book_ages);

@@ -2,10 +2,18 @@
 
 use super::*;
 use kestrel_types::NodeId;
+use std::collections::BTreeMap;
 use std::fmt;
 
 pub fn show_ms(wait: Option<f64>) -> String {
     wait.map_or("-".into(), |ms| format!("{ms:.1} ms"))
+}
+
+/// How often each word comes, as in `28 done, 2 ceded`.
+pub fn show_counts<'a>(words: impl Iterator<Item = &'a str>) -> String {
+    let mut counts = BTreeMap::<_, u64>::new();
+    words.for_each(|word| *counts.entry(word).or_default() += 1);
+    Vec::from_iter(counts.iter().map(|(word, count)| format!("{count} {word}"))).join(", ")
 }
 
 impl fmt::Display for Quantiles {
@@ -81,8 +89,10 @@ impl Report {
             let of_kind = self.processes.iter().filter(|process| process.name.starts_with(kind));
             of_kind.fold(0.0, |sum, process| sum + process.cores)
         });
+        let stolen =
+            self.stolen_s.map(|it| format!("; the host took {it:.1} s")).unwrap_or_default();
         format!(
-            "replicas {replicas:.1}, gateways {gateways:.1}, load {:.1}; whole machine {:.1}",
+            "replicas {replicas:.1}, gateways {gateways:.1}, load {:.1}; whole machine {:.1}{stolen}",
             load + lead,
             self.machine_cores
         )
@@ -94,12 +104,16 @@ impl fmt::Display for Report {
         let mut row = |name: &str, text: &dyn fmt::Display| writeln!(f, "{name:<14}{text}");
         row("operations", &self.ops)?;
         row("calls", &self.calls)?;
+        if self.bystander_ops.offered > 0 {
+            row("of bystanders", &self.bystander_ops)?;
+        }
         let waits = [
             ("order wait", &self.order_wait_ms),
             ("on sockets", &self.web_wait_ms),
             ("book age", &self.book_age_ms),
             ("call wait", &self.call_wait_ms),
             ("bystanders", &self.bystander_wait_ms),
+            ("  late by", &self.bystander_lateness_ms),
             ("liquidation", &self.liquidation_ms),
             ("sent late by", &self.send_lateness_ms),
             ("read late by", &self.read_lateness_ms),
@@ -109,6 +123,9 @@ impl fmt::Display for Report {
         }
         row("fast block", &self.fast_block())?;
         row("slow block", &self.slow_block())?;
+        if !self.windows.is_empty() {
+            row("windows", &show_counts(self.windows.iter().map(|window| window.end.as_str())))?;
+        }
         if let Some(left) = self.vault_position_left {
             let verdict = if left > 0.5 { "" } else { ", so the run does not count" };
             row(

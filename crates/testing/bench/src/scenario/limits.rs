@@ -39,6 +39,11 @@ pub fn check(scenario: &Scenario) -> Result<()> {
         // From a lot in each market.
         within("vault_value", value, u64::from(vault_markets) * 1_000..=10_000_000_000)?;
     }
+    if scenario.after_faults_s.is_some() {
+        let faults = &scenario.faults;
+        let are_of_nodes = faults.iter().all(|fault| fault.target != Target::Makers);
+        ensure!(are_of_nodes && !faults.is_empty(), "after_faults_s needs faults, all of nodes");
+    }
     within("the number of phases", scenario.phases.len(), 1..=1_000)?;
     within("the number of faults", scenario.faults.len(), 0..=1_000)?;
     for (number, phase) in (1..).zip(&scenario.phases) {
@@ -67,6 +72,7 @@ fn check_orders(scenario: &Scenario, phase: &Phase) -> Result<()> {
     phase.batch.values().try_for_each(|x| within("batch", x as usize, 1..=REQUEST_OPS_MAX))?;
     phase.depth_ticks.values().try_for_each(|x| within("depth_ticks", x, 1..=1_000_000))?;
     phase.take_lots.values().try_for_each(|x| within("take_lots", x, 1..=1_000_000))?;
+    within("post_only_share", phase.post_only_share, 0.0..=1.0)?;
     within("sell_share", phase.sell_share, 0.0..=1.0)?;
     phase.price_move.0.into_iter().try_for_each(|x| within("price_move", x, -0.99..=10.0))?;
     within("volatility", phase.volatility, 0.0..=0.1)
@@ -104,8 +110,8 @@ fn check_fault(scenario: &Scenario, fault: &Fault) -> Result<()> {
         Target::Leader => ensure!(fault.count == 1, "there is one leader, so `count` must be 1"),
         Target::Follower => within("count", fault.count, 1..=FOLLOWERS_MAX)?,
         Target::Gateway => {
-            let known = matches!(fault.action, Action::Kill | Action::Pause);
-            ensure!(known, "for a gateway, `action` must be \"kill\" or \"pause\"");
+            let known = matches!(fault.action, Action::Kill | Action::Pause | Action::Limp);
+            ensure!(known, "for a gateway, `action` must be \"kill\", \"pause\" or \"limp\"");
             ensure!(fault.count == 1, "a fault strikes one gateway, so `count` must be 1");
         }
         Target::Makers => {

@@ -12,6 +12,7 @@ pub use draw::Draw;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
 /// The largest scenario file.
@@ -21,6 +22,8 @@ const ARCHIVED_OPS: f64 = 12e6;
 const OPS_PER_CALL: f64 = 6.0;
 /// The checker compares observers' blocks for over twice as long.
 const CHECKED_WINDOW_S: f64 = 120.0;
+/// So few that their one thread keeps time whatever the others have to do.
+const BYSTANDERS_MAX: u32 = 1_000;
 
 /// A load to offer, and the faults to cause meanwhile. `docs/contributors/benchmarks.md` explains each key.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -32,6 +35,9 @@ pub struct Scenario {
     pub watchers: u32,
     pub web_share: f64,
     pub web_books: u16,
+    pub web_logon: bool,
+    /// Whether clients must use TLS, which they otherwise skip on loopback.
+    pub tls: bool,
     pub holders: u32,
     pub holder_leverage: Draw<f64>,
     pub resting_orders: u64,
@@ -45,6 +51,8 @@ pub struct Scenario {
     pub spins_per_us: Option<f64>,
     pub vault_value: Option<u64>,
     pub vault_markets: Option<u16>,
+    /// The load ends this long after the last fault is over, and the phases only set its deadline.
+    pub after_faults_s: Option<u32>,
     #[serde(rename = "phase", deserialize_with = "inherit")]
     pub phases: Vec<Phase>,
     #[serde(rename = "fault")]
@@ -60,6 +68,8 @@ impl Default for Scenario {
             watchers: 0,
             web_share: 0.0,
             web_books: 0,
+            web_logon: false,
+            tls: false,
             holders: 0,
             holder_leverage: Draw::one(5.0),
             resting_orders: 1_000_000,
@@ -71,6 +81,7 @@ impl Default for Scenario {
             spins_per_us: None,
             vault_value: None,
             vault_markets: None,
+            after_faults_s: None,
             phases: vec![Phase::default()],
             faults: Vec::new(),
         }
@@ -86,6 +97,13 @@ impl Scenario {
     /// How many makers trade over the Hyperliquid WebSocket.
     pub fn bots(&self) -> u32 {
         (f64::from(self.makers) * self.web_share).round() as u32
+    }
+
+    /// The ranks whose waits are measured apart: the least busy, if only others are ever faulted.
+    pub fn bystanders(&self) -> Range<u32> {
+        let faults = self.faults.iter().filter(|fault| fault.target == Target::Makers);
+        let faulted = faults.map(|fault| fault.count).max().unwrap_or(self.makers);
+        faulted.max(self.makers.saturating_sub(BYSTANDERS_MAX))..self.makers
     }
 
     /// Whether a stream can still be read from time zero after the run.
@@ -172,6 +190,7 @@ phase_keys! {
     op_mix: Draw<OpKind> = mix(&[
         (OpKind::Place, 45.0), (OpKind::Cancel, 45.0), (OpKind::Replace, 7.0), (OpKind::Take, 3.0),
     ]),
+    post_only_share: f64 = 0.0,
     depth_ticks: Draw<u32> = Draw::one(100),
     take_lots: Draw<u32> = Draw::one(5),
     sell_share: f64 = 0.5,
@@ -200,6 +219,12 @@ impl Phase {
     fn load_s(&self) -> f64 {
         let [period_ms, length_ms, factor] = self.burst.0;
         self.duration_s * (1.0 + (factor - 1.0) * length_ms / period_ms)
+    }
+
+    /// Its highest rate, over that outside bursts.
+    pub fn burst_factor(&self) -> f64 {
+        let [_, length_ms, factor] = self.burst.0;
+        if length_ms > 0.0 { factor.max(1.0) } else { 1.0 }
     }
 
     /// Whether this phase can draw this kind of call.
@@ -289,6 +314,7 @@ pub enum Action {
     Kill,
     Wipe,
     Pause,
+    Limp,
     Stall,
     Partition,
     Upgrade,

@@ -34,6 +34,8 @@ fn an_empty_file_is_refused() {
 #[test]
 fn a_bad_scenario_is_refused_with_its_cause() {
     for (text, cause) in [
+        ("after_faults_s = 5", "needs faults"),
+        ("after_faults_s = 5\n[[fault]]\ntarget = 'makers'\naction = 'pause'", "all of nodes"),
         ("maker = 1", "unknown field `maker`"),
         ("[[phase]]\nops = 1", "line 2"),
         ("[[fault]]\naction = 'melt'", "unknown variant `melt`"),
@@ -43,10 +45,12 @@ fn a_bad_scenario_is_refused_with_its_cause() {
         ("[[phase]]\nbatch = 1001", "`batch` is 1001, but must be from 1 to 1000"),
         ("[[phase]]\nburst = [1, 1, 1, 1]", "expected 3 numbers, found 4"),
         ("[[phase]]\n[[phase]]\nhot_share = nan", "in phase 2: `hot_share` is NaN"),
+        ("[[phase]]\npost_only_share = 2", "`post_only_share` is 2"),
         ("[[phase]]\nhot_market = 250", "`hot_market` is 250"),
         ("[[phase]]\ncall_mix = 'liquidate'", "need `holders`"),
         ("[[fault]]\nat_s = 31", "in fault 1: `at_s` is 31"),
         ("[[fault]]\ntarget = 'makers'\naction = 'wipe'", "for makers"),
+        ("[[fault]]\ntarget = 'makers'\naction = 'limp'", "for makers"),
         ("holders = 3", "even"),
         ("phase = []", "number of phases"),
     ] {

@@ -5,19 +5,16 @@
 
 use super::{IDLE_WAIT, Shard};
 use crate::bot::{BotSession, Signer, tagged};
-use crate::desk::wall_clock;
 use crate::workload::{Maker, Ops};
 use anyhow::Result;
-use kestrel_check::{OnSocket, Record};
-use kestrel_http::Wallet;
-use kestrel_net::KeyFile;
+use kestrel_check::{OnSocket, Record, Wallets};
+use kestrel_http::{Token, TokenKind, Wallet};
 use kestrel_types::*;
+use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
 /// An account's keys are numbered in order of adding, and it is opened with one.
-const WALLET_KEY: KeyId = KeyId(1);
-/// Half of the age up to which gateways take a nonce.
-const NONCE_AGE_MAX_MS: u64 = 24 * 60 * 60 * 1_000;
+const FIRST_WALLET: KeyId = KeyId(1);
 /// A block's rows can take several messages, so sockets are read until none has had a row for this long.
 const QUIET: Duration = Duration::from_secs(1);
 
@@ -34,30 +31,37 @@ impl Shard<'_> {
     pub(super) fn set_up_bots(&mut self) -> Result<(Vec<Maker>, Vec<Signer>)> {
         let workload = self.workload;
         let (mut makers, mut signers, mut sessions) = (Vec::new(), Vec::new(), Vec::new());
-        for (auditor, sender) in self.share.among(workload.senders()).enumerate() {
+        for (auditor, sender) in self.senders.iter().copied().enumerate() {
             let Some(rank) = workload.rank_if_bot(sender) else { continue };
             let account = self.roster.sender(sender);
-            let (wallet, token) = (Wallet::generate(), KeyFile::generate(account));
-            let keys = [(wallet.address().into(), Role::Trader), (token.public(), Role::Reader)];
+            let (logs_on, needed) = (workload.scenario.web_logon, workload.wallets_of(rank));
+            let (count, kind) = match logs_on {
+                true => (NonZeroU8::MIN, TokenKind::Logon),
+                false => (needed, TokenKind::Trade),
+            };
+            let token = Token { account, secret: rand::random(), kind };
+            let wallets = Vec::from_iter((0..count.get()).map(|_| Wallet::generate()));
+            let keys = wallets.iter().map(|wallet| (wallet.address().into(), Role::Trader));
+            let keys = keys.chain([(PublicKey::Ed25519(token.public()), Role::Reader)]);
             let grants = keys.map(|(key, role)| Op::AddKey(KeyGrant { key, role }.into()));
             self.desk.books.seats[auditor].audits = true;
-            self.desk
-                .books
-                .witness
-                .see(Record::Socket { account, seen: OnSocket::Wallet(WALLET_KEY) });
-            self.desk.books.errands.queue.push_back((auditor, grants.into_iter().collect()));
+            let seen = OnSocket::Wallets(Wallets { first: FIRST_WALLET, count });
+            self.desk.books.witness.see(Record::Socket { account, seen });
+            self.desk.books.errands.queue.push_back((auditor, grants.collect()));
             sessions.push(BotSession::new(
-                token.token(),
-                wallet.address(),
+                token.text(),
+                wallets[0].address(),
                 workload.books_of(rank),
             ));
-            // Each action takes a millisecond's nonce, and none may get ahead of the clock.
-            let lead = (workload.ops_of(rank) as u64).min(NONCE_AGE_MAX_MS);
-            signers.push(Signer::new(wallet, Millis(wall_clock().0 - lead)));
+            let signer = Signer::new(wallets, Millis::ZERO);
+            signers.push(match logs_on {
+                true => signer.logging_on(self.roster.address_of(account), needed.get()),
+                false => signer,
+            });
             makers.push(Maker::new(workload, rank).listing_swept());
             self.bots.push(Bot { rank, account, auditor, socket: 0 });
         }
-        let first = self.share.among(workload.native_senders()).count();
+        let first = self.senders_below(workload.native_senders()).len();
         self.preload(first, &mut makers, |ops| ops.into_iter().map(tagged).collect::<Ops>())?;
         for (bot, session) in self.bots.iter_mut().zip(sessions) {
             self.desk.set_connected(bot.auditor, !workload.scenario.fits_the_archive());

@@ -18,8 +18,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 impl Shard<'_> {
     pub(super) fn close(&mut self, since: BlockId, accounts: u32) -> Result<()> {
         let roster = self.roster;
-        let senders: Vec<_> =
-            self.share.among(self.workload.senders()).map(|n| roster.sender(n)).collect();
+        let senders: Vec<_> = self.senders.iter().map(|&n| roster.sender(n)).collect();
         let first_other = roster.holder(0).0;
         let others = self.share.among(accounts - first_other).map(|n| AccountId(first_other + n));
         // The lead follows the deployer's stream, and reads it.

@@ -16,7 +16,6 @@ pub enum Offer {
     Ops {
         due: Duration,
         count: u32,
-        bystander: bool,
     },
     Call {
         due: Duration,
@@ -84,7 +83,7 @@ impl Meter {
 
     pub fn offered(&mut self, offer: Offer) {
         match offer {
-            Offer::Ops { due, count, .. } => {
+            Offer::Ops { due, count } => {
                 if self.ops_waiting == 0 {
                     self.waiting_since = due;
                 }
@@ -102,8 +101,8 @@ impl Meter {
 
     pub fn hear(&mut self, news: News<Offer>) {
         match news {
-            News::Answer { tag: Offer::Ops { due, count, bystander }, at, update, .. } => {
-                self.acknowledged(due, count.into(), bystander, at - self.zero);
+            News::Answer { tag: Offer::Ops { due, count }, at, update, .. } => {
+                self.acknowledged(due, count.into(), at - self.zero);
                 self.count_rejects(update);
             }
             News::Answer { tag: Offer::Call { due, may_revert }, head, update, .. } => {
@@ -117,7 +116,7 @@ impl Meter {
                     _ => {}
                 }
             }
-            News::Refused { tag: Offer::Ops { due, count, .. }, why } => {
+            News::Refused { tag: Offer::Ops { due, count }, why } => {
                 self.tally.ops.refused += u64::from(count);
                 self.tally.second(due).refused += u64::from(count);
                 *self.refusals.entry(why).or_default() += u64::from(count);
@@ -133,8 +132,8 @@ impl Meter {
                     }
                 }
             }
-            News::Acted { tag: Offer::Ops { due, count, bystander }, at, rejections } => {
-                self.acknowledged(due, count.into(), bystander, at - self.zero);
+            News::Acted { tag: Offer::Ops { due, count }, at, rejections } => {
+                self.acknowledged(due, count.into(), at - self.zero);
                 self.tally.web_waits.record((at - self.zero).saturating_sub(due), count.into());
                 self.tally.ops.rejected += rejections.len() as u64;
                 rejections.iter().for_each(|why| self.tally.note("operation rejected", why, 1));
@@ -173,15 +172,12 @@ impl Meter {
         self.take()
     }
 
-    fn acknowledged(&mut self, due: Duration, count: u64, bystander: bool, at: Duration) {
+    fn acknowledged(&mut self, due: Duration, count: u64, at: Duration) {
         let wait = at.saturating_sub(due);
         self.tally.ops.acknowledged += count;
         let second = self.tally.second(due);
         second.acknowledged += count;
         second.order_waits.record(wait, count);
-        if bystander {
-            self.tally.bystander_waits.record(wait, count);
-        }
         self.tally.acknowledging.add(at, at);
         self.stop_waiting(count, at);
     }

@@ -14,7 +14,7 @@ mod timed;
 pub use process::{JOIN_PATIENCE, run_process};
 pub use schedule::Schedule;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, wall_clock};
 use crate::layout::Share;
 use crate::link::{Cue, Progress, ToLead};
 use crate::measure::Tally;
@@ -23,7 +23,7 @@ use crate::workload::{Holder, Maker, Ops, Workload};
 use agenda::Agenda;
 use anyhow::{Context, Result, bail};
 use crossbeam_channel::{Receiver, TryRecvError};
-use kestrel_types::{Op, Rules, client_wire::Updates};
+use kestrel_types::{Millis, Op, Rules, client_wire::Updates};
 use meter::Offer;
 use signing::Signed;
 use std::time::{Duration, Instant};
@@ -42,6 +42,7 @@ struct Shard<'a> {
     workload: &'a Workload,
     roster: &'a Roster,
     share: Share,
+    senders: Vec<u32>,
     desk: Desk<Offer>,
     bots: Vec<bots::Bot>,
     to_lead: &'a UnboundedSender<ToLead>,
@@ -74,16 +75,14 @@ impl<'a> Shard<'a> {
         self.open_holders(HOLDER_WAVE / threads, rules)?;
         self.connect()?;
         self.barrier()?;
-        let ranks = self.share.among(self.workload.scenario.makers);
-        let mut makers: Vec<_> = ranks.map(|rank| Maker::native(self.workload, rank)).collect();
+        let ranks = self.senders_below(self.workload.scenario.makers).iter();
+        let mut makers: Vec<_> = ranks.map(|&rank| Maker::native(self.workload, rank)).collect();
         self.preload(0, &mut makers, |ops| ops)?;
-        let signed =
-            Signed::start(scope, self.workload, self.set_up_bots()?, SIGNED_ITEMS_MAX / threads)?;
-        while !signed.is_ready() {
-            self.turn(IDLE_WAIT)?;
-        }
+        let (bots, items_max) = (self.set_up_bots()?, SIGNED_ITEMS_MAX / threads);
+        let ranks = Vec::from_iter(self.bots.iter().map(|bot| bot.rank));
+        self.to_lead.send(ToLead::Needs(signing::time_needed(self.workload, &ranks, items_max)))?;
         // Built before time zero is known, because it can take a while.
-        let mut schedule = Schedule::new(self.workload, self.roster, self.share, makers);
+        let mut schedule = Schedule::new(self.workload, self.roster, self.senders.clone(), makers);
         let mut cue = self.barrier()?;
         if let Cue::Pledge(programs) = cue {
             self.pledge(&programs)?;
@@ -91,7 +90,9 @@ impl<'a> Shard<'a> {
         }
         let Cue::Start { after, programs } = cue else { bail!("expected the start") };
         schedule.programs = programs;
-        self.run_timed(Agenda::new(schedule), signed, Instant::now() + after)?;
+        let (zero, time) = (Instant::now() + after, wall_clock().0 + after.as_millis() as u64);
+        let signed = Signed::start(scope, self.workload, bots, Millis(time), items_max)?;
+        self.run_timed(Agenda::new(schedule), signed, zero)?;
         match self.barrier()? {
             Cue::Quiet { since, accounts } => self.close(since, accounts)?,
             Cue::Done => return Ok(()),
@@ -103,6 +104,10 @@ impl<'a> Shard<'a> {
         to_lead.send(ToLead::Progress(Box::new(Progress { tally, summary, wrongs })))?;
         to_lead.send(ToLead::Reached)?;
         cues.recv().map(drop).context("the lead is gone")
+    }
+
+    fn senders_below(&self, end: u32) -> &[u32] {
+        &self.senders[..self.senders.partition_point(|&sender| sender < end)]
     }
 
     /// Connects holders a wave at a time, each for as long as its one order takes.
@@ -128,7 +133,7 @@ impl<'a> Shard<'a> {
     }
 
     fn connect(&mut self) -> Result<()> {
-        for sender in self.share.among(self.workload.senders()) {
+        for &sender in &self.senders {
             let identity = self.roster.identity(self.roster.sender(sender));
             self.desk.seat(identity, Updates::FromNow);
         }
@@ -189,7 +194,9 @@ impl<'a> Shard<'a> {
     fn await_cue(&mut self) -> Result<Cue> {
         loop {
             match self.cue()? {
-                None | Some(Cue::MidSettle(_)) => self.turn(Duration::from_millis(1))?,
+                None | Some(Cue::MidSettle(_) | Cue::Enough) => {
+                    self.turn(Duration::from_millis(1))?
+                }
                 Some(cue) => return Ok(cue),
             }
         }

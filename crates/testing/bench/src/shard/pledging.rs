@@ -10,8 +10,8 @@ use std::time::Instant;
 
 impl Shard<'_> {
     pub(super) fn pledge(&mut self, programs: &Programs) -> Result<()> {
-        let (workload, share) = (self.workload, self.share);
-        let own = |(sender, instance)| Some((share.place_of(sender)?, instance));
+        let (workload, share, senders) = (self.workload, self.share, self.senders.clone());
+        let own = |(sender, instance)| Some((senders.binary_search(&sender).ok()?, instance));
         let mut pledgers = workload.pledgers().into_iter().filter_map(own).peekable();
         let calls_max = 2 * share.among(PLEDGES_QUEUED_MAX).count().max(1);
         let (mut queued, mut failure, began) = (0, None, Instant::now());

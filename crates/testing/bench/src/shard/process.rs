@@ -117,6 +117,7 @@ impl Process<'_> {
             workload: self.workload,
             roster: &self.roster,
             share,
+            senders: share.senders(self.workload),
             desk: Desk::new(self.gateways.clone(), witness, window)?,
             bots: Vec::new(),
             to_lead,

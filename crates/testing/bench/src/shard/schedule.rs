@@ -1,7 +1,6 @@
 //! One load thread's requests, in the order in which they fall due.
 
 use super::meter::Offer;
-use crate::layout::Share;
 use crate::programs::Programs;
 use crate::roster::{Roster, flaky_swing};
 use crate::workload::{Calls, DrawnCall, Maker, Ops, Seconds, Swing, Turns, Workload};
@@ -32,16 +31,19 @@ pub struct Schedule<'a> {
 }
 
 impl<'a> Schedule<'a> {
+    /// `senders` are the thread's own, in order.
     pub fn new(
         workload: &'a Workload,
         roster: &'a Roster,
-        share: Share,
+        senders: Vec<u32>,
         makers: Vec<Maker>,
     ) -> Self {
+        let place_of = move |sender| senders.binary_search(&sender).ok();
+        let place_of_caller = place_of.clone();
         let calls = Calls::new(workload);
-        let calls = calls.filter_map(move |call| Some((share.place_of(call.sender)?, call)));
+        let calls = calls.filter_map(move |call| Some((place_of_caller(call.sender)?, call)));
         let withdrawals = workload.swings().filter(|swing| swing.withdraws);
-        let withdrawals = withdrawals.filter_map(move |s| Some((share.place_of(s.sender)?, s)));
+        let withdrawals = withdrawals.filter_map(move |s| Some((place_of(s.sender)?, s)));
         Self {
             workload,
             roster,
@@ -81,8 +83,7 @@ impl<'a> Schedule<'a> {
             return Some(Due { at, client, ops, offer: Offer::Unmeasured });
         }
         let (_, client, ops) = self.turns.pop(self.workload)?;
-        let bystander = self.turns.makers[client].is_bystander(self.workload);
-        let offer = Offer::Ops { due: at, count: ops.len() as u32, bystander };
+        let offer = Offer::Ops { due: at, count: ops.len() as u32 };
         Some(Due { at, client, ops, offer })
     }
 }

@@ -63,7 +63,7 @@ impl Shard<'_> {
         zero: Instant,
     ) -> Result<()> {
         let scenario = &self.workload.scenario;
-        let end = scenario.duration_s();
+        let mut end = scenario.duration_s();
         let mut faults = MakerFaults::default();
         for fault in scenario.faults.iter().filter(|f| f.target == Target::Makers && !f.mid_settle)
         {
@@ -82,6 +82,11 @@ impl Shard<'_> {
             let now = clock.as_secs_f64();
             match self.cue()? {
                 Some(Cue::MidSettle(index)) => faults.plan(scenario.faults[index], now, end),
+                Some(Cue::Enough) => {
+                    agenda.give_up();
+                    signed.give_up();
+                    end = now;
+                }
                 Some(other) => bail!("the lead said {other:?} during the run"),
                 None => {}
             }
@@ -144,12 +149,16 @@ impl Shard<'_> {
         let lateness = self.desk.take_lateness();
         self.tally =
             Tally { send_lateness: lateness.send, read_lateness: lateness.read, ..measured };
+        if self.share.is_of_bystanders() {
+            self.tally.count_as_bystanders();
+        }
     }
 
     fn fault_makers(&mut self, action: Action, touched: u32, faulted: u32) {
         let bots =
             self.bots.iter().filter(|bot| bot.rank < touched).map(|bot| (bot.socket, bot.rank));
-        for (client, rank) in self.share.among(touched).enumerate().chain(bots) {
+        let natives = self.senders_below(touched).to_vec();
+        for (client, rank) in natives.into_iter().enumerate().chain(bots) {
             match action {
                 Action::Pause => self.desk.set_reading(client, rank >= faulted),
                 _ => self.desk.set_connected(client, rank >= faulted),

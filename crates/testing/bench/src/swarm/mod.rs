@@ -379,7 +379,6 @@ impl<T> Swarm<T> {
                 self.redial(number, true);
                 Heard::Dropped(Goodbye::Stopping.to_string())
             }
-            Trouble::OlderVersion => return self.dial_again(number),
             Trouble::Lasting(why) => {
                 self.disconnect(number);
                 Heard::Broken(why)

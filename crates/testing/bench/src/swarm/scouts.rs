@@ -57,14 +57,6 @@ impl<T> Swarm<T> {
         });
         let Some(serves) = result.unwrap_or(Some(false)) else { return };
         let client = &mut self.clients[number];
-        let (home, token) =
-            (&self.gateways[client.itinerary.home()].native, Token(FIRST_TOKEN + number));
-        if scout.asks_again()
-            && let Ok(another) = Socket::open(home, self.poll.registry(), token)
-        {
-            *socket = another;
-            return;
-        }
         self.scouts.out.remove(&number);
         if serves && client.epoch == epoch && client.reads && !client.failed {
             client.is_homeward = true;

@@ -23,8 +23,6 @@ pub enum Trouble {
     Passing(String),
     /// Likewise, and at once.
     Stopping,
-    /// The same gateway is to be asked for an older version of the protocol.
-    OlderVersion,
     /// The session cannot go on.
     Lasting(String),
 }
@@ -105,9 +103,6 @@ impl<T> Talk<T> {
             match error {
                 SessionError::Bye(Goodbye::Stopping) => Trouble::Stopping,
                 SessionError::Bye(why) if why.is_transient() => Trouble::Passing(why.to_string()),
-                SessionError::Bye(Goodbye::Version(it)) if session.fall_back_to(it) => {
-                    Trouble::OlderVersion
-                }
                 error => Trouble::Lasting(error.to_string()),
             }
         })

@@ -4,7 +4,16 @@
 //! calls of its rank still come from the native account of that rank.
 
 use super::{Purpose, Workload, other_market, rng_for, weight};
+use crate::scenario::Phase;
 use kestrel_types::MarketId;
+use std::num::NonZeroU8;
+
+/// Nonces are milliseconds.
+const WALLET_ACTIONS_PER_S: f64 = 1_000.0;
+/// An account has 64 keys, of which one is its owner and one its token.
+const WALLETS_MAX: u8 = 62;
+/// A request becomes at most an order, a modification and a cancel.
+const REQUEST_ACTIONS_MAX: u32 = 3;
 
 impl Workload {
     /// Each bot has the middle one of an equal stretch of ranks, so that they send about their share.
@@ -42,6 +51,17 @@ impl Workload {
             .into_iter()
             .map(|it| other_market(phase.hot_market, it as u16));
         [MarketId(phase.hot_market)].into_iter().chain(others).collect()
+    }
+
+    /// The wallets that a rank's bot needs when it is busiest.
+    pub fn wallets_of(&self, rank: u32) -> NonZeroU8 {
+        let actions_per_s = |(number, phase): (usize, &Phase)| {
+            let actions = phase.batch.mean(|ops| ops.min(REQUEST_ACTIONS_MAX).into());
+            self.request_rate(number, rank) * phase.burst_factor() * actions
+        };
+        let most = self.scenario.phases.iter().enumerate().map(actions_per_s).fold(0.0, f64::max);
+        let count = ((most / WALLET_ACTIONS_PER_S).ceil() as u8).min(WALLETS_MAX);
+        NonZeroU8::new(count).unwrap_or(NonZeroU8::MIN)
     }
 
     /// About how many operations a rank sends in the whole run.

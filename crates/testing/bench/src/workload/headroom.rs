@@ -61,15 +61,18 @@ impl Account<'_> {
             self.revalue();
         }
         match *op {
-            Op::Place { order: Order { client_id, market, side, lots, tif, .. }, .. } => {
-                let lots = lots.0 as i64;
-                if tif == TimeInForce::GoodTillCancel {
-                    self.orders.insert(client_id, (market, side, lots));
-                    self.change(market, |stake| stake.rest(side, lots));
-                } else if tif == TimeInForce::ImmediateOrCancel {
+            Op::Place {
+                order: Order { client_id, market, side, price, lots, tif, .. }, ..
+            } => {
+                let (lots, reference) = (lots.0 as i64, self.workload.prices.at(market, at));
+                let crosses = if side == Side::Buy { price > reference } else { price < reference };
+                if tif == TimeInForce::ImmediateOrCancel {
                     self.taken += self.value(market, lots.into());
                     let bought = if side == Side::Buy { lots } else { -lots };
                     self.change(market, |stake| stake.lots += bought);
+                } else if !crosses {
+                    self.orders.insert(client_id, (market, side, lots));
+                    self.change(market, |stake| stake.rest(side, lots));
                 }
             }
             Op::Cancel(OrderRef::Id(id)) => {

@@ -19,7 +19,7 @@ pub struct Maker {
     /// From 0, busiest first.
     rank: u32,
     rng: Random,
-    /// Makes an order's side and size a function of its id, so that neither is stored.
+    /// Makes an order's side, size and time in force a function of its id, so that none is stored.
     salt: u64,
     to_preload: u64,
     pools: FxHashMap<MarketId, Pool>,
@@ -63,11 +63,6 @@ impl Maker {
     /// Takes that list.
     pub fn take_swept(&mut self) -> Vec<ClientOrderId> {
         self.swept.as_mut().map(std::mem::take).unwrap_or_default()
-    }
-
-    /// Whether some makers are faulted, and this one never is.
-    pub fn is_bystander(&self, workload: &Workload) -> bool {
-        workload.first_bystander.is_some_and(|first| self.rank >= first)
     }
 
     /// The next batch of this maker's share of the resting orders.
@@ -150,21 +145,27 @@ impl Maker {
         market: MarketId,
         number: u32,
     ) -> Order {
-        let order = self.order_at(
-            workload,
-            workload.client_id(market, number),
-            workload.prices.at(market, at),
-        );
+        let client_id = workload.client_id(market, number);
+        let order = self.order_at(workload, at, client_id, workload.prices.at(market, at));
         let phase = &workload.scenario.phases[workload.timeline.phase(at)];
         let depth = phase.depth_ticks.sample(&mut self.rng);
         Order { price: behind(order.price, order.side, self.rng.random_range(1..=depth)), ..order }
     }
 
-    /// Its passive order with this id, at a price.
-    pub fn order_at(&self, workload: &Workload, client_id: ClientOrderId, price: Ticks) -> Order {
+    /// Its passive order with this id, at a time and a price.
+    pub fn order_at(
+        &self,
+        workload: &Workload,
+        at: Seconds,
+        client_id: ClientOrderId,
+        price: Ticks,
+    ) -> Order {
         let bits = xxhash_rust::xxh3::xxh3_64_with_seed(&client_id.0.to_le_bytes(), self.salt);
         let (side, lots) = (side(bits & 1 == 1), Lots(1 + (bits >> 1) % 10));
-        let (market, tif) = (workload.market_of(client_id), TimeInForce::GoodTillCancel);
+        let share = workload.scenario.phases[workload.timeline.phase(at)].post_only_share;
+        let is_post_only = f64::from((bits >> 32) as u32) < share * 2_f64.powi(32);
+        let tif = if is_post_only { TimeInForce::PostOnly } else { TimeInForce::GoodTillCancel };
+        let market = workload.market_of(client_id);
         Order { client_id, market, side, price, lots, tif, reduce_only: false }
     }
 }

@@ -24,7 +24,7 @@ pub use prices::START_PRICE;
 pub use timeline::Seconds;
 pub use turns::Turns;
 
-use crate::scenario::{Scenario, Target};
+use crate::scenario::Scenario;
 use kestrel_types::{Atoms, MarketId, Ticks};
 use prices::Prices;
 use rand::{Rng, SeedableRng};
@@ -105,8 +105,6 @@ pub struct Workload {
     pub prices: Prices,
     timeline: Timeline,
     tables: Vec<Tables>,
-    /// If any maker is ever faulted, the first rank that is not.
-    first_bystander: Option<u32>,
     thin_funds: std::sync::OnceLock<Vec<Atoms>>,
 }
 
@@ -120,16 +118,7 @@ impl Workload {
                 / (0..scenario.makers).map(|rank| weight(rank, phase.maker_skew)).sum::<f64>(),
         });
         let (prices, timeline) = (Prices::new(&scenario), Timeline::new(&scenario));
-        let faults = scenario.faults.iter().filter(|fault| fault.target == Target::Makers);
-        let first_bystander = faults.map(|fault| fault.count).max();
-        Self {
-            tables: tables.collect(),
-            first_bystander,
-            prices,
-            timeline,
-            scenario,
-            thin_funds: <_>::default(),
-        }
+        Self { tables: tables.collect(), prices, timeline, scenario, thin_funds: <_>::default() }
     }
 
     /// The prices that the oracle sends at a time. In the second half of every 16 s, it leaves out

@@ -1,6 +1,6 @@
 use super::*;
 use crate::scenario::CallKind;
-use kestrel_types::{Op, OrderRef, Side, TimeInForce};
+use kestrel_types::{Op, OrderRef, Ppm, Side, TimeInForce};
 use std::collections::HashMap;
 
 fn workload(text: &str) -> Workload {
@@ -85,6 +85,26 @@ fn cancels_and_replaces_name_only_uncancelled_places() {
 }
 
 #[test]
+fn a_share_of_the_quotes_is_post_only_and_nothing_else_changes() {
+    let text = "makers = 1\nresting_orders = 500\nmaker_headroom = 2
+        [[phase]]\nops_per_s = 1000\ncalls_per_s = 0";
+    let (plain, mixed) = (workload(text), workload(&format!("{text}\npost_only_share = 0.3")));
+    let (mut flow_of_mixed, mut quotes, mut post_only) = (flow(&mixed, 0), 0.0, 0);
+    for (_, op) in &mut flow_of_mixed {
+        if let Op::Place { order, .. } = op
+            && order.tif != TimeInForce::ImmediateOrCancel
+        {
+            quotes += 1.0;
+            post_only += usize::from(order.tif == TimeInForce::PostOnly);
+            order.tif = TimeInForce::GoodTillCancel;
+        }
+    }
+    assert_near(post_only, 0.3 * quotes);
+    assert_eq!(flow_of_mixed, flow(&plain, 0));
+    assert_eq!(mixed.thin_funds(), plain.thin_funds());
+}
+
+#[test]
 fn markets_are_drawn_hot_first_then_by_skew() {
     let workload =
         workload("markets = 3\nwatchers = 1\n[[phase]]\nhot_market = 1\nhot_share = 0.4");
@@ -165,7 +185,8 @@ fn the_least_busy_markets_get_no_price_for_half_of_the_time() {
 fn markets_allow_just_over_the_highest_leverage_of_a_holder() {
     let terms =
         |leverage| workload(&format!("holder_leverage = [[2, 1], [{leverage}, 1]]")).terms();
-    assert_eq!(terms(19), kestrel_types::MarketTerms::default());
+    let usual = kestrel_types::MarketTerms { maintenance: Ppm(30_000), ..Default::default() };
+    assert_eq!((terms(19), usual.leverage_max, usual.backstop), (usual, 20, Ppm(20_000)));
     let high = terms(50);
     assert_eq!((high.leverage_max, high.maintenance.0, high.backstop.0), (52, 11_538, 7_692));
 }

@@ -88,6 +88,11 @@ impl Actions {
         let mut results = Vec::from_iter(update.per_op());
         let is_marked =
             matches!(results.pop(), Some([Event::Gone(_) | Event::Rejected { .. }, ..]));
+        // One that may log its socket on has another before that.
+        if results.len() == action.ops.len() + 1 {
+            results
+                .pop_if(|it| matches!(it, [Event::Gone(OrderRef::Id(_)) | Event::Rejected { .. }]));
+        }
         require!(
             all.verdict,
             AtMostOnce,

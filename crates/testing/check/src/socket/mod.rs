@@ -15,20 +15,20 @@ use kestrel_types::*;
 #[derive(Debug)]
 pub(crate) struct Socket {
     account: AccountId,
-    wallet: KeyId,
+    wallets: Wallets,
     actions: actions::Actions,
     feeds: feeds::Feeds,
 }
 
 impl Socket {
-    pub fn new(account: AccountId, wallet: KeyId) -> Self {
-        Self { account, wallet, actions: <_>::default(), feeds: <_>::default() }
+    pub fn new(account: AccountId, wallets: Wallets) -> Self {
+        Self { account, wallets, actions: <_>::default(), feeds: <_>::default() }
     }
 
     pub fn see(&mut self, at: Millis, seen: OnSocket, all: &mut Summary) {
         let account = self.account;
         match seen {
-            OnSocket::Wallet(_) => {}
+            OnSocket::Wallet(_) | OnSocket::Wallets(_) => {}
             OnSocket::Posted { nonce, ops } => {
                 self.feeds.posted(nonce);
                 self.actions.posted(nonce, ops, at);
@@ -49,14 +49,19 @@ impl Socket {
         }
     }
 
-    /// Takes the stream's next update, and says whether it answers an action.
-    pub fn update(&mut self, block: BlockHead, update: &Update, all: &mut Summary) -> bool {
+    /// Takes the stream's next update, alone and with its turns, and says whether it answers an action.
+    pub fn update(
+        &mut self,
+        block: BlockHead,
+        [update, whole]: [&Update; 2],
+        all: &mut Summary,
+    ) -> bool {
         update.events.iter().for_each(|event| self.feeds.happened(block.time, event));
-        let Some(answer) = update.head.answer.filter(|it| it.id.key == self.wallet) else {
+        let Some(number) = update.head.answer.and_then(|it| self.wallets.number(it.id)) else {
             return false;
         };
-        self.feeds.ran(answer.id.session.0, block.time);
-        self.actions.ran(answer.id.session.0, block, update, all);
+        self.feeds.ran(number, block.time);
+        self.actions.ran(number, block, whole, all);
         true
     }
 }

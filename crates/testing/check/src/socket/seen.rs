@@ -3,6 +3,7 @@
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::num::NonZeroU8;
 
 /// A mean price is counted in so many parts of a tick, and rounded down.
 pub const TICK_PARTS: u32 = 10_000;
@@ -35,6 +36,38 @@ pub enum OnSocket {
     Fills(Vec<FillRow>),
     /// Nothing trades any more, and the observer has waited for the stream and both feeds.
     End,
+    /// As `Wallet`, for several that take turns. Every `nonce` here is then an action's number.
+    Wallets(Wallets),
+}
+
+/// Consecutive keys of one account. Action number `n` is signed by the one at place `n % count`,
+/// with the nonce `n / count`. So with one wallet, an action's number is its nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wallets {
+    /// The key at place 0.
+    pub first: KeyId,
+    /// How many there are.
+    pub count: NonZeroU8,
+}
+
+impl Wallets {
+    /// A single one.
+    pub fn one(key: KeyId) -> Self {
+        Self { first: key, count: NonZeroU8::MIN }
+    }
+
+    /// The request that an action becomes.
+    pub fn request(self, number: u64) -> RequestId {
+        let count = u64::from(self.count.get());
+        let key = KeyId(self.first.0.saturating_add((number % count) as _));
+        RequestId { key, session: SessionId(number / count), seq: 1 }
+    }
+
+    /// The number of the action that a request was, if one of these signed it.
+    pub fn number(self, id: RequestId) -> Option<u64> {
+        let (count, place) = (self.count.get().into(), id.key.0.checked_sub(self.first.0)?.into());
+        id.session.0.checked_mul(count)?.checked_add(place).filter(|_| place < count)
+    }
 }
 
 /// What an answer says of one item.

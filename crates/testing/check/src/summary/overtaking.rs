@@ -1,5 +1,5 @@
 //! A request runs after a later one only under rules that hold whole requests, while a market holds takers.
-//! Likewise, a stream tells of a trade after a later one only while single orders are held.
+//! Likewise, a stream tells of a trade after a later one only while single orders are held, and only before rules 7.
 
 use crate::verdict::{Rule, Verdict};
 use kestrel_types::*;
@@ -50,7 +50,7 @@ impl Overtaking {
         for &(block, kept_turn) in &self.earlier_trades {
             let rules = self.rules_of(block);
             let is_allowed = if kept_turn { rules.keeps_turns() } else { rules.holds_orders() };
-            if !(is_allowed && self.may_hold_takers(block)) {
+            if !(is_allowed && !rules.tells_turns_apart() && self.may_hold_takers(block)) {
                 let detail =
                     format_args!("no held order of block {block} explains its fills' order");
                 verdict.flag(Rule::Durable, detail);

@@ -105,18 +105,17 @@ impl Exchange {
             }
             *open = stake.closable(bracket.side.opposite()).min(*open);
         }
+        for (bracket, _) in self.brackets_in(who, fill.market).into_iter().filter(|it| it.1 == 0) {
+            for exit in
+                Vec::from_iter(bracket.exits().filter_map(|id| self.live_in(who, fill.market, id)))
+            {
+                self.missed_orders.remove(&exit.id);
+            }
+        }
     }
 
     fn remove_from_bracket(&mut self, who: AccountId, market: MarketId, id: ClientOrderId) {
         self.live_in(who, market, id).inspect(|it| self.remove(*it, RemoveReason::Bracket));
-    }
-
-    /// Follows the end of a position that was opened on this side.
-    pub(super) fn remove_entries(&mut self, who: AccountId, market: MarketId, side: Side) {
-        for (bracket, _) in self.brackets_in(who, market).into_iter().filter(|it| it.0.side == side)
-        {
-            self.remove_from_bracket(who, market, bracket.entry);
-        }
     }
 
     pub(super) fn falls_asleep(&mut self, exit: Live) -> bool {

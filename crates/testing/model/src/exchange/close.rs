@@ -1,5 +1,6 @@
 //! The close of a block.
 
+use super::dooms::BLOCK_REMOVALS;
 use super::margin::signed;
 use super::matching::{Deal, Party};
 use super::*;
@@ -34,7 +35,7 @@ impl Exchange {
         self.waterfall();
         self.passed_in_samples = 0;
         self.market_ids().into_iter().for_each(|market| self.measure_premium(market));
-        self.fire_dead_man_switches();
+        self.pull_debtors_quotes();
         self.remove_doomed();
         self.remove_left_over();
         let items_left = self.wind_down();
@@ -65,11 +66,12 @@ impl Exchange {
         self.waterfall();
         self.release_settled(items_left);
         self.review_brackets();
+        self.search_for_missed_orders();
         self.resume_unfinished();
         self.fire_triggers();
         self.review_brackets();
         self.make_due(&self.markets_with_triggers());
-        (self.made_due_by, self.met_by, self.spared_for, self.spare_steps) = Default::default();
+        (self.made_due_by, self.met_by, self.spare_steps) = Default::default();
         self.return_what_is_withheld();
         self.tell_the_fund();
         self.end_close_of_marks();
@@ -84,6 +86,44 @@ impl Exchange {
         (self.steps, self.removals, self.exits, self.dust) = (0, 0, 0, 0);
         self.accounts.values_mut().for_each(|it| (it.ops_in_block, it.met_in_vain) = (0, 0));
         self.in_close = false;
+    }
+
+    fn pull_debtors_quotes(&mut self) {
+        for who in self.withdrawals.debts.with_sureties().into_keys() {
+            for market in self.market_ids() {
+                for side in [Side::Buy, Side::Sell] {
+                    let is_meant = |it: &Live| it.is_quote() && it.order.side == side;
+                    let quotes = self.orders_in(who, market).into_iter().filter(is_meant);
+                    let size: i128 =
+                        quotes.filter(|it| it.doomed().is_none()).map(|it| it.lots()).sum();
+                    if size > self.stake(who, market).closable(side) {
+                        self.doom_those(who, market, is_meant, RemoveReason::MarginShort);
+                    }
+                    for exit in self.exits_of(who, market, side) {
+                        if self.could_not_fill(exit) && self.removals < self.budget(BLOCK_REMOVALS)
+                        {
+                            self.removals += 1;
+                            self.remove(exit, RemoveReason::MarginShort);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether a debtor's exit rests at a price that would give away what it owes.
+    fn could_not_fill(&self, exit: Live) -> bool {
+        let (who, Order { market: id, side, price, .. }) = (exit.owner, exit.order);
+        let (market, lots) = (self.market(id), exit.lots().min(self.stake(who, id).closable(side)));
+        let fee =
+            self.fee(Party::with_order(exit, FillKind::Maker), Deal { market: id, price, lots });
+        let value = market.value(lots, market.mark);
+        let loss = signed(side, market.value(lots, price) - value);
+        let health = self.health(who, self.account(who).wallet.pool_of(id));
+        let rests = exit.extras.trigger.is_none() && exit.doomed().is_none();
+        rests
+            && self.is_trusted(id)
+            && loss + fee > health.relief_max(self.withdrawals.owed_by(who), value, fee)
     }
 
     fn step_back(&mut self, to: Millis) {
@@ -114,10 +154,11 @@ impl Exchange {
         self.program_time.unwrap_or(self.now.max(self.furthest_time))
     }
 
-    fn fire_dead_man_switches(&mut self) {
+    /// `time` is that of the coming close.
+    pub fn fire_dead_man_switches(&mut self, time: Millis) {
         let armed = self.account_ids().into_iter();
         let armed = armed.filter_map(|who| Some((self.account(who).dead_man?, who)));
-        let mut due: Vec<_> = armed.filter(|(at, _)| *at <= self.now).collect();
+        let mut due: Vec<_> = armed.filter(|(at, _)| *at <= self.now.max(time)).collect();
         due.sort();
         let (mut spent, mut turns, mut in_turn) =
             (0, BTreeMap::<AccountId, usize>::new(), Vec::new());
@@ -130,12 +171,13 @@ impl Exchange {
         in_turn.sort();
         for (turn, _, who) in in_turn {
             if spent >= self.budget(SWITCHES_WORK) {
-                return;
+                break;
             }
             spent += if turn > 0 { 1 + self.stake_count(who) / 32 } else { 0 };
             self.account_mut(who).dead_man = None;
             self.cancel_all(who, RemoveReason::DeadMan, |_| true);
         }
+        self.clear_leftovers();
     }
 
     pub(super) fn all_orders(&self) -> impl Iterator<Item = &Live> {

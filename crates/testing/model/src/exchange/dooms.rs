@@ -4,7 +4,7 @@ use super::matching::Deal;
 use super::*;
 use std::collections::VecDeque;
 
-const BLOCK_REMOVALS: u64 = 50_000;
+pub(super) const BLOCK_REMOVALS: u64 = 50_000;
 const CLOSE_LOOKS: usize = 50_000;
 const BURST_LOOKS: usize = 400_000;
 const TURN_LOOKS: usize = 250;

@@ -1,6 +1,5 @@
 //! Orders whose matching waits for their block's close, as `docs/traders/rules.md` gives them.
 
-use super::margin::signed;
 use super::orders::{Source, is_immediate};
 use super::*;
 
@@ -17,12 +16,19 @@ pub enum Holding {
 #[derive(Clone, Debug)]
 pub struct Hold {
     order: Live,
-    /// The place among the holds at which it matches.
-    turn: usize,
     /// The result that it got on arrival, which no other operation's equals.
-    pub first_result: Event,
-    /// What its answer has in place of that.
-    pub events: Vec<Event>,
+    first_result: Event,
+    /// What its turn is to tell first. That is known once its request has its answer.
+    mark: Option<Turn>,
+    expires: Option<Millis>,
+    /// Why it may not match.
+    bar: Option<Reject>,
+    /// An immediate order's result, and its removal if that comes before its turn.
+    untold: Vec<Event>,
+    /// The replaces that have made it smaller, each with the place of its result.
+    shrinks: Vec<(Answer, u32)>,
+    /// What its turn has made of it, if that has traded or removed it.
+    remainder: Option<Remainder>,
 }
 
 impl Live {
@@ -62,115 +68,171 @@ impl Exchange {
         let order = Live { holding: Holding::Waits(self.holds.len()), ..new };
         self.insert(order);
         self.borrow_for(order);
-        let turn = self.holds.len();
-        self.holds.push(Hold { order, turn, first_result: result.clone(), events: vec![result] });
+        let (first_result, untold) = (result, Vec::new());
+        self.holds.push(Hold {
+            order,
+            first_result,
+            mark: None,
+            expires: None,
+            bar: None,
+            untold,
+            shrinks: Vec::new(),
+            remainder: None,
+        });
     }
 
-    pub(super) fn shrink_held(&mut self, old: Live, lots: Lots) -> Result<(), Reject> {
-        let order @ Order { client_id, market, price, .. } = Order { lots, ..old.order };
-        self.check_replacement(old.owner, order)?;
-        self.withdraw(old);
-        let new = Live { id: self.next_order_id(), order, holding: Holding::No, ..old };
-        let result = Event::Replaced { client_id, market, order_id: new.id, price, lots };
-        self.tell(new.owner, result.clone());
-        self.tell_filled(new, None);
-        self.hold(new, result);
-        let Holding::Waits(at) = old.holding else { unreachable!("it is held") };
-        self.holds.last_mut().expect("it is held").turn = self.holds[at].turn;
-        Ok(())
-    }
-
-    /// An order's id, or the one under which it got its turn.
-    pub(super) fn arrival(&self, live: &Live) -> OrderId {
-        match live.holding {
-            Holding::Waits(at) => self.holds[self.holds[at].turn].order.id,
-            _ => live.id,
+    /// Has a request's answer say which of its orders are held.
+    pub fn note_answer(&mut self, request: &Request, answer: Answer, events: &mut Vec<Event>) {
+        let mut orders = 0;
+        for hold in self.holds.iter_mut().filter(|it| it.mark.is_none()) {
+            let place = events.iter().position(|it| *it == hold.first_result).expect("it was told");
+            if is_immediate(&hold.order.order) {
+                hold.untold.insert(0, std::mem::replace(&mut events[place], Event::Done));
+            }
+            let (place, order_id) = (place as u32, hold.order.id);
+            hold.mark = Some(Turn { answer, place, order_id, rejected: None, remainder: None });
+            hold.expires = request.expires;
+            orders += 1;
         }
+        for (place, event) in (0..).zip(&*events) {
+            let Event::Replaced { order_id, .. } = event else { continue };
+            let hold = self.holds.iter_mut().find(|it| it.order.id == *order_id);
+            let is_first = |it: &Turn| (it.answer, it.place) == (answer, place);
+            if let Some(hold) = hold.filter(|it| !it.mark.as_ref().is_some_and(is_first)) {
+                hold.shrinks.push((answer, place));
+                orders += 1;
+            }
+        }
+        events.extend((orders > 0).then_some(Event::Held { orders }));
     }
 
     /// Tells a party what has happened to its order, if it has one.
     pub(super) fn tell_about(&mut self, who: AccountId, order: Option<Live>, event: Event) {
-        let answer = match order.map(|it| (it.holding, it.is_nameless())) {
-            Some((Holding::HasItsTurn(at), _) | (Holding::Waits(at), true)) => Some(at),
-            _ => self.answered_in_full.filter(|at| self.holds[*at].order.owner == who),
-        };
-        match answer {
-            Some(at) => self.holds[at].events.push(event),
-            None => self.tell(who, event),
+        match order.map(|it| (it.holding, it.is_nameless())) {
+            Some((Holding::Waits(at), true)) => self.holds[at].untold.push(event),
+            _ => self.tell(who, event),
         }
     }
 
-    /// Removes the orders that are still held, and whose results are among these.
-    pub fn remove_held_among(&mut self, answer: &[Event]) {
+    fn mark(&mut self, at: usize) -> &mut Turn {
+        self.holds[at].mark.as_mut().expect("its request has its answer")
+    }
+
+    /// The account and the request of each hold.
+    pub fn senders_of_held(&mut self) -> Vec<(AccountId, Answer)> {
+        (0..self.holds.len()).map(|at| (self.holds[at].order.owner, self.mark(at).answer)).collect()
+    }
+
+    fn still_held(&self, at: usize) -> Option<Live> {
+        self.as_it_is(&self.holds[at].order).filter(|it| it.holding == Holding::Waits(at))
+    }
+
+    pub fn remove_held(&mut self, at: usize) {
+        if let Some(held) = self.still_held(at) {
+            self.remove(held, RemoveReason::Disconnected);
+            self.clear_leftovers();
+        }
+    }
+
+    /// Decides which orders may not match at a close with this time.
+    pub fn bar_turns(&mut self, time: Option<Millis>) {
         for at in 0..self.holds.len() {
-            let held =
-                self.as_it_is(&self.holds[at].order).filter(|it| it.holding == Holding::Waits(at));
-            if let Some(held) = held.filter(|_| answer.contains(&self.holds[at].first_result)) {
-                self.remove(held, RemoveReason::Disconnected);
-                self.clear_leftovers();
+            let Hold { order: Live { owner, order, extras, .. }, expires, .. } = self.holds[at];
+            let has_its_tag = |it: &Live| extras.tag.is_some() && it.extras.tag == extras.tag;
+            let has_its_name = |it: &Live| {
+                (it.order.client_id == order.client_id || has_its_tag(it)) && !it.is_nameless()
+            };
+            if expires.zip(time).is_some_and(|(end, time)| end < time) {
+                self.holds[at].bar = Some(Reject::Expired);
+            } else if is_immediate(&order) && self.account(owner).orders.values().any(has_its_name)
+            {
+                self.holds[at].bar = Some(Reject::DuplicateClientId);
             }
         }
     }
 
-    /// Gives each order that is still held its turn. `last_told` has the last event of each account's
-    /// last update.
-    pub fn take_turns(&mut self, last_told: &BTreeMap<AccountId, Option<Event>>) -> Vec<Hold> {
-        let mut in_turn = Vec::from_iter(0..self.holds.len());
-        in_turn.sort_by_key(|at| self.holds[*at].turn);
-        for at in in_turn {
-            self.before_turns.get_or_insert(OrderId(self.last_order));
-            let held = self.as_it_is(&self.holds[at].order);
-            if let Some(held) = held.filter(|it| it.holding == Holding::Waits(at)) {
-                let is_last = self.holds[at].turn == at
-                    && last_told[&held.owner].as_ref() == Some(&self.holds[at].first_result)
-                    && self.events.iter().all(|(who, _)| *who != held.owner);
-                self.answered_in_full = is_last.then_some(at);
-                self.take_turn(at, held);
-                self.clear_leftovers();
-            }
-        }
-        self.answered_in_full = None;
-        std::mem::take(&mut self.holds)
+    pub fn hold_count(&self) -> usize {
+        self.holds.len()
     }
 
-    /// Books all of a stake's fills of the open block again, in this order.
-    pub fn book_again(&mut self, who: AccountId, fills: Vec<&mut Fill>) {
-        let id = fills[0].market;
-        let (market, now) = (self.market(id).clone(), self.stake(who, id));
-        let (mut stake, bought) = (now, |it: &Fill| signed(it.side, it.lots.0.into()));
-        // A fill adds its value and what it realises to the cost, so this is the stake before them.
-        for fill in &fills {
-            stake.lots -= bought(fill);
-            stake.cost -= market.value(bought(fill), fill.price) + fill.realised.0;
+    /// Gives an order its turn. Returns its owner, with all that this has to be told.
+    pub fn give_turn(&mut self, at: usize) -> (AccountId, Vec<Event>) {
+        self.before_turns.get_or_insert(OrderId(self.last_order));
+        let Hold { order: Live { owner, order, .. }, bar, .. } = self.holds[at];
+        if let Some(held) = self.still_held(at) {
+            self.take_turn(at, held);
+            self.clear_leftovers();
+            self.holds[at].remainder = self.remainder_of(held);
+        } else if let Some(reason) = bar.filter(|_| is_immediate(&order)) {
+            self.decline(at, reason);
         }
-        for fill in fills {
-            fill.realised = Atoms(stake.trade(&market, bought(fill), fill.price));
-            fill.position = NetLots(stake.lots as i64);
+        let mut told = vec![Event::Turn((*self.mark(at)).into())];
+        told.append(&mut self.holds[at].untold);
+        told.extend(self.events.extract_if(.., |(who, _)| *who == owner).map(|(_, event)| event));
+        (owner, told)
+    }
+
+    /// Call it right after an order's turn.
+    fn remainder_of(&self, Live { owner, order, .. }: Live) -> Option<Remainder> {
+        let fills = self.events.iter().filter_map(|(who, event)| match event {
+            Event::Filled(fill) if *who == owner && fill.kind == FillKind::Taker => {
+                Some(fill.lots.0)
+            }
+            _ => None,
+        });
+        let mut orders = self.account(owner).orders.values();
+        let rest = orders.find(|it| it.order.client_id == order.client_id && !it.is_nameless());
+        let lots = rest.map_or(Lots::ZERO, |it| it.order.lots);
+        (lots != order.lots).then_some(Remainder { traded: Lots(fills.sum()), lots })
+    }
+
+    /// Gives what each replace that made a held order smaller is told, in the order of the requests.
+    pub fn end_turns(&mut self) -> Vec<(AccountId, Turn)> {
+        let mut told = Vec::new();
+        for Hold { order, mark, shrinks, remainder, .. } in std::mem::take(&mut self.holds) {
+            let order_id = mark.expect("its request has its answer").order_id;
+            for (answer, place) in shrinks {
+                told.push((
+                    order.owner,
+                    Turn { answer, place, order_id, rejected: None, remainder },
+                ));
+            }
         }
-        let wallet = &mut self.account_mut(who).wallet;
-        wallet.stake_mut(id).cost = stake.cost;
-        *wallet.collateral_mut(wallet.pool_of(id)) += stake.cost - now.cost;
+        told.sort_by_key(|(_, turn)| (turn.answer.ordinal, turn.place));
+        told
+    }
+
+    fn decline(&mut self, at: usize, reason: Reject) {
+        let Event::Placed { order, extras, .. } = self.holds[at].first_result.clone() else {
+            unreachable!("an immediate order is never replaced")
+        };
+        let rejected = Event::Rejected { client_id: Some(order.client_id), reason };
+        self.holds[at].untold = vec![rejected, Event::Declined { order, extras, reason }];
+        self.mark(at).rejected = Some(reason);
     }
 
     fn take_turn(&mut self, at: usize, held: Live) {
-        let live = Live { holding: Holding::HasItsTurn(at), ..held };
-        if let Some(reason) = live.doomed() {
+        let (live, bar) = (Live { holding: Holding::HasItsTurn(at), ..held }, self.holds[at].bar);
+        if let (None, Some(reason)) = (bar, live.doomed()) {
             return self.remove(live, reason);
         }
-        let Err(reason) = self.match_held(at, held, live) else {
+        let Err(reason) = bar.map_or_else(|| self.match_held(at, held, live), Err) else {
             let rest = self.as_it_is(&live);
             return rest.into_iter().for_each(|it| {
                 self.delete(it);
                 self.insert(Live { holding: Holding::No, ..it });
             });
         };
-        match self.holds[at].first_result.clone() {
-            Event::Placed { order, extras, .. } => {
-                self.withdraw(held);
-                let rejected = Event::Rejected { client_id: Some(order.client_id), reason };
-                self.holds[at].events = vec![rejected, Event::Declined { order, extras, reason }];
-            }
-            _ if reason == Reject::WouldIncrease => self.remove(live, RemoveReason::ReduceOnly),
+        if is_immediate(&held.order) {
+            self.withdraw(held);
+            return self.decline(at, reason);
+        }
+        if matches!(self.holds[at].first_result, Event::Placed { .. }) {
+            self.mark(at).rejected = Some(reason);
+            return self.remove(live, RemoveReason::Rejected(reason));
+        }
+        match reason {
+            Reject::WouldIncrease => self.remove(live, RemoveReason::ReduceOnly),
             _ => self.remove(live, RemoveReason::Unfilled),
         }
     }
@@ -184,12 +246,7 @@ impl Exchange {
         self.withdraw(held);
         if !is_immediate(&live.order) {
             live.id = self.next_order_id();
-            match &mut self.holds[at].events[0] {
-                Event::Placed { order_id, .. } | Event::Replaced { order_id, .. } => {
-                    *order_id = live.id
-                }
-                other => unreachable!("{other:?} holds no order"),
-            }
+            self.mark(at).order_id = live.id;
         }
         self.insert(live);
         self.match_and_rest(Source::Operation, None, live, saved)

@@ -100,6 +100,10 @@ impl Exchange {
                 let account = self.account_mut(who);
                 (account.status, account.ceilings, account.master) = value.versioned();
             }
+            b'j' => {
+                let account = self.account_mut(who);
+                (account.own_limits, account.family_limits) = value.versioned();
+            }
             b'd' => _ = self.discredited.insert(stake, value.next()),
             b'e' => _ = self.inherited.exit_dooms.insert(stake, value.next()),
             b'f' => {
@@ -118,9 +122,12 @@ impl Exchange {
             b'n' => _ = self.fund.late.insert(who, debt::Late::inherited(value.next())),
             b'o' => {
                 let debts = &mut self.withdrawals.debts;
-                let to_others = debts.totals().get(&who).copied().unwrap_or(0);
+                let to_others = debts.with_sureties().get(&who).copied().unwrap_or(0);
                 debts.owe_venue(who, value.next::<i128>() - to_others);
             }
+            b'q' => _ = self.fired_by.insert(who, value.versioned()),
+            b'r' => _ = self.resumed_by.insert(who, value.versioned()),
+            b'y' => self.market_mut(market).rate_left_over = value.next::<i64>().into(),
             b't' => self.account_mut(who).tier = value.versioned(),
             b'w' => _ = self.fund.withheld.insert(who, value.next()),
             b'p' => {
@@ -177,6 +184,9 @@ impl Exchange {
     /// Puts the newest rules in force after `earlier` ones, once every record is in.
     pub fn activate(&mut self, earlier: Rules) {
         self.inherited = Inherited::default();
+        if earlier < Rules(7) {
+            self.inherit_shares();
+        }
         if earlier < Rules(4) {
             self.adopt_default_limits();
             self.fund.old_debt = (-self.fund.untold).max(0);
@@ -205,7 +215,7 @@ impl Exchange {
                 && self.stake(*owner, exit.market).closable(exit.side) == 0
                 && !orders.iter().any(is_its_entry)
             {
-                self.leave_over(*live);
+                self.leave_over(*live, OrderId(self.last_order));
             }
         }
     }

@@ -12,20 +12,22 @@ impl Exchange {
         orders
     }
 
-    pub(super) fn leave_over(&mut self, mut exit: Live) {
-        exit.doom.left_over = Some(OrderId(self.last_order));
+    pub(super) fn leave_over(&mut self, mut exit: Live, through: OrderId) {
+        exit.doom.left_over = Some(through);
         self.account_mut(exit.owner).orders.insert(exit.name(), exit);
     }
 
+    /// When the first held order arrived that would open a position for this exit.
+    fn first_held_entry(&self, exit: &Live) -> Option<OrderId> {
+        let is_entry =
+            |it: &&Live| it.is_held() && !it.order.reduce_only && it.order.side != exit.order.side;
+        let orders = self.orders_in(exit.owner, exit.order.market);
+        orders.iter().filter(is_entry).map(|it| it.id).min()
+    }
+
     fn is_behind_a_held_entry(&self, exit: &Live) -> bool {
-        let is_its_entry = |it: &Live| {
-            it.is_held()
-                && !it.order.reduce_only
-                && it.order.side != exit.order.side
-                && self.arrival(it) < self.arrival(exit)
-        };
         (exit.is_held() || exit.extras.trigger.is_some())
-            && self.orders_in(exit.owner, exit.order.market).iter().any(is_its_entry)
+            && self.first_held_entry(exit).is_some_and(|it| it < exit.id)
     }
 
     fn is_spared(&self, exit: &Live) -> bool {
@@ -33,29 +35,20 @@ impl Exchange {
             || exit.extras.trigger.is_some() && self.has_live_entry(*exit)
     }
 
-    fn may_remove_more(&self, who: AccountId, market: MarketId, side: Side) -> bool {
-        !self.in_action
-            && self.exits_of(who, market, side).iter().any(|it| self.is_spared(it))
-            && !self.is_sated(who, &self.spared_for)
-            && self.spared_for.values().sum::<u64>() < self.budget(50_000)
-    }
-
     pub(super) fn clear_exits(&mut self) {
         for (who, market, side) in std::mem::take(&mut self.ended) {
             let exits_max = if self.in_action { ACTION_EXITS_MAX } else { self.budget(EXITS_MAX) };
-            while let Some(live) =
-                self.exits_of(who, market, side).into_iter().find(|it| !self.is_spared(it))
-            {
-                if self.exits < exits_max {
-                    self.exits += 1;
-                } else if self.may_remove_more(who, market, side) {
-                    *self.spared_for.entry(self.whose_work(who)).or_default() += 1;
-                } else {
-                    self.remove_entries(who, market, side.opposite());
-                    self.exits_of(who, market, side).into_iter().for_each(|it| self.leave_over(it));
-                    break;
+            for live in self.exits_of(who, market, side) {
+                if self.is_spared(&live) {
+                    continue;
                 }
-                self.remove(live, RemoveReason::ReduceOnly);
+                let through = self.first_held_entry(&live).unwrap_or(OrderId(self.last_order));
+                if self.exits >= exits_max && live.id <= through {
+                    self.leave_over(live, through);
+                } else {
+                    self.exits += 1;
+                    self.remove(live, RemoveReason::ReduceOnly);
+                }
             }
             self.vacated.push((who, market));
         }

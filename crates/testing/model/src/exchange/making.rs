@@ -24,7 +24,6 @@ pub struct Leased {
     markets: Vec<MarketId>,
     pub ends: Option<Millis>,
     seq: u64,
-    is_wallets: bool,
 }
 
 impl Guard {
@@ -195,7 +194,6 @@ impl Exchange {
         who: AccountId,
         id: RequestId,
         lease: Option<&Lease>,
-        is_wallets: bool,
     ) -> Result<(), Reject> {
         let session = (who, id.key, id.session);
         if let Some(Lease { within, markets }) = lease {
@@ -209,20 +207,9 @@ impl Exchange {
             if self.leases.get(&session).is_none_or(has_ended) {
                 self.admit_ops(who, 1 + self.stake_count(who) / 8)?;
             }
-            if !self.leases.contains_key(&session) {
-                let others = || self.leases.iter().filter(|it| it.0.0 == who);
-                if others().count() == LEASES_MAX {
-                    let run_out = others().filter(|it| it.1.ends.is_none()).map(|it| *it.0);
-                    let oldest = run_out.min_by_key(|it| it.2).ok_or(Reject::TableFull)?;
-                    self.leases.remove(&oldest);
-                }
-            }
-            let leased = Leased {
-                markets: markets.clone(),
-                ends: Some(self.now + *within),
-                seq: id.seq,
-                is_wallets,
-            };
+            self.make_room_for_lease(session)?;
+            let ends = Some(self.now + *within);
+            let leased = Leased { markets: markets.clone(), ends, seq: id.seq };
             self.leases.insert(session, leased);
         } else {
             self.leases.remove(&session);
@@ -231,21 +218,48 @@ impl Exchange {
         Ok(())
     }
 
+    fn make_room_for_lease(
+        &mut self,
+        session: (AccountId, KeyId, SessionId),
+    ) -> Result<(), Reject> {
+        let others = || self.leases.iter().filter(|it| it.0.0 == session.0);
+        if !self.leases.contains_key(&session) && others().count() == LEASES_MAX {
+            let run_out = others().filter(|it| it.1.ends.is_none()).map(|it| *it.0);
+            let oldest = run_out.min_by_key(|it| it.2).ok_or(Reject::TableFull)?;
+            self.leases.remove(&oldest);
+        }
+        Ok(())
+    }
+
+    /// A wallet's lease that is in force ends the one that it names for good, even if that has yet to come.
+    pub fn replace_lease(&mut self, who: AccountId, by: RequestId, named: SessionId) {
+        self.tell(who, Event::Done);
+        let own = self.leases.get(&(who, by.key, by.session));
+        let Some(heirs) = own.filter(|it| it.ends > Some(Millis(0))).map(|it| it.markets.clone())
+        else {
+            return;
+        };
+        let old = (who, by.key, named);
+        if self.make_room_for_lease(old).is_ok() {
+            let unseen = Leased { markets: Vec::new(), ends: None, seq: 0 };
+            self.leases.entry(old).or_insert(unseen).seq = u64::MAX;
+            self.cut_off(old, Some(heirs));
+        }
+    }
+
     pub fn inherit_lease(
         &mut self,
         ((who, key), session): ((AccountId, KeyId), SessionId),
         (ends, seq, markets): (Option<Millis>, u64, Vec<MarketId>),
-        keys: &crate::keys::Keys,
     ) {
-        let is_wallets = keys.is_address(who, key);
-        self.leases.insert((who, key, session), Leased { markets, ends, seq, is_wallets });
+        self.leases.insert((who, key, session), Leased { markets, ends, seq });
     }
 
     pub fn disconnect(&mut self, who: AccountId, by: RequestId, named: SessionId, seq: u64) {
         self.tell(who, Event::Done);
         let session = (who, by.key, named);
         if seq > 0 && self.leases.get(&session).is_some_and(|lease| lease.seq <= seq) {
-            self.cut_off(session);
+            self.cut_off(session, None);
             let overtaken = if named == by.session { seq.min(by.seq.max(1) - 1) } else { seq };
             self.leases.get_mut(&session).expect("it has one").seq = overtaken;
         }
@@ -282,8 +296,8 @@ impl Exchange {
         Ok(())
     }
 
-    /// A lease that has run out is due again if its session sends what could become a quote.
-    pub fn begin_request(&mut self, request: &Request) -> Result<(), Reject> {
+    /// Says whether the session's lease has ended.
+    pub fn begin_request(&self, request: &Request) -> Result<bool, Reject> {
         if let [.., Op::Disconnect { session, seq: 0 }, Op::Cancel(_)] = request.ops[..] {
             self.check_under_lease(request, session)?;
         }
@@ -291,12 +305,26 @@ impl Exchange {
         let quotes = |op: &Op| {
             matches!(op, Op::Quote(_)) || matches!(op, Op::Place { order, .. } if rests(order))
         };
-        let lease = self.leases.get_mut(&(request.account, request.id.key, request.id.session));
+        let lease = self.leases.get(&(request.account, request.id.key, request.id.session));
         if let Some(lease) = lease.filter(|_| request.ops.iter().any(quotes)) {
             need(lease.ends.is_some() || request.id.seq > lease.seq, Reject::Expired)?;
-            lease.ends.get_or_insert(Millis(0));
         }
-        Ok(())
+        Ok(lease.is_some_and(|it| it.ends.is_none()))
+    }
+
+    /// A lease that has ended is due again if its session has just placed a quote in its markets.
+    pub fn pull_late_quotes(&mut self, who: AccountId, id: RequestId) {
+        let Some(lease) = self.leases.get_mut(&(who, id.key, id.session)) else { return };
+        for (_, event) in self.events.iter().filter(|it| it.0 == who) {
+            if let Event::Placed { order, extras, .. } = event
+                && extras.as_ref().is_none_or(|it| it.trigger.is_none())
+                && !order.reduce_only
+                && !orders::is_immediate(order)
+                && (lease.markets.is_empty() || lease.markets.contains(&order.market))
+            {
+                lease.ends.get_or_insert(Millis(0));
+            }
+        }
     }
 
     /// Ends the leases that have run out by this close.
@@ -305,7 +333,7 @@ impl Exchange {
             self.leases.iter().filter_map(|(session, it)| Some((it.ends?, *session))).collect();
         due.sort();
         for (_, session) in due.into_iter().filter(|(ends, _)| *ends <= time) {
-            self.cut_off(session);
+            self.cut_off(session, None);
         }
     }
 
@@ -321,31 +349,15 @@ impl Exchange {
         }
     }
 
-    /// The lists of markets of the same wallet's later leases.
-    fn successors(
-        &self,
-        session @ (who, key, nonce): (AccountId, KeyId, SessionId),
-    ) -> Vec<Vec<MarketId>> {
-        let own = &self.leases[&session];
-        let is_newer = |it: &SessionId| own.is_wallets && *it > nonce && it.0 > own.seq >> 20;
-        let later = self.leased(who, key).into_iter().filter(is_newer);
-        later.map(|it| self.leases[&(who, key, it)].markets.clone()).collect()
-    }
-
-    /// What the end of a lease pulls, if anything. An empty list is all markets.
-    fn markets_to_pull(&self, session: (AccountId, KeyId, SessionId)) -> Option<Vec<MarketId>> {
-        let (own, successors) = (self.leases[&session].markets.clone(), self.successors(session));
-        if successors.is_empty() {
-            return Some(own);
+    /// Ends a lease, and pulls its quotes but for those in the markets of the lease that replaces it.
+    fn cut_off(&mut self, session: (AccountId, KeyId, SessionId), heirs: Option<Vec<MarketId>>) {
+        let lease = self.leases.get_mut(&session).expect("it has one");
+        let (was_running, mut markets) = (lease.ends.take().is_some(), lease.markets.clone());
+        if let Some(heirs) = &heirs {
+            markets = if markets.is_empty() { self.market_ids() } else { markets };
+            markets.retain(|id| !heirs.is_empty() && !heirs.contains(id));
         }
-        let mut left = if own.is_empty() { self.market_ids() } else { own };
-        left.retain(|id| !successors.iter().any(|it| it.is_empty() || it.contains(id)));
-        (!left.is_empty()).then_some(left)
-    }
-
-    fn cut_off(&mut self, session: (AccountId, KeyId, SessionId)) {
-        let ends = self.leases.get_mut(&session).expect("it has one").ends.take();
-        if let Some(markets) = ends.and(self.markets_to_pull(session)) {
+        if was_running && (heirs.is_none() || !markets.is_empty()) {
             self.pull_quotes(session.0, &markets, RemoveReason::Disconnected);
             self.clear_leftovers();
         }
@@ -376,7 +388,8 @@ fn changes(ladder: &Ladder, mut quotes: Vec<Live>) -> (u16, Vec<Op>, Vec<Op>) {
     }
     let is_taken =
         |id: &ClientOrderId| levels.iter().any(|it| it.2.is_some_and(|it| it.client_id == *id));
-    let mut ids = (ladder.first_id.0..).map(ClientOrderId).filter(|id| !is_taken(id));
+    let ids = std::iter::successors(Some(ladder.first_id), crate::numbering::next_in_ladder);
+    let mut ids = ids.filter(|id| !is_taken(id));
     let mut changes: Vec<Op> = quotes.iter().map(|it| Op::cancel(it.order.client_id)).collect();
     let (mut kept, mut growing) = (0, Vec::new());
     for &(side, &Level { price, lots }, taken) in &levels {

@@ -68,7 +68,7 @@ impl Taker {
 }
 
 impl Party {
-    fn with_order(live: Live, kind: FillKind) -> Self {
+    pub(super) fn with_order(live: Live, kind: FillKind) -> Self {
         Self { who: live.owner, side: live.order.side, kind, order: Some(live) }
     }
 
@@ -358,7 +358,9 @@ impl Exchange {
                 .filter(|it| *it != party.who && self.are_kin(*it, party.who));
             let theirs: i128 =
                 kin.map(|it| self.stake(it, deal.market).closable(party.side.opposite())).sum();
-            let has_room = market.1.allows_position(wallet.stake(deal.market).lots.abs() + theirs)
+            let size = wallet.stake(deal.market).lots.abs();
+            let has_room = market.1.allows_position(size + theirs)
+                && self.firm_allows_position((party.who, deal.market), size, theirs)
                 && (party.kind == FillKind::Maker
                     || self.open_interest(deal.market) + deal.lots <= OPEN_INTEREST_MAX);
             let most =

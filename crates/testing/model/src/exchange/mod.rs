@@ -8,6 +8,7 @@ mod brackets;
 mod close;
 mod debt;
 mod dooms;
+mod firms;
 mod holding;
 mod inherit;
 mod isolated;
@@ -20,8 +21,10 @@ mod margin;
 mod matching;
 mod orders;
 mod profiles;
+mod reckoning;
 mod tiers;
 mod triggers;
+mod trimming;
 mod trust;
 mod unwind;
 mod views;
@@ -73,8 +76,6 @@ pub struct Exchange {
     to_look_at_again: std::collections::BTreeSet<(AccountId, MarketId)>,
     /// The orders that the open block has held, as they arrived.
     holds: Vec<holding::Hold>,
-    /// The one whose turn it is, if its answer takes all of its account's events.
-    answered_in_full: Option<usize>,
     /// The last order id before its first turn.
     before_turns: Option<OrderId>,
     /// Until when, by programs' time, the orders of these stakes are no depth.
@@ -90,6 +91,10 @@ pub struct Exchange {
     dust: u64,
     /// The orders that it has made due.
     made_due: usize,
+    /// The orders that a mark reached, and that its block had no work left for.
+    missed_orders: std::collections::BTreeSet<OrderId>,
+    /// The markets that search for those.
+    searches: BTreeMap<MarketId, triggers::Search>,
     in_close: bool,
     /// Whether a fill-or-kill order is matching.
     is_on_trial: bool,
@@ -105,7 +110,6 @@ pub struct Exchange {
     fired_by: BTreeMap<AccountId, u64>,
     resumed_by: BTreeMap<AccountId, u64>,
     made_due_by: BTreeMap<AccountId, u64>,
-    spared_for: BTreeMap<AccountId, u64>,
     met_by: BTreeMap<AccountId, u64>,
     /// What long orders have met since the block was full.
     spare_steps: u64,
@@ -145,6 +149,9 @@ struct Account {
     tier: FeeTier,
     status: AccountStatus,
     ceilings: SomeAccountLimits,
+    /// What its firm has set for it, and for its whole family if it is a master.
+    own_limits: FirmLimits,
+    family_limits: FirmLimits,
     master: Option<AccountId>,
     guards: BTreeMap<Option<MarketId>, making::Guard>,
     ops_in_block: usize,
@@ -401,10 +408,12 @@ impl Exchange {
             }
             Op::SetLeverage { market, leverage, mode } => {
                 self.check_status(who, AccountStatus::Frozen)?;
+                self.check_unblocked(who)?;
                 self.set_leverage(who, *market, *leverage, *mode)?;
             }
             Op::AdjustIsolated { market, amount } => {
                 self.check_status(who, AccountStatus::Frozen)?;
+                self.check_unblocked(who)?;
                 self.adjust_isolated(who, *market, amount.0)?
             }
             Op::Quote(ladder) => return self.quote(who, ladder),
@@ -433,6 +442,9 @@ impl Exchange {
             if amount < 0 {
                 self.check_status(who, AccountStatus::NoWithdrawals)?;
                 self.check_withdrawable(who, Pool::Cross, self.withdrawals.owed_by(who) - amount)?;
+                if let TransferReason::Program(_) = reason {
+                    self.note_away(who, -amount);
+                }
             }
             self.transfer(who, Pool::Cross, amount, reason);
         }

@@ -33,8 +33,12 @@ impl Live {
     }
 
     /// Whether a replace to this price and size leaves it where it is.
+    fn only_shrinks(&self, price: Ticks, lots: Lots) -> bool {
+        price == self.order.price && lots <= self.order.lots
+    }
+
     fn keeps_place(&self, price: Ticks, lots: Lots) -> bool {
-        price == self.order.price && lots <= self.order.lots && !self.is_held()
+        self.only_shrinks(price, lots) && !self.is_held()
     }
 
     fn queue_place(&self) -> (i64, OrderId) {
@@ -117,19 +121,17 @@ impl Exchange {
         price: Ticks,
         lots: Lots,
     ) -> Result<(), Reject> {
-        let only_shrinks = |it: &Live| it.order.price == price && lots <= it.order.lots;
-        match self.find(who, name).filter(|it| it.is_held() && only_shrinks(it)) {
-            Some(old) => self.shrink_held(old, lots),
-            None => self.restate(who, name, price, lots),
-        }
+        let filled = self.find(who, name).map_or(0, |old| old.filled.0);
+        let lots = lots.total().map_or(lots, |total| Lots(total.0.saturating_sub(filled)));
+        self.restate(who, name, (price, lots), Live::only_shrinks)
     }
 
     fn restate(
         &mut self,
         who: AccountId,
         name: &OrderRef,
-        price: Ticks,
-        lots: Lots,
+        (price, lots): (Ticks, Lots),
+        keeps_id: fn(&Live, Ticks, Lots) -> bool,
     ) -> Result<(), Reject> {
         let Some(old) = self.find(who, name) else {
             self.tell(who, Event::Gone(name.clone()));
@@ -138,7 +140,7 @@ impl Exchange {
         let Order { client_id, market, .. } = old.order;
         self.check_replacement(who, Order { price, lots, ..old.order })?;
         let result = |order_id| Event::Replaced { client_id, market, order_id, price, lots };
-        if old.keeps_place(price, lots) {
+        if keeps_id(&old, price, lots) {
             self.resize(old, lots);
             self.vacated.extend((lots < old.order.lots).then_some((who, market)));
             self.tell(who, result(old.id));
@@ -157,7 +159,7 @@ impl Exchange {
                 self.check_rests(*new, old.keeps_place(new.price, new.lots))?;
             }
         }
-        self.restate(who, name, new.price, new.lots)
+        self.restate(who, name, (new.price, new.lots), Live::keeps_place)
     }
 
     pub(super) fn check_replacement(&self, who: AccountId, order: Order) -> Result<(), Reject> {
@@ -423,6 +425,11 @@ impl Exchange {
         let before = wallet.stake(market);
         wallet.stake_mut(market).open[side as usize] +=
             new.counted_lots() - old.map_or(0, |old| old.counted_lots());
+        let open = wallet.stake(market).open[side as usize];
+        if open > before.open[side as usize] {
+            let lots = margin::signed(side, before.lots) + open;
+            need(self.firm_allows_position((new.owner, market), lots, 0), Reject::PositionLimit)?;
+        }
         let exposure = wallet.stake(market).exposure();
         need(new.counted_lots() == 0 || exposure <= 1 << 42, Reject::PositionLimit)?;
         let free = wallet.health(wallet.pool_of(market), &self.markets).free();

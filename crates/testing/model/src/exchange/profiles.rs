@@ -54,7 +54,8 @@ impl Exchange {
         self.check_status(
             who,
             if order.reduce_only { AccountStatus::Frozen } else { AccountStatus::ReduceOnly },
-        )
+        )?;
+        self.check_firm_allows(who, order)
     }
 
     /// The lower of its own and its master's.

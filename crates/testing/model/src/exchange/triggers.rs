@@ -7,6 +7,26 @@ use std::collections::VecDeque;
 const TRIGGER_WORK: u64 = 5_000;
 const BLOCK_DUE_MAX: usize = 20_000;
 const SPARE_DUE_MAX: usize = 200_000;
+const SEARCH_WORK: u64 = 200_000;
+
+/// An order's place in a search: its account, and then its place in firing order.
+type Place = (AccountId, Option<(bool, bool, bool, i64, OrderId)>);
+
+/// A market's search for missed orders.
+#[derive(Clone, Debug, Default)]
+pub struct Search {
+    /// Where it goes on, once it has begun.
+    next: Option<Place>,
+    /// Whether another must follow, as a mark has missed orders since it began.
+    begins_again: bool,
+}
+
+fn place_of(live: &Live) -> Place {
+    let rank = |(up, level): (bool, i64)| {
+        (live.is_asleep, !live.is_due, !up, if up { level } else { -level }, live.id)
+    };
+    (live.owner, firing(live).map(rank))
+}
 
 /// In one market, how many turns each account has had, and its orders with their places in firing order.
 type Line = BTreeMap<AccountId, (u32, VecDeque<(usize, Live)>)>;
@@ -30,11 +50,7 @@ impl Exchange {
         let orders = self.all_orders().filter(|live| live.order.market == market);
         let mut waiting: Vec<Live> =
             orders.filter(|live| firing(live).is_some()).copied().collect();
-        waiting.sort_by_key(|live| {
-            firing(live).map(|(up, level)| {
-                (live.is_asleep, !live.is_due, !up, if up { level } else { -level }, live.id)
-            })
-        });
+        waiting.sort_by_key(|live| place_of(live).1);
         waiting
     }
 
@@ -132,6 +148,47 @@ impl Exchange {
                 }
             }
         }
+        markets.iter().for_each(|&market| self.note_missed_orders(market));
+    }
+
+    fn note_missed_orders(&mut self, market: MarketId) {
+        let mut left = self.waiting(market);
+        left.retain(|it| !it.is_due && self.is_reached(&Live { is_asleep: false, ..*it }));
+        if left.iter().any(|it| !it.is_asleep) {
+            left.retain(|it| self.open_for(*it) != Some(0));
+            self.missed_orders.extend(left.iter().map(|it| it.id));
+            let search = self.searches.entry(market).or_default();
+            search.begins_again = search.next.is_some();
+        }
+    }
+
+    pub(super) fn search_for_missed_orders(&mut self) {
+        let share = self.budget(SEARCH_WORK).div_ceil(self.searches.len().max(1) as u64);
+        for (market, Search { next, begins_again }) in std::mem::take(&mut self.searches) {
+            let mut orders = self.waiting(market);
+            orders.retain(|it| !is_unfinished(it) && Some(place_of(it)) >= next);
+            orders.sort_by_key(place_of);
+            let (mut orders, mut spent) = (orders.into_iter(), 0);
+            while spent < share
+                && let Some(live) = orders.next()
+            {
+                spent += 1;
+                if self.missed_orders.remove(&live.id) && !live.is_due && !live.is_asleep {
+                    spent += 9;
+                    self.account_mut(live.owner)
+                        .orders
+                        .insert(live.name(), Live { is_due: true, ..live });
+                }
+            }
+            match orders.next() {
+                Some(live) => {
+                    _ = self
+                        .searches
+                        .insert(market, Search { next: Some(place_of(&live)), begins_again })
+                }
+                None => self.searches.extend(begins_again.then(|| (market, Search::default()))),
+            }
+        }
     }
 
     fn is_reached(&self, live: &Live) -> bool {
@@ -198,8 +255,10 @@ impl Exchange {
     /// Gives the reason for which it must go instead.
     fn enter_triggered(&mut self, live: Live) -> Option<RemoveReason> {
         let Order { client_id, market, .. } = live.order;
-        if self.check_may_place(live.owner, live.order).is_err() {
-            return Some(RemoveReason::Operator);
+        match self.check_may_place(live.owner, live.order) {
+            Ok(()) => {}
+            Err(Reject::AccountRestricted) => return Some(RemoveReason::Operator),
+            Err(_) => return Some(RemoveReason::Firm),
         }
         let fired = Live { extras: OrderExtras { trigger: None, ..live.extras }, ..live };
         let result = |order_id| Event::Triggered { client_id, market, order_id };

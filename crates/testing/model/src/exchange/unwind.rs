@@ -230,7 +230,8 @@ impl Exchange {
                 Party { who: job.heir, side: side.opposite(), kind: FillKind::Maker, order: None };
             let taker = Party { who: job.who, side, kind: FillKind::Taker, order: None };
             let deal = Deal { market, price: mark, lots };
-            let may_hold = self.status(job.heir) < AccountStatus::ReduceOnly;
+            let may_hold = self.status(job.heir) < AccountStatus::ReduceOnly
+                && self.check_may_open(job.heir, market).is_ok();
             if may_hold && self.can_afford(maker, deal) && self.can_afford(taker, deal) {
                 self.trade(maker, taker, deal);
                 self.clear_leftovers();

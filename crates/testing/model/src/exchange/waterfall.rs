@@ -3,7 +3,6 @@
 use super::margin::{CUSHION_MAX, signed};
 use super::matching::{Deal, Party};
 use super::*;
-use std::collections::VecDeque;
 
 const STEP_WORK: u64 = 50_000;
 const ACCOUNT_STEPS: u64 = 10_000;
@@ -22,6 +21,11 @@ pub struct Fund {
     /// What withdrawals have left behind, by account. It is owed to them.
     pub withheld: BTreeMap<AccountId, i128>,
     pub late: BTreeMap<AccountId, debt::Late>,
+    /// What each customer has withdrawn during the debt, and the late money and credit that this used up.
+    pub withdrawn: BTreeMap<AccountId, (i128, debt::Late)>,
+    /// What it has paid to accounts and programs while it had late money.
+    pub away: BTreeMap<AccountId, i128>,
+    pub reckoning: Option<reckoning::Reckoning>,
     /// Whether the last run left bankrupt pools, deleveraging or failing pools for want of work.
     pub is_behind: bool,
     /// Whether the waterfall runs after the open request, or else the next.
@@ -32,6 +36,7 @@ pub struct Fund {
 /// What each step has used of the block's work, and the dust that all have met.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spent {
+    pub(super) trimming: u64,
     bankrupt: u64,
     deleveraging: u64,
     failing: u64,
@@ -53,12 +58,20 @@ impl Exchange {
         self.make_due(&new);
         self.markets.iter_mut().for_each(Market::note_a_passed_mark);
         let first_trade = self.trades.len();
+        let is_new = |id: &MarketId| {
+            let Market { mark, last_fresh, status, .. } = self.market(*id);
+            mark != last_fresh && matches!(status, MarketStatus::Open | MarketStatus::CancelOnly)
+        };
+        let has_moved = self.trusted_markets().iter().any(is_new);
         for id in self.trusted_markets() {
             self.market_mut(id).last_fresh = self.market(id).mark;
             self.market_mut(id).held = 0;
         }
         self.fund.held = self.fund.held.min(self.markets.iter().map(|it| it.held).sum());
         (self.fund.is_due, self.fund.is_behind) = (false, false);
+        if has_moved {
+            self.trim_short_pools();
+        }
         self.take_bankrupt_pools();
         while self.deleverage() {
             self.take_bankrupt_pools();
@@ -83,43 +96,46 @@ impl Exchange {
         self.market_ids().into_iter().filter(|id| self.is_trusted(*id)).collect()
     }
 
-    /// Cancels the orders of each pool that `is_next`, and then has `close` deal with it. Gives
-    /// the work that is spent afterwards.
+    /// In each wave, cancels the orders of each pool that `is_next` and has it `meet_the_book`, and then has the fund
+    /// `take_over` each. Gives the work that is spent afterwards.
     fn visit_pools(
         &mut self,
         mut spent: u64,
         is_next: fn(&Self, AccountId, Pool) -> bool,
-        close: fn(&mut Self, AccountId, Pool),
+        [meet_the_book, take_over]: [fn(&mut Self, AccountId, Pool); 2],
     ) -> u64 {
-        let accounts = self.account_ids().into_iter().map(|who| (who, false));
-        let mut turns: VecDeque<_> =
-            accounts.filter(|it| Some(it.0) != self.fund.account).collect();
-        while let Some((who, has_waited)) = turns.pop_front() {
-            if !self.pools(who).into_iter().any(|pool| is_next(self, who, pool)) {
-                continue;
-            }
-            if self.stake_count(who) >= FEW_STAKES && !has_waited {
-                turns.push_back((who, true));
-                continue;
-            }
-            if spent >= self.budget(STEP_WORK) {
-                self.fund.is_behind = true;
-                break;
-            }
-            spent += 1 + self.stake_count(who) as u64;
-            self.steps = 0;
-            for pool in self.pools(who) {
-                if is_next(self, who, pool) {
-                    let wallet = self.account(who).wallet.clone();
-                    self.cancel_all(who, RemoveReason::Liquidation, |it| {
-                        wallet.pool_of(it) == pool
-                    });
-                    close(self, who, pool);
-                    self.clear_exits();
+        let mut is_out_of_work = false;
+        for is_wide in [false, true] {
+            let mut wave = Vec::new();
+            for who in self.account_ids() {
+                let is_in_wave = Some(who) != self.fund.account
+                    && (self.stake_count(who) >= FEW_STAKES) == is_wide
+                    && self.pools(who).into_iter().any(|pool| is_next(self, who, pool));
+                is_out_of_work |= is_in_wave && spent >= self.budget(STEP_WORK);
+                if !is_in_wave || is_out_of_work {
+                    continue;
                 }
+                spent += 1 + self.stake_count(who) as u64;
+                self.steps = 0;
+                for pool in self.pools(who) {
+                    if is_next(self, who, pool) {
+                        let wallet = self.account(who).wallet.clone();
+                        self.cancel_all(who, RemoveReason::Liquidation, |it| {
+                            wallet.pool_of(it) == pool
+                        });
+                        meet_the_book(self, who, pool);
+                        self.clear_exits();
+                        wave.push((who, pool));
+                    }
+                }
+                spent += self.steps;
             }
-            spent += self.steps;
+            for (who, pool) in wave {
+                take_over(self, who, pool);
+                self.clear_exits();
+            }
         }
+        self.fund.is_behind |= is_out_of_work;
         spent
     }
 
@@ -135,7 +151,8 @@ impl Exchange {
             }
             it.insure(who, pool, -it.health(who, pool).equity);
         };
-        self.fund.spent.bankrupt = self.visit_pools(self.fund.spent.bankrupt, is_next, close);
+        self.fund.spent.bankrupt =
+            self.visit_pools(self.fund.spent.bankrupt, is_next, [|_, _, _| {}, close]);
     }
 
     fn liquidate_failing_pools(&mut self) {
@@ -144,7 +161,7 @@ impl Exchange {
                 && !it.is_bankrupt(who, pool)
                 && !it.closable_positions(who, pool).is_empty()
         };
-        let close = |it: &mut Self, who, pool| {
+        let sell = |it: &mut Self, who, pool| {
             for market in it.closable_positions(who, pool) {
                 if it.is_below_maintenance(who, pool) {
                     let steps = ACCOUNT_STEPS - it.steps;
@@ -152,13 +169,16 @@ impl Exchange {
                         it.liquidate_by(who, market, |it, all| it.sweep(all, steps).value);
                 }
             }
+        };
+        let take_over = |it: &mut Self, who, pool| {
             for market in it.closable_positions(who, pool) {
                 if it.is_failing(who, pool) {
                     it.fund.untold += it.liquidate_by(who, market, Self::take_over_failing);
                 }
             }
         };
-        self.fund.spent.failing = self.visit_pools(self.fund.spent.failing, is_next, close);
+        self.fund.spent.failing =
+            self.visit_pools(self.fund.spent.failing, is_next, [sell, take_over]);
     }
 
     /// The fund pays a pool, or is paid if the amount is negative.

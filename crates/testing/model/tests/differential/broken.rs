@@ -18,7 +18,7 @@ fn rules_5_break_the_promises_that_rules_6_mend() {
         [steps, vec![Step::Activate(Rules(5))]].concat()
     };
     let must_see = "Broken:CustomersShareALimit Broken:DeadlinesAreMet Broken:DebtorsMoneyStays
-        Broken:FundingSparesHalfTheBackstop";
+        Broken:FundingSparesHalfTheBackstop Broken:FillsAreInTradeOrder";
     crate::agree_on(history, 0..80, must_see);
 }
 

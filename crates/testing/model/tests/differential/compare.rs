@@ -6,13 +6,14 @@
 //! by applying each boundary's changes. None of that may change a result or a hash.
 //!
 //! A staged engine gets the same requests in pieces of any size, and shares its work among shuffled tasks
-//! or 1, 2, 4 or 8 threads.
+//! or 1 to 8 threads.
 
 use crate::promises::Promises;
 use crate::script::{self, Step};
 use crate::tally;
+use crate::watching::Watcher;
 use kestrel_check::{Reference, output_of};
-use kestrel_machine::{Allowance, Machine, Trial, Workers};
+use kestrel_machine::{Allowance, Machine, Trial, TurnCounts, Workers};
 use kestrel_model::Block;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
@@ -32,6 +33,15 @@ pub fn run(steps: &[Step], seed: u64) -> Result<Tally, String> {
     let mut all = Comparison::new(seed, first.unwrap_or(Rules::NEWEST));
     let run = || steps.iter().try_for_each(|step| all.step(step));
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("a panic".into()))?;
+    let TurnCounts { abreast, planned_in_vain, .. } = all.staged.turn_counts();
+    let parked = all.staged.parked_counts();
+    let runs = [
+        ("Abreast", abreast),
+        ("Doubted", planned_in_vain),
+        ("CallSetAside", parked.calls),
+        ("Resumed", parked.resumed),
+    ];
+    all.tally.extend(runs.into_iter().filter(|it| it.1 > 0).map(|it| (it.0.into(), it.1)));
     Ok(all.tally)
 }
 
@@ -108,6 +118,7 @@ struct Comparison {
     queued_in: BTreeMap<CallId, BlockNumber>,
     activates: bool,
     promises: Promises,
+    watcher: Watcher,
     budget_max: Option<u16>,
     tally: Tally,
 }
@@ -128,6 +139,7 @@ impl Comparison {
             queued_in: BTreeMap::new(),
             activates: false,
             promises: Promises::default(),
+            watcher: Watcher::default(),
             budget_max: None,
             tally: Tally::new(),
         };
@@ -339,6 +351,11 @@ impl Comparison {
             return Err(format!("{:?} breaks {broken:?}", due.head.id));
         }
         self.tally.extend(broken.into_iter().map(|it| (format!("Broken:{it}"), 1)));
+        if self.plain.rules().has_watches() {
+            for name in self.watcher.follow(&outputs[0], &mut self.plain)? {
+                *self.tally.entry(name.into()).or_default() += 1;
+            }
+        }
         self.count(due, &replies);
         // Only what the model has judged counts as covered.
         if matches!(self.model, Reference::Engine(..)) {
@@ -368,8 +385,11 @@ impl Comparison {
 }
 
 fn workers(seed: u64) -> Workers {
-    match seed % 12 {
-        power @ 0..4 => Workers::pool((1 << power).try_into().unwrap(), || ()).unwrap().eager(),
+    match seed as usize % 12 {
+        few @ 0..4 => {
+            let threads = 1 + few + seed as usize / 12 % 2 * 4;
+            Workers::pool(threads.try_into().unwrap(), || ()).unwrap().eager()
+        }
         _ => Workers::shuffled(seed),
     }
 }

@@ -63,6 +63,27 @@ fn the_name_of_a_lease_does_not_count_as_an_operation() {
 }
 
 #[test]
+fn an_action_under_a_token_runs_only_while_that_is_live() {
+    let mut log = venue(1);
+    let wallet = KeyGrant { key: PublicKey::Address([7; 20]), role: Role::Trader };
+    let token = KeyGrant { key: PublicKey::Ed25519([8; 32]), role: Role::Reader };
+    log.ops(1, [wallet, token].map(|it| Op::AddKey(it.into())));
+    let (wallet, token) = (KeyId(1), KeyId(2));
+    for (id, named) in (1..).zip([token, wallet, KeyId(99), token]) {
+        if id == 4 {
+            log.ops(1, [Op::RevokeKey(token)]);
+        }
+        let bid = Op::place(order(id, Side::Buy, 900, 1));
+        let ops = vec![bid, Op::under_token(named), Op::cancel(ClientOrderId(BOUND_MARK))];
+        let mut request = log.fresh(AccountId(1), wallet, ops);
+        request.id.session = SessionId(log.model.head().time.0 + id);
+        log.log(request);
+    }
+    let seen = log.agree();
+    assert_eq!((seen["Placed"], seen["NotRun"]), (1, 3));
+}
+
+#[test]
 fn a_debtors_call_commits_only_if_the_debtor_alone_gains() {
     let (friend, debtor, program, stake) = (AccountId(1), AccountId(2), AccountId(3), 900 * UNIT);
     for (other, commits) in [(friend, false), (program, true)] {

@@ -52,8 +52,8 @@ fn history(seed: u64) -> Vec<Step> {
             }
         }
     }
-    if seed.is_multiple_of(3) {
-        steps.insert(middle, Step::Activate(Rules(5)));
+    if let Some(earlier) = [Rules(5), Rules::OLDEST_SERVED].get(seed as usize % 3) {
+        steps.insert(middle, Step::Activate(*earlier));
     }
     steps
 }

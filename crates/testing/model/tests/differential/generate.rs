@@ -467,7 +467,8 @@ impl World {
             100.. => self.makers_op(trader),
             0..60 => Op::Place { order, extras: self.extras(order.price) },
             60..68 => Op::Cancel(name),
-            68..78 => Op::Replace { order: name, price, lots },
+            68..70 => Op::Replace { order: name, price, lots: lots.in_all() },
+            70..78 => Op::Replace { order: name, price, lots },
             78..84 => self.modify(trader, name, amended),
             96 if self.mix.calls > 0 => {
                 let bytes = self.pick(&[0, 1 << 20, 3 << 20]);

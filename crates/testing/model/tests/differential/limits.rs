@@ -11,7 +11,7 @@ pub const RICH: i128 = 1 << 60;
 
 pub fn venue(rich_accounts: u32) -> Writer {
     let mut log = Writer::new();
-    let terms = MarketTerms::default();
+    let terms = MarketTerms { maintenance: Ppm(30_000), ..MarketTerms::default() };
     let spec = MarketSpec { name: "M".into(), tick_value: 100, lot_decimals: 0, terms };
     log.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
     log.admin(Admin::SetGuards(Guards { funding_depth: Atoms(1), ..Guards::default() }));

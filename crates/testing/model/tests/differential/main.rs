@@ -2,14 +2,18 @@
 //!
 //! `KESTREL_SEEDS=1000..5000` runs other seeds. A failure prints its seed and a shrunken history.
 
+mod abreast;
 mod brackets;
 mod broken;
+mod callers;
 mod calls;
+mod closings;
 mod compare;
 mod corners;
 mod customers;
 mod dooms;
 mod extremes;
+mod firms;
 mod generate;
 mod holding;
 mod limits;
@@ -19,13 +23,17 @@ mod operator;
 mod owners;
 mod promises;
 mod readings;
+mod recoveries;
 mod restores;
 mod roles;
 mod script;
+mod shares;
 mod sharing;
 mod strain;
 mod tally;
+mod watching;
 mod waterfall;
+mod waves;
 mod workload;
 
 use generate::{Mix, World};
@@ -90,7 +98,7 @@ fn orders_through_price_crashes() {
         Removed:PriceBand Removed:StalePrice StalePrice
         Removed:Liquidation WouldCross CannotFill WouldIncrease MarginShort NotRun Takeover
         Quoted Frozen Removed:Protection Removed:Disconnected FundSold FundHolds Unfinished RemovedAtAClose:PriceBand
-        FilledSoFar TakenOver PassedMark FundingOfPartOfAnHour ToldOutOfOrder
+        Watch:Paged Watch:Doubt Watch:Ambiguous FilledSoFar TakenOver PassedMark FundingOfPartOfAnHour TurnAfterAnEarlierFill Remainder
         Held:Liquidation Held:CancelAll Held:Protection Held:Disconnected Held:ReduceOnly";
     agree(Mix { size: 1, admin: 1, extreme: 0, calls: 0, restores: 0 }, 0..120, must_see);
 }
@@ -251,16 +259,16 @@ fn a_restore_under_earlier_rules_and_then_an_activation() {
 }
 
 #[test]
-fn every_feature_of_rules_5_and_then_an_activation() {
+fn every_feature_of_rules_5_or_6_and_then_an_activation() {
     let history = |seed: u64| {
         let mix = Mix { size: 1, admin: 3, extreme: 0, calls: 8, restores: seed as u32 % 3 * 2 };
         let features =
             [World::operators_act, World::customers_act, World::owners_act, World::brackets_act];
         let mut steps = generate::history_with(features[seed as usize / 5 % 4], seed, mix);
-        steps.insert(steps.len() / 2, Step::Activate(Rules(5)));
+        steps.insert(steps.len() / 2, Step::Activate(Rules(5 + seed as u32 / 60 % 2)));
         steps
     };
-    agree_on(history, 0..60, "Committed Removed:Bracket Transfer Proposed WakeUp");
+    agree_on(history, 0..120, "Committed Removed:Bracket Transfer Proposed WakeUp");
 }
 
 #[test]

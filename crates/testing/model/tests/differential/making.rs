@@ -29,18 +29,21 @@ impl World {
         }
     }
 
-    /// A wallet quotes, and takes a lease or gives one up.
+    /// A wallet quotes, and takes a lease, replaces one or ends one.
     pub fn lease_by_wallet(&mut self) {
         let (account, now) = (self.trader(), self.log.model.head().time.0);
         let markets = (0..self.range(0..3)).map(|_| self.market().0).collect();
-        let op = match self.chance(70) {
-            true => Op::CancelOnDisconnect(Some(Lease { within: Millis(900), markets }.into())),
-            false => {
-                Op::Disconnect { session: SessionId(now - 100 * self.range(0..9)), seq: u64::MAX }
-            }
-        };
-        let mut ops = vec![self.ladder(account), op];
-        let block = now / 100;
+        let lease = Op::CancelOnDisconnect(Some(Lease { within: Millis(900), markets }.into()));
+        let (block, mut session) = (now / 100, SessionId(now));
+        let earlier = (!self.chance(70)).then(|| SessionId(now - 100 * self.range(0..9)));
+        let end = earlier.map(Op::replacing_lease);
+        let mut ops = vec![self.ladder(account)];
+        match (earlier, block % 4) {
+            (Some(earlier), 0) => session = earlier,
+            (Some(_), 1) => {}
+            _ => ops.push(lease),
+        }
+        ops.extend(end);
         if block.is_multiple_of(5) {
             let lease = SessionId(now - 100 * (block % 9));
             if block.is_multiple_of(2) {
@@ -49,7 +52,7 @@ impl World {
             ops.extend([Op::under_lease(lease), Op::cancel(ClientOrderId::TO_BE_NUMBERED)]);
         }
         let mut request = self.log.fresh(account, KeyId(2), ops);
-        request.id.session = SessionId(now);
+        request.id.session = session;
         if block.is_multiple_of(4) {
             request.id.seq = Lease::first_seq_after(now + 100 * (block % 7));
         }
@@ -83,6 +86,8 @@ impl World {
         }
         let asks = levels.split_off(levels.iter().filter(|it| it.price.0 < mark).count());
         let first_id = self.pick(&[0, 20, 100]);
+        let asks_for_ids = first_id == 100 && asks.len() % 2 == 1;
+        let first_id = if asks_for_ids { ClientOrderId::TO_BE_NUMBERED.0 } else { first_id };
         let first_id = ClientOrderId(self.or_extreme(first_id, &[u64::MAX - 500, u64::MAX - 499]));
         let bids = levels.into_iter().rev().collect();
         Op::Quote(Ladder { market, first_id, bids, asks }.into())

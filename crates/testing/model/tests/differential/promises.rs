@@ -49,11 +49,13 @@ impl Promises {
         let is_restored = std::mem::take(&mut self.is_restored);
         let kept = [
             ("EventsTellAllCollateral", step.events_tell_all_collateral()),
+            ("FillsAreInTradeOrder", step.fills_are_in_trade_order()),
             ("EventsTellAllFunding", step.events_tell_all_funding()),
             ("FundingSparesHalfTheBackstop", step.funding_spares_half_the_backstop()),
             ("IsolatedOrdersHoldMargin", is_restored || step.isolated_orders_hold_margin()),
             ("CustomersShareALimit", step.customers_share_a_limit()),
             ("RestrictedMoneyStays", step.restricted_money_stays()),
+            ("BlockedAccountsOnlyGetLiquidated", step.blocked_accounts_only_get_liquidated()),
             ("DebtorsMoneyStays", is_restored || step.debtors_money_stays()),
             // Random amends revoke single keys, as no block could have.
             (
@@ -169,11 +171,33 @@ impl Step<'_> {
         self.block.updates.iter().flat_map(|it| it.events.iter().map(|event| (it.head, event)))
     }
 
+    fn fills_are_in_trade_order(&self) -> bool {
+        let mut last = BTreeMap::new();
+        self.fills().all(|(who, it)| last.insert((who, it.market), it.trade) < Some(it.trade))
+    }
+
     fn fills(&self) -> impl Iterator<Item = (AccountId, &Fill)> {
         self.events().filter_map(|(head, event)| match event {
             Event::Filled(fill) => Some((head.account, &**fill)),
             _ => None,
         })
+    }
+
+    fn blocked_accounts_only_get_liquidated(&self) -> bool {
+        let may_have_lifted = self.events().any(|(_, event)| {
+            matches!(event, Event::Memo(it) if matches!(**it, Memo::FirmLimits { .. }))
+        });
+        let is_blocked = |who| self.before.accounts.get(&who).is_some_and(|it| it.is_blocked);
+        let acts = |(head, event): (UpdateHead, &Event)| {
+            is_blocked(head.account)
+                && match event {
+                    Event::Placed { .. } | Event::Replaced { .. } | Event::Triggered { .. } => true,
+                    Event::Filled(fill) => matches!(fill.kind, FillKind::Maker | FillKind::Taker),
+                    Event::Queued { .. } => head.answer.is_some(),
+                    _ => false,
+                }
+        };
+        may_have_lifted || self.has_settings() || !self.events().any(acts)
     }
 
     fn funding_rates(&self) -> BTreeMap<MarketId, i32> {

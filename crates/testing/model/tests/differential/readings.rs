@@ -26,6 +26,8 @@ pub struct Customers {
 pub struct Reading {
     pub info: AccountInfo,
     pub profile: AccountProfile,
+    /// By its own kill switch, or its family's.
+    pub is_blocked: bool,
     pub keys: Vec<(KeyId, KeyGrant)>,
     pub grants: Vec<(AccountId, LastingGrant)>,
     /// Only a program has one.
@@ -83,6 +85,7 @@ impl Reading {
         Self {
             info: read!(machine, Account, who).unwrap(),
             profile: read!(machine, Profile, who).unwrap_or_default(),
+            is_blocked: read!(machine, FirmLimits, who).is_some_and(|it| it.is_blocked()),
             keys: read!(machine, Keys, who).unwrap_or_default(),
             grants: read!(machine, Grants, who).unwrap_or_default(),
             ownership: read!(machine, Ownership, who),

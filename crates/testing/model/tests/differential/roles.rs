@@ -5,7 +5,7 @@ use crate::script::key;
 use kestrel_types::*;
 
 impl World {
-    fn operators(&self) -> OperatorsInfo {
+    pub fn operators(&self) -> OperatorsInfo {
         match self.log.model.query(&Query::Operators) {
             Some(Reply::Operators(info)) => info,
             other => panic!("{other:?}"),

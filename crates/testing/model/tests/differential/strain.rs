@@ -12,9 +12,9 @@ use std::ops::Range;
 
 const MIX: Mix = Mix { size: 1, admin: 2, extreme: 1, calls: 8, restores: 0 };
 
-/// Half stay under rules 5, where engines are compared only with each other.
+/// Half stay under rules 5 or 6, where engines are compared only with each other.
 fn under_either_rules(mut steps: Vec<Step>, seed: u64) -> Vec<Step> {
-    steps.extend((seed / 5 % 2 == 1).then_some(Step::Activate(Rules(5))));
+    steps.extend((seed / 5 % 2 == 1).then_some(Step::Activate(Rules(5 + seed as u32 / 10 % 2))));
     steps
 }
 
@@ -109,6 +109,19 @@ fn budgets_of_under_ten() {
         under_either_rules(steps, seed)
     };
     crate::agree_on(history, 0..80, "Removed:CancelAll Triggered Liquidated Takeover Committed");
+}
+
+#[test]
+fn stops_and_brackets_under_budgets_of_one_and_two() {
+    let history = |seed: u64| {
+        let mut steps = match seed % 2 {
+            0 => history_with(World::brackets_act, seed, MIX),
+            _ => SmallWorld::history(seed, SmallWorld::tangle),
+        };
+        steps.insert(0, Step::ShrinkBudgets(1 + (seed / 2 % 2) as u16));
+        steps
+    };
+    crate::agree_on(history, 0..120, "Removed:Bracket Removed:ReduceOnly Triggered");
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub fn names(block: &Block, replies: &[Option<Reply>]) -> Vec<String> {
                 Event::ProgramChanged(it) => names.push(format!("Program:{}", variant(&it.change))),
                 Event::Queued { .. } if update.head.answer.is_none() => names.push("WakeUp".into()),
                 Event::Memo(memo) => names.push(format!("Memo:{}", variant(memo))),
+                Event::Closing(it) => names.push(format!("Closing:{:?}", it.stage)),
+                Event::Recovery(it) => names.push(format!("Recovery:{:?}", it.stage)),
                 Event::Administered(admin) => names.push(format!("Admin:{}", variant(admin))),
                 Event::KeyAdded(key) if key.0 >= 1 << 16 => names.push("FreshKey".into()),
                 Event::Filled(fill) => {
@@ -69,9 +71,14 @@ fn of_held_orders(block: &Block) -> Vec<String> {
                 }
                 (Event::Filled(fill), _) => {
                     let last = last_trades.insert((head.account, fill.market), fill.trade);
-                    names.extend((last > Some(fill.trade)).then(|| "ToldOutOfOrder".into()));
-                    takers.extend((fill.kind == FillKind::Taker).then_some(head.account));
+                    let is_first_of_turn = matches!(events[0], Event::Turn(_)) && at <= 2;
+                    let follows_a_fill = is_first_of_turn && last.is_some();
+                    names.extend(follows_a_fill.then(|| "TurnAfterAnEarlierFill".into()));
                 }
+                (Event::Turn(turn), _) if turn.remainder.is_some() => {
+                    names.push("Remainder".into())
+                }
+                (Event::Held { .. }, _) => _ = takers.insert(head.account),
                 (Event::Queued { .. }, _) if takers.contains(&head.account) => {
                     names.push("QueuedBehindATaker".into());
                 }

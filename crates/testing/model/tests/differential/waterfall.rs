@@ -10,7 +10,10 @@ impl Writer {
     /// Lists markets until there are so many.
     pub fn list_up_to(&mut self, markets: u16) {
         for market in 1..markets {
-            let (name, terms) = (format!("M{market}"), MarketTerms::default());
+            let (name, terms) = (
+                format!("M{market}"),
+                MarketTerms { maintenance: Ppm(30_000), ..MarketTerms::default() },
+            );
             let spec = MarketSpec { name, tick_value: 100, lot_decimals: 0, terms };
             self.admin(Admin::ListMarket { spec, mark: Ticks(1_000) });
             self.admin(Admin::HoldTakers { market: MarketId(market), holds: false });

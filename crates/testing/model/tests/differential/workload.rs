@@ -12,8 +12,13 @@ const MIXES: [(Mix, u64); 4] = [
     (Mix { size: 1, admin: 4, extreme: 1, calls: 5, restores: 8 }, 4),
 ];
 
-const FEATURES: [fn(&mut World); 4] =
-    [World::operators_act, World::customers_act, World::owners_act, World::brackets_act];
+const FEATURES: [fn(&mut World); 5] = [
+    World::operators_act,
+    World::customers_act,
+    World::owners_act,
+    World::brackets_act,
+    World::firms_act,
+];
 const FEATURES_MIX: Mix = Mix { size: 1, admin: 2, extreme: 1, calls: 3, restores: 1 };
 const MACHINE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../engine/machine");
 
@@ -88,7 +93,8 @@ fn save_recorded_logs() {
     // Those that spend half their time under the last rules do not count towards this.
     let whole =
         Vec::from_iter(histories.iter().filter(|it| first_rules(it) != Rules(Rules::NEWEST.0 - 1)));
-    let must_see = "ToldOutOfOrder Held:Liquidation Admin:HoldTakers FilledSoFar Withheld Owes
+    let must_see =
+        "TurnAfterAnEarlierFill Held:Liquidation Admin:HoldTakers FilledSoFar Withheld Owes
         TakenAgain WithdrawalRequested WithdrawalVoided DepositReversed Transfer SubAccount
         AccountRestricted Proposed Approved Admin:SetOperator Admin:SetFeeTier Removed:Bracket
         Removed:Superseded Program:HandedOver Program:Upgraded Program:Granted WakeUp";

@@ -1,9 +1,8 @@
 //! What an account holds, carried forward from a balance by its records, and what that is worth.
 
-use super::latest_marks;
+use super::{NO_MARKS, marks::Marks};
 use crate::markets::Markets;
 use anyhow::{Context, Result, ensure};
-use kestrel_client::Client;
 use kestrel_types::*;
 use std::collections::BTreeMap;
 
@@ -114,16 +113,16 @@ impl Holdings {
     /// Values the positions as they stood before a block. None if no mark is known, as before rules 3.
     pub async fn unsettled(
         &self,
-        client: &Client,
+        marks: &impl Marks,
         markets: &Markets,
         end: BlockId,
     ) -> Result<Option<Unsettled>> {
         let mut sum = Unsettled::default();
         for (&market, position) in &self.positions {
-            let Some((_, now)) = latest_marks(client, market, end, 1).await?.pop() else {
+            let Some((_, now)) = marks.latest(market, end, 1).await?.pop() else {
                 return Ok(None);
             };
-            let Some(paid) = position.paid.index(client, market).await? else { return Ok(None) };
+            let Some(paid) = position.paid.index(marks, market).await? else { return Ok(None) };
             sum.unrealised +=
                 Atoms(value(markets, market, position.lots, now.mark)? - position.cost);
             sum.funding +=
@@ -131,16 +130,29 @@ impl Holdings {
         }
         Ok(Some(sum))
     }
+
+    /// Looks up how far each position's funding is paid, before those marks are forgotten.
+    pub async fn note_funding(&mut self, marks: &impl Marks) -> Result<()> {
+        for (&market, position) in &mut self.positions {
+            let index = position.paid.index(marks, market).await?;
+            position.paid = PaidUpTo::Index(index.context(NO_MARKS)?);
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.collateral == Atoms::ZERO && self.positions.is_empty()
+    }
 }
 
 impl PaidUpTo {
-    async fn index(self, client: &Client, market: MarketId) -> Result<Option<FundingIndex>> {
+    async fn index(self, marks: &impl Marks, market: MarketId) -> Result<Option<FundingIndex>> {
         let (block, trade) = match self {
             Self::Index(index) => return Ok(Some(index)),
             Self::Place(block, trade) => (block, trade),
         };
         // A close pays funding between its block's trades.
-        let marks = latest_marks(client, market, block.next(), 2).await?;
+        let marks = marks.latest(market, block.next(), 2).await?;
         let is_earlier = |(at, it): &&(BlockId, Marked)| {
             *at < block || trade.is_none_or(|trade| trade > it.last_trade)
         };

@@ -1,24 +1,60 @@
-//! `kestrel statement`: an account's day, as lines that lead from one equity to the next.
+//! `kestrel statement`: an account's days, as lines that lead from one equity to the next.
+//!
+//! - `days` finds a period's blocks, and `holdings` follows an account through them and values it at the `marks`.
+//! - `walk` gets one account's records from a gateway. `pass` reads everybody's from a store, each into a `ledger`.
+//! - `sheet` words the lines, and `folder` keeps the files.
 
 mod days;
+mod folder;
 mod holdings;
+mod ledger;
+mod marks;
+mod pass;
 mod sheet;
+mod walk;
 
 use super::*;
-use days::Days;
-use holdings::{Holdings, Unsettled};
-use sheet::{Line, Printer};
+use crate::output::money;
+use days::{Days, Period};
+use folder::{Folder, Totals};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use kestrel_client::ConnectArgs;
+use pass::Pass;
+use sheet::{Form, Sheet};
+use std::io::{IsTerminal, Write};
+use std::{cell::RefCell, path::PathBuf};
+use walk::Walk;
 
 const NO_MARKS: &str = "the records lack that day's marks and balances, which begin with rules 3, or \
                         some of its blocks; `kestrel records show` lists what they have of it";
+/// A walk writes its text out once it has this much.
+const TEXT_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct StatementArgs {
     /// The account [default: the key's]
     account: Option<AccountId>,
     /// The day in UTC, as 2027-01-31 [default: today, so far]
-    #[arg(long, value_parser = parse_day)]
+    #[arg(long, value_parser = parse_day, conflicts_with_all = ["from", "to"])]
     day: Option<Millis>,
+    /// The first day of a period
+    #[arg(long, value_name = "DAY", value_parser = parse_day)]
+    from: Option<Millis>,
+    /// The period's last day, which is included [default: today, so far]
+    #[arg(long, value_name = "DAY", value_parser = parse_day, requires = "from")]
+    to: Option<Millis>,
+    /// Write one for the account, and one for each of its sub-accounts
+    #[arg(long, requires = "out")]
+    family: bool,
+    /// For the operator: write one for every account that held or moved anything
+    #[arg(long, requires = "out", conflicts_with_all = ["account", "family"])]
+    all: bool,
+    /// The store that `--all` reads: a folder, or s3://BUCKET/PREFIX [default: that of `kestrel up`]
+    #[arg(long, value_name = "PLACE", requires = "all")]
+    records: Option<Location>,
+    /// Write files to this new or empty folder: ACCOUNT.csv, or with --json ACCOUNT.jsonl
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
     /// Print CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -26,201 +62,155 @@ pub struct StatementArgs {
     common: Plain,
 }
 
-/// Walks through one account's records in the order of their blocks.
-struct Walk<'a> {
-    client: &'a Client,
-    markets: &'a Markets,
-    account: AccountId,
-    holdings: Holdings,
-    past: Option<RecordPlace>,
-    /// Set if blocks since the last balance may be missing. The records are whole from this time on.
-    short: Option<Millis>,
+impl StatementArgs {
+    fn form(&self) -> Form {
+        if self.common.output.is_json() {
+            Form::Json
+        } else if self.csv || self.out.is_some() {
+            Form::Csv
+        } else {
+            Form::Table
+        }
+    }
+
+    /// It shows only on a terminal, and not among a statement's lines.
+    fn progress(&self) -> Result<ProgressBar> {
+        if self.out.is_none() && std::io::stdout().is_terminal() {
+            return Ok(ProgressBar::hidden());
+        }
+        let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left {msg}")?;
+        Ok(ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear))
+    }
 }
 
-impl Walk<'_> {
-    fn query(&self, kinds: RecordKinds) -> RecordsQuery {
-        RecordsQuery::new(Subject::Account(self.account), kinds)
-    }
+/// The kinds of records that move an account's money, or check it.
+fn kinds_that_count() -> RecordKinds {
+    use RecordKind::*;
+    RecordKinds::ALL.without(&[Receipt, Reference, Key, Action, Custody, CustodyStep, Removal])
+}
 
-    /// Goes on to the last record before a block, and shows each to `each`.
-    async fn until(
-        &mut self,
-        end: BlockId,
-        mut each: impl FnMut(&Recorded) -> Result<()>,
-    ) -> Result<()> {
-        use RecordKind::*;
-        let kinds = RecordKinds::ALL.without(&[Receipt, Reference, Key, Action, Custody, Removal]);
-        loop {
-            let query = RecordsQuery { past: self.past, ..self.query(kinds) };
-            let page = page(self.client, &query).await?;
-            for record in &page.records {
-                if record.place.block >= end {
-                    return Ok(());
-                }
-                self.holdings.add(record, self.markets)?;
-                self.past = Some(record.place);
-                each(record)?;
-            }
-            if page.next.is_none() {
-                return Ok(());
-            }
-        }
-    }
+/// What all statements of one command share.
+struct Job<'a> {
+    client: &'a Client,
+    markets: &'a Markets,
+    period: Period,
+    progress: ProgressBar,
+    /// The accounts whose statements could not be written.
+    failed: RefCell<Vec<AccountId>>,
+}
 
-    /// The nearest balance before or from a block on, and since when the records are whole.
-    async fn balance(
+impl Job<'_> {
+    /// Writes an account's statement through `write_out`, and then checks it.
+    async fn walk(
         &self,
-        at: BlockId,
-        newest_first: bool,
-    ) -> Result<(Option<Recorded>, Option<Millis>)> {
-        let all = self.query(RecordKinds::of(&[RecordKind::Balance]));
-        let query =
-            RecordsQuery { past: Some(RecordPlace::before(at)), newest_first, limit: 1, ..all };
-        let mut page = page(self.client, &query).await?;
-        Ok((page.records.pop(), page.whole_since))
+        client: &Client,
+        account: AccountId,
+        sheet: &mut Sheet,
+        mut write_out: impl FnMut(&mut Sheet) -> Result<()>,
+    ) -> Result<()> {
+        let mut walk = Walk::new(client, self.markets, account, Default::default(), None);
+        let mut reached = self.period.blocks[0].number;
+        let mut advance = |block: BlockId| {
+            self.progress.inc(block.number.0 - std::mem::replace(&mut reached, block.number).0);
+        };
+        let each = |sheet: &mut Sheet, block| {
+            advance(block);
+            if sheet.text.len() < TEXT_BYTES { Ok(()) } else { write_out(sheet) }
+        };
+        walk.write(&self.period, sheet, each).await?;
+        advance(self.period.blocks[1]);
+        write_out(sheet)?;
+        walk.check(&self.period).await
     }
 
-    fn begin_at(&mut self, record: &Recorded, whole_since: Option<Millis>) {
-        if let Event::Balance(balance) = &record.event {
-            (self.holdings, self.past) = (Holdings::of(balance), Some(record.place));
-            self.short = whole_since.filter(|_| precedes_gap(record, whole_since));
-        }
-    }
-
-    async fn unsettled(&self, end: BlockId) -> Result<Option<Unsettled>> {
-        self.holdings.unsettled(self.client, self.markets, end).await
-    }
-
-    /// Whether the records are whole from a day's first close, which repeats every listing.
-    async fn has_the_round_of(&self, day: Millis) -> Result<bool> {
-        let all = RecordsQuery::new(Subject::Market(MarketId(0)), RecordKinds::ALL);
-        let query = RecordsQuery { from: day, to: day + Millis(DAY_MS - 1), limit: 1, ..all };
-        let RecordsPage { records, whole_since, .. } = page(self.client, &query).await?;
-        Ok(records.first().is_some_and(|first| {
-            let is_listing = matches!(&first.event, Event::Marked(it) if it[0].spec.is_some());
-            is_listing && whole_since.is_none_or(|since| since <= first.time)
-        }))
-    }
-
-    /// Whether the account's records lead from zero to its first balance, so that none is missing.
-    async fn leads_from_nothing(&self, balance: &Recorded) -> Result<bool> {
-        let (holdings, past, short) = Default::default();
-        let mut trial = Walk { holdings, past, short, ..*self };
-        match trial.until(balance.place.block.next(), |_| Ok(())).await {
-            Err(error) if error.is::<ClientError>() => Err(error),
-            outcome => Ok(outcome.is_ok()),
-        }
-    }
-
-    /// Goes to a day's start, from the balance before it or from the account's opening. Where the
-    /// records do not reach that, it goes to the day's own balance. Gives the time reached.
-    async fn open(
-        &mut self,
-        day: Millis,
-        [start, end]: [BlockId; 2],
-    ) -> Result<(Millis, Unsettled)> {
-        let (before, whole_since) =
-            (self.balance(start, true).await?.0, self.balance(end, true).await?.1);
-        before.iter().for_each(|record| self.begin_at(record, whole_since));
-        let next = self.balance(start, false).await?.0;
-        let is_known = match (&before, whole_since, &next) {
-            (None, Some(since), Some(next)) => {
-                since <= day && self.leads_from_nothing(next).await?
+    /// A statement that does not reconcile is reported, and holds up no other.
+    async fn write_file(&self, client: &Client, account: AccountId, folder: &Folder) -> Result<()> {
+        let mut sheet = Sheet::new(folder.form);
+        match self.walk(client, account, &mut sheet, |sheet| folder.append(account, sheet)).await {
+            Ok(()) => {
+                folder.totals.update(|it| Totals { through_gateway: it.through_gateway + 1, ..it });
+                folder.complete(account, &mut sheet)
             }
-            _ => before.is_some() || whole_since.is_none(),
-        };
-        if is_known {
-            self.until(start, |_| Ok(())).await?;
-            if let Some(unsettled) = self.unsettled(start).await? {
-                return Ok((day, unsettled));
-            }
-        }
-        let Some(own) = next.filter(|it| it.place.block < end) else {
-            ensure!(self.has_the_round_of(day).await?, NO_MARKS);
-            let first = RecordsQuery { limit: 1, ..self.query(RecordKinds::ALL) };
-            ensure!(
-                page(self.client, &first).await?.records.iter().all(|it| it.place.block >= start),
-                "the day's balances have yet to reach the account; try again in a minute"
-            );
-            // That round passed the account by, so it was opened later.
-            (self.holdings, self.past, self.short) = Default::default();
-            return Ok((day, Unsettled::default()));
-        };
-        remark!(
-            "The statement begins at {}, with the first balance in the records.",
-            time_text(own.time)
-        );
-        self.begin_at(&own, whole_since);
-        Ok((own.time, self.unsettled(own.place.block.next()).await?.context(NO_MARKS)?))
-    }
-
-    /// Blocks of the day that are missing may have had lines that cancel out. Of those before it, a later
-    /// balance can show that they moved none of its money.
-    async fn prove_whole(&mut self, day: Millis, [start, end]: [BlockId; 2]) -> Result<()> {
-        let Some(since) = self.short else { return Ok(()) };
-        let next = self.balance(start, false).await?.0.filter(|_| since <= day);
-        let next = next.with_context(|| {
-            format!(
-                "it may lack lines: some blocks before {} were never recorded",
-                time_text(since)
-            )
-        })?;
-        self.until(end.max(next.place.block.next()), |_| Ok(())).await
-    }
-
-    /// The day must lead to the next balance, or to what the account holds now. A file of another run
-    /// adds up within itself.
-    async fn arrive(&mut self, day: Millis, end: BlockId) -> Result<()> {
-        let (now, Reply::Account(info)) = self.client.query(Query::Account(self.account)).await?
-        else {
-            bail!(ClientError::Unexpected)
-        };
-        match self.balance(end, false).await? {
-            // What is missing may be of a later day.
-            (_, Some(whole_since)) if whole_since > day => Ok(()),
-            (Some(next), _) => self.until(next.place.block.next(), |_| Ok(())).await,
-            (None, _) => {
-                self.until(now.id.next(), |_| Ok(())).await?;
-                self.holdings.compare(&info, now.id)
+            Err(error) if error.is::<ClientError>() || error.is::<std::io::Error>() => Err(error),
+            Err(error) => {
+                self.progress.suspend(|| remark!("Account {account} has no statement: {error:#}"));
+                self.failed.borrow_mut().push(account);
+                folder.discard(account)
             }
         }
     }
+
+    /// The block in which the last round of balances began before this one, or else the first of all.
+    async fn last_round_before(&self, block: BlockId) -> Result<BlockId> {
+        let kinds = RecordKinds::of(&[RecordKind::Balance]);
+        let all = RecordsQuery::new(Subject::Account(AccountId::VENUE), kinds);
+        let past = Some(RecordPlace::before(block));
+        let query = RecordsQuery { past, newest_first: true, limit: 1, ..all };
+        let found = self.client.records(&query).await?.records.pop();
+        Ok(found.map_or(BlockId::FIRST, |it| it.place.block))
+    }
+
+    fn expect_walks(&self, accounts: usize) {
+        let [start, end] = self.period.blocks.map(|it| it.number.0);
+        self.progress.set_length((end - start) * accounts as u64);
+    }
+}
+
+async fn family_of(master: AccountId, client: &Client) -> Result<Vec<AccountId>> {
+    let profile = ask!(client, Query::Profile(master), Reply::Profile(it) => it);
+    if let Some(own) = profile.master {
+        bail!("account {master} is a sub-account; name its master, {own}");
+    }
+    Ok([master].into_iter().chain(profile.sub_accounts.iter().map(|it| it.0)).collect())
 }
 
 pub async fn run(args: StatementArgs) -> Result<()> {
-    let client = &args.common.connect.connect().await?;
-    let account = account_or_own(args.account, client)?;
+    let connect = &args.common.connect;
+    let client =
+        &if args.all { connect.connect_operator().await? } else { connect.connect().await? };
+    let account = if args.all { AccountId::VENUE } else { account_or_own(args.account, client)? };
     let head = client.query(Query::StreamEnd(Stream::Account(account))).await?.0;
     ensure!(ask!(client, Query::Rules, Reply::Rules(it) => it).keeps_ledger(), NO_MARKS);
-    let day = args.day.unwrap_or(Millis(head.time.0 / DAY_MS * DAY_MS));
-    ensure!(day <= head.time, "that day has yet to begin");
-    let (markets, last) = (&Markets::load(client).await?, day + Millis(DAY_MS - 1));
+    let markets = &Markets::load(client).await?;
 
     let market = markets.0.first().map(|it| Subject::Market(it.id));
     let subjects = market.into_iter().chain([Subject::Account(account)]).collect();
-    let days = Days { client, subjects, head };
-    let [start, end] = [days.start_of(day).await?, days.start_of(last + Millis(1)).await?];
-    ensure!(
-        start <= end,
-        "wrong clocks ended that day before it began: see `kestrel records show`"
-    );
+    let today = Millis(head.time.0 / DAY_MS * DAY_MS);
+    let [first, last] = [args.from, args.to].map(|it| it.or(args.day).unwrap_or(today));
+    let period = Days { client, subjects, head }.period(first, last).await?;
+    let job =
+        Job { client, markets, period, progress: args.progress()?, failed: RefCell::default() };
 
-    let (holdings, past, short) = Default::default();
-    let mut walk = Walk { client, markets, account, holdings, past, short };
-    let (from, opening) = walk.open(day, [start, end]).await?;
-    let mut printer =
-        Printer::new(&args, walk.holdings.collateral + opening.unrealised + opening.funding)?;
-    printer.add(Line::summary(from, "opening", Atoms::ZERO))?;
-    let each =
-        |record: &Recorded| Line::of(record, markets).map_or(Ok(()), |line| printer.add(line));
-    walk.until(end, each).await?;
-    let (to, closing) = (last.min(head.time), walk.unsettled(end).await?.context(NO_MARKS)?);
-    printer.add(Line::summary(to, "unrealised", closing.unrealised - opening.unrealised))?;
-    printer.add(Line::summary(to, "unpaid-funding", closing.funding - opening.funding))?;
-    let mut line = Line::summary(to, "closing", Atoms::ZERO);
-    line.block = (head.time <= last).then_some(head.id.number);
-    printer.add(line)?;
-    printer.finish(args.common.output)?;
-    walk.prove_whole(day, [start, end]).await?;
-    walk.arrive(day, end).await
+    let Some(out) = args.out.clone() else {
+        job.expect_walks(1);
+        let print =
+            |sheet: &mut Sheet| Ok(std::io::stdout().write_all(&std::mem::take(&mut sheet.text))?);
+        return job.walk(client, account, &mut Sheet::new(args.form()), print).await;
+    };
+    let accounts = if args.family { family_of(account, client).await? } else { vec![account] };
+    let folder = Folder::create(out.clone(), args.form())?;
+    if args.all {
+        Pass::run(&job, &folder, store_of(args.records, &connect.config()?)?).await?;
+    } else {
+        job.expect_walks(accounts.len());
+        let is_masters_key = client.key().is_some_and(|key| key.account == account);
+        for member in accounts {
+            let own = if is_masters_key && member != account {
+                &ConnectArgs { as_account: Some(member), ..connect.clone() }.connect().await?
+            } else {
+                client
+            };
+            job.write_file(own, member, &folder).await?;
+        }
+    }
+    job.progress.finish_and_clear();
+    let totals = folder.totals.get();
+    args.common.output.print(&totals, || {
+        let [opening, closing] = [totals.opening_equity, totals.closing_equity].map(money);
+        let (count, out) = (totals.statements, out.display());
+        format!("wrote {count} statements to {out}, which open at {opening} and close at {closing} in all")
+    })?;
+    let failed = job.failed.into_inner().len();
+    ensure!(failed == 0, "{failed} accounts have no statement, for the reasons above");
+    Ok(())
 }

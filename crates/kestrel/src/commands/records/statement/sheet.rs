@@ -1,8 +1,8 @@
 //! A statement's lines, as a table, CSV or JSON.
 
-use super::{StatementArgs, time_text};
+use super::{days::Period, holdings::Unsettled, time_text};
 use crate::markets::Markets;
-use crate::output::{Output, describe_reason, money, table, word};
+use crate::output::{describe_reason, money, table, word};
 use anyhow::Result;
 use kestrel_types::*;
 
@@ -53,9 +53,9 @@ impl Terms {
 }
 
 #[derive(Default, serde::Serialize)]
-pub struct Line {
+struct Line {
     time: Millis,
-    pub block: Option<BlockNumber>,
+    block: Option<BlockNumber>,
     kind: String,
     market: Option<String>,
     detail: String,
@@ -69,12 +69,12 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn summary(time: Millis, kind: &str, change: Atoms) -> Self {
+    fn summary(time: Millis, kind: &str, change: Atoms) -> Self {
         Self { time, kind: kind.into(), change, ..Self::default() }
     }
 
     /// The line for a record that moves money.
-    pub fn of(record: &Recorded, markets: &Markets) -> Option<Self> {
+    fn of(record: &Recorded, markets: &Markets) -> Option<Self> {
         use TransferReason::*;
         let (kind, block) = (word(RecordKind::of(&record.event)?), Some(record.place.block.number));
         let line = Self { time: record.time, block, kind, ..Self::default() };
@@ -131,56 +131,82 @@ impl Line {
     }
 }
 
-/// A busy maker's day has millions of lines, so only a table waits for all of them.
-enum Sheet {
-    Table(Vec<[String; 9]>),
-    Csv(Box<csv::Writer<std::io::Stdout>>),
-    Json(Output),
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    Table,
+    Csv,
+    Json,
 }
 
-pub struct Printer {
-    sheet: Sheet,
-    equity: Atoms,
+/// One statement as it is written.
+pub struct Sheet {
+    form: Form,
+    /// What has yet to be taken. A busy maker's day has millions of lines, so take it as it comes.
+    pub text: Vec<u8>,
+    /// Only a table waits for all its lines, since they decide its columns' widths.
+    rows: Vec<[String; 9]>,
+    opening: Unsettled,
+    /// At the opening, and after the last line.
+    pub equities: [Atoms; 2],
 }
 
-impl Printer {
-    pub fn new(args: &StatementArgs, equity: Atoms) -> Result<Self> {
-        let sheet = if args.csv {
-            let mut writer = csv::Writer::from_writer(std::io::stdout());
-            writer.write_record(COLUMNS.iter().chain(&FILL_COLUMNS))?;
-            Sheet::Csv(writer.into())
-        } else if args.common.output.is_json() {
-            Sheet::Json(args.common.output)
-        } else {
-            Sheet::Table(Vec::new())
-        };
-        Ok(Self { sheet, equity })
+impl Sheet {
+    pub fn new(form: Form) -> Self {
+        let (text, rows, opening, equities) = Default::default();
+        Self { form, text, rows, opening, equities }
     }
 
-    pub fn add(&mut self, mut line: Line) -> Result<()> {
-        self.equity += line.change;
-        line.equity = self.equity;
-        match &mut self.sheet {
-            Sheet::Table(rows) => rows.push(line.cells()),
-            Sheet::Json(output) => output.print(&line, String::new)?,
-            Sheet::Csv(writer) => {
+    pub fn open(&mut self, time: Millis, collateral: Atoms, unsettled: Unsettled) -> Result<()> {
+        self.opening = unsettled;
+        self.equities = [collateral + unsettled.unrealised + unsettled.funding; 2];
+        if self.form == Form::Csv {
+            self.add_csv(COLUMNS.iter().chain(&FILL_COLUMNS))?;
+        }
+        self.add(Line::summary(time, "opening", Atoms::ZERO))
+    }
+
+    /// Adds a line, if the record moves money.
+    pub fn add_record(&mut self, record: &Recorded, markets: &Markets) -> Result<()> {
+        Line::of(record, markets).map_or(Ok(()), |line| self.add(line))
+    }
+
+    pub fn close(&mut self, period: &Period, unsettled: Unsettled) -> Result<()> {
+        let summary = |kind, change| Line::summary(period.to, kind, change);
+        self.add(summary("unrealised", unsettled.unrealised - self.opening.unrealised))?;
+        self.add(summary("unpaid-funding", unsettled.funding - self.opening.funding))?;
+        self.add(Line { block: period.so_far, ..summary("closing", Atoms::ZERO) })?;
+        if self.form == Form::Table {
+            self.text = (table(COLUMNS, std::mem::take(&mut self.rows)) + "\n").into();
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, mut line: Line) -> Result<()> {
+        self.equities[1] += line.change;
+        line.equity = self.equities[1];
+        match self.form {
+            Form::Table => self.rows.push(line.cells()),
+            Form::Json => {
+                serde_json::to_writer(&mut self.text, &line)?;
+                self.text.push(b'\n');
+            }
+            Form::Csv => {
                 // A spreadsheet would run a name that begins like a formula.
                 line.market
                     .iter_mut()
                     .filter(|it| it.starts_with(['=', '+', '-', '@']))
                     .for_each(|it| it.insert(0, '\''));
                 let terms = std::mem::take(&mut line.terms).cells();
-                writer.write_record(line.cells().into_iter().chain(terms))?;
+                self.add_csv(line.cells().into_iter().chain(terms))?;
             }
         }
         Ok(())
     }
 
-    pub fn finish(self, output: Output) -> Result<()> {
-        match self.sheet {
-            Sheet::Table(rows) => output.print(&(), || table(COLUMNS, rows)),
-            Sheet::Csv(mut writer) => Ok(writer.flush()?),
-            Sheet::Json(_) => Ok(()),
-        }
+    /// Keeps no writer, since a pass has a sheet for every account.
+    fn add_csv(&mut self, cells: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(&mut self.text);
+        writer.write_record(cells)?;
+        Ok(writer.flush()?)
     }
 }

@@ -4,7 +4,7 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// One replica in one second, in milliseconds.
+/// One replica at one moment, in milliseconds.
 #[derive(Clone, Copy, Default)]
 struct Seen {
     to_gateways: [u64; 2],
@@ -12,28 +12,58 @@ struct Seen {
     /// What its usual round trips have over its shortest.
     jitter: u64,
     pause: u64,
+    block: u64,
+    boundary: u64,
+    lag: u64,
 }
 
-/// The first second of a minute at which replica 1 would make way, and for whom.
-fn verdict(traffic: [u32; 2], seen: impl Fn(u64, u64) -> Seen) -> Option<(u64, Better)> {
-    let (mut placement, voters) = (Placement::default(), (1..=5).map(NodeId).collect());
-    (1..60).find_map(|second| {
-        let now = Duration::from_secs(second);
-        let trip =
-            |id, least| RoundTrip { least: ms(least), usual: ms(least + seen(id, second).jitter) };
-        let fitness = |id| {
-            let Seen { to_majority, pause, .. } = seen(id, second);
-            Fitness { to_majority: trip(id, to_majority), pause: ms(pause), is_willing: true }
-        };
-        for (at, bytes_per_s) in traffic.into_iter().enumerate() {
-            let round_trips = (1..=5)
-                .map(|id| (NodeId(id), trip(id, seen(id, second).to_gateways[at])))
-                .collect();
+/// Replica 1 leads four others.
+struct Trial<F> {
+    placement: Placement,
+    traffic: [u32; 2],
+    /// Takes a replica and the millisecond.
+    seen: F,
+    now: Duration,
+}
+
+impl<F: Fn(u64, u64) -> Seen> Trial<F> {
+    fn new(traffic: [u32; 2], seen: F) -> Self {
+        Self { placement: Placement::new(ms(0), false), traffic, seen, now: ms(0) }
+    }
+
+    fn judge(&mut self) -> Option<Better> {
+        self.now += JUDGE_EVERY;
+        let (now, placement) = (self.now, &mut self.placement);
+        let seen = |id| (self.seen)(id, now.as_millis() as u64);
+        let trip = |id, least| RoundTrip { least: ms(least), usual: ms(least + seen(id).jitter) };
+        for (at, bytes_per_s) in self.traffic.into_iter().enumerate() {
+            let round_trips =
+                (1..=5).map(|id| (NodeId(id), trip(id, seen(id).to_gateways[at]))).collect();
             placement.hear_gateway(now, LinkId(at as u64), Distances { round_trips, bytes_per_s });
         }
-        (2..=5).for_each(|id| placement.hear_follower(now, NodeId(id), fitness(id)));
-        Some((second, placement.judge(now, (NodeId(1), fitness(1)), &voters)?))
-    })
+        for id in 1..=5 {
+            let Seen { to_majority, pause, block, boundary, .. } = seen(id);
+            let (to_majority, pause) = (trip(id, to_majority), ms(pause));
+            placement.hear_fitness(
+                now,
+                NodeId(id),
+                Fitness { to_majority, pause, is_willing: true },
+            );
+            placement.hear_work(now, NodeId(id), Work { block: ms(block), boundary: ms(boundary) });
+        }
+        let lags = (1..=5).map(|id| (NodeId(id), Some(ms(seen(id).lag)))).collect();
+        placement.judge(now, NodeId(1), &lags).first().copied()
+    }
+
+    /// The first millisecond of the next minute at which the leader would make way, and for whom.
+    fn next_move(&mut self) -> Option<(u128, Better)> {
+        let better = (0..300).find_map(|_| self.judge())?;
+        Some((self.now.as_millis(), better))
+    }
+}
+
+fn verdict(traffic: [u32; 2], seen: impl Fn(u64, u64) -> Seen) -> Option<(u128, Better)> {
+    Trial::new(traffic, seen).next_move()
 }
 
 #[test]
@@ -45,8 +75,8 @@ fn the_lead_goes_to_the_gateway_with_most_of_the_orders() {
     assert!(
         [[9_000, 1_000], [4_500, 5_500], [0, 0]].iter().all(|it| verdict(*it, sites).is_none())
     );
-    let (second, better) = verdict([1_000, 9_000], sites).unwrap();
-    assert_eq!((second, better.id, better.gain.as_millis()), (5, NodeId(3), 55));
+    let (at, better) = verdict([1_000, 9_000], sites).unwrap();
+    assert_eq!((at, better.id, better.gain.as_millis()), (2_600, NodeId(3), 55));
     assert!(better.describe(NodeId(1)).contains("slower links"));
 }
 
@@ -55,40 +85,113 @@ fn a_starved_leader_makes_way_unless_it_passes_or_all_are_starved() {
     let paused = |pause| Seen { pause, ..Seen::default() };
     let (_, better) = verdict([1, 1], |id, _| paused(if id == 1 { 36 } else { 1 })).unwrap();
     assert!(better.describe(NodeId(1)).contains("processor"));
-    assert!(
-        verdict([1, 1], |id, second| paused(if id == 1 && second % 5 > 0 { 99 } else { 0 }))
-            .is_none()
-    );
+    let now_and_then = |id, at| paused(if id == 1 && at % 3_000 < 2_200 { 99 } else { 0 });
+    assert!(verdict([1, 1], now_and_then).is_none());
     assert!(verdict([1, 1], |id, _| paused([60, 0, 15, 20, 15][id as usize - 1])).is_none());
 }
 
 #[test]
 fn queues_on_a_busy_machine_are_no_distance() {
     let busy = |id, _| match id {
-        1 => Seen { to_gateways: [12; 2], to_majority: 8, jitter: 40, pause: 0 },
-        _ => Seen { to_gateways: [1; 2], to_majority: 1, jitter: 6, pause: 0 },
+        1 => Seen { to_gateways: [12; 2], to_majority: 8, jitter: 40, ..Seen::default() },
+        _ => Seen { to_gateways: [1; 2], to_majority: 1, jitter: 6, ..Seen::default() },
     };
     assert!(verdict([1, 1], busy).is_none());
 }
 
 #[test]
 fn an_overloaded_leader_is_not_taken_to_be_far_from_its_gateways() {
-    let (mut placement, voters) = (Placement::default(), [1, 2].map(NodeId).into());
-    let first_verdict = (1..60).find(|second| {
-        let now = Duration::from_secs(*second);
-        let unread = ms(if *second > 1 { 900 } else { 0 });
-        let round_trips = [(1, unread), (2, ms(0))]
-            .map(|(id, it)| (NodeId(id), RoundTrip { least: it, usual: it }));
-        placement.hear_gateway(
-            now,
-            LinkId(0),
-            Distances { round_trips: round_trips.into(), bytes_per_s: 0 },
-        );
-        placement.hear_follower(now, NodeId(2), Fitness::default());
-        if *second <= 30 {
-            placement.freeze_gateways(now);
-        }
-        placement.judge(now, (NodeId(1), Fitness::default()), &voters).is_some()
+    let mut trial = Trial::new([0, 0], |id, at| Seen {
+        to_gateways: [if id == 1 && at > 200 { 900 } else { 0 }; 2],
+        ..Seen::default()
     });
-    assert_eq!(first_verdict, Some(37));
+    trial.placement.round_trips.insert(NodeId(2), RoundTrip::default());
+    assert!(trial.next_move().is_none());
+    trial.placement.round_trips.insert(NodeId(2), RoundTrip { least: ms(900), usual: ms(900) });
+    assert!(trial.next_move().is_some(), "one that is as far from its peers is");
+}
+
+#[test]
+fn a_limping_leader_makes_way_within_three_seconds_and_not_for_a_limping_follower() {
+    let (at, better) = verdict([1, 1], |id, _| match id {
+        1 | 2 => Seen { pause: 10, block: 38, boundary: 50, ..Seen::default() },
+        _ => Seen { block: 20 - id, boundary: 20, ..Seen::default() },
+    })
+    .unwrap();
+    assert_eq!((at, better.id), (2_600, NodeId(5)));
+}
+
+#[test]
+fn a_slow_leader_makes_way_for_the_fastest_and_for_no_lesser_reason() {
+    let settling = |times: [u64; 5]| {
+        verdict([1, 1], |id, _| Seen { boundary: times[id as usize - 1], ..Seen::default() })
+    };
+    let (_, better) = settling([85, 78, 50, 48, 49]).unwrap();
+    assert_eq!((better.id, better.flaw), (NodeId(4), Flaw::Slow));
+    assert!(settling([60, 48, 48, 48, 48]).is_none(), "leading costs a little");
+    assert!(settling([100, 20, 100, 100, 100]).is_none(), "one is lucky");
+    let spikes = |id, at| Seen {
+        boundary: if id == 1 && at % 3_000 < 2_000 { 500 } else { 48 },
+        ..Seen::default()
+    };
+    assert!(verdict([1, 1], spikes).is_none(), "two slow blocks in a row");
+}
+
+#[test]
+fn a_call_that_only_the_leader_begins_does_not_make_it_slow() {
+    let seen = |id, _| Seen { boundary: if id == 1 { 85 } else { 1 }, ..Seen::default() };
+    let mut trial = Trial::new([1, 1], seen);
+    for verdicts in 0..100 {
+        if verdicts % 5 == 0 {
+            trial.placement.trial_overran(trial.now);
+        }
+        assert!(trial.judge().is_none());
+    }
+    assert!(trial.next_move().is_some());
+}
+
+#[test]
+fn a_leader_that_falls_behind_makes_way_within_a_second_unless_all_do() {
+    let stuck = |ids: u64| {
+        move |id, at: u64| Seen {
+            lag: if id <= ids { at.saturating_sub(5_000) } else { 0 },
+            ..Seen::default()
+        }
+    };
+    let (at, better) = verdict([1, 1], stuck(4)).unwrap();
+    assert_eq!((at, better.id, better.flaw), (6_000, NodeId(5), Flaw::Behind));
+    assert!(verdict([1, 1], stuck(5)).is_none());
+}
+
+#[test]
+fn a_follower_that_does_not_take_the_lead_makes_room_for_the_next_a_second_later() {
+    let seen = |id, _| Seen { lag: if id == 1 { 3_000 } else { id }, ..Seen::default() };
+    let mut trial = Trial::new([1, 1], seen);
+    let offers = [(); 5].map(|()| {
+        let (at, better) = trial.next_move().unwrap();
+        trial.placement.offered(trial.now, better.id);
+        (at, better.id.0)
+    });
+    assert_eq!(offers, [(1_000, 2), (2_000, 3), (3_000, 4), (4_000, 5), (5_000, 2)]);
+}
+
+#[test]
+fn links_that_fill_under_the_successor_too_move_the_lead_no_further() {
+    let moves = |was_handed_over, full_from| {
+        let seen = move |id, at| {
+            let to_majority = if id == 1 && at >= full_from { 400 } else { 1 };
+            Seen { to_majority, ..Seen::default() }
+        };
+        let mut trial = Trial::new([1, 1], seen);
+        trial.placement = Placement::new(ms(0), was_handed_over);
+        (0..300).any(|_| {
+            if trial.now >= ms(full_from) {
+                trial.placement.links_are_full(trial.now);
+            }
+            trial.judge().is_some()
+        })
+    };
+    assert!(moves(false, 1_000), "another replica's links may carry more");
+    assert!(!moves(true, 1_000));
+    assert!(moves(true, 20_000), "these links have become narrow since");
 }

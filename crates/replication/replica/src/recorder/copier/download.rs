@@ -36,13 +36,12 @@ impl Download {
 
     /// About how much can be asked for, now or once the first piece is here.
     pub fn unasked_bytes(&self) -> u64 {
-        let guess = self.pieces.is_empty().then_some(self.expected_size);
-        self.size.or(guess).map_or(self.piece_bytes, |size| size - self.asked_bytes)
+        self.size.unwrap_or(self.expected_size) - self.asked_bytes
     }
 
-    /// Without the size, only each piece shows whether there is another.
+    /// The second piece waits for the first, which tells the size.
     pub fn has_question(&self) -> bool {
-        self.size.map_or(self.asked_bytes == self.received_bytes, |size| self.asked_bytes < size)
+        self.size.map_or(self.asked_bytes == 0, |size| self.asked_bytes < size)
     }
 
     /// Gives the offset and the length of the next piece.
@@ -53,18 +52,16 @@ impl Download {
     }
 
     /// Takes the answer for an offset, and gives its length. None if it does not fit this file.
-    pub fn add(&mut self, offset: u64, piece: PartPiece, size: Option<u64>) -> Option<u64> {
-        let Reply::Piece { bytes, last } = piece.reply else { return None };
+    pub fn add(&mut self, offset: u64, piece: PartPiece, size: u64) -> Option<u64> {
+        let Reply::Piece { bytes, .. } = piece.reply else { return None };
         let length = bytes.len() as u64;
         if offset == 0 {
             (self.name, self.piece_bytes) = (piece.name.clone(), length);
         }
         if self.size.is_none() {
-            (self.asked_bytes, self.size) =
-                (offset + length, last.then_some(offset + length).or(size));
+            self.asked_bytes = offset + length;
         }
-        let due =
-            self.size.map_or(length, |size| size.saturating_sub(offset).min(self.piece_bytes));
+        let due = self.size.get_or_insert(size).saturating_sub(offset).min(self.piece_bytes);
         (piece.offset == offset && piece.name == self.name && length == due && length > 0).then(
             || {
                 self.pieces.insert(offset, bytes);

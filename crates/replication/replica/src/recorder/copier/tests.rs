@@ -14,18 +14,12 @@ struct Link {
     mbit_per_s: u64,
     round_trip_ms: u64,
     file_bytes: u64,
-    tells_sizes: bool,
     /// Whether the recorder stores what comes.
     stores: bool,
 }
 
-const FAR: Link = Link {
-    mbit_per_s: 1_000,
-    round_trip_ms: 70,
-    file_bytes: 20_000_000,
-    tells_sizes: true,
-    stores: true,
-};
+const FAR: Link =
+    Link { mbit_per_s: 1_000, round_trip_ms: 70, file_bytes: 20_000_000, stores: true };
 
 #[derive(Default)]
 struct Ends {
@@ -97,7 +91,7 @@ fn copy(link: Link) -> Outcome {
             coming.push_back((
                 free_at + trip,
                 length,
-                ToCopier::Answer(ticket, piece, link.tells_sizes.then_some(link.file_bytes)),
+                ToCopier::Answer(ticket, piece, link.file_bytes),
             ));
         }
         queues.push((free_at - ends.now).as_millis() as u64);
@@ -128,18 +122,15 @@ fn records_come_at_over_half_the_links_speed_at_any_distance_and_leave_its_queue
 }
 
 #[test]
-fn small_files_and_those_of_an_earlier_release_come_many_at_a_time() {
+fn small_files_come_many_at_a_time() {
     assert!(copy(Link { file_bytes: 200_000, ..FAR }).percent_of_link >= 60);
     assert!(copy(Link { file_bytes: 1_000, ..FAR }).bytes >= 30_000 * 1_000);
-    assert!(copy(Link { tells_sizes: false, file_bytes: 2_000_000, ..FAR }).percent_of_link >= 60);
 }
 
 #[test]
 fn a_store_that_hangs_stops_the_copy_before_it_fills_the_memory() {
-    for tells_sizes in [true, false] {
-        let bytes = copy(Link { stores: false, tells_sizes, round_trip_ms: 1, ..FAR }).bytes;
-        assert!((HELD_BYTES_MAX / 2..HELD_BYTES_MAX + FAR.file_bytes).contains(&bytes));
-    }
+    let bytes = copy(Link { stores: false, round_trip_ms: 1, ..FAR }).bytes;
+    assert!((HELD_BYTES_MAX / 2..HELD_BYTES_MAX + FAR.file_bytes).contains(&bytes));
 }
 
 #[test]

@@ -1,0 +1,115 @@
+"""Kestrel's native client. `docs/traders/python.md` is its manual."""
+
+from .accounts import Account, Position
+from .async_client import AsyncClient
+from .back_office import CustodyEntry, Moved, Record, WithdrawalRequest
+from .calls import Call, Receipt
+from .client import Client
+from .errors import (
+    InDoubt,
+    KestrelError,
+    NotDone,
+    Proposed,
+    ReadFailed,
+    Refused,
+    Rejected,
+    Reverted,
+    SessionEnded,
+    UnknownMarket,
+    Unreachable,
+)
+from .events import (
+    Block,
+    Event,
+    Fill,
+    Gone,
+    Modified,
+    Order,
+    OtherEvent,
+    Rejection,
+    Removed,
+    Result,
+    Transfer,
+    Update,
+)
+from .firm_limits import FirmLimits, KillSwitch, Limits, SetFirmLimits
+from .market_data import Book, Trade
+from .markets import Market, Number, Side, atoms, money
+from .operations import (
+    Cancel,
+    CancelAll,
+    Modify,
+    Operation,
+    Place,
+    Protect,
+    Quote,
+    SetLeverage,
+    TimeInForce,
+)
+from .pending import AsyncPending, Pending
+from .streams import AsyncStream, Stream
+from .watches import BookOrder, Marks, OrderBook, OrderChanges
+
+__all__ = [
+    "Account",
+    "AsyncClient",
+    "AsyncPending",
+    "AsyncStream",
+    "Block",
+    "Book",
+    "BookOrder",
+    "Call",
+    "Cancel",
+    "CancelAll",
+    "Client",
+    "CustodyEntry",
+    "Event",
+    "Fill",
+    "FirmLimits",
+    "Gone",
+    "InDoubt",
+    "KestrelError",
+    "KillSwitch",
+    "Limits",
+    "Market",
+    "Marks",
+    "Modified",
+    "Modify",
+    "Moved",
+    "NotDone",
+    "Number",
+    "Operation",
+    "Order",
+    "OrderBook",
+    "OrderChanges",
+    "OtherEvent",
+    "Pending",
+    "Place",
+    "Position",
+    "Proposed",
+    "Protect",
+    "Quote",
+    "ReadFailed",
+    "Receipt",
+    "Record",
+    "Refused",
+    "Rejected",
+    "Rejection",
+    "Removed",
+    "Result",
+    "Reverted",
+    "SessionEnded",
+    "SetFirmLimits",
+    "SetLeverage",
+    "Side",
+    "Stream",
+    "TimeInForce",
+    "Trade",
+    "Transfer",
+    "UnknownMarket",
+    "Unreachable",
+    "Update",
+    "WithdrawalRequest",
+    "atoms",
+    "money",
+]

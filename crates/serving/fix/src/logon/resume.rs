@@ -1,0 +1,139 @@
+//! Where each account's reports begin, and what a session must know of its orders by then.
+
+use super::{Failure, ask};
+use crate::cursor::{Cursor, Position};
+use crate::known::{ENDED_KEPT, Known, KnownOrders};
+use crate::{message::Fault, session::Start, tags::RESUME_CURSOR};
+use futures_util::future::try_join_all;
+use kestrel_gateway::Handle;
+use kestrel_types::*;
+
+/// Without a cursor, each account begins as it stood when its key was found. Also gives the new [`Cursor::time`].
+pub async fn starts(
+    handle: &Handle,
+    keys: &[(BlockHead, KeyInfo)],
+    cursor: Option<&Cursor>,
+) -> Result<(Vec<Start>, Millis), Failure> {
+    let Some(cursor) = cursor else {
+        let now = |(_, key): &(_, KeyInfo)| {
+            start(key.account, key.last_update, Position::end_of(key.last_update))
+        };
+        return Ok((
+            keys.iter().map(now).collect(),
+            keys.iter().map(|it| it.0.time).max().unwrap_or_default(),
+        ));
+    };
+    if cursor.accounts[0].0 != keys[0].1.account {
+        return Err(Fault::Value.of(RESUME_CURSOR, "it is of another account").into());
+    }
+    let resume = |(head, key): &(BlockHead, KeyInfo)| {
+        // A sub-account that the cursor lacks was opened after it.
+        let told = cursor.of(key.account).unwrap_or(Position::end_of(UpdateSeq(0)));
+        resume(Past { handle, account: key.account, at_least: head.id }, told, cursor.time)
+    };
+    match try_join_all(keys.iter().map(resume)).await {
+        Ok(starts) => Ok((starts, cursor.time)),
+        Err(error @ (QueryError::Busy | QueryError::Unavailable)) => Err(error.into()),
+        Err(error) => Err(Fault::Value.of(RESUME_CURSOR, error).into()),
+    }
+}
+
+fn start(account: AccountId, after: UpdateSeq, told: Position) -> Start {
+    Start { account, after, told, orders: KnownOrders::default() }
+}
+
+/// One account's updates in the archive.
+struct Past<'a> {
+    handle: &'a Handle,
+    account: AccountId,
+    at_least: BlockId,
+}
+
+impl Past<'_> {
+    async fn block_after(&self, after: u64) -> Result<Option<BlockId>, QueryError> {
+        let query = Query::History { stream: Stream::Account(self.account), after, limit: 1 };
+        let (_, page) = ask!(self.handle, self.at_least, query, Reply::History)?;
+        Ok(page.first().map(|it| it.0.id))
+    }
+
+    /// Whether the update after this cursor is of that block.
+    async fn is_in(&self, block: BlockId, after: u64) -> Result<bool, QueryError> {
+        match self.block_after(after).await {
+            Err(QueryError::TooOld | QueryError::Abandoned) => Ok(false),
+            found => Ok(found? == Some(block)),
+        }
+    }
+}
+
+async fn resume(past: Past<'_>, told: Position, time: Millis) -> Result<Start, QueryError> {
+    let last = StreamCursor { after: told.update.0, time: Some(time) };
+    if let Some(query) = last.query(Stream::Account(past.account)) {
+        last.check(past.handle.query(past.at_least, query).await)?;
+    }
+    let whole = told.update.0.saturating_sub(u64::from(told.place != Position::LAST));
+    let after = match past.block_after(whole).await? {
+        Some(block) => first_where(whole, |after| past.is_in(block, after)).await?,
+        None => whole,
+    };
+    Ok(start(past.account, UpdateSeq(after), told))
+}
+
+/// The start of the run of numbers that ends with `last` and for which something holds. Short runs take few tests.
+async fn first_where<E, F: Future<Output = Result<bool, E>>>(
+    last: u64,
+    holds: impl Fn(u64) -> F,
+) -> Result<u64, E> {
+    let (mut first, mut step, mut may_grow) = (last, 1, true);
+    while step > 0 {
+        let is_in = step <= first && holds(first - step).await?;
+        first -= if is_in { step } else { 0 };
+        may_grow &= is_in;
+        step = if may_grow { step * 2 } else { step / 2 };
+    }
+    Ok(first)
+}
+
+/// Reads the live orders. To trade, a session also needs the last that have ended, since their names are taken.
+pub async fn read_orders(
+    handle: &Handle,
+    start: &mut Start,
+    at_least: BlockId,
+    trades: bool,
+) -> Result<(), QueryError> {
+    let (account, mut at_least, mut next) = (start.account, at_least, Some(OrderId(0)));
+    let read = |at_least, orders| async move {
+        ask!(handle, at_least, Query::Stories { account, orders }, Reply::Stories)
+    };
+    while let Some(after) = next {
+        let (head, page) = read(at_least, Orders::Open(after)).await?;
+        page.orders
+            .into_iter()
+            .flatten()
+            .for_each(|it| start.orders.put(Known::new(it, Some(head.id))));
+        (at_least, next) = (head.id, page.next);
+    }
+    if trades {
+        let (head, page) = read(at_least, Orders::Ended(ENDED_KEPT)).await?;
+        for story in page.orders.into_iter().flatten().filter(|it| !it.fate.is_refusal()) {
+            // An id can be used again, and the stream will tell if a live order has ended since.
+            if start.orders.get(story.id).is_none_or(|it| !it.story.fate.is_live()) {
+                start.orders.put(Known::new(story, Some(head.id)));
+            }
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+
+    #[test]
+    fn the_start_of_a_block_is_found_from_anywhere_in_it() {
+        for (first, last) in (0..40).flat_map(|last| (0..=last).map(move |first| (first, last))) {
+            let found = first_where(last, |at| async move { Ok::<_, ()>(at >= first) });
+            assert_eq!(found.now_or_never(), Some(Ok(first)));
+        }
+    }
+}

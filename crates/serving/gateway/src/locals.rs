@@ -1,0 +1,192 @@
+//! A shard's connections from within the process, which a [`Handle`](crate::Handle) makes. They are channels
+//! that carry the native protocol.
+
+use crate::{LineLogon, handle::TIMEOUT};
+use kestrel_gateway_core::{ConnId, Shard};
+use kestrel_types::{AccountId, KeyInfo, Op, SessionId, client_wire::Updates};
+use slotmap::SecondaryMap;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// How often full channels are tried again, and how often it looks for those that nobody reads.
+const TICK: Duration = Duration::from_millis(20);
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) enum LocalInput {
+    Request {
+        id: (KeyInfo, SessionId, u64),
+        ops: Arc<[Op]>,
+        body: Vec<u8>,
+        answer: oneshot::Sender<Vec<u8>>,
+    },
+    /// A connection that sends `frames`.
+    Open { frames: Vec<u8>, output: Output },
+    /// A connection that is welcomed if a key is live, and ends with it. Then `life` is dropped.
+    Watch { account: AccountId, key: [u8; 32], output: Output, life: watch::Sender<()> },
+    /// A [`Line`](crate::Line), whose connection is noted in `conn`.
+    Line { logon: LineLogon, output: Output, conn: Arc<OnceLock<ConnId>> },
+    /// What a line sends.
+    Frames(ConnId, Vec<u8>),
+    /// A line's end.
+    Close(Arc<OnceLock<ConnId>>),
+    /// The account's requests draw on this master's share.
+    SubAccount { account: AccountId, master: AccountId },
+}
+
+/// Where a connection's bytes go. It ends once the receiver is dropped.
+pub(crate) enum Output {
+    /// It also ends with its first write.
+    Once(Option<oneshot::Sender<Vec<u8>>>),
+    Stream(mpsc::Sender<Vec<u8>>),
+}
+
+impl Output {
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Once(sender) => sender.as_ref().is_none_or(oneshot::Sender::is_closed),
+            Self::Stream(sender) => sender.is_closed(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Locals {
+    outputs: SecondaryMap<ConnId, Output>,
+    lives: SecondaryMap<ConnId, watch::Sender<()>>,
+    /// Those whose channels were full.
+    blocked: BTreeSet<ConnId>,
+    /// The connections of requests, with the times at which they are given up.
+    deadlines: VecDeque<(Duration, ConnId)>,
+    tick_due: Duration,
+    sweep_due: Duration,
+}
+
+impl Locals {
+    pub fn take(&mut self, shard: &mut Shard, now: Duration, input: LocalInput) {
+        match input {
+            LocalInput::Request { id, ops, body, answer } => {
+                let conn = shard.submit(now, id, &ops, &body);
+                self.outputs.insert(conn, Output::Once(Some(answer)));
+                self.deadlines.push_back((now + TIMEOUT, conn));
+            }
+            LocalInput::Open { frames, output } => {
+                let conn = shard.connect_trusted(None);
+                self.outputs.insert(conn, output);
+                shard.receive(now, conn, &frames);
+            }
+            LocalInput::Watch { account, key, output, life } => {
+                let conn = shard.connect_as(now, account, key);
+                self.outputs.insert(conn, output);
+                self.lives.insert(conn, life);
+            }
+            LocalInput::Line {
+                logon: LineLogon { account, key, session, after },
+                output,
+                conn,
+            } => {
+                let open =
+                    || shard.connect_proved(now, (account, key), session, Updates::After(after));
+                self.outputs.insert(*conn.get_or_init(open), output);
+            }
+            LocalInput::Frames(conn, frames) => shard.receive(now, conn, &frames),
+            LocalInput::Close(conn) => self.end(shard, *conn.get().expect("it was opened first")),
+            LocalInput::SubAccount { account, master } => shard.note_customer(account, master),
+        }
+    }
+
+    pub fn tend(&mut self, shard: &mut Shard, now: Duration) {
+        if now >= self.tick_due {
+            self.tick_due = now + TICK;
+            self.give_up_late_requests(shard, now);
+            std::mem::take(&mut self.blocked).into_iter().for_each(|conn| self.write(shard, conn));
+        }
+        if now >= self.sweep_due {
+            self.sweep_due = now + SWEEP_EVERY;
+            let unread = self.outputs.iter().filter(|it| it.1.is_closed()).map(|it| it.0);
+            Vec::from_iter(unread).into_iter().for_each(|conn| self.end(shard, conn));
+        }
+    }
+
+    fn give_up_late_requests(&mut self, shard: &mut Shard, now: Duration) {
+        while let Some((_, conn)) =
+            self.deadlines.pop_front_if(|it| now >= it.0 || !self.outputs.contains_key(it.1))
+        {
+            if self.outputs.contains_key(conn) {
+                self.end(shard, conn);
+            }
+        }
+    }
+
+    /// Call it before anything is passed on, so that whoever gets anything of a block knows of its revocations.
+    pub fn end_watches(&mut self, shard: &mut Shard) {
+        while let Some(conn) = shard.next_ended_watch() {
+            self.lives.remove(conn);
+        }
+    }
+
+    /// Passes on all of a connection's bytes or none, and gives their count.
+    pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> usize {
+        match self.outputs.get_mut(conn).filter(|_| !bytes.is_empty()) {
+            None => return 0,
+            Some(Output::Once(output)) => _ = output.take().map(|it| it.send(bytes.to_vec())),
+            Some(Output::Stream(output)) => match output.try_reserve() {
+                Ok(slot) => slot.send(bytes.to_vec()),
+                Err(_) => return 0,
+            },
+        }
+        bytes.len()
+    }
+
+    /// Does nothing unless the connection is one of these.
+    pub fn write(&mut self, shard: &mut Shard, conn: ConnId) {
+        if !self.outputs.contains_key(conn) {
+            return;
+        }
+        self.end_watches(shard);
+        let bytes = shard.output(conn);
+        let count = self.send(conn, bytes);
+        self.blocked.extend((count < bytes.len()).then_some(conn));
+        let is_ending = shard.is_closing(conn) || self.outputs[conn].is_closed();
+        shard.wrote(conn, count);
+        if is_ending {
+            self.end(shard, conn);
+        }
+    }
+
+    fn end(&mut self, shard: &mut Shard, conn: ConnId) {
+        self.outputs.remove(conn);
+        self.lives.remove(conn);
+        shard.disconnect(conn);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use kestrel_gateway_core::{Route, ToShard};
+    use kestrel_types::{ClientOrderId, Role, Rules};
+    use oneshot::error::TryRecvError::{Closed, Empty};
+
+    #[test]
+    fn a_request_without_an_answer_is_given_up_at_its_own_deadline() {
+        let (mut locals, mut shard) = (Locals::default(), Shard::default());
+        let route = Route { rules: Rules::NEWEST, ..Route::default() };
+        shard.handle(Duration::ZERO, ToShard::Route(route));
+        let (account, id, session_floor, last_update) = Default::default();
+        let key = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
+        let mut answers = [1, 2].map(|second| {
+            let (answer, answered) = oneshot::channel();
+            let (id, ops) = ((key, SessionId(second), 1), [Op::cancel(ClientOrderId(1))].into());
+            let request = LocalInput::Request { id, ops, body: Vec::new(), answer };
+            locals.take(&mut shard, Duration::from_secs(second), request);
+            answered
+        });
+        for (second, expected) in (0..).zip([[Empty, Empty], [Closed, Empty], [Closed, Closed]]) {
+            locals.tend(&mut shard, TIMEOUT + Duration::from_secs(second));
+            assert_eq!(answers.each_mut().map(|it| it.try_recv().unwrap_err()), expected);
+        }
+        assert!(shard.is_empty() && locals.deadlines.is_empty());
+    }
+}

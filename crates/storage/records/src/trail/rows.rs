@@ -1,0 +1,200 @@
+//! The trail's columns, and which events become rows. See `docs/operators/order-records.md`.
+
+use crate::schema::{LANES, ROLES, SIDES};
+use crate::table::{Rows, TableWriter, Times, Type::*, columns};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kestrel_types::*;
+
+const UPDATES_A_REST: usize = 1_024;
+
+columns! {
+    History: "history" Signed,
+    Block: "block" Signed,
+    Lane: "lane" Word,
+    Time: "time" Time,
+    Account: "account" Signed,
+    Update: "update_seq" Signed,
+    Item: "item" Signed,
+    Kind: "kind" Word,
+    Market: "market" Signed,
+    ClientId: "client_id" Unsigned,
+    OrderId: "order_id" Signed,
+    Side: "side" Word,
+    Price: "price" Signed,
+    Lots: "lots" Signed,
+    LotsLeft: "lots_left" Signed,
+    Tif: "time_in_force" Word,
+    Flag: "flag" Word,
+    Trigger: "trigger" Word,
+    TriggerPrice: "trigger_price" Signed,
+    Tag: "tag" Text,
+    Reason: "reason" Word,
+    Trade: "trade" Signed,
+    Role: "role" Word,
+    Key: "key_id" Signed,
+    Session: "session" Unsigned,
+    Request: "request" Unsigned,
+}
+
+/// One file's rows, in the order of the feed.
+pub struct TrailFile {
+    table: TableWriter,
+    history: HistoryId,
+    times: Option<Times>,
+}
+
+impl TrailFile {
+    pub fn new(history: HistoryId) -> Result<Self> {
+        Ok(Self { table: TableWriter::new(COLUMNS)?, history, times: None })
+    }
+
+    /// Takes the next block.
+    pub fn add(&mut self, block: &[Chunk], rest: &dyn Fn()) -> Result<()> {
+        let head = block.last().and_then(|chunk| chunk.close).context("a block has no close")?;
+        let [earliest, latest] = self.times.unwrap_or([head.time; 2]);
+        self.times = Some([earliest.min(head.time), latest.max(head.time)]);
+        let updates = block.iter().flat_map(|chunk| chunk.updates.iter_whole());
+        for (count, update) in (1..).zip(updates) {
+            self.add_update(head, &update?)?;
+            if count % UPDATES_A_REST == 0 {
+                rest();
+            }
+        }
+        Ok(())
+    }
+
+    fn add_update(&mut self, head: BlockHead, update: &Update) -> Result<()> {
+        for (item, event) in update.events.iter().enumerate() {
+            let Some(kind) = kind_of(event, update.events.get(item + 1)) else { continue };
+            self.table.add_row(|to| {
+                to.unsigned(Col::History, self.history.0);
+                to.unsigned(Col::Block, head.id.number.0);
+                to.text(Col::Lane, LANES.of(head.id.lane));
+                to.unsigned(Col::Time, head.time.0);
+                to.signed(Col::Account, update.head.account.0);
+                to.unsigned(Col::Update, update.head.seq.0);
+                to.unsigned(Col::Item, item as u64);
+                to.text(Col::Kind, kind);
+                if let Some(Answer { id, .. }) = update.cause() {
+                    to.signed(Col::Key, id.key.0);
+                    to.unsigned(Col::Session, id.session.0);
+                    to.unsigned(Col::Request, id.seq);
+                }
+                write_event(event, to);
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Bytes> {
+        self.table.finish(self.times.context("a part has no block")?)
+    }
+}
+
+fn kind_of(event: &Event, next: Option<&Event>) -> Option<&'static str> {
+    Some(match event {
+        Event::Placed { .. } => "placed",
+        Event::Replaced { .. } => "replaced",
+        Event::Triggered { .. } => "triggered",
+        Event::Filled(_) => "fill",
+        Event::Cancelled { .. } => "cancelled",
+        Event::Removed { .. } => "removed",
+        Event::Declined { .. } => "rejected",
+        Event::Rejected { .. } if matches!(next, Some(Event::Declined { .. })) => return None,
+        Event::Rejected { client_id: Some(_), .. } => "rejected",
+        _ => return None,
+    })
+}
+
+fn write_event(event: &Event, to: &mut Rows) {
+    let mut name = |client_id: ClientOrderId, market: MarketId| {
+        to.unsigned(Col::ClientId, client_id.0);
+        to.signed(Col::Market, market.0);
+    };
+    match *event {
+        Event::Placed { ref order, order_id, ref extras } => {
+            write_order(order, extras.as_deref(), to);
+            to.unsigned(Col::OrderId, order_id.0);
+        }
+        Event::Declined { ref order, ref extras, reason } => {
+            write_order(order, extras.as_deref(), to);
+            write_reason(reason, to);
+        }
+        Event::Rejected { client_id, reason } => {
+            client_id.iter().for_each(|id| to.unsigned(Col::ClientId, id.0));
+            write_reason(reason, to);
+        }
+        Event::Replaced { client_id, market, order_id, price, lots } => {
+            name(client_id, market);
+            to.unsigned(Col::OrderId, order_id.0);
+            to.signed(Col::Price, price.0);
+            to.unsigned(Col::Lots, lots.0);
+        }
+        Event::Triggered { client_id, market, order_id } => {
+            name(client_id, market);
+            to.unsigned(Col::OrderId, order_id.0);
+        }
+        Event::Cancelled { client_id, market, lots } => {
+            name(client_id, market);
+            to.unsigned(Col::Lots, lots.0);
+        }
+        Event::Removed { client_id, market, lots, reason } => {
+            name(client_id, market);
+            to.unsigned(Col::Lots, lots.0);
+            match reason {
+                RemoveReason::Rejected(reason) => write_reason(reason, to),
+                other => write_reason(other, to),
+            }
+        }
+        Event::Filled(ref fill) => write_fill(fill, to),
+        _ => unreachable!("`kind_of` gives it no row"),
+    }
+}
+
+fn write_order(order: &Order, extras: Option<&OrderExtras>, to: &mut Rows) {
+    to.unsigned(Col::ClientId, order.client_id.0);
+    to.signed(Col::Market, order.market.0);
+    to.text(Col::Side, SIDES.of(order.side));
+    to.signed(Col::Price, order.price.0);
+    to.unsigned(Col::Lots, order.lots.0);
+    let tif = match order.tif {
+        TimeInForce::GoodTillCancel => "good_till_cancel",
+        TimeInForce::ImmediateOrCancel => "immediate_or_cancel",
+        TimeInForce::PostOnly => "post_only",
+        TimeInForce::FillOrKill => "fill_or_kill",
+    };
+    to.text(Col::Tif, tif);
+    if order.reduce_only {
+        to.text(Col::Flag, "reduce_only");
+    }
+    let Some(OrderExtras { tag, trigger }) = extras else { return };
+    tag.iter().for_each(|tag| to.text(Col::Tag, tag.to_hex()));
+    let (word, price) = match trigger {
+        Some(Trigger::Stop(price)) => ("stop", price),
+        Some(Trigger::TakeProfit(price)) => ("take_profit", price),
+        None => return,
+    };
+    to.text(Col::Trigger, word);
+    to.signed(Col::TriggerPrice, price.0);
+}
+
+fn write_fill(fill: &Fill, to: &mut Rows) {
+    fill.client_id.iter().for_each(|id| to.unsigned(Col::ClientId, id.0));
+    fill.order_id.iter().for_each(|id| to.unsigned(Col::OrderId, id.0));
+    fill.tag.iter().for_each(|tag| to.text(Col::Tag, tag.to_hex()));
+    to.signed(Col::Market, fill.market.0);
+    to.text(Col::Side, SIDES.of(fill.side));
+    to.signed(Col::Price, fill.price.0);
+    to.unsigned(Col::Lots, fill.lots.0);
+    to.unsigned(Col::LotsLeft, fill.lots_left.0);
+    to.unsigned(Col::Trade, fill.trade.0);
+    let role = if fill.kind == FillKind::TakenOver { FillKind::Liquidated } else { fill.kind };
+    to.text(Col::Role, ROLES.of(role));
+}
+
+/// As JSON spells it.
+fn write_reason(reason: impl serde::Serialize, to: &mut Rows) {
+    let json = Bytes::from(serde_json::to_vec(&reason).expect("it is a word"));
+    to.text(Col::Reason, json.slice(1..json.len() - 1));
+}

@@ -1,0 +1,207 @@
+//! Closing an account, as `docs/operators/customers.md` gives it.
+
+use crate::{Model, exchange::need};
+use kestrel_types::{ClosingStage::*, *};
+
+const VENUE: AccountId = AccountId::VENUE;
+
+impl Model {
+    pub(crate) fn closing_info(&self, who: AccountId) -> ClosingInfo {
+        let mut ties = Vec::new();
+        for account in self.now.exchange.with_sub_accounts(who) {
+            let tie = |kind, with| Tie { account, kind, with };
+            for (&id, program) in &self.now.programs {
+                let is_chosen = self.slow.may_have_chosen(&self.now, account, id);
+                let is_heeded = is_chosen || !self.now.paused.contains(&id);
+                let [free, aside] = program.shares_of(account);
+                let has_shares = program.is_fund() && free.saturating_add(aside) > 0;
+                ties.extend((is_heeded && has_shares).then(|| tie(TieKind::Shares, id)));
+                ties.extend((is_chosen && !program.is_fund()).then(|| tie(TieKind::Calls, id)));
+                let is_owner = program.title.owner == Some(account);
+                ties.extend(is_owner.then(|| tie(TieKind::Ownership, id)));
+            }
+            ties.extend(self.now.memory.paid_for_by(account).map(|it| tie(TieKind::Memory, it)));
+        }
+        ties.sort();
+        ClosingInfo { closing: self.closings.get(&self.now.exchange.head_of(who)).cloned(), ties }
+    }
+
+    fn check_untied(&self, who: AccountId) -> Result<(), Reject> {
+        need(
+            self.closing_info(who).ties.iter().all(|it| it.kind == TieKind::Calls),
+            Reject::TiedToProgram,
+        )
+    }
+
+    pub(crate) fn being_closed(&self) -> Vec<AccountId> {
+        self.closings.iter().filter(|it| it.1.stage != Closed).map(|it| *it.0).collect()
+    }
+
+    fn closing_of(&self, who: AccountId) -> Option<&Closing> {
+        let exchange = &self.now.exchange;
+        self.closings.get(&exchange.check_account(who).map_or(who, |()| exchange.head_of(who)))
+    }
+
+    pub(crate) fn check_not_closed(&self, who: AccountId) -> Result<(), Reject> {
+        need(self.closing_of(who).is_none_or(|it| it.stage != Closed), Reject::AccountClosed)
+    }
+
+    pub(crate) fn check_takes_gifts(&self, who: AccountId) -> Result<(), Reject> {
+        need(self.closing_of(who).is_none(), Reject::AccountClosed)
+    }
+
+    pub(crate) fn begin_closing(&mut self, terms: &ClosingTerms) -> Result<(), Reject> {
+        let (who, open) = (terms.account, self.being_closed());
+        self.check_customer(who)?;
+        need(self.now.exchange.master(who).is_none(), Reject::NotPermitted)?;
+        need((0..=200_000).contains(&terms.slippage.0), Reject::SettingOutOfRange)?;
+        need(self.now.exchange.withdrawals_info().two_step, Reject::NotTwoStep)?;
+        need(open.len() < 1_000 || open.contains(&who), Reject::TableFull)?;
+        self.check_untied(who)?;
+        self.restrict(who, AccountStatus::ReduceOnly);
+        let requests = &self.now.exchange.withdrawals.requests;
+        let is_pending =
+            |it: &Reference| requests[&(who, it.clone())].state == WithdrawalState::Pending;
+        let request = self.closings.get(&who).and_then(|it| it.request.clone()).filter(is_pending);
+        self.tell_closing(Closing { terms: terms.clone(), stage: WindingDown, request });
+        Ok(())
+    }
+
+    fn restrict(&mut self, account: AccountId, status: AccountStatus) {
+        let action = Admin::SetAccountStatus { account, status };
+        self.control(account, &action).expect("it is a customer");
+        self.now.exchange.tell(VENUE, Event::Administered(action.into()));
+    }
+
+    fn tell_closing(&mut self, closing: Closing) {
+        let who = closing.terms.account;
+        self.now.exchange.tell(who, Event::Closing(closing.clone().into()));
+        self.now.exchange.tell(VENUE, Event::Closing(closing.clone().into()));
+        self.closings.insert(who, closing);
+        self.closings.retain(|_, it| it.stage != Stopped);
+    }
+
+    pub(crate) fn stop_closing(&mut self, who: AccountId) {
+        let closing = self.closings.get(&who).cloned();
+        closing.into_iter().for_each(|it| self.tell_closing(Closing { stage: Stopped, ..it }));
+    }
+
+    pub(crate) fn give_a_closing_its_turn(&mut self) {
+        let open = self.being_closed();
+        let Some(who) = open.get(self.open_block().0 as usize % open.len().max(10)) else { return };
+        let mut closing = self.closings[who].clone();
+        closing.stage = self.closing_turn(&mut closing).unwrap_or_else(Stuck);
+        if closing != self.closings[who] {
+            self.tell_closing(closing);
+        }
+    }
+
+    fn closing_turn(&mut self, closing: &mut Closing) -> Result<ClosingStage, Reject> {
+        let (who, exchange) = (closing.terms.account, &mut self.now.exchange);
+        let family = exchange.with_sub_accounts(who);
+        let own =
+            closing.request.clone().map(|it| &exchange.withdrawals.requests[&(who, it)].state);
+        if let Some(WithdrawalState::Voided(_)) = own {
+            return Ok(Stopped);
+        }
+        family.iter().try_for_each(|it| exchange.check_status(*it, AccountStatus::Frozen))?;
+        exchange.cancel_for_operator(who, None);
+        let has_positions = self.offer_positions(&family, closing.terms.slippage)?;
+        if has_positions || self.slow.queue.iter().any(|it| family.contains(&it.sender)) {
+            return Ok(WindingDown);
+        }
+        let withdrawals = &self.now.exchange.withdrawals;
+        need(family.iter().all(|it| withdrawals.owed_by(*it) == 0), Reject::OwesWithdrawal)?;
+        if withdrawals.pending().any(|it| it.withdrawal.account == who) {
+            return Ok(Paying);
+        }
+        self.check_untied(who)?;
+        withdrawals.check(who)?;
+        let withheld = family.iter().map(|it| self.now.exchange.withheld(Some(*it)));
+        need(withheld.sum::<i128>() == 0, Reject::VenueInDebt)?;
+        for &from in family[1..].iter().chain([&who]) {
+            let money = self.now.exchange.account_info(from).expect("it exists").total_collateral();
+            if money != Atoms::ZERO {
+                self.move_all([who, from], money, closing)?;
+                if from == who {
+                    return Ok(Paying);
+                }
+            }
+        }
+        self.restrict(who, AccountStatus::Frozen);
+        for member in family {
+            self.keys.live(member).into_iter().for_each(|(id, _)| self.revoke(member, id));
+        }
+        Ok(Closed)
+    }
+
+    /// A sub-account's money goes to its master, and the master's to custody.
+    fn move_all(
+        &mut self,
+        [who, from]: [AccountId; 2],
+        amount: Atoms,
+        closing: &mut Closing,
+    ) -> Result<(), Reject> {
+        let reference: Reference = format!("closing-{from}-{}", self.last.time.0).parse().unwrap();
+        need(self.moved_under(who, &reference).is_none(), Reject::ReferenceInUse)?;
+        let funds = if from == who {
+            let destination = closing.terms.destination.clone();
+            let withdrawal =
+                RequestedWithdrawal { account: who, reference: reference.clone(), amount };
+            self.now.exchange.pay_out(who, amount.0, TransferReason::WithdrawalRequested)?;
+            self.tell_custody(
+                withdrawal.clone(),
+                CustodyStepKind::Requested { destination: destination.clone() },
+            );
+            self.note_request(withdrawal, &destination);
+            closing.request = Some(reference.clone());
+            Funds::RequestWithdrawal { amount, destination }
+        } else {
+            self.pay_unchecked([from, who], amount.0, TransferReason::SubAccount)?;
+            Funds::SubAccountTransfer { sub_account: from, amount: -amount }
+        };
+        self.note_movement(who, Movement { reference, funds }, who);
+        Ok(())
+    }
+
+    fn offer_positions(&mut self, family: &[AccountId], slippage: Ppm) -> Result<bool, Reject> {
+        let (exchange, mut results) = (&mut self.now.exchange, Vec::new());
+        for &who in family {
+            for PositionInfo { market, lots, .. } in
+                exchange.account_info(who).expect("it exists").positions
+            {
+                if lots.0 == 0 || results.iter().flatten().count() == 64 {
+                    continue;
+                }
+                let mark = i64::from(exchange.market_info(market).mark.0);
+                let price = mark - lots.0.signum() * (mark * i64::from(slippage.0) / 1_000_000);
+                let (side, trigger) = match lots.0 > 0 {
+                    true => (Side::Sell, Trigger::TakeProfit(Ticks(1))),
+                    false => (Side::Buy, Trigger::Stop(Ticks(1))),
+                };
+                let order = Order {
+                    client_id: ClientOrderId(u64::MAX - 2 - u64::from(market.0)),
+                    market,
+                    side,
+                    price: Ticks(price.try_into().unwrap_or(u32::MAX)),
+                    lots: Lots(lots.0.unsigned_abs()),
+                    tif: TimeInForce::ImmediateOrCancel,
+                    reduce_only: true,
+                };
+                let extras = Some(OrderExtras { tag: None, trigger: Some(trigger) }.into());
+                let op = Op::Place { order, extras };
+                exchange.make_way(who, &op);
+                let at = exchange.events.len();
+                exchange.execute(who, &op);
+                results.push(match exchange.events[at].1 {
+                    Event::Rejected { reason, .. } => {
+                        exchange.events.remove(at);
+                        Err(reason)
+                    }
+                    _ => Ok(()),
+                });
+            }
+        }
+        Ok(!results.into_iter().collect::<Result<Vec<()>, _>>()?.is_empty())
+    }
+}
