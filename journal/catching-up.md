@@ -107,6 +107,33 @@ Applying one boundary took 347 ms at the median, which is all of the replay's ti
 Decoding, the tables outside the exchange and the planners' view need no book, and could each have a thread. In the load, the stage that queues orders at their prices took over twice the time of any other that adds orders,
 with the thread that decodes them next. It could be split by book group. None of that is built. Being level in 30 s needs both: for example a load of 20 s and a replay at 5 times.
 
+## Orders on all the workers
+
+Loading and replaying had separate code for orders: a pipeline of five threads, and one thread. In a profile of the pipeline, decoding, the accounts' stage and the queues' stage each took 130 to 165 ns an order, so splitting one would have gained nothing.
+The staged engine already has each shard change its orders and each group of books file them. Both now go that way, on the executor's idle workers, and the pipeline is gone.
+
+The floor is the total work. A load costs about 620 ns of processor time an order, as it did before: 200 to read and hash, 330 in the shards and 90 in the books. For 115 million orders that is 71 s, or 12 s on six free cores.
+
+| 12 million orders, on a busy machine | Load | A boundary of 100,000 operations |
+|---|---|---|
+| One worker | 5.3 s | |
+| Six workers, with the shards and the books in turn | 1.9 to 2.2 s | 41 ms: 11 to read, 26 to apply, 4 to finish |
+
+That form was run at full size, once each, on a 32-thread EPYC, without link-time optimisation and cut to 48 s. The host took a lot, and the machine was full. There was no run of the old code in turn, so the 28.0 s and 3.0 times of the last section, on a quiet host, are the only comparison.
+
+| Scenario | The host took | Fetch | Load | A boundary | Replay | Level after | Goal |
+|---|---|---|---|---|---|---|---|
+| `failover` | 24 s | | 35.0 s | 130 ms | 7.2 times | 42.7 s | 5 times: met. 30 s: missed |
+| `rebuild` | 15 s | 11.1 s | 22.2 s | 140 ms | 5.1 times | 42.7 s | 5 times: met. 40 s: missed |
+
+Order p99 was 175 to 450 ms before the faults, and from 130 to 1,450 ms during the recoveries, so the goal of 125 ms was missed too. In `rebuild` the calmest seconds were in the load, and the replay had about 600 ms. We do not know how much of that the recovery caused.
+These runs also fetched the skipped blocks during the load. Applying then took nine tenths of the replay's time, so the archive no longer binds. That change was not timed by itself.
+
+So the load is what binds, and it got only about three cores. We had guessed that six workers would give it six. But each batch had two barriers, at the second of which all waited for the hot market's book, and four readers supply only about 14 million orders a second.
+Now the books file one batch while the shards work on the next, and six threads read. In turns on the busy machine, 12 million orders then loaded in 1.8, 1.7 and 1.6 s, against 2.4, 2.6 and 2.1, and a boundary took as long as before. **That form has not been run at full size.**
+
+What is left: the readers merge every key through a heap although most runs of keys come from one file, and a rebuild could load the first shards while it fetches the last.
+
 ## A slow leader
 
 A leader settles what fits its window, so it never lags, however slow it is. Two slow replicas once led in turn at 69 and 78 ms against the

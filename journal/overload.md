@@ -44,3 +44,25 @@ Gateways admitted cancels first, but those then stood in the leader's queue behi
 the forwards that wait. A request never passes an earlier one of its own account, which keeps every session's order and every cancel behind its order.
 Letting all of them go first would let a flood of cancels starve orders, so the two kinds take turns by bytes. Nothing is decoded for this unless forwards are being
 rationed. Tests count the order in which requests enter the log. The gain in time was not measured, since the benchmark does not time cancels apart.
+
+## With five staged engines on one machine
+
+One run each on a 32-thread EPYC, without link-time optimisation. No change to admission was tried.
+
+| Scenario | The host took | Millions acknowledged, by the second in which they fell due | Admitted orders |
+|---|---|---|---|
+| `overload` | 4.1 s | 2.13, 1.14, 1.87, 1.64, 1.57, 1.49, 1.63, 1.87, 1.76, 1.66 | p50 436 ms, p99 1,248 ms |
+| `climb`, from 2 million offered | 0.3 s | 2.0 for three seconds; then 1.4 on average up to 3 million, and 1.3 beyond | p50 848 ms, p99 1,334 ms |
+
+`overload` no longer trends down, but single seconds are a fifth below the best, and `climb` falls by a third. So the goal of a tenth is missed. Refusals begin in a flood's first second, and there was no election.
+
+In both, every processor was busy, and runnable threads waited for 55 to 60 more. The load generator and the gateways took 9 to 11 of the 32, most of it for requests that were refused, and the planners 6.
+So on one machine the offered excess takes the engines' cores, which no rule of admission can give back. The book also grew from 0.1 to 0.9 GB, [as before](ceiling.md#the-climb-again-and-the-fall-past-it).
+Only separate machines can show the venue's own fall. The p99 of a second in the four seconds after the flood came with settling windows of up to 650 ms.
+
+Two more scenarios were run on that machine while it was quiet:
+
+| Scenario | Result | Goal |
+|---|---|---|
+| The first 66 s of `chaos`, without HTTP clients | 5.6% of operations and of calls refused; the median call waited 1.9 s; after all five had been killed for 1.7 s, the slowest order waited 4.0 s | 7% and 2.5 s: met on this stretch. 2 s beyond the outage: missed by 0.3 s, of which loading takes 0.7 to 1.1 |
+| `upgrade`, cut to 75 s | Nothing refused, the longest gap 135 ms, and no second's p99 over 288 ms. The slowest order waited 1,004 ms | No wait over 300 ms: missed |

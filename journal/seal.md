@@ -94,3 +94,5 @@ It was judged at the boundary that a call read, so an outage after that boundary
 at settling raises the question of the fee, since the call may have been planned by then. At 2,000 gas, anyone could have the planners
 compute for seconds and then cancel. So such a call runs, pays for its gas, and is undone, as if it had aborted at its end. That also makes
 an acknowledged cancel final. A close whose own commit an outage held up gets no window, as its time is the old one.
+
+[A later entry](own-time-window.md) replaces this one's rules for backlogs and floods.

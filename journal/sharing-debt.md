@@ -42,7 +42,6 @@ and no withdrawal leaves more than the debt. A venue that holds nothing has no r
 Counting only the late money that an account still has would end the second error, and make a worse one. The venue cannot tell money that is lost from money that is with a friend or in a program. A late depositor could send its money away, let a friend
 withdraw older money at the lower rate, and then fetch its own back to use the credit. Ending the credit for good instead would charge whoever parks money in a vault, or has a passing loss. Neither was built.
 
-## What it does not do
+## What came later
 
-Shares return only once the whole debt is covered. If the operator covers half, later withdrawals leave less behind than earlier ones did, or nothing.
-Returning a part would take a round through all claims whenever the fund's positions move, and could not be taken back. It favours those who wait, so it starts no run.
+Up to rules 6, shares returned only once the whole debt was covered. Rules 7 [return the excess sooner](returning-shares.md), and end the credit for money that is lost.

@@ -30,6 +30,6 @@ Holding up does save the 4,800 if the market stays where it is. But the discount
 ## What remains
 
 The gift needs a stop from before the doubt, a mark that reaches it, and no better bid from anyone. The stop cannot be moved or enlarged afterwards. It costs no more than the backstop margin
-that it frees, which is as much as the waterfall lets the best bid have of any failing pool. It stays among the [known issues](../README.md#known-issues).
+that it frees, which is as much as the waterfall lets the best bid have of any failing pool. It stays among the [limits](../docs/guarantees.md#limits-that-are-no-defects).
 
 An account that [owes a withdrawal](bugs/owing-account-traded-its-debt-away.md) looked like the same case, but is not. The venue knows that the money is not its own, so its stops have no exemption.

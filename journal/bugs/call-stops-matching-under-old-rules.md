@@ -16,3 +16,5 @@
 | Compile the free steps away | Gas and the depth at which a stack is full would have to stay exactly the same for any code, or stored logs would replay differently |
 
 **Test.** `tests/known/call_stops_matching_under_old_rules.py` shows it.
+
+**Since 0.7.0** no venue serves under those rules or beside that release, so its script is gone. See [one release back](../one-release-back.md).

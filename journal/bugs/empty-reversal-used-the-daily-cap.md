@@ -6,8 +6,8 @@
 
 **Cause.** The total grew by what was unrecovered beforehand.
 
-**Fix.** Under rules 6 it grows by what was recovered. Whether approval is needed still goes by the most that could move.
+**Fix.** Under rules 6 it grows by what was recovered. Whether approval is needed still goes by the most that could move. Under rules 7 a reversal is of the whole deposit, which counts once.
 
-**Test.** `a_reversal_adds_only_what_it_recovered_to_its_keys_total`.
+**Test.** `a_reversal_adds_its_deposit_to_its_keys_total_once`.
 
 **Cost.** None.

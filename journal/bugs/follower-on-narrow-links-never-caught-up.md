@@ -20,3 +20,8 @@ After that fix, the follower was still 6 to 12 s behind after 40 s in four of si
 Asking 1.5 times live speed of both ways would alternate for ever between one that gains slowly and one that loses. So an untried way counts as that fast, and a tried one by the pace that it had.
 
 `a_replica_does_not_stay_with_a_way_that_only_just_keeps_up` shows it. This has not been repeated on narrow links.
+
+## Probes that were lost
+
+Emptying the repeats brought a stall, which was found by reading the Raft library. It passes over an answer that does not advance the follower's log, as that to an empty probe does not. So a follower that had dropped three probes waited 600 ms for the next whole one.
+The leader now ends probing on such an answer. `a_follower_that_missed_its_first_probes_is_fed_as_soon_as_it_answers_one` shows it.

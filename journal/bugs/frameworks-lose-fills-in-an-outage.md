@@ -16,6 +16,8 @@
 | Change | Result |
 |---|---|
 | Nautilus's `position_check_interval_secs` | Mends its position in the second and third cases. The manual and the example now set it |
+| Both of its checks every 5 s | Invented a fill in every run. Its check of orders asks about an order only once that has been missing five times, and its check of positions books the difference at once. The real fill then counted again |
+| Its check of orders every second with one retry, and that of positions every 300 s | Passed 2 runs of 2, and is now the manual's advice. The race is within Nautilus and remains, for about 2 s in 300 |
 | Repeat recent fills on `userEvents` | Mends the first, second and fourth cases. But that feed cannot mark a snapshot, so a bot that sums fills would count them twice after every reconnection |
 | Tell a filled order as `open` first, in the snapshot | Mends the first case, but tells every other client something that is no longer so |
 | Delay the answer to a late cancel, or drop the snapshot | Neither helps Hummingbot alone |

@@ -20,8 +20,8 @@ Three builds took turns on 32 cores with a load average near 200. The two fixes 
 
 **Tests.** `large_receipts_leave_in_small_parts` found one part of 6 MB. `planning_ends_where_receipts_will_end_the_block` found 1,200 calls planned for a block of 280.
 
-**Cost.** If calls that were planned with 16 MiB of receipts revert while settling, the calls after them have no plan in that block. Their gas counts as [wasted planning](unpaid-planning-held-up-the-queue.md), so only the first batch costs a boundary:
-`known_receipts_that_are_large_only_in_their_plans_cost_a_boundary`. Planning past the bound is what had held up the orders.
+**Cost.** If calls that were planned with 16 MiB of receipts revert while settling, the calls after them would have no plan in that block. So one customer's guesses fill
+[only a share of the bound](unpaid-planning-held-up-the-queue.md#a-share-of-the-plan): `receipts_that_are_large_only_in_their_plans_cost_nobody_a_boundary`.
 
 **Large storage values** held nobody up: beside 1,500 calls that each wrote 128 KB, orders took at most 116 ms, and 119 ms in 0.4.0. A replica's peak memory was 720 to 1,095 MiB against 375 to 429.
 The agenda copies every planned value, within the plan's bounds on gas and bytes. That stays, since the block can take all those calls.

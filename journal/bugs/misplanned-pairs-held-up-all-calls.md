@@ -17,3 +17,6 @@ One chain for all calls would have let one sender's dependent calls make everybo
 **Cost.** A look-up on a planner for each call that uses another program's storage. A pair that no plan has seen yet still ends its block.
 
 **Open.** `known_call_that_is_heavy_after_another_programs_write_costs_a_boundary` shows that. A plan learns of the link only by running both calls, and planning all programs in one chain was not built, for the reason above.
+
+Planning a call again when the agenda shows that an earlier call writes what it read would mend that test, but not its kind. The write may come from a call that is parked, or depend on an action's result.
+Calls keep their order, so a call that proves heavy while settling must hold up matching, slip with all behind it, or revert. Reverting would break deployed programs. We did not build it.

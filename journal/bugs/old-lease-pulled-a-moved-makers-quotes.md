@@ -13,7 +13,7 @@ Then the old lease ran out, or the old gateway woke and sent its `Disconnect`, a
 | The client names the nonce of the lease that it replaces | Every bot that does not keeps the bug, and one whose last lease is in doubt must name several |
 | A new lease deletes the old one | A gateway that wakes renews it, and then pulls. The old socket also has no cover if the new one gives its lease up |
 
-The cost is that the venue cannot tell two processes with one wallet and the same markets from one that has moved. The earlier one's quotes then go only with the later one's lease. The manual says so.
+The cost is that the venue cannot tell two processes with one wallet and the same markets from one that has moved. The earlier one's quotes then go only with the later one's lease. Rules 7 [go by name](../naming-the-replaced-lease.md) for that reason.
 
-**Tests.** `only_a_later_lease_of_the_same_wallet_takes_over_from_one_that_runs_out`, `late_word_from_the_gateway_that_a_wallet_has_left_pulls_nothing`,
+**Tests.** `only_before_rules_7_does_a_wallets_later_lease_take_over_from_one_that_it_does_not_name`, `under_rules_6_late_word_from_the_gateway_that_a_wallet_has_left_pulls_nothing`,
 and on processes `test_a_maker_that_moves_from_a_frozen_gateway_keeps_the_quotes_that_it_covers_again`.

@@ -13,8 +13,12 @@ So a region that comes back after a failover does not trade. It marks nothing in
 stop them. No rule among the replicas can tell these apart. A lease from a service outside the venue could, and was not built: all trading would then depend on that
 service. So the runbook's first step is to stop every replica.
 
-A standby with the old host names leaves no word either, since the stores then hold just what they would after a restore in place. Fencing every address was considered and not tried. An old folder that starts late in place would then stop before a peer has told it of the new history, and so before it has noted its payments in its store. `known_a_standby_with_the_old_addresses_leaves_no_fence` shows it.
+**A standby with the old host names** at first left no word, since it looks like a restore in place. Stopping every old replica at the fence would stop a late one in place before a peer has told it of the new history, and so before it has noted its payments, and an observer would no longer start afresh by itself.
+Stopping a replica once it leads would leave it a moment in which to acknowledge. So every restore now leaves the fence, and a replica whose address it lists stops rather than link with a majority of its own history. A restore in place never leaves such a majority.
+The fence goes to the history that was newest when the restore began, or a slow voter's restore would fence the history that the others have begun meanwhile.
 
-**Tests.** `old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup` and `a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word`. `tests/known/old_voters_run_on_after_a_restore.py` shows what is left.
+A store of records still goes by addresses alone. It follows a majority that is put back from old folders, and those look just like the old region.
+
+**Tests.** `old_replicas_that_a_restore_has_left_behind_learn_of_it_from_the_backup`, `old_voters_form_no_majority_beside_a_standby_with_their_addresses` and `a_history_on_other_addresses_takes_a_store_over_only_on_the_operators_word`. `tests/known/old_voters_run_on_after_a_restore.py` shows what is left.
 
 **Cost.** One read of each store a second, and a start that is 1 s slower while a store hangs.

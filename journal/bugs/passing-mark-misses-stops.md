@@ -1,7 +1,5 @@
 # A mark that is gone by the close can miss some stops
 
-Open.
-
 **Found by** reading the limits of [an earlier fix](liquidating-mark-fired-no-stop.md), and then a test.
 
 **How it shows.** One customer has 20,001 stops at a level that the mark touches within one block. One of them never fires.
@@ -11,6 +9,6 @@ Open.
 **Tried.** Without the budget the test passes. But in a test build a mark then took 82 ms for 20,000 stops, and 5.3 s for the 1,000,000 that two accounts may have.
 Stops need no margin, so anybody could stop matching for that long, just when prices move. It was undone.
 
-Remembering the mark for later blocks [was only reasoned](../every-mark-counts.md#triggers). Each such mark binds only the orders that are older than it, so the marks and the newer orders to pass over would need bounds of their own.
+**Fix.** Under rules 7 the market [remembers such a mark](../delaying-stops.md), and later closes make the rest due.
 
-**Test.** `known_passing_mark_misses_one_customers_stops_beyond_twenty_thousand`.
+**Test.** `a_passing_mark_fires_all_of_one_customers_stops`.

@@ -11,3 +11,5 @@
 **Test.** `tests/known/read_token_is_lost_by_going_back.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Since 0.7.0** no venue serves under those rules or beside that release, so its script is gone. See [one release back](../one-release-back.md).

@@ -33,3 +33,7 @@ live orders' names, and so said `filled` and then `rejected` of one `cloid`.
 
 The status of a refused order searches the whole archive, as that of an unknown one does. A reused `cloid` whose new order is refused keeps
 the old order's status.
+
+**Two more of its kind,** found by an independent test under a random load. A held immediate order could share its tag with a later order of its block. It is told last, so a filled order read as `iocCancelRejected` by its `cloid`.
+Under rules 7 its tag now bars it at the close, as its id does. And a refusal came back into `historicalOrders` once its namesake was modified, since the list compared their times. It no longer does.
+The tests are `an_immediate_order_is_rejected_if_a_later_one_rests_under_its_tag` and `no_refusal_is_listed_under_an_accepted_orders_tag_whenever_that_was_stated`.

@@ -9,6 +9,6 @@
 **Fix.** Under rules 6 the rest stays the deposit's, so answers are true. `restore` says to book the whole deposit as taken back.
 Showing the rest in the feed was weighed and dropped: the entry does not say how much the first run had shown, which may have been more than the restored account has.
 
-**Cost.** Custody books that rest from the list, and not from the feed.
+**Cost.** Custody books that rest from the list, and not from the feed. Under rules 7 the first line already has [the whole deposit](feed-lacked-the-rest-of-a-reversal.md).
 
-**Test.** `a_short_reversal_is_still_called_short_after_a_restore`, and `known_the_feed_lacks_the_rest_of_a_reversal_that_a_restore_carried_over` for what is open.
+**Test.** `a_short_reversal_is_still_called_short_after_a_restore`.

@@ -8,8 +8,10 @@
 
 **Fix.** A folder is also a replica's if it lists that replica's own address, at which no drill can listen beside it. A shared bucket needs no such rule, since each new replica notes its addresses there.
 
-**Left.** A bucket or a cheaper store that only one replica uses is still refused. Either may be shared, so the same rule would let a drill in again. Noting the addresses at every change of the cluster file would fix it, and is left to try. `known_a_replicas_own_cheaper_store_passes_for_anothers_once_most_are_replaced` shows it.
+A bucket or a cheaper store that only one replica used was still refused. Either may be shared, so the same rule would let a drill in again. Replicas now note the addresses in all their stores whenever their cluster file changes.
 
-**Test.** `a_folder_stays_its_replicas_while_the_others_are_replaced`.
+**Left.** Such a store of a replica that was down while half of the others were replaced has only the old addresses, just as the live venue's store has for a drill. The restore refuses it, and says which file to delete.
+
+**Tests.** `a_folder_stays_its_replicas_while_the_others_are_replaced`, `a_replicas_own_bucket_or_cheaper_store_stays_its_venues_while_the_others_are_replaced`.
 
 **Cost.** None.

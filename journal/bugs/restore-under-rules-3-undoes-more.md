@@ -33,3 +33,5 @@ abandoned history is turned away at its logon. That leaves one that stayed up an
 ## Cost
 
 On a restored venue, a new process that resends in a session without a time must send the request anew if it had not run. `--abandoned` is needed on each voter, not on one.
+
+**Since 0.7.0** no venue serves under those rules or beside that release, so its script is gone. See [one release back](../one-release-back.md).

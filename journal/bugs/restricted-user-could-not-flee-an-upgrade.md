@@ -21,4 +21,13 @@ Reading the vault's own rows would be more exact, but anybody can pledge dust to
 
 **Cost.** An upgrade may need the operator. While any is announced, each seal goes through the accounts that have called a program. A delay that stands still shows that some user may be restricted, though not which.
 
-**Limit.** The venue does not see a holder that never called the program, such as one that bought a pledge.
+**Holders that never called.** Rules 6 did not see one that had bought a pledge, or whose list of 256 programs was full. Rules 7 look at every restricted account's shares in a fund, and take one with a full list for a user of any other program.
+A fund's author can so learn whether an account is restricted, by giving it a share and announcing an upgrade. That was accepted, since the holder would otherwise lose its money. The test is `an_upgrade_waits_for_a_restricted_holder_that_never_called_the_vault`.
+Four ways to close that leak were thought through, and none was built:
+
+| Way | Why not |
+|---|---|
+| Count only holders that have called the fund | That is rules 6, under which the buyer of a pledge lost its money |
+| Count only shares from before the restriction | The author gives everybody a share first, and then takes them back by halves |
+| Show the delay running, and wait only at its end | It misleads every user, and the late upgrade still tells. Many funds can ask at once |
+| Wait while any account at all is restricted | Every upgrade would need the operator, who would then waive without looking |

@@ -15,4 +15,5 @@ At first a doubt in that closing said that running twice does no harm, as an ind
 **Test.** `a_price_that_looked_tame_is_not_sent_again_once_it_is_wild`. It tightens the guard in place of two quick steps, which would depend on the machine's speed.
 
 **Cost.** One more round trip in a price's retry. And a harmless command whose output fails now leaves a note, until an equal one runs.
-An independent test found that such a note, once over ten minutes old, makes the same price fail while a jump waits, although that price would end the jump. The error names the file to remove, and any other price works. That is open, with no fix tried, and `old_note_blocks_a_price_in_a_jump` shows it.
+Such a note, once over ten minutes old, made the same price fail while any jump waited, although that price would have ended the jump. Now a price that stands against a jump is tame, and an old note holds back only the price of the waiting jump itself.
+Confirming jumps only with a flag would need no note at all. But the manual says to send the price again, and a script that repeats `admin price` would then leave its market halted at the first jump. The test is `an_old_note_holds_back_only_the_price_of_the_jump_that_it_may_have_started`.

@@ -8,6 +8,9 @@
 
 **Fix.** It means the latest that its own timeline has. The descent comes from the old folders, and from the store's note of its last timeline.
 
-**Test.** `a_reversal_means_no_deposit_of_a_history_that_its_own_does_not_come_from`. It also asserts the fault where no source tells the descent.
+That left the fault where no source told the descent, since a store forgot it with the next restore, and an unknown descent counted as any. A store now keeps the descent of each timeline that it gives up.
+Where an earlier release has forgotten it, the two are not paired: the deposit is listed, and the reversal is carried over or listed by itself, so that neither is dropped in silence.
 
-**Cost.** None. Records keep no descent of a timeline that has been replaced. So the fault remains if only a late replica knows of the reversal, and has no old folder.
+**Tests.** `a_reversal_means_no_deposit_of_a_history_that_its_own_does_not_come_from`, `a_reversal_means_a_deposit_only_if_its_timeline_came_from_that_one_however_long_ago`.
+
+**Cost.** One small file for each timeline that is given up.

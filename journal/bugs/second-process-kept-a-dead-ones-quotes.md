@@ -14,9 +14,9 @@ for each nonce, as `test_a_maker_that_moves_with_the_next_nonce_keeps_its_quotes
 
 Going by renewals that follow the new lease lost. A client's library can go on answering pings on a socket that its bot has left, and the end of that socket would pull the new quotes.
 
-**Still open** for a process whose last order is older than the other's lease. The venue then gets exactly the requests of a maker that has moved and closes its old socket late, so no rule can serve both.
+**Rules 7** [replace the guess with a name](../naming-the-replaced-lease.md), because it stayed wrong for a process whose last order is older than the other's lease. The venue then gets exactly the requests of a maker that has moved and closes its old socket late, so no rule can serve both.
 The same holds if the gateway dies within a quarter of `withinMs` of the first later order, as no renewal has told of that yet.
 
 **Cost.** A maker that posts orders on its old socket after signing the new lease has its quotes pulled when that socket closes.
 
-**Tests.** `a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order` and `test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up`.
+**Tests.** `under_rules_6_a_wallets_lease_takes_over_only_from_a_socket_that_has_posted_no_later_order` and `test_a_second_process_of_a_wallet_keeps_no_quotes_of_the_first_up`.

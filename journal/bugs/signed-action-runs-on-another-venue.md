@@ -10,7 +10,9 @@
 
 That first spared everybody who may read all accounts. With `--public-accounts` that is anybody, so a stranger could still bring a body from elsewhere. The flag now only shows accounts.
 
-**Still open** for the operator's token, and for programs on the machine of a gateway with `--local-accounts`. Those exist so that a bot needs nothing but a URL.
+The operator's token was spared too, so whoever ran a dashboard with it could replay any customer's action. Since 0.7.0 it only reads, except on the gateways of `kestrel up`, as `test_the_operators_token_only_reads` shows.
+
+**Still open** for that sandbox, and for programs on the machine of a gateway with `--local-accounts`. Those exist so that a bot needs nothing but a URL.
 Two such venues that know one wallet get the same bytes in the same state, and neither hears of the other. So whatever makes the first accept a body makes the second
 accept it too, and no rule can refuse only the replay. Refusing both is what a gateway without that flag does. A list of used bodies that a machine's venues share lost: it would
 hold for no venue on another machine, and would still run the body wherever it came first.

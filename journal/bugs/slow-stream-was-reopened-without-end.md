@@ -11,6 +11,6 @@ It came with the fix for [replayed quotes](replayed-quotes-kept-a-mark-fresh.md)
 **Fix.** A quote in a market's first 300 ms on a connection shows that the source is alive, even if it is dropped.
 Counting those 300 ms from the connection's opening would drop nothing here, but would believe a stuck source whose replay comes late.
 
-**Cost.** A stuck stream is reopened a little later. A live one still loses a quote to each reconnection, so if it quotes only every 2 s, its mark can be stale for a second.
+**Cost.** A stuck stream is reopened a little later. A live one still lost a quote to each reconnection, until [the second fix](replayed-quotes-kept-a-mark-fresh.md).
 
 **Test.** `a_quote_that_may_be_a_replay_keeps_its_connection_open_for_the_next`.

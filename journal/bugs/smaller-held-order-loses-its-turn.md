@@ -14,3 +14,5 @@ Shrinking the order where it is lost. The first answer would have the fills and 
 
 **Cost.** Such a replace parks its account. The fill of an exit that was sent between the two can be told before its entry's.
 The simulator showed that this happens within one answer too, where the checker had required trades to rise. It now exempts the fills of an order that was only made smaller.
+
+Rules 7 [shrink the order where it is](../fences.md#a-shrink-keeps-its-id) after all.

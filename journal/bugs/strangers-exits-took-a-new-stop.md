@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 6 a position that has an exit to spare draws on a second budget, of which each customer can use 1,000. Giving that to every position lost: a crash with many small customers would use it up. Removing such exits without any bound would let one customer put half a million removals into one block.
 
-**Cost.** A block can remove 50,000 more exits. Fifty customers together can still use those up.
+**Cost.** A block can remove 50,000 more exits. Fifty customers together could still use those up, so under rules 7 [a doom spares those exits](../delaying-stops.md#exits), and the second budget is gone.
 
 **Test.** `a_strangers_exits_do_not_take_the_stop_behind_a_held_entry`.
