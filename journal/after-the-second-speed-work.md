@@ -11,7 +11,7 @@ Each table is from one new 32-core AMD EPYC virtual machine of family 25 that ra
 
 ## `panic` and `hot-programs`
 
-The new build is `33ecfef3`. "Patched" adds `planners-wait-under-strain.patch`. The turns ran old, new, patched; then patched, old, new; then new, patched, old.
+The new build is `33ecfef3`. "Patched" adds [the window's fourth rule](what-orders-can-spare.md#the-rules), which has since been adopted. The turns ran old, new, patched; then patched, old, new; then new, patched, old.
 
 | Scenario | Build | Stolen, s | Order p50, p99, p99.9, ms | Call p99, s | Price to last liquidation, ms | Operations and calls refused |
 |---|---|---|---|---|---|---|

@@ -38,8 +38,8 @@ Five replicas also had 40 planners on 32 cores. One that waits for a core leaves
 2. **A window ends in time for its orders** to have run by 145 ms after the close's commit, or by the next close in a flood. Calls keep 42 ms. This replaced the 130 ms of own time, and the rule for an executor that is far behind twice.
 3. **Replicas on one host share its cores** when they count their planners, and all planners start 120 ms after the close. That replaced an even pace, at which further planners joined one by one.
 
-A fourth rule is built and tested, but **not adopted**. For a second after orders alone have made a block slow, a late plan gives way like any other, and planners rest twice as long as each block takes, up to 75 ms.
-The warden also leaves a thread in the idle class down to 10% of a core, and not 30%. [The patch](planners-wait-under-strain.patch) has both.
+A fourth rule came later, once [three runs in turns](after-the-second-speed-work.md) had shown its gain. For a second after orders alone have made a block slow, a late plan gives way like any other, and planners rest twice as long as each block takes, up to 75 ms.
+The warden also leaves a thread in the idle class down to 10% of a core, and not 30%.
 
 ## Both sides of the trade
 
@@ -81,8 +81,8 @@ Rules 1 to 3 bring the order p99 back to about the baseline's, and no lower: 130
 Calls are about level with the baseline in the first, and take 8.6 and 11 s against 14 in the second. **That is worse for `panic`'s calls than the 3.6 to 5.8 s of the long window, and no goal is met.**
 `peak`, `thin-panic`, `real-vaults` and `vault-storm` were not run with just these rules.
 
-Both runs of `panic` under 200 ms had planners that truly gave way, and a shorter window. So rule 4 is the next step. But at 40 ms it also seems to have set in on the hot vault, whose calls it slowed.
-The patch therefore takes 50 ms, and keeps 145. That combination has not been run.
+Both runs of `panic` under 200 ms had planners that truly gave way, and a shorter window. So rule 4 was the next step. But at 40 ms it also seems to have set in on the hot vault, whose calls it slowed.
+It therefore takes 50 ms, and keeps 145. So it took `panic` from 255 to 265 ms down to 200 to 205, and cost its calls 0.3 to 1.2 s. `hot-programs` did not change.
 
 ## What lost
 

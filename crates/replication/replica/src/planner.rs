@@ -3,9 +3,9 @@
 //! The first planner starts at the seal, and the others once the orders that waited for it have their answers. Once
 //! settling has begun, they leave it the cores until it nearly runs out of plans.
 //!
-//! Planners rest while blocks close, unless the plan would then miss its window. The matching thread takes thirty
-//! times as long for a call without a plan, so orders would lose far more. They also give way to other threads,
-//! unless the queue would then grow. So a backlog gets every spare core. See `journal/late-plans.md`.
+//! Planners rest while blocks close, unless the plan would then miss its window. They also give way to other threads,
+//! unless the queue would then grow. So a backlog gets every spare core. The driver overrules both while orders lack
+//! cores. See `journal/late-plans.md`.
 
 use crate::{Result, stage::*};
 use kestrel_machine::Plan;

@@ -5,7 +5,10 @@
 //! an idle core once the machine is nearly full. So stages whose work can wait rest between their
 //! steps and within long ones, where they hold no lock.
 //! Between rests they [give way](kestrel_net::priority::give_way), which also covers steps that are under way.
-//! See `journal/waiting-for-a-core.md` and `journal/after-a-close.md`.
+//!
+//! Planners whose plan is late do neither, unless the replica is *strained*: orders alone have just made a block
+//! slow. Calls then wait, and not orders, since a leader settles little more than was planned.
+//! See `journal/waiting-for-a-core.md`, `journal/after-a-close.md` and `journal/what-orders-can-spare.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -31,6 +34,12 @@ const BOUNDARY_GAP_MIN: Duration = GAP_MIN.saturating_mul(BLOCKS_PER_BOUNDARY as
 const LEVEL: Duration = Duration::from_millis(2 * BLOCK_MS);
 /// How long a planner's word lasts that its plan is late.
 const LATE: Duration = Duration::from_millis(BLOCK_MS);
+/// A block that takes this long to leave strains the replica.
+const SLOW_BLOCK: Duration = Duration::from_millis(50);
+/// How long that lasts.
+const STRAIN: Duration = Duration::from_secs(1);
+/// Planners then rest for twice as long as each block takes, since gateways have as much to do. This bounds that.
+const STRAINED_REST_MAX: Duration = Duration::from_millis(75);
 /// How the names of the threads begin that give way.
 const GIVING_WAY: [&str; 7] =
     ["planner", "keeper", "hasher", "archivist", "recorder", "charter", "checkpointer"];
@@ -40,6 +49,8 @@ const GIVING_WAY: [&str; 7] =
 pub(crate) enum Rester {
     /// Settling may be waiting for it, so it rests only for closes.
     Planner,
+    /// One whose plan would miss its window. It rests only under strain.
+    HurriedPlanner,
     Background,
 }
 
@@ -54,6 +65,9 @@ pub(crate) struct Rest {
     /// Whether it has left, and within a rest. Rests that are full already are not made longer.
     has_left_soon: AtomicBool,
     plan_late_until: AtomicU64,
+    published_at: AtomicU64,
+    strained_until: AtomicU64,
+    strained_rest_ends_at: AtomicU64,
     boundary_ends_at: AtomicU64,
     next_boundary_from: AtomicU64,
     executes_until: AtomicU64,
@@ -71,11 +85,16 @@ impl Rest {
     }
 
     /// None does while the replica catches up, since its background threads then set its pace. Nor while a
-    /// plan is late, which needs the keeper's view as well as its planners.
+    /// plan is late, which needs the keeper's view as well as its planners, unless under strain.
     fn gives_way(&self, thread: &str, now: Duration) -> bool {
         let is_level = self.since_commit(now) < LEVEL;
         let is_late = micros(now) < self.plan_late_until.load(Relaxed);
-        is_level && !is_late && GIVING_WAY.iter().any(|it| thread.starts_with(it))
+        let may_wait = !is_late || self.is_strained(now);
+        is_level && may_wait && GIVING_WAY.iter().any(|it| thread.starts_with(it))
+    }
+
+    fn is_strained(&self, now: Duration) -> bool {
+        micros(now) < self.strained_until.load(Relaxed)
     }
 
     pub fn close_committed(&self, block: BlockNumber, now: Duration) {
@@ -87,6 +106,7 @@ impl Rest {
             let follows_boundary = block.0 % BLOCKS_PER_BOUNDARY == 1;
             let longest = if follows_boundary { REST_AFTER_BOUNDARY_MAX } else { REST_MAX };
             self.ends_at.store(micros(now + longest), Relaxed);
+            self.strained_rest_ends_at.store(micros(now + STRAINED_REST_MAX), Relaxed);
             self.committed_at.store(micros(now), Relaxed);
         }
         if block.boundary().is_some() && micros(now) >= self.next_boundary_from.load(Relaxed) {
@@ -116,6 +136,7 @@ impl Rest {
 
     pub fn block_published(&self, block: BlockNumber, now: Duration) {
         self.published.store(block.0, Relaxed);
+        self.note_strain(block, now);
         let is_soon = block.0 == self.block.load(Relaxed) && self.since_commit(now) < REST_MAX;
         self.has_left_soon.store(is_soon, Relaxed);
         let left = match self.block.load(Relaxed).saturating_sub(block.0) {
@@ -127,6 +148,19 @@ impl Rest {
         self.ends_at.fetch_min(micros(now + left), Relaxed);
     }
 
+    /// Only a block's own time counts. A replica that is late for lack of plans needs its planners all the more.
+    fn note_strain(&self, block: BlockNumber, now: Duration) {
+        let last_left_at = Duration::from_micros(self.published_at.swap(micros(now), Relaxed));
+        let took = now.saturating_sub(last_left_at).min(self.since_commit(now));
+        let follows_boundary = block.0 % BLOCKS_PER_BOUNDARY == 1;
+        if block.0 == self.block.load(Relaxed) {
+            self.strained_rest_ends_at.fetch_min(micros(now + took), Relaxed);
+        }
+        if took >= SLOW_BLOCK && !follows_boundary && self.since_commit(now) < LEVEL {
+            self.strained_until.store(micros(now + STRAIN), Relaxed);
+        }
+    }
+
     /// Sleeps for as long as a rest lasts.
     pub fn take(&self, rester: Rester) {
         while let Some(nap) = self.nap(rester, crate::wiring::elapsed()) {
@@ -136,6 +170,10 @@ impl Rest {
 
     /// How long a resting stage sleeps before it asks again.
     fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
+        let is_strained = self.is_strained(now);
+        if rester == Rester::HurriedPlanner && !is_strained {
+            return None;
+        }
         let mut ends_at = self.ends_at.load(Relaxed);
         let since_commit = self.since_commit(now);
         if self.has_left_soon.load(Relaxed) {
@@ -148,6 +186,8 @@ impl Rest {
         if rester == Rester::Background {
             let busy_until = self.executes_until.load(Relaxed);
             ends_at = ends_at.max(self.boundary_ends_at.load(Relaxed).min(busy_until));
+        } else if is_strained {
+            ends_at = ends_at.max(self.strained_rest_ends_at.load(Relaxed));
         }
         let left = Duration::from_micros(ends_at).saturating_sub(now);
         (!left.is_zero()).then(|| left.min(LINGER))
@@ -201,6 +241,29 @@ mod tests {
         rest.plan_is_late(ms(1_020));
         let later = [1_030, 1_130, 1_200].map(giving_way);
         assert_eq!(later, [[false; 3], [false, true, true], [false; 3]]);
+    }
+
+    #[test]
+    fn a_hurried_planner_rests_only_while_blocks_are_slow_and_keeps_a_quarter_of_the_time() {
+        let rested = [6, 45, 55, 90].map(|it| rested_ms_of(Rester::HurriedPlanner, 100, it));
+        assert_eq!(rested, [0, 0, 750, 750]);
+    }
+
+    #[test]
+    fn a_slow_block_has_a_late_plan_give_way_for_a_second_unless_a_window_made_it_slow() {
+        let gives_way_after = |block: u64| {
+            let (rest, ms) = (Rest::default(), Duration::from_millis);
+            rest.block_published(BlockNumber(block - 1), ms(910));
+            let blocks = (0..20).map(|later| {
+                let (block, at) = (BlockNumber(block + later), 1_000 + 100 * later);
+                rest.close_committed(block, ms(at));
+                rest.block_published(block, ms(at + if later == 0 { 60 } else { 6 }));
+                rest.plan_is_late(ms(at + 70));
+                rest.gives_way("planner", ms(at + 80))
+            });
+            blocks.filter(|it| *it).count()
+        };
+        assert_eq!([505, 501].map(gives_way_after), [10, 0]);
     }
 
     #[test]

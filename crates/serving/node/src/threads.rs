@@ -70,16 +70,18 @@ pub(crate) fn run(
                 None => parker.park(),
             }
         }
-        rester(kind).filter(|_| !stage.is_urgent()).into_iter().for_each(|it| rest.take(it));
+        rester(&stage).into_iter().for_each(|it| rest.take(it));
         for input in inputs.try_iter().take(BATCH_INPUTS_MAX) {
             stage.handle(input, &mut world)?;
         }
     }
 }
 
-fn rester(kind: Kind) -> Option<Rester> {
-    match kind {
+fn rester(stage: &Stage) -> Option<Rester> {
+    match stage.id().kind {
+        Kind::Planner if stage.is_urgent() => Some(Rester::HurriedPlanner),
         Kind::Planner => Some(Rester::Planner),
+        _ if stage.is_urgent() => None,
         Kind::Keeper | Kind::Archivist | Kind::Recorder | Kind::Charter => Some(Rester::Background),
         Kind::Checkpointer | Kind::LogShipper | Kind::BaseShipper => Some(Rester::Background),
         Kind::TrailWriter => Some(Rester::Background),

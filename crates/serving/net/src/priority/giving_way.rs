@@ -15,7 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 const LOOKS_PER_LISTING: u32 = 40;
 /// A thread starves if it wants a core all this time, and has one for less than the second.
 const PATIENCE: Duration = Duration::from_millis(100);
-const RUNNING_MIN: Duration = Duration::from_millis(30);
+const RUNNING_MIN: Duration = Duration::from_millis(10);
 /// It then stays in the normal class for the first of these, and twice as long each time that it soon starves again.
 const RELIEF: [Duration; 2] = [PATIENCE, Duration::from_millis(3_200)];
 const SOON: Duration = Duration::from_millis(500);
@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn on_a_full_machine_a_thread_soon_has_its_share_again_and_keeps_it() {
-        for idle_share in [0.0, 0.2] {
+        for idle_share in [0.0, 0.05] {
             let (relieved, longest) = fate(|_| true, idle_share);
             assert!(relieved >= 95 && longest <= PATIENCE + LOOK_EVERY, "{relieved} {longest:?}");
         }
@@ -175,7 +175,7 @@ mod tests {
 
     #[test]
     fn one_that_gets_cores_or_often_sleeps_goes_on_giving_way() {
-        assert_eq!(fate(|_| true, 0.4).0, 0);
+        assert_eq!(fate(|_| true, 0.2).0, 0);
         assert_eq!(fate(|now| now.as_millis() % 100 > 0, 0.0).0, 0);
     }
 
