@@ -106,6 +106,13 @@ def test_two_spellings_of_a_subscription_are_one(venue: Venue) -> None:
             assert methods == ["unsubscribe", "subscribe"]
 
 
+def test_a_refused_subscription_can_be_asked_for_again_at_once(venue: Venue) -> None:
+    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)) as ws:
+        for _ in range(2_000):
+            subscribe(ws, type="l2Book", coin="BTC", nSigFigs=9)
+            assert heard(ws, "error").startswith("Invalid subscription")
+
+
 def test_a_liquidation_has_its_mark_and_an_order_id(venue: Venue) -> None:
     maker, trader = venue.exchange(0), venue.exchange(6)
     user = trader.wallet.address

@@ -38,6 +38,7 @@ use running::Running;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -95,6 +96,8 @@ struct Followed {
     task: AbortHandle,
     /// It keeps the subscription's [`Place`].
     _life: Arc<()>,
+    /// Set before its client is told, which may then ask again at once.
+    is_refused: Arc<AtomicBool>,
 }
 
 /// Where the gateway stood still, if it did at the last look.
@@ -161,9 +164,8 @@ impl Session {
     }
 
     async fn handle(&mut self, text: &str) -> Result<()> {
-        if std::iter::from_fn(|| self.tasks.try_join_next()).count() > 0 {
-            self.feeds.retain(|_, it| !it.task.is_finished());
-        }
+        while self.tasks.try_join_next().is_some() {}
+        self.feeds.retain(|_, it| !it.is_refused.load(Acquire));
         let outbox = &self.outbox;
         match serde_json::from_str(text)? {
             // ccxt connects again when its pings go unanswered.
@@ -216,13 +218,19 @@ impl Session {
         let unconfirmed = Arc::new(Some(subscription.clone()).into());
         let subscriber =
             Subscriber { caller, outbox, subscription, asked, place, followers, unconfirmed };
-        let task = self.tasks.spawn(follow(subscriber, feed, lull));
-        self.feeds.insert(name, Followed { task, _life: life });
+        let is_refused = Arc::<AtomicBool>::default();
+        let task = self.tasks.spawn(follow(subscriber, feed, lull, is_refused.clone()));
+        self.feeds.insert(name, Followed { task, _life: life, is_refused });
         Ok(())
     }
 }
 
-async fn follow(mut subscriber: Subscriber, feed: Feed, lull: impl Future<Output = ()>) {
+async fn follow(
+    mut subscriber: Subscriber,
+    feed: Feed,
+    lull: impl Future<Output = ()>,
+    is_refused: Arc<AtomicBool>,
+) {
     let notice = subscriber.notice_of_waiting();
     let waiting = sleep(PENDING_AFTER).map(|()| notice()).then(|()| std::future::pending());
     let run = async {
@@ -238,6 +246,7 @@ async fn follow(mut subscriber: Subscriber, feed: Feed, lull: impl Future<Output
     let Err(error) = tokio::select!(biased; it = run => it, it = waiting => it);
     let Subscriber { outbox, subscription, .. } = &subscriber;
     if !subscriber.is_confirmed() {
+        is_refused.store(true, Release);
         return refuse(outbox, subscription, &error, lull).await;
     }
     // A feed that broke has missed items. Clients reconnect and reload when a socket closes, but
