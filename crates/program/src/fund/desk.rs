@@ -177,7 +177,7 @@ impl Fund<'_> {
         }
     }
 
-    /// Whether each is kept. `docs/programs/examples.md` numbers them in this order.
+    /// Whether each is kept. `programs/vault/README.md` numbers them in this order.
     fn limits_on_new_risk(&self, state: &State, now: Figures, room: Num) -> [(Bool, &str); 8] {
         let (limits, time) = (&self.limits, self.context.time);
         let doubt = if crate::loans::debts().are_known { IN_DOUBT } else { crate::loans::UNKNOWN };

@@ -1,4 +1,4 @@
-//! The manager's fees, which are minted as shares. `docs/programs/examples.md` has the formulas.
+//! The manager's fees, which are minted as shares. `programs/vault/README.md` has the formulas.
 //!
 //! Every price counts the fees that are due, and they are minted before anybody comes or goes. So a
 //! newcomer pays for no earlier time or gain, and a leaver passes its part on to nobody.
