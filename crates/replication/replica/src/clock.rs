@@ -6,6 +6,11 @@
 //! the choice by one reading each way. Among those, the time goes on from where it was.
 //!
 //! A clock is kept as its *offset* from this process's monotonic clock, in milliseconds.
+//!
+//! A replica that has just started has no earlier time to go by. If the first voters to answer disagree, it waits 500
+//! ms for the others, and takes the median. If that is over a minute later than another plausible reading, it cannot
+//! tell two fast clocks from one slow one. It raises `wrong_clock`, and no block closes until another voter starts or
+//! the clocks are set.
 
 mod ahead;
 mod steady;

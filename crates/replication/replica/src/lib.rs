@@ -21,6 +21,29 @@
 //! Nothing that the orderer does waits for a later stage, so acknowledging the log never waits for
 //! execution. The executor pulls entries, and pauses when the stages behind it fall back, which
 //! bounds every queue between stages.
+//!
+//! A data folder holds these files. Each format has version 1 unless it says otherwise.
+//!
+//! ```text
+//! identity.json    whose folder it is; version 2 adds a restored history, or a backup's checksums
+//! birth            when the file system made this file, which shows whether the folder is a copy
+//! trusted-empty    marks a folder that was empty at --trust-disk, until it starts without the flag
+//! tickets.json     a restored folder's ticket, the other founders', and what they knew of abandoned blocks
+//! rules.json       the last build to run here, and its fingerprints
+//! cluster.json     where the cluster file and this folder were at the last start, for backups
+//! records.json     where the records are, for backups; a backup lists its own in archive/records.json
+//! backup_seen      when the continuous backup was last seen
+//! log/             entries and votes; version 2, and version 1 is read
+//! checkpoint/      the state at a recent boundary
+//! archive/         every block's updates, trades and book deltas
+//! candles/         an index of the trades, which is made again if it is lost
+//! time_ahead       the venue's time and the clocks', while the venue is ahead
+//! time_ahead_boot  the time of the host's start, likewise
+//! ballast          1 MiB that a start on a full disk deletes
+//! log_reserve      16 KiB in which the log notes a trim on a full disk
+//! diverged         present from a divergence until the next start
+//! aside/N/         a whole data folder that diverged; the first two and the newest are kept
+//! ```
 
 mod archivist;
 mod backup;

@@ -3,6 +3,11 @@
 //! They may lack entries that were committed, whose numbers gateways, observers and records still know.
 //! So they never go on in the history that they had. The one with the best log decides, and names the
 //! others' tickets. Each joins one history, so of two deciders at most one gets a majority.
+//!
+//! A *survivor* is a folder that has a state and an intact log, is no copy, and was not empty at an earlier attempt. If
+//! most voters are survivors, the best folder has all that was committed. Otherwise, or if a voter that has answered
+//! before is absent, the replicas wait for every voter that `--without` does not name. They also wait while a voter
+//! runs without the flag, or a store of records cannot be read.
 
 use crate::{Begun, Claim, Claims, Origin, Outline, Sequel, Ticket, founding::name, history::list};
 use kestrel_log::Body;

@@ -4,6 +4,14 @@
 //! skipped and counted. A mark's age counts from when it is set. So each quote is sent once, soon or
 //! never, and a source that stops leaves the marks to go stale. Wild prices are passed on: judging
 //! them is the venue's job, since only it hears the other oracles.
+//!
+//! Some streams send a whole row once, and then only the fields that change. With times, an update that leaves the
+//! price out keeps the last price fresh, but confirms no jump. That price must have been accepted on the same
+//! connection, with no unreadable or skipped price since.
+//!
+//! A restarted feeder cannot tell how long a price without a time has stood. So in a market that its key has priced
+//! before, it waits until that price moves. Standard input may bring only one message, so there it is enough that a
+//! price differs from the key's last, and a line need not even do that. A repeated line never confirms a jump.
 
 mod health;
 mod json;

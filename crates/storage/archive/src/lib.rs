@@ -7,6 +7,22 @@
 //! Between two segments there may be a *hole*: blocks that were skipped, torn or damaged. Blocks
 //! can be added in any order, so one method fills them all. A hole never costs the blocks around
 //! it, and no read passes over one that could hold its answer.
+//!
+//! Integers are little-endian, and a number after a colon is a size in bytes.
+//!
+//! ```text
+//! FIRST.pages   = frame(version) frame(page)*          a page is about 16 KiB of one block
+//! FIRST.index   = frame(bucket)* frame(table) offset:8 from a stream, topic or order to its pages
+//! BLOCK.damaged = bytes                                what is left of a damaged block, until it is back
+//! start         = frame(version, block)                retention has dropped the blocks before this one
+//! confirmed     = checksum:8 postcard(version, blocks) those that a second replica had confirmed a second ago
+//! recorded      = (digest:4 checksum:4)*               of the times of each file of the records; the checksum
+//!                                                      covers its name and the version
+//! frame(x)      = length:4 checksum:8 lz4(postcard(x)) the checksum also covers the frame's place
+//! ```
+//!
+//! LZ4's bytes follow the size that they expand to. A block's first page states one byte more, by which it is
+//! recognised after damage.
 
 mod account;
 mod hold;

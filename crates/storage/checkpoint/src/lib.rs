@@ -8,6 +8,20 @@
 //! Changes are absolute (set or delete), so overlaying a shard with runs that it already includes
 //! does no harm. That is why merging can rewrite one shard at a time, and why a transfer can take
 //! different key ranges from different peers.
+//!
+//! Integers are little-endian, and a number after a colon is a size in bytes.
+//!
+//! ```text
+//! BOUNDARY.run   = table     what one boundary set and deleted
+//! CHECKSUM.shard = table     one key range of about 16 MiB, as of some boundary
+//! manifest       = sealed(boundary, hash, log position, each shard's first key and boundary, the oldest run)
+//!
+//! table     = page* sealed(index) index_length:4
+//! page      = zstd(change*)  64 KiB before compression
+//! change    = varint(shared key bytes) varint(other key bytes) varint(value bytes + 1, or 0 to delete) key value
+//! index     = a run's hashes and position; each page's first key, offset, size and checksum
+//! sealed(x) = version:4 postcard(x) checksum:8
+//! ```
 
 mod manifest;
 mod merge;

@@ -5,6 +5,12 @@
 //! lives in memory-backed storage, so it costs no sync and outlasts the process but not the boot.
 //!
 //! It knows only its own path on its own host. For the rest, see [`crate::Incarnations`].
+//!
+//! The file is in `/dev/shm/kestrel-UID`. The format's version, 2, seeds its checksum.
+//!
+//! ```text
+//! witness = salt:8 batch:8 incarnation:16 checksum:8
+//! ```
 
 mod birth;
 

@@ -2,6 +2,28 @@
 //!
 //! Tools that read a whole folder as one table pass over names that begin with `_`. So that is how
 //! drafts and damaged files begin.
+//!
+//! A part is `CLUSTER/history-H/VOLUME/FIRST-LAST.parquet`, with 100 blocks sorted by account, and a volume has 256
+//! parts. A store also has these files:
+//!
+//! ```text
+//! FIRST-LAST.partial.parquet           what is left of a part whose other blocks every voter lost
+//! _*.index, _*.summary, _amends        indexes, which are made again if they are lost
+//! _*.abandoned-H                       records that a restore has hidden, and that another may need
+//! _*.foreign-HASH                      records of another run of the same blocks
+//! _lineage.json                        the restores that led to this history
+//! _given_up.json, _descents/           other histories, whose numbers are used up, and where they came from
+//! _paid-1-HASH, _movements-1-HASH      abandoned withdrawals and other movements, for every restore to carry over
+//! _unsure-*                            the movements of an old folder's last entries, which may not be committed
+//! _deposits-1-HASH                     abandoned deposits, for a late replica to list
+//! _rights-1-HASH, _revoked-1-HASH      the changes of rights and the revoked keys that an old folder told of
+//! _gains-1-HASH, _settings-1-HASH      the keys, code and settings of abandoned blocks, for a late replica to list
+//! _states-1-HASH, _read-1-HASH         the rights in old folders' last states, and the blocks that notes cover
+//! _recent-1/                           the movements and changes of rights of each history's last seconds
+//! _hosts, _owner, _shared, _users/     which replicas use the store
+//! _moved_to                            where its cheaper store is
+//! columns                              an empty table with every column
+//! ```
 
 mod bucket;
 mod folder;

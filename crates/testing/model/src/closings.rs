@@ -1,4 +1,11 @@
 //! Closing an account, as `docs/operators/customers.md` gives it.
+//!
+//! A closing has a turn once a second, or less often if over 10 are under way, and each turn offers up to 64 positions.
+//! From its start, the account refuses other customers' transfers and programs that are handed over. Once it is closed,
+//! it refuses deposits, keys and tokens too.
+//!
+//! Shares tie an account to a program however it came by them, and any program can claim that it has some. So a closing
+//! passes over a paused program that the account has never called or deployed.
 
 use crate::{Model, exchange::need};
 use kestrel_types::{ClosingStage::*, *};

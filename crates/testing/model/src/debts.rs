@@ -1,4 +1,23 @@
 //! What accounts owe after a restore. "Money" in `docs/operators/backups.md` has the outline.
+//!
+//! Debts that form a circle cancel out, in this order:
+//!
+//! 1. Each transfer, in the order of the blocks, is set off against the chains of debts from its receiver back to its
+//!    payer. Chains through lower account numbers go first.
+//! 2. The debts that are left between customers are netted in the same way, by payer's and then receiver's number, with
+//!    each customer as one account.
+//! 3. If several accounts of one customer owe another customer, what stays of that debt goes to the lowest payers' and
+//!    receivers' numbers first.
+//!
+//! The second step must not move money within a customer. So if it cancels what a sub-account owed to another customer,
+//! the sub-account owes that sum to its master instead. If it cancels what another customer owed to a sub-account, the
+//! master owes that sum to the sub-account.
+//!
+//! Once withdrawals are released, an unpaid debt between a master and its sub-account is dropped, unless its receiver
+//! owes too. Money for a sub-account that the backup lacks stays with the master.
+//!
+//! When no debtor can pay more, each debtor's other accounts pay for it, the master first and once in each block. Until
+//! all is paid, each is restricted as if it owed the rest itself.
 
 use crate::exchange::Exchange;
 use kestrel_types::*;

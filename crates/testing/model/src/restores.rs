@@ -1,4 +1,22 @@
 //! What a restore does to sessions, keys and accounts, as `docs/operators/backups.md` gives it.
+//!
+//! These cases are too rare for that page:
+//!
+//! - A revoked key stays revoked in sub-accounts too, and cannot be added again. An agent's earlier end stays.
+//! - A sub-account that the backup lacks becomes an empty account of its own. It has its master's status and ceilings,
+//!   and is at least reduce-only if that master owes.
+//! - An operator's key that the cluster file lists, and that lacked some role, keeps `cluster` alone. The file's keys
+//!   are in force if one is new and one that still holds `cluster` is gone.
+//! - If safeguards are left on with one full key, that key can add a second alone. Each confirmation, reversal or
+//!   withdrawal of fees that is carried over counts towards today's total of every custody key.
+//! - The limits whose stricter value holds are a market's highest leverage, largest position and cap, the venue's
+//!   limits on orders, operations and the age of prices, every guard but the funding depth, and the least delay of
+//!   programs' upgrades.
+//! - Markets' numbers cannot jump, because clients find markets by their place in a list. A restore that does not know
+//!   how the old history ended uses up 16 of them instead.
+//! - After 127 generations, a restore sets 1,000 account numbers aside instead of beginning another.
+//! - A replica that joins late also reapplies revocations, restrictions and hand-overs. It leaves alone any right that
+//!   a request has given since, and changes no operator's key if no full key would be left.
 
 use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;

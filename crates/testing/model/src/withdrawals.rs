@@ -1,4 +1,11 @@
 //! The hold on withdrawals, and those that a restore takes again, as `docs/operators/backups.md` gives them.
+//!
+//! A movement is its sender, its reference and its contents together, so two histories can use one reference for
+//! different movements, and both count. An account that cannot pay at once has its orders cancelled.
+//!
+//! An account that owes may not give a lasting grant, hand a program over, give one up or announce an upgrade. It may
+//! call an existing program with no grant to spend, and the call reverts unless the account is the only one that gains
+//! money by it. For that, a program's cash and its account count as one.
 
 use crate::{Model, debts::Debts, exchange::Exchange, exchange::need};
 use kestrel_types::*;

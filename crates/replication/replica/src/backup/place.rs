@@ -1,4 +1,18 @@
-//! The files of a continuous backup, and their names. `docs/contributors/replication.md` lists them.
+//! The files of a continuous backup, and their names.
+//!
+//! ```text
+//! histories/H                          the cluster, and the addresses of the history's replicas
+//! history-H/head                       who ships the log, and how far it has got
+//! history-H/log/N/FIRST-LAST           committed entries; N is FIRST / 16,384, and files may overlap
+//! history-H/fence                      the addresses at which a restore has gone on from it
+//! history-H/relief                     whether a replica that cannot read its checkpoint wants another to ship one
+//! history-H/uploads/U                  says that a replica has begun to fill files/U
+//! history-H/files/U/                   a checkpoint's files, and the archive's last blocks before it
+//! history-H/bases/BOUNDARY-INDEX-TIME-U  lists those, and the lineage; written last, and removed first
+//! records/CLUSTER/                     the permanent records, as in any store
+//!
+//! file = version:4 lz4(postcard(x)) checksum:8    but for the records; the checksum also covers the name
+//! ```
 
 use anyhow::{Context, Result, ensure};
 use kestrel_archive::Blocks;

@@ -1,5 +1,9 @@
 //! Keeps on disk how far the venue's time is ahead of the voters' clocks, so that an outage counts
 //! across a restart too. A venue that is not ahead has no such file, since the clocks show its outages.
+//!
+//! Clocks that moved by over a minute during a restart, and have reached the venue's time, may have been set. The
+//! host's uptime then tells how long the outage was. If the host was restarted too, at most 90 s are counted, which
+//! ends every lease but may leave a longer dead-man switch late.
 
 use crate::{Result, small_file, stage::*};
 use kestrel_consensus::{Consensus, Now};

@@ -1,4 +1,8 @@
 //! The command of `--beside`: other clients, which share the timed run and its faults.
+//!
+//! It starts at time zero, with `KESTREL_CLUSTER` and `KESTREL_BINARY` set. After each time without a majority, it gets
+//! that time's start and end on its input, as a line of Unix milliseconds. That input closes when the load ends, and
+//! the command then has five minutes to exit. On several machines, part 1 runs it.
 
 use anyhow::{Context, Result};
 use kestrel_net::ClusterConfig;

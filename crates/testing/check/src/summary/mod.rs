@@ -2,6 +2,9 @@
 //!
 //! Each part keeps a bounded window of what was seen, compares a new sighting with the earlier
 //! ones at once, and judges an item's order and completeness as it leaves the window.
+//!
+//! The windows hold the last 2,000,000 trades, 1,000,000 calls and 3,000 blocks. A sighting that comes later is not
+//! compared.
 
 mod blocks;
 mod calls;
