@@ -1,4 +1,4 @@
-"""The page of guarantees may rest only on tests that exist."""
+"""The promises may rest only on tests that exist."""
 
 import re
 
@@ -6,10 +6,8 @@ from conftest import ROOT
 
 
 def test_every_test_that_the_guarantees_name_exists() -> None:
-    promises, limits = (ROOT / "docs/guarantees.md").read_text().split("## Limits that are no")
-    # A limit's other columns name settings and alarms.
-    shown_by = re.findall(r"[^|]*\|$", limits, re.MULTILINE)
-    named = set(re.findall(r"`(\w+_[a-z0-9_]+)`", " ".join([promises, *shown_by])))
+    page = (ROOT / "docs/reference/promise-tests.md").read_text()
+    named = set(re.findall(r"`(\w+_[a-z0-9_]+)`", page))
     files = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tests/compat/*.py")]
     defined = {it for file in files for it in re.findall(r"(?:fn|def) (\w+)", file.read_text())}
     defined |= {file.stem for file in ROOT.glob("tests/known/*.py")}
