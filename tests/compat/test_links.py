@@ -5,7 +5,16 @@ from pathlib import Path
 
 from conftest import ROOT
 
-PAGES = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
+PATTERNS = [
+    "*.md",
+    "docs/**/*.md",
+    "journal/**/*.md",
+    # No `**` here: installed clients and build folders have READMEs of their own.
+    "programs/*/README.md",
+    "tests/*/README.md",
+    "tests/compat/bots/README.md",
+]
+PAGES = [page for pattern in PATTERNS for page in ROOT.glob(pattern)]
 
 
 def prose(page: Path) -> str:
