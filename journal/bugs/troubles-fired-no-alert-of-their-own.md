@@ -8,4 +8,4 @@
 
 **Fix.** Each of those rules now reads the trouble itself.
 
-**Test.** `test_every_trouble_of_the_runbook_fires_an_alert`.
+**Test.** `test_every_trouble_of_the_manual_fires_an_alert`.

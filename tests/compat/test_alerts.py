@@ -1,4 +1,4 @@
-"""Each trouble and alarm of the runbook fires one of the example's alerts, with no other sign."""
+"""Each trouble and alarm of the manual fires one of the example's alerts, with no other sign."""
 
 import json
 import re
@@ -8,9 +8,9 @@ from pathlib import Path
 from conftest import ROOT
 
 
-def test_every_trouble_of_the_runbook_fires_an_alert(tmp_path: Path) -> None:
-    runbook = (ROOT / "docs/operators/runbook.md").read_text()
-    tables = runbook.partition("### Troubles")[2].partition("\n## ")[0]
+def test_every_trouble_of_the_manual_fires_an_alert(tmp_path: Path) -> None:
+    page = (ROOT / "docs/reference/alarms.md").read_text()
+    tables = page.partition("## Troubles")[2].partition("\n## Alerts")[0]
     names = re.findall(r"`(\w+)`", " ".join(re.findall(r"^\|(.*?)\|", tables, re.MULTILINE)))
     assert {"no_leader", "rules_waiting", "unusable_file"} < set(names)
     cases = [

@@ -11,7 +11,8 @@ BUY, IMMEDIATE = Side.BUY, TimeInForce.IMMEDIATE_OR_CANCEL
 
 
 def test_it_sends_and_reads_the_bytes_of_the_manuals_example() -> None:
-    example = (ROOT / "docs/traders/messages.md").read_text().split("```")[1].removeprefix("text\n")
+    page = (ROOT / "docs/reference/messages.md").read_text()
+    example = page.split("```")[1].removeprefix("text\n")
     said = {"client": b"", "gateway": b""}
     for frame in example.split("\n\n"):
         digits = re.findall(r"^ ((?: [0-9a-f]{2})+)", frame, re.MULTILINE)

@@ -1,6 +1,6 @@
 """A client of the native protocol that shares no code with Kestrel.
 
-It is written from docs/traders/messages.md, and so tests that page. It only places orders.
+It is written from docs/reference/messages.md, and so tests that page. It only places orders.
 """
 
 import io

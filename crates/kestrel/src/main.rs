@@ -163,6 +163,12 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(feature = "bench")]
+    fn the_reference_in_the_manual_is_current() {
+        kestrel_reference::check(Command::command());
+    }
+
+    #[test]
     fn the_new_owner_of_an_account_is_not_taken_for_the_key_that_signs() {
         let owner = format!("0x{}", "12".repeat(20));
         let line = ["kestrel", "admin", "grant-owner", "7", &owner, "--key", "operator.key"];

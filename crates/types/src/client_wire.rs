@@ -39,9 +39,9 @@ pub fn is_control_in_doubt(error: &str) -> bool {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum ToGateway {
-    /// The first message. Without credentials, the connection may read only what is public.
-    /// `seen` is the last block that the client has heard of, from any gateway. Nothing is judged
-    /// or answered as of an earlier one. The message may end with that block's time.
+    /// The first message. Without credentials, the connection may read only what is public. `seen` is the last
+    /// block that the client has heard of, from any gateway, or else fast block 0. Nothing is judged or answered as
+    /// of an earlier one. The message may end with that block's time.
     Logon {
         version: u16,
         seen: BlockId,
@@ -49,8 +49,8 @@ pub enum ToGateway {
         #[serde(with = "codec::if_present")]
         seen_at: Option<Millis>,
     },
-    /// A request of the connection's session. `seq` must rise within a connection. `resend` must
-    /// be set if the request may have reached any gateway before.
+    /// A request of the connection's session. `seq` must rise within a connection, from 1. `resend` must be set if
+    /// the request may have reached any gateway before.
     Request { seq: u64, resend: bool, expires: Option<Millis>, ops: SmallVec<[Op; 1]> },
     /// A question, to be answered as of block `at_least` or later.
     Query { id: u64, at_least: BlockId, query: Box<Query> },
@@ -67,7 +67,7 @@ pub enum ToGateway {
     Status { id: u64 },
     /// Asks for a [`FromGateway::Pong`].
     Ping,
-    /// Comes just before a logon whose `seen` is not of the original history.
+    /// Comes just before a logon whose `seen` is of a timeline that a restore began.
     History(crate::HistoryId),
     /// Starts a watch, which begins with a snapshot, or ends it. It needs rules 7.
     Watch { watch: crate::Watch, on: bool },
@@ -82,7 +82,7 @@ pub struct Credentials {
     pub key: [u8; 32],
     /// The session of this connection's requests.
     pub session: SessionId,
-    /// The key's signature over [`logon_text`], as its halves `R` and `s`.
+    /// The key's signature over the logon's text, as its halves `R` and `s`.
     pub signature: [[u8; 32]; 2],
     /// Which of the account's updates to send.
     pub updates: Updates,
@@ -108,11 +108,11 @@ pub fn logon_text(challenge: &[u8; 32], account: AccountId, session: SessionId) 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum FromGateway {
-    /// The first message.
+    /// The first message. Its `version` is always 1.
     Hello { version: u16, challenge: [u8; 32] },
     /// The last message. Unanswered requests are in doubt.
     Bye(Goodbye),
-    /// The logon succeeded. The client may send nothing else before this.
+    /// The logon succeeded. The client may send nothing else before this. A guest gets no key.
     Welcome(Option<KeyInfo>),
     /// The items and answers after this belong to this block, until the next marker.
     Block(BlockHead),
@@ -141,13 +141,14 @@ pub enum FromGateway {
     Controlled { id: u64, result: Result<ControlReply, String> },
     #[doc(hidden)]
     Reserved14(codec::Reserved),
-    /// Answers a ping. A client should try another gateway if this one is not `serving`.
+    /// Answers a ping. A gateway is not `serving` if it has no majority, or stays over 2 s behind the venue. Try
+    /// another.
     Pong { serving: bool },
     /// A followed market's next trades. It means the same as an item for each.
     Trades(TradeRun),
     #[doc(hidden)]
     Reserved17(codec::Reserved),
-    /// The blocks from here on are of this history, which keeps all that the client has seen.
+    /// The blocks from here on are of this timeline, which keeps all that the client has seen.
     History(crate::HistoryId),
     #[doc(hidden)]
     Reserved19(codec::Reserved),
@@ -170,7 +171,7 @@ pub struct TradeRun {
     pub first: TradeSeq,
     /// How many there are.
     pub count: u32,
-    /// Each one's price, size and incoming side, encoded one after another.
+    /// Each one's price as [`Ticks`], size as [`Lots`] and taker's [`Side`], encoded one after another.
     pub terms: Bytes,
 }
 
@@ -206,7 +207,7 @@ pub enum Refusal {
     TooLarge,
     #[error("a request needs a key that may do more than read")]
     NoKey,
-    /// Only a client says this, of a request that it never sent.
+    /// No gateway could take the request, so it was never sent. Only a client says this.
     #[error("no gateway could take the request")]
     Unreachable,
     #[error("it needs newer rules than those in force; see `kestrel cluster activate`")]
@@ -219,13 +220,15 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Doubt {
-    /// The gateway keeps the request while the connection lasts, and an answer will follow.
+    /// No majority of replicas is reachable. The gateway keeps the request while the connection lasts, and an
+    /// answer will follow.
     #[error("no majority of replicas is reachable")]
     NoMajority,
-    /// The request will not run again, but whether it ran is no longer known. This is final.
+    /// Its first answer would be older than the archive's retention. The request will not run again, but whether it
+    /// ran is no longer known. This is final.
     #[error("its first answer would be older than the archive's retention")]
     TooOld,
-    /// Only a client says this, when it stops waiting.
+    /// No answer came in time. Only a client says this, when it stops waiting.
     #[error("no answer came in time")]
     TimedOut,
     /// A resend needs newer rules than this gateway knows to be in force, so it was not passed on.
@@ -239,6 +242,7 @@ pub enum Doubt {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ReadError {
+    /// The query has no answer.
     #[error(transparent)]
     Query(#[from] QueryError),
     #[error("reading that needs the account's key or the operator's")]
@@ -249,12 +253,15 @@ pub enum ReadError {
     TooManyStreams,
 }
 
-/// Why a gateway ends a connection.
+/// Why a gateway ends a connection. After one of the numbers 8 to 15, or 17, connect again with the same key and
+/// cursors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Goodbye {
+    /// The gateway speaks this version at most.
     #[error("the gateway speaks protocol version {0}")]
     Version(u16),
+    /// A message could not be read.
     #[error("{0}")]
     Malformed(String),
     #[error("a connection starts with one logon, and then waits for the welcome")]
@@ -267,6 +274,7 @@ pub enum Goodbye {
     UnknownKey,
     #[error("the key was revoked")]
     Revoked,
+    /// The account's updates cannot be resumed.
     #[error("the account's updates cannot be resumed: {0}")]
     CannotResume(QueryError),
     #[error("the logon took too long")]
@@ -288,6 +296,7 @@ pub enum Goodbye {
     #[error(
         "the client has seen an abandoned history: the venue was restored or put back, and is in {0}"
     )]
+    /// The client has seen blocks that were taken back. The venue is now in this timeline.
     Abandoned(crate::HistoryId),
     #[error("the account has handed over a program that this connection could read")]
     HandedOver,

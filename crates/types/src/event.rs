@@ -232,13 +232,17 @@ pub enum Reject {
     NoRecovery,
     #[error("the account has vault shares, owns a program or has paid a deposit for memory")]
     TiedToProgram,
+    /// The account, or the one that would get the money, the key or the program, is closed or is being closed.
     #[error("the account is closed, or is being closed")]
     AccountClosed,
 }
 
 /// Something that happened to an account.
 ///
-/// Each operation yields one *result*, followed by its *consequences*.
+/// An answer has one *result* for each operation, in order, and each is followed by its *consequences*. Events have
+/// no lengths, so a client must be able to read past all that its account can get. Those after `Unknown` always
+/// come inside that envelope, which a client can skip. So does an earlier event that holds something newer than
+/// itself, such as a new reason.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
@@ -303,7 +307,8 @@ pub enum Event {
     Lineup(Box<crate::Lineup>),
     /// Consequence, for the venue's account: something that a restore must not undo.
     Memo(Box<crate::Memo>),
-    /// Consequence: an event of a later release, which a reader should pass over.
+    /// Consequence: an envelope. Each of its fields holds an event. Take the first that you can decode, or else
+    /// skip it.
     Unknown(Box<crate::envelope::Envelope>),
     /// Consequence: what an order has traded that has just been replaced, or is about to be removed.
     FilledSoFar(Box<FilledSoFar>),

@@ -73,12 +73,14 @@ impl OrderTag {
     }
 }
 
-/// How a stored fill begins. The first two are an `Option<ClientOrderId>`, which is all that rules 1
-/// to 3 tell.
+/// How an encoded fill begins. Rules 1 to 3 tell only the first two forms, which are an optional client id.
 #[derive(Serialize, Deserialize)]
 enum Names {
+    /// The venue closed the position.
     None,
+    /// The order's client id.
     Own(ClientOrderId),
+    /// Its client id, its order id and its tag.
     All(ClientOrderId, OrderId, Option<OrderTag>),
 }
 

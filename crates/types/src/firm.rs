@@ -25,9 +25,13 @@ pub struct FirmLimits {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is named after its field")]
 pub enum FirmChange {
+    /// Sets `is_blocked`.
     Blocked(bool),
+    /// Sets `order_max`.
     OrderMax(Option<Atoms>),
+    /// Sets `position_max`.
     PositionMax(Option<Atoms>),
+    /// Sets `markets`.
     Markets(Option<BTreeSet<MarketId>>),
 }
 

@@ -67,15 +67,15 @@ impl Key for Reference {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Funds {
-    /// As [`Admin::OpenAccount`].
+    /// Opens the next account, with these owner keys and a first deposit. Operator only.
     OpenAccount { owners: Vec<PublicKey>, deposit: Atoms },
-    /// As [`Admin::Deposit`].
+    /// Credits money that has arrived at the venue. Operator only.
     Deposit { account: AccountId, amount: Atoms },
-    /// As [`Admin::FundInsurance`].
+    /// Adds outside money to the insurance fund. Operator only.
     FundInsurance(Atoms),
-    /// As [`Op::Withdraw`].
+    /// Takes money out of the venue.
     Withdraw(Atoms),
-    /// As [`Admin::WithdrawFees`].
+    /// Takes trading and gas fees out of the venue, as far as they exceed its debt. Operator only.
     WithdrawFees(Atoms),
     /// Takes money out of the sender's account, for custody to confirm or void.
     RequestWithdrawal { amount: Atoms, destination: Destination },

@@ -461,10 +461,66 @@ impl Shortage {
     }
 }
 
-/// Trouble that lasts until its cause is gone.
+/// A trouble that a replica reports about itself. It lasts until its cause is gone, and its text says what to do.
+///
+/// - `diverged`: Its results differ from the other replicas', and it has stopped serving. First start any replicas
+///   that are down, and then restart this one.
+/// - `no_agreement`: The replicas' results differ and none prevails, so orders are refused. Start the replicas that are
+///   down.
+/// - `data_set_aside`: It has moved data that diverged to `aside/N` in its folder. Run `kestrel verify` on that,
+///   and then move it off the disk.
+/// - `wrong_replies`: Other replicas have outvoted its replies to this gateway. Restart it.
+/// - `disk_low`: Its volume is nearly out of bytes or inodes. Add space, or restart it with a smaller
+///   `--archive-mib`.
+/// - `archive_cut`: It has dropped old blocks to keep running. Add space, and it fetches what its peers still have.
+/// - `records_filling`: `records_full` is under 7 days away. Add space, or give the records a cheaper store with
+///   `--cold-records`.
+/// - `records_full`: It is short of room for its records, or their store has been away for too long. While the
+///   voters without this alarm are no majority, gateways refuse orders that are not reduce-only, changes to orders,
+///   and calls.
+/// - `disk_full`: It has almost no room left. While the voters without this alarm are no majority, gateways refuse
+///   everything but cancels, withdrawals, revoking keys and the operator's actions, and mark prices go stale.
+/// - `archive_short`: Its archive lacks blocks. Trading goes on, and it fetches them if a peer has them. Wipe no
+///   disk meanwhile.
+/// - `checkpoint_damaged`: It needs a peer's copy of a checkpoint file. Start the other replicas, damaged or not,
+///   and delete nothing.
+/// - `records_away`: Its store of records fails, so its archive grows. Repair the store, and it catches up by
+///   itself.
+/// - `cold_records_away`: The cheaper store fails, hangs for 30 s or is not mounted. Recording goes on, but queries
+///   that may need a moved file fail. `kestrel cluster wait` waits until you repair it.
+/// - `records_short`: It lacks files of the records, as after a lost disk. Wait while it copies them from its
+///   peers. If none has them, put a copy back, or give them up with the same `--records-lost-before BLOCK` on every
+///   replica.
+/// - `records_partial`: Every voter lost some blocks before they were recorded. The rest of their file is
+///   `FIRST-LAST.partial.parquet`. Accept the loss with `--records-lost-before`.
+/// - `records_foreign`: Its store had files of another run. It has set them aside, and records the real blocks.
+///   Find out where they came from, since very old ones cannot be checked. Then remove `*.foreign-*`.
+/// - `order_records_behind`: The store of order records fails, or they are over two minutes behind. Repair the
+///   store before the archive drops those blocks, which takes about 100 minutes at peak load.
+/// - `order_records_gap`: The order records lack the blocks that the alarm names. Wait if the replica is still
+///   fetching its archive. Otherwise put the files back, give the same place to a replica whose archive has those
+///   blocks, or accept the gap with `--order-records-lost-before BLOCK`.
+/// - `carrying_over`: After a restore, it has abandoned movements left to offer. See `docs/operators/backups.md`.
+/// - `not_carried_over`: After a restore, it knows of abandoned movements that only you can settle.
+/// - `backup_behind`: The continuous backup is over 10 s behind. Repair its store or the link to it.
+/// - `backup_incomplete`: The continuous backup lacks a checkpoint or records.
+/// - `backup_gap`: The continuous backup lacks some of its log. Unless a replica still has those entries, the
+///   moments from there to the next checkpoint cannot be restored.
+/// - `backup_off`: The venue has had a continuous backup, but this replica was started without `--backup-to`.
+/// - `withdrawals_held`: An operator or a restore has held withdrawals. Release them once that is safe.
+/// - `wrong_clock`: Its host's clock is over 500 ms from the voters' time. Set that clock; the replica needs no
+///   restart.
+/// - `time_ahead`: The venue's time is over 2 s ahead of the voters' clocks. Check that most clocks are right. The
+///   venue trades on, and loses a minute of error in four minutes.
+/// - `site_majority`: The loss of one site would leave no majority.
+/// - `slow_leader`: Orders would wait less under another leader.
+/// - `create_ignored`: It was started with `--create`, but the venue has run before, or its records cannot be read.
+/// - `certificate_expires`: A certificate is due for renewal. See `docs/operators/security.md`.
+/// - `files_differ`: Nodes' cluster files give different rights.
+/// - `unusable_file`: A node cannot use its cluster file or its certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
-    /// Its kind, such as `short_archive`. It is text so that a newer build's alarms show too.
+    /// Its kind, such as `archive_short`. It is text so that a newer build's alarms show too.
     pub name: String,
     /// What is wrong, and what to do.
     pub detail: String,

@@ -68,7 +68,8 @@ pub struct OrderExtras {
 pub enum OrderRef {
     /// By client id.
     Id(ClientOrderId),
-    /// By tag. Boxed to keep the common operations small.
+    /// By tag.
+    // Boxed to keep the common operations small.
     Tag(Box<OrderTag>),
 }
 
@@ -103,16 +104,18 @@ pub enum MarginMode {
     Isolated,
 }
 
-/// One operation of a request.
+/// One operation of a request. If it fails, its result is the event `Rejected`. Otherwise it is the event that is
+/// named here, or else `Done`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Op {
-    /// Places an order.
+    /// Places an order. Gives `Placed`.
     Place { order: Order, extras: Option<Box<OrderExtras>> },
-    /// Removes an order.
+    /// Removes an order. Gives `Cancelled` or `Gone`.
     Cancel(OrderRef),
-    /// Gives an order a new price and a new open size. Only a reduction keeps its queue place.
+    /// Gives an order a new price and a new open size. Only a reduction keeps its queue place. Gives `Replaced` or
+    /// `Gone`.
     Replace { order: OrderRef, price: Ticks, lots: Lots },
     /// Removes the account's orders in one market, or in all.
     CancelAll { market: Option<MarketId> },
@@ -122,13 +125,13 @@ pub enum Op {
     SetLeverage { market: MarketId, leverage: u16, mode: MarginMode },
     /// Moves collateral into an isolated position, or out of it if negative.
     AdjustIsolated { market: MarketId, amount: Box<Atoms> },
-    /// Takes money out of the venue.
+    /// Takes money out of the venue. `Move` does so only once for a reference.
     Withdraw(Box<Atoms>),
-    /// Lets another key act for the account.
+    /// Lets another key act for the account. Gives `KeyAdded`.
     AddKey(Box<KeyGrant>),
-    /// Ends a key's rights, from this place in the log on.
+    /// Ends a key's rights, from this place in the log on. Gives `KeyRevoked`.
     RevokeKey(KeyId),
-    /// Queues a call or a deployment in the slow lane.
+    /// Queues a call or a deployment in the slow lane. Gives `Queued`, and later a `Receipt`.
     Call(Box<Call>),
     /// Gives this key's prices, whose median over all keys is the mark. Oracle only.
     SetPrices(Vec<(MarketId, Ticks)>),
@@ -144,13 +147,17 @@ pub enum Op {
     /// Keeps one of the account's queued calls from committing at any time later than `at`. Time 0
     /// cancels it. `None` is the last call that this request has queued. An expiry is never put off.
     ExpireCall { call: Option<crate::CallId>, at: Millis },
-    /// Makes the account's post-only quotes in a market these. Unchanged ones keep their place.
+    /// Makes the account's post-only quotes in a market these. Unchanged ones keep their place. Gives `Quoted`.
     Quote(Box<Ladder>),
     /// Sets or ends the protection of the quotes in a market, or in all together. It ends a freeze.
     Protect { market: Option<MarketId>, protection: Option<Box<Protection>> },
     /// Has the account's quotes pulled when this session is cut off, or no longer.
     CancelOnDisconnect(Option<Box<Lease>>),
-    /// Says that a session of this key was cut off after its request `seq`. Gateways send it.
+    /// Gateways send it when a session of this key is cut off after its request `seq`. From another session of a
+    /// wallet, it replaces that session's lease with the sender's. With `seq` 0 it ends nothing. If only a `Cancel`
+    /// follows that, the request is *under the session's lease*, and this operation does not count towards its
+    /// 1,000. The whole request is then rejected as `Expired` if it needs the lease and that has ended, or if its
+    /// wallet has moved to another socket.
     Disconnect { session: SessionId, seq: u64 },
     /// Sets how much memory the sender pays a deposit for, for the programs that an account deploys.
     ReserveMemory { deployer: AccountId, bytes: u64 },
@@ -168,8 +175,8 @@ pub enum Op {
     Bracket(Box<crate::Bracket>),
     /// As `Modify`, but for another trigger or tag it places a new order instead of the old one.
     Supersede(Box<Modify>),
-    /// Changes the kill switch or the limits of one account of the sender's family, or else of the whole family.
-    /// The sender must be its master.
+    /// Makes 1 to 4 changes to the kill switch or the limits of one account of the sender's family, or else of the
+    /// whole family. The sender must be its master.
     SetFirmLimits { account: Option<AccountId>, changes: Box<[crate::FirmChange]> },
     /// Stops the pending [recovery](crate::KeyRecovery) of the sender's account.
     VetoRecovery,

@@ -30,7 +30,7 @@ pub enum Query {
     Keys(AccountId),
     /// Gives [`Reply::Account`].
     Account(AccountId),
-    /// Live orders with order ids above `after`, oldest first. Gives [`Reply::Orders`].
+    /// Up to [`PAGE_MAX`] live orders with order ids above `after`, oldest first. Gives [`Reply::Orders`].
     Orders { account: AccountId, after: OrderId, limit: u32 },
     /// One live order. Gives [`Reply::Orders`], empty if it is gone.
     Order { account: AccountId, order: OrderRef },
@@ -46,7 +46,7 @@ pub enum Query {
     Storage { program: AccountId, key: bytes::Bytes },
     /// How many calls wait ahead of one. Gives [`Reply::QueuePlace`].
     QueuePlace(CallId),
-    /// Runs a call alone and undoes it. Gives [`Reply::DryRun`].
+    /// Runs a call alone and undoes it. Its reads show the last boundary. Gives [`Reply::DryRun`].
     DryRun { sender: AccountId, call: Call },
     /// The number of a stream's last item. Gives [`Reply::StreamEnd`].
     StreamEnd(Stream),
@@ -119,7 +119,7 @@ pub enum Query {
     /// Some accounts from this [slot](AccountId::slot) on, or none at the end. Only the operator may
     /// ask. Gives [`Reply::Directory`].
     Directory { from_slot: u32 },
-    /// From the archive: a call's receipt, if that is in the last [`RECEIPT_SEARCH_BLOCKS`]. Gives
+    /// From the archive: a call's receipt, if that is in the last [`RECEIPT_SEARCH_BLOCKS`] slow blocks. Gives
     /// [`Reply::Receipts`], with one or none.
     Receipt(CallId),
     /// From the candles: market history. Each kind names its reply.
@@ -379,6 +379,7 @@ impl Reply {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum QueryError {
+    /// The engine turned the query down.
     #[error("{0}")]
     Rejected(crate::Reject),
     #[error("the cursor is older than the archive's retention")]

@@ -6,34 +6,68 @@ use serde::{Deserialize, Serialize};
 /// The most records that one [`RecordsScan`] for an order goes through.
 pub const SCAN_ROWS_MAX: u32 = 20_000;
 
-/// What a record is of. The order is part of the wire and storage formats.
+// The order is part of the wire and storage formats.
+/// What a record is of. Every row has `history`, `block`, `lane`, `time` and `kind`, and each kind names its other
+/// columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "`RecordKind::of` defines each")]
 pub enum RecordKind {
+    /// One side of a trade, with `market`, `trade`, `role`, `side`, `price`, `lots`, `lots_left`, `position`,
+    /// `client_id`, `order_id`, `tag`, `fee`, `amount` and `counterparty`. If the insurance fund took the position,
+    /// the `liquidated` row has `"taken_over"` as its `detail`.
     Fill,
+    /// A funding payment, with `amount`, `market`, `position` and the latest `rate_ppm`.
     Funding,
+    /// The `amount` that entered the venue.
     Deposit,
+    /// The `amount` that left the venue.
     Withdrawal,
+    /// The `amount` that the insurance fund gave or took.
     Insurance,
+    /// The fee for being liquidated, with `amount` and `market`.
     LiquidationFee,
+    /// That fee, paid to a program, with `amount` and the liquidated account as `counterparty`.
     LiquidationReward,
+    /// The `amount` that moved to or from the cash of the program in `counterparty`.
     Program,
+    /// The `amount` that was held for a call's fee, or returned.
     Gas,
+    /// A call's outcome, with `call_id`, `fee`, `receipt`, the program as `counterparty`, and why the call reverted
+    /// as `detail`.
     Receipt,
+    /// The reference under which money moved, in `detail`.
     Reference,
+    /// What the account held, once a day, in `detail`.
     Balance,
+    /// A key that was added or revoked, or a step of a recovery, in `detail`. Account 0 also has the `memo` events
+    /// from which a restore learns of changed rights and of new sub-accounts' masters.
     Key,
+    /// An operator's action, proposal or approval, a change of members or rules (`lineup`), a stage of closing an
+    /// account, or a change to a program's owner, pause, code or lasting grant, in `detail`.
     Action,
+    /// In account 0, money that entered or left the venue, with `amount`, the customer as `counterparty`, and the
+    /// reference in `detail`.
     Custody,
+    /// A mark price that could liquidate, as `price`, with `market`, the last `trade` and `funding_index`. Once a
+    /// day it has the market's listing as `detail`.
     Mark,
+    /// A mark at which funding fell due. It also has `rate_ppm`.
     FundingRate,
+    /// Why the venue removed an order that had traded, and how much it had filled, in `detail`.
     Removal,
+    /// The `amount` of a withdrawal that waits for custody.
     WithdrawalRequest,
+    /// The `amount` that came back when custody voided one.
     WithdrawalVoid,
+    /// The `amount` of a deposit that the operator took back.
     DepositReversal,
+    /// The `amount` that moved to or from the account in `counterparty`.
     Transfer,
+    /// The same, between a master and its sub-account.
     SubAccountTransfer,
+    /// In account 0, a step of a withdrawal or the reversal of a deposit, with the customer as `counterparty` and
+    /// the whole event in `detail`. Its `amount` is the change in what custody holds, which is 0 for a request or a
+    /// void.
     CustodyStep,
 }
 
@@ -75,7 +109,7 @@ impl RecordKind {
     }
 }
 
-/// A set of kinds.
+/// A set of kinds. Bit n stands for the kind in place n, from 0, as `docs/reference/columns.md` lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordKinds(pub(crate) u64);
 

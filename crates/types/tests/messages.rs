@@ -1,21 +1,23 @@
-//! `docs/traders/messages.md` is true, and `docs/message-vectors.jsonl` follows from it.
+//! `docs/reference/messages.md` and its page of reasons are true, and `docs/message-vectors.jsonl` follows from them.
 //!
-//! The vectors are encoded here from the page's tables alone. The real types must decode each to the
-//! same variants, fields and values. After a change to the page, `KESTREL_WRITE_VECTORS=1` rewrites them.
+//! The vectors are encoded here from the pages' tables alone. The real types must decode each to the
+//! same variants, fields and values. After a change to the pages, `KESTREL_WRITE_VECTORS=1` rewrites them.
 
 use kestrel_types::client_wire::{FromGateway, ToGateway, take_frame};
 use kestrel_types::codec::decode;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
-const PAGE: &str = include_str!("../../../docs/traders/messages.md");
+const PAGE: &str = include_str!("../../../docs/reference/messages.md");
+const REASONS: &str = include_str!("../../../docs/reference/rejections.md");
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/message-vectors.jsonl");
 
-/// A record has one of these, and a choice one for each variant, with its number and name.
-#[derive(Clone)]
+/// A record or a unit has one of these, and a choice one for each variant, with its number and name.
+#[derive(Clone, Default)]
 struct Shape {
     variant: Option<(u128, &'static str)>,
-    fields: Vec<&'static str>,
+    /// Each one's name, which may be empty, and its type.
+    fields: Vec<(&'static str, &'static str)>,
 }
 
 fn quoted(text: &'static str) -> impl Iterator<Item = &'static str> {
@@ -23,34 +25,49 @@ fn quoted(text: &'static str) -> impl Iterator<Item = &'static str> {
 }
 
 fn read_tables() -> BTreeMap<&'static str, Vec<Shape>> {
-    let (mut types, mut heading, mut table) = (BTreeMap::<_, Vec<_>>::new(), "", "");
-    let variant = |number: &str, mut words: Vec<_>| Shape {
-        variant: Some((number.parse().unwrap(), words.remove(0))),
-        fields: words,
-    };
-    for line in PAGE.lines() {
-        heading = line.strip_prefix("### ").unwrap_or(heading);
+    let (mut types, mut heading, mut table) = (BTreeMap::<_, Vec<Shape>>::new(), "", "");
+    let mut has_fields = false;
+    let first = |cell| quoted(cell).next().unwrap_or_default();
+    for line in PAGE.lines().chain(REASONS.lines()) {
+        if line.starts_with('#') {
+            heading = line.trim_start_matches(['#', ' ']);
+        }
         match (table, &Vec::from_iter(line.split('|').map(str::trim))[1..]) {
             (_, []) => table = "",
-            ("", [first, ..]) => table = first,
+            ("", heads @ [first, ..]) => (table, has_fields) = (first, heads.contains(&"Fields")),
             (_, ["---", ..] | [_, _, "not described", ..]) => {}
             ("Number", [number, name, fields, ..]) => {
-                let words = quoted(name).chain(quoted(fields)).collect();
-                types.entry(heading).or_default().push(variant(number, words));
+                let fields = quoted(fields).filter(|_| has_fields);
+                types.entry(heading).or_default().push(Shape {
+                    variant: Some((number.parse().unwrap(), first(name))),
+                    fields: fields.map(|it| it.split_once(": ").unwrap_or(("", it))).collect(),
+                });
             }
-            ("Record", [name, fields, ..]) => {
-                let shape = Shape { variant: None, fields: quoted(fields).collect() };
-                types.insert(name.trim_matches('`'), vec![shape]);
+            ("Field", [name, kind, ..]) => {
+                let record = types.entry(heading).or_insert(vec![Shape::default()]);
+                record[0].fields.push((first(name), first(kind)));
             }
-            ("Choice", [name, all, ..]) => {
-                let each =
-                    |it: &'static str| variant(it.split(' ').next().unwrap(), quoted(it).collect());
-                types.insert(name.trim_matches('`'), all.split("; ").map(each).collect());
+            ("Unit", [name, kind, ..]) => {
+                types.insert(first(name), vec![unnamed([first(kind)])]);
             }
             _ => {}
         }
     }
     types
+}
+
+fn unnamed(kinds: impl IntoIterator<Item = &'static str>) -> Shape {
+    Shape { variant: None, fields: kinds.into_iter().map(|kind| ("", kind)).collect() }
+}
+
+/// The types in `(A, B)`, which may be such pairs themselves.
+fn parts(tuple: &'static str) -> Vec<&'static str> {
+    let mut depth = 0;
+    let is_outer_comma = |it| {
+        depth += i32::from(it == '(') - i32::from(it == ')');
+        it == ',' && depth == 0
+    };
+    tuple[1..tuple.len() - 1].split(is_outer_comma).map(str::trim).collect()
 }
 
 #[derive(Clone, Default)]
@@ -111,6 +128,14 @@ struct Sampler {
 
 impl Sampler {
     fn samples(&mut self, kind: &'static str) -> Vec<Sample> {
+        if kind.starts_with('(') {
+            return self.samples_of(kind, &unnamed(parts(kind)));
+        }
+        if let Some(both) = kind.strip_prefix("result ") {
+            let shapes = [(0, "Ok"), (1, "Err")].into_iter().zip(parts(both));
+            let shapes = shapes.map(|(it, kind)| Shape { variant: Some(it), ..unnamed([kind]) });
+            return shapes.flat_map(|shape| self.samples_of(kind, &shape)).collect();
+        }
         if let Some((wrapper, inner)) = kind.split_once(' ') {
             let count = |count| if wrapper == "trailing" { vec![] } else { vec![count] };
             let value = |it: Option<Value>| {
@@ -130,14 +155,13 @@ impl Sampler {
     }
 
     fn samples_of(&mut self, kind: &str, shape: &Shape) -> Vec<Sample> {
-        let fields = shape.fields.iter().map(|it| it.split_once(": ").unwrap_or(("", it)));
-        let fields = Vec::from_iter(fields.map(|(name, kind)| (name, self.samples(kind))));
+        let fields = Vec::from_iter(shape.fields.iter().map(|it| (it.0, self.samples(it.1))));
         let sample = |turn: usize| {
             let mut whole = Sample::default();
             if let Some((number, name)) = shape.variant {
                 whole.bytes = varint(number);
                 // A decoded fill has only the names, and not which form they came in.
-                whole.words.extend((kind != "FillNames").then(|| name.into()));
+                whole.words.extend((kind != "Names").then(|| name.into()));
             }
             for (place, (name, samples)) in fields.iter().enumerate() {
                 let part = samples[turn % samples.len()].clone();

@@ -17,7 +17,34 @@ const NAMES_MAX: usize = 5;
 /// A call normally waits for up to two seconds.
 const CALL_WAIT_MAX_MS: u64 = 5_000;
 
-/// One thing that an operator should look at.
+/// One thing that an operator should look at. A gateway finds these by itself, and adds the replicas' alarms.
+///
+/// - `no_leader`: No leader has a majority, so orders are refused. `kestrel status` says what each replica waits
+///   for.
+/// - `no_blocks`: The gateway has passed on no block for 2 s, or gets them over 2 s late.
+/// - `rules_too_old`: The venue refuses every request until you run `kestrel cluster activate`.
+/// - `no_answers`: Blocks arrive, but the gateway cannot read the markets.
+/// - `no_room`: Too few voters have room for their records, so new orders are refused. Add space.
+/// - `markets_closed`: A market is halted or takes only cancels, or there is no market.
+/// - `stale_marks`: A market has no fresh price. The first five such markets are named. Restart their feeder.
+/// - `jumping_marks`: A wild price waits to be confirmed, and nothing trades in its market.
+/// - `oracle_silent`: One of a market's oracles has stopped pricing it. Restart that feeder, or revoke its key.
+/// - `calls_stuck`: The oldest queued call to a program has waited over 5 s.
+/// - `bad_debt`: The venue is in debt, or cannot yet return what it has withheld from withdrawals. The text says
+///   how much `kestrel admin insure` must add.
+/// - `fund_draining`: The insurance fund has lost over a quarter of its peak since the last `kestrel admin insure`.
+///   Insuring any amount accepts its new size.
+/// - `fund_drained`: The fund has a tenth of that peak or less. The next bankruptcy may close healthy traders'
+///   positions.
+/// - `gateway_down`: A gateway takes no new client, or has no leader or blocks. Gateways check each other, so let
+///   them reach each other's client port.
+/// - `replica_down`: The gateway does not hear from a member, or its cluster file lacks that member.
+/// - `replica_behind`: A replica is cut off, does not serve, or is over 1 s behind its own log or the other
+///   replicas.
+/// - `hash_differs`: A replica's hash of the state differs from that of most others.
+/// - `rules_waiting`: Every voter has newer rules, which wait for `kestrel cluster activate`.
+/// - `overloaded`: The gateway refuses requests for overload. Only its own console and metrics show this.
+/// - `gateway_clock`: The gateway's clock is over 5 s off. Only its own console and metrics show this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Trouble {
     /// Its kind, such as `stale_marks`.

@@ -77,15 +77,15 @@ pub struct ReplicaArgs {
     /// one host share its cores]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=64))]
     planners: Option<u8>,
-    /// Threads that accept, match and book orders. Replicas may differ in this [default: half the
-    /// cores, from 1 to 6]
+    /// Threads that accept, match and book orders, up to 16. They sleep when idle. No result depends on their
+    /// number, so replicas may differ [default: half the cores, from 1 to 6]
     #[arg(long, overrides_with = "engine_threads")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=16))]
     engine_threads: Option<u8>,
     /// Boundaries from one checkpoint to the next
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
     checkpoint_every: u64,
-    /// How many log entries to keep behind the checkpoint, for replicas that lag
+    /// How many log entries to keep behind the checkpoint, for replicas that lag, up to 256 MiB [default: 20000]
     #[arg(long)]
     retain_entries: Option<u64>,
     /// Which gateways get their feed compressed, which halves it and delays it by about 3 ms

@@ -5,35 +5,66 @@ use anyhow::Result;
 use kestrel_types::*;
 
 columns! {
+    /// The timeline, which is 0 until the first restore.
     History: "history" Signed,
+    /// The block's number.
     Block: "block" Signed,
+    /// The block's lane: `fast` or `slow`.
     Lane: "lane" Word,
+    /// The block's time, in UTC.
     Time: "time" Time,
+    /// Whose row it is. A mark or a funding rate has none.
     Account: "account" Signed,
+    /// The number of the row's update in the account's stream.
     Update: "update_seq" Signed,
+    /// The row's place within that update.
     Item: "item" Signed,
+    /// What the row is of. The next table lists the kinds.
     Kind: "kind" Word,
+    /// The market's number.
     Market: "market" Signed,
+    /// The change in collateral or, for a fill, the profit realised before the fee.
     Amount: "amount" Decimal(6),
+    /// What a fill or a call cost. A rebate is negative.
     Fee: "fee" Decimal(6),
+    /// The other account or the program.
     Counterparty: "counterparty" Signed,
+    /// The trade's number in its market. The other side's row has the same `market` and `trade`.
     Trade: "trade" Signed,
+    /// How the account came to trade: `maker`, `taker`, `liquidated`, `deleveraged`, `settled`, or the insurance
+    /// fund's `takeover`.
     Role: "role" Word,
+    /// `buy` or `sell`.
     Side: "side" Word,
+    /// A fill's price, or the mark price.
     Price: "price" Signed,
+    /// A fill's size.
     Lots: "lots" Signed,
+    /// What is left of the order after a fill.
     LotsLeft: "lots_left" Signed,
+    /// The position after a fill, or the one that paid or got funding. It is negative when short.
     Position: "position" Signed,
+    /// The account's name for the order, which is HTTP's `oid`.
     ClientId: "client_id" Unsigned,
+    /// The funding rate, in parts per million.
     Rate: "rate_ppm" Signed,
+    /// What one long lot has paid in funding since the market's listing.
     FundingIndex: "funding_index" Decimal(12),
+    /// The call's number.
     Call: "call_id" Signed,
+    /// If the account's own request caused the row, the key that sent it.
     Key: "key_id" Signed,
+    /// That request's session.
     Session: "session" Unsigned,
+    /// That request's number in its session.
     Request: "request" Unsigned,
+    /// JSON, as the row's kind says.
     Detail: "detail" Text,
+    /// A whole receipt, in the encoding of `docs/reference/messages.md`.
     Receipt: "receipt" Binary,
+    /// The venue's number for the order when it traded.
     OrderId: "order_id" Signed,
+    /// The order's tag, which is HTTP's `cloid`, in hex.
     Tag: "tag" Text,
 }
 

@@ -66,7 +66,8 @@ pub struct BenchArgs {
     /// A load process whose unanswered requests take about this much offers no more, and the run fails.
     #[arg(long, value_name = "MIB", default_value_t = 5 << 10)]
     pub unanswered_mib: u32,
-    /// Lower the niceness of the threads that send and read by this much, if the system allows it.
+    /// Lower the niceness of the threads that send and read by this much. Try 10 if the generator was late. It needs
+    /// root or CAP_SYS_NICE, and otherwise has no effect.
     // 10 halves the generator's lateness at peak. It is off because the venue then waits for cores
     // instead. Turn it on if a report says that the generator was late. See `journal/keeping-time.md`.
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=20))]

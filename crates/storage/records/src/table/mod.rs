@@ -45,10 +45,11 @@ pub struct Column {
 }
 
 /// Declares a table: an enum of its columns, which converts to their numbers, and `COLUMNS`.
+/// The columns' comments are their text in `docs/reference/columns.md`.
 macro_rules! columns {
-    ($($variant:ident: $name:literal $holds:expr,)*) => {
+    ($($(#[$doc:meta])* $variant:ident: $name:literal $holds:expr,)*) => {
         #[derive(Clone, Copy)]
-        pub enum Col { $($variant,)* }
+        pub enum Col { $($(#[$doc])* $variant,)* }
 
         impl From<Col> for usize {
             fn from(column: Col) -> Self {

@@ -9,31 +9,58 @@ use kestrel_types::*;
 const UPDATES_A_REST: usize = 1_024;
 
 columns! {
+    /// The timeline, which is 0 until the first restore.
     History: "history" Signed,
+    /// The block's number.
     Block: "block" Signed,
+    /// The block's lane: `fast` or `slow`.
     Lane: "lane" Word,
+    /// The block's time, in UTC.
     Time: "time" Time,
+    /// Whose order it is.
     Account: "account" Signed,
+    /// The number of the row's update in the account's stream.
     Update: "update_seq" Signed,
+    /// The row's place within that update.
     Item: "item" Signed,
+    /// What the row is of. The next table lists the kinds.
     Kind: "kind" Word,
+    /// The market's number.
     Market: "market" Signed,
+    /// The account's name for the order, which is HTTP's `oid`.
     ClientId: "client_id" Unsigned,
+    /// The venue's number for the order's place in the book. It changes whenever the order takes a new place.
     OrderId: "order_id" Signed,
+    /// `buy` or `sell`.
     Side: "side" Word,
+    /// The order's limit, or a fill's price.
     Price: "price" Signed,
+    /// The order's open size, or a fill's size.
     Lots: "lots" Signed,
+    /// What is left of the order after a fill.
     LotsLeft: "lots_left" Signed,
+    /// `good_till_cancel`, `immediate_or_cancel`, `post_only` or `fill_or_kill`.
     Tif: "time_in_force" Word,
+    /// `reduce_only`, if the order is.
     Flag: "flag" Word,
+    /// `stop` or `take_profit`, if the order waits for a mark price.
     Trigger: "trigger" Word,
+    /// That mark price.
     TriggerPrice: "trigger_price" Signed,
+    /// The order's tag, which is HTTP's `cloid`, in hex.
     Tag: "tag" Text,
+    /// Why the order was rejected or removed. `docs/reference/rejections.md` lists the reasons.
     Reason: "reason" Word,
+    /// The trade's number in its market. The other side's row has the same `market` and `trade`.
     Trade: "trade" Signed,
+    /// How the account came to trade: `maker`, `taker`, `liquidated`, `deleveraged`, `settled`, or the insurance
+    /// fund's `takeover`.
     Role: "role" Word,
+    /// If the account's own request caused the row, the key that sent it.
     Key: "key_id" Signed,
+    /// That request's session.
     Session: "session" Unsigned,
+    /// That request's number in its session.
     Request: "request" Unsigned,
 }
 
@@ -92,6 +119,20 @@ impl TrailFile {
     }
 }
 
+/// Every row has `history`, `block`, `lane`, `time`, `account`, `update_seq`, `item` and `kind`. An account's rows
+/// are in the order of `update_seq` and then `item`. Follow an order by `account` and `client_id`, from one
+/// `placed` row to the next.
+///
+/// - `placed`: It has `client_id`, `market`, `side`, `price`, `lots`, `time_in_force` and `order_id`. It may have a
+///   `tag`, a `flag`, and a `trigger` with its `trigger_price`.
+/// - `replaced`: It has `client_id`, `market`, `order_id`, and the new `price` and open `lots`.
+/// - `triggered`: It has `client_id`, `market` and `order_id`.
+/// - `fill`: It has `market`, `trade`, `role`, `side`, `price`, `lots` and `lots_left`, and the order's
+///   `client_id`, `order_id` and `tag`.
+/// - `cancelled`: It has `client_id`, `market` and the open `lots`.
+/// - `removed`: It has the same, and the venue's `reason`. A held order that is rejected at its turn is `placed`
+///   and then `removed`, with the rejection as its `reason`.
+/// - `rejected`: It has `reason` and `client_id`. A new order also has its terms.
 fn kind_of(event: &Event, next: Option<&Event>) -> Option<&'static str> {
     Some(match event {
         Event::Placed { .. } => "placed",

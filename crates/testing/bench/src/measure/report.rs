@@ -1,4 +1,4 @@
-//! The report of a run, as it is written to JSON. `docs/contributors/benchmarks.md` explains each key.
+//! The report of a run, as it is written to JSON.
 
 use super::{CallCounts, OpCounts, Second, Tally, Waits};
 use crate::scenario::Action;
@@ -32,45 +32,98 @@ pub struct Observed {
     pub vault_position_left: Option<f64>,
 }
 
+/// `kestrel bench --report FILE` writes these keys as JSON.
+///
+/// Each wait is given as `p50`, `p99`, `p999` and `max`, in milliseconds that are rounded up by at most 0.1% or
+/// 0.01 ms. They are `null` if nothing was measured. Each operation of a batch counts once. Refused and unanswered
+/// operations are in no wait. An operation is *unanswered* if, after the run, its load thread got no answer at all
+/// for 20 s.
 #[derive(Debug, Serialize)]
 pub struct Report {
+    /// Of this format: 1.
     pub version: u32,
+    /// `offered`, `acknowledged`, `refused` and `unanswered`. `rejected` counts the acknowledged that the engine
+    /// turned down, other than for crossing the book. `fills` counts those that makers received.
     pub ops: OpCounts,
+    /// From falling due to the acknowledgement with its fills.
     pub order_wait_ms: Quantiles,
+    /// `offered`, `committed`, `reverted`, `refused` and `unanswered`. `slipped` missed their first slow block.
+    /// `reverted_unplanned` were neither drawn to abort nor flaky; bots that lose a race are among them.
     pub calls: CallCounts,
+    /// From falling due to the receipt.
     pub call_wait_ms: Quantiles,
+    /// The fewest that an unfaulted replica completed during the timed run.
     pub checkpoints: u64,
+    /// The longest time in which operations waited and none was acknowledged. Blocks alone make it about 100.
     pub ack_gap_ms: u64,
+    /// When that gap ended.
     pub ack_gap_ends_at_ms: u64,
+    /// The median cost of running a slow block's calls once, on one core.
     pub slow_block_cpu_ms: f64,
+    /// The replicated state in one replica's memory at time zero.
     pub state_bytes: u64,
+    /// For each restart: `replica`, `level_after_s` until it had caught up, and `replay_speed` in seconds of
+    /// history per second.
     pub recoveries: Vec<RecoveryReport>,
+    /// A line for each broken promise, node that died by itself, fault that did not happen, or replica that never
+    /// caught up.
     pub violations: Vec<String>,
+    /// From falling due until the generator had written the request. It is part of every wait.
     pub send_lateness_ms: Quantiles,
+    /// The longest that an answer can have lain unread. It is part of every wait too.
     pub read_lateness_ms: Quantiles,
+    /// Whether either of those was over 10 ms at p99.
     pub generator_was_late: bool,
+    /// How many load threads the system allowed to go first. Compare only runs in which all were, or none.
     pub threads_with_precedence: u32,
+    /// Whether the run was against the null venue.
     pub null_venue: bool,
+    /// The value of that scenario key, given or measured.
     pub spins_per_us: f64,
+    /// If makers are faulted, the *bystanders* are the least busy of the others, up to 1,000. They run in a process
+    /// of their own, so that a generator that is late elsewhere does not show in these waits.
     pub bystander_wait_ms: Quantiles,
+    /// How late that process sent and read.
     pub bystander_lateness_ms: Quantiles,
+    /// The bystanders' counts, as in `ops`.
     pub bystander_ops: OpCounts,
+    /// The order wait of the bots alone. They count in `order_wait_ms` too.
     pub web_wait_ms: Quantiles,
+    /// How many `l2Book` messages the bots got.
     pub books_read: u64,
+    /// How long after each one's `time` they got it. On several machines, that depends on their clocks.
     pub book_age_ms: Quantiles,
+    /// With holders: from each price falling due until the engine had nobody left to liquidate.
     pub liquidation_ms: Quantiles,
+    /// The holders whose position shrank.
     pub holders_liquidated: u64,
+    /// With `vault_value`: the least share of its starting position that a vault ends with. A run counts only if it
+    /// is over half.
     pub vault_position_left: Option<f64>,
+    /// Terms begun during the run.
     pub elections: u64,
+    /// When each fault of replicas struck whom.
     pub faults: Vec<FaultReport>,
+    /// How often each cause of a refusal, rejection, revert or reconnection was given.
     pub reasons: BTreeMap<String, u64>,
+    /// How much each check had to work on.
     pub checked: Coverage,
+    /// Each replica's lag, settling time and size, and in `stage_ms` the median and p99 of the last 256 times of
+    /// each stage.
     pub replicas: Vec<ReplicaReport>,
+    /// Each local process's cores and peak memory.
     pub processes: Vec<ProcessReport>,
+    /// Busy cores on the leading machine. Far more than `processes` add up to means that something else disturbed
+    /// the run.
     pub machine_cores: f64,
+    /// The processor time that the host took from the leading machine during the timed run, if that is a Linux
+    /// virtual machine. Compare only runs that lost about as much.
     pub stolen_s: Option<f64>,
+    /// Every 30 s: the state, disk, memory and open files of all nodes together. The last two need a local cluster.
     pub levels: Vec<Levels>,
+    /// For each settling window: about when it ended, the leader, its `settle_ms`, and as `end` why it ended.
     pub windows: Vec<WindowReport>,
+    /// For what fell due in each second: `acknowledged`, `refused`, `order_p99_ms` and `call_p99_ms`.
     pub seconds: Vec<SecondReport>,
 }
 
