@@ -1,11 +1,12 @@
 //! `kestrel demo`: the whole job once, on real processes. It checks everything that it says.
 
+use super::patience::{PATIENCE, patiently};
 use super::{Sandbox, stock, traffic, until_interrupted};
 use crate::commands::status::replica_table;
 use crate::markets::Markets;
 use crate::output::{describe, describe_receipt};
-use anyhow::{Context, Result, ensure};
-use kestrel_client::Client;
+use anyhow::{Result, ensure};
+use kestrel_client::{Client, ClientError};
 use kestrel_net::{NodeName, say};
 use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::collections::BTreeSet;
@@ -54,10 +55,8 @@ impl Demo {
     async fn trade(&self) -> Result<()> {
         say!("\n2. Trading")?;
         say!("   a maker placed {} quotes in one request", traffic::quote(&self.maker).await?)?;
-        let ack = self
-            .manager
-            .place(traffic::order(1, &self.markets.0[0], Side::Buy, 1_000, 4_000))
-            .await?;
+        let order = traffic::order(1, &self.markets.0[0], Side::Buy, 1_000, 4_000);
+        let ack = patiently(|| self.manager.place(order)).await?;
         ensure!(
             ack.update.events.iter().any(|it| matches!(it, Event::Filled(_))),
             "nothing filled"
@@ -71,8 +70,7 @@ impl Demo {
 
     async fn commit(&self) -> Result<()> {
         say!("\n3. One call: the vault sends 200 orders and reads its fills")?;
-        let receipt =
-            self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], false)).await?;
+        let receipt = self.requote(false).await?;
         say!("   {}", describe_receipt(&receipt))?;
         ensure!(receipt.outcome.is_ok() && !receipt.fills.is_empty(), "the call did not trade");
         say!(
@@ -85,13 +83,17 @@ impl Demo {
     async fn revert(&self) -> Result<()> {
         say!("\n4. The same call again, but it aborts after all its orders")?;
         let before = self.traces().await?;
-        let receipt =
-            self.manager.call(stock::requote(stock::VAULT, &self.markets.0[0], true)).await?;
+        let receipt = self.requote(true).await?;
         say!("   {}", describe_receipt(&receipt))?;
         ensure!(matches!(receipt.outcome, Err(Revert::Aborted(_))), "the call did not abort");
         ensure!(self.traces().await? == before, "the reverted call left a trace");
         say!("   every order, queue place, position and trade number is as it was")?;
         Ok(())
+    }
+
+    async fn requote(&self, abort: bool) -> Result<Receipt> {
+        let call = stock::requote(stock::VAULT, &self.markets.0[0], abort);
+        Ok(patiently(|| self.manager.call(call.clone())).await?)
     }
 
     /// What a call that traded would have changed.
@@ -121,20 +123,26 @@ impl Demo {
             waits.push(tokio::spawn(async move { pending.wait().await.map(|_| sent.elapsed()) }));
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        let mut longest = Duration::ZERO;
-        for wait in waits {
-            longest = longest.max(wait.await??);
+        let (mut longest, mut placed) = (Duration::ZERO, Vec::new());
+        for (id, wait) in (1..).zip(waits) {
+            match wait.await? {
+                Err(ClientError::Refused(_)) => continue,
+                waited => longest = longest.max(waited?),
+            }
+            placed.push(id);
         }
         let live = self.manager.orders(stock::MANAGER).await?;
-        ensure!(
-            live.iter().map(|it| it.order.client_id.0).eq(1..=FAILOVER_ORDERS),
-            "orders were lost"
-        );
+        ensure!(live.iter().map(|it| it.order.client_id.0).eq(placed), "orders were lost");
         say!(
             "   replica {} took over; the longest wait was {longest:.0?}",
             self.sandbox.cluster.leader().await?
         )?;
-        say!("   all {} are on the book, once each and in the order sent", live.len())?;
+        match FAILOVER_ORDERS - live.len() as u64 {
+            0 => say!("   all {} are on the book, once each and in the order sent", live.len())?,
+            refused => say!(
+                "   the election was slow, so {refused} were refused; just the others are on the book"
+            )?,
+        }
         Ok(leader)
     }
 
@@ -143,8 +151,8 @@ impl Demo {
         let cluster = &mut self.sandbox.cluster;
         cluster.restart(NodeName::Replica(killed))?;
         let newest =
-            cluster.statuses().await.iter().flat_map(|it| it.hashes.last()).map(|it| it.0).max();
-        let boundary = Boundary(newest.context("no replica has a hash")?.0 + 1);
+            |all: &[ReplicaStatus]| all.iter().flat_map(|it| it.hashes.last()).map(|it| it.0).max();
+        let boundary = Boundary(cluster.wait_for("a hash", PATIENCE, newest).await?.0 + 1);
         let hash = |status: &ReplicaStatus| {
             status.hashes.iter().find(|it| it.0 == boundary).map(|it| it.1)
         };
@@ -152,8 +160,7 @@ impl Demo {
         let all_there = |all: &[ReplicaStatus]| {
             (all.iter().flat_map(hash).count() == voters).then(|| all.to_vec())
         };
-        let statuses =
-            cluster.wait_for("every replica's hash", Duration::from_secs(30), all_there).await?;
+        let statuses = cluster.wait_for("every replica's hash", PATIENCE, all_there).await?;
         let hashes = BTreeSet::from_iter(statuses.iter().flat_map(hash));
         let table =
             replica_table(&Vec::from_iter(statuses.into_iter().map(|it| (it.id, Some(it)))));

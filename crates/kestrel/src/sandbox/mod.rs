@@ -1,6 +1,7 @@
 //! A local venue to try things on: a cluster, markets, funded accounts and a vault.
 
 pub mod demo;
+mod patience;
 mod stock;
 mod token;
 mod traffic;
@@ -40,7 +41,8 @@ impl Sandbox {
     }
 
     async fn client(&self, key: PathBuf) -> Result<Client> {
-        Client::connect(self.cluster.config(), Some(&KeyFile::load(&key)?)).await
+        let options = kestrel_client::Options { gateway: None, timeout: patience::PATIENCE };
+        Client::connect_with(self.cluster.config(), Some(&KeyFile::load(&key)?), options).await
     }
 
     async fn trader(&self, account: AccountId) -> Result<Client> {

@@ -1,6 +1,6 @@
 //! What a new sandbox holds. Each step looks before it acts, so an interrupted start can resume.
 
-use super::{Sandbox, traffic};
+use super::{Sandbox, patience::patiently, traffic};
 use crate::commands::ask;
 use anyhow::{Context, Result, bail};
 use kestrel_client::{Client, ClientError, ReadError};
@@ -57,7 +57,8 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
         // The traffic trades at random all day, and would use up any sensible loss budget.
         let terms = if vault == VAULT { vault::terms } else { vault::loose_terms };
         let deploy = vault::deploy_code(code, &terms(manager));
-        receipts.push(sandbox.trader(manager).await?.queue_call(deploy).await?.1);
+        let manager = sandbox.trader(manager).await?;
+        receipts.push(patiently(|| manager.queue_call(deploy.clone())).await?.1);
     }
     for receipt in receipts {
         receipt.await?.outcome.context("cannot deploy the vault")?;
@@ -66,7 +67,7 @@ pub async fn stock(sandbox: &Sandbox) -> Result<()> {
     caught_up(&operator).await?;
     // Money that arrives before the first deposit counts as the manager's.
     for account in unfunded(&operator).await? {
-        operator.admin(Admin::Deposit { account, amount: MILLION }).await?;
+        administer(&operator, [Admin::Deposit { account, amount: MILLION }]).await?;
     }
     Ok(())
 }
@@ -81,7 +82,7 @@ async fn venue(operator: &Client) -> Result<VenueInfo> {
 /// in the queue. Looking before those are through would do their work a second time.
 async fn caught_up(operator: &Client) -> Result<VenueInfo> {
     // This changes nothing, and is answered only after everything before it in the log.
-    operator.admin(Admin::SetLimits(venue(operator).await?.limits)).await?;
+    administer(operator, [Admin::SetLimits(venue(operator).await?.limits)]).await?;
     loop {
         let venue = venue(operator).await?;
         if venue.queued_calls == 0 || venue.accounts > TRAFFIC_VAULT.0 {
@@ -112,8 +113,9 @@ async fn is_program(operator: &Client, account: AccountId) -> Result<bool> {
     }
 }
 
-async fn administer(operator: &Client, actions: impl Iterator<Item = Admin>) -> Result<()> {
-    let ack = operator.request(actions.map(|it| Op::Admin(it.into())).collect()).await?;
+async fn administer(operator: &Client, actions: impl IntoIterator<Item = Admin>) -> Result<()> {
+    let ops = Vec::from_iter(actions.into_iter().map(|it| Op::Admin(it.into())));
+    let ack = patiently(|| operator.request(ops.clone())).await?;
     for event in &ack.update.events {
         if let Event::Rejected { reason, .. } = event {
             bail!("cannot stock the venue: {reason}");

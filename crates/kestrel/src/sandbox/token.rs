@@ -1,6 +1,6 @@
 //! The token in a sandbox's URLs, which reads every account, and there also trades for it.
 
-use super::Sandbox;
+use super::{Sandbox, patience::patiently};
 use anyhow::Result;
 use kestrel_client::{ClientError, ReadError};
 use kestrel_net::KeyFile;
@@ -22,8 +22,8 @@ pub async fn token(sandbox: &Sandbox) -> Result<Option<String>> {
             Err(ClientError::Read(ReadError::Query(QueryError::Rejected(_)))) => {}
             found => return Ok(found.map(|_| Some(key.token()))?),
         }
-        let grant = KeyGrant { key: key.public(), role: Role::Reader };
-        match operator.run(Op::AddKey(grant.into())).await {
+        let add = Op::AddKey(KeyGrant { key: key.public(), role: Role::Reader }.into());
+        match patiently(|| operator.run(add.clone())).await {
             Err(ClientError::Rejected(Reject::AlreadyInUse)) => std::fs::remove_file(&path)?,
             // A venue that is short of room must still start.
             Err(error @ (ClientError::Rejected(_) | ClientError::Refused(_))) => {

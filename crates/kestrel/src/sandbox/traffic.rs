@@ -1,6 +1,6 @@
 //! A stand-in oracle, and gentle simulated trading. Both carry on through outages.
 
-use super::{Sandbox, stock};
+use super::{Sandbox, patience::patiently, stock};
 use crate::commands::ask;
 use anyhow::Result;
 use kestrel_client::Client;
@@ -88,7 +88,7 @@ pub async fn quote(maker: &Client) -> Result<usize> {
         }
     }
     ops.truncate(REQUEST_OPS_MAX);
-    let events = maker.request(ops).await?.update.events;
+    let events = patiently(|| maker.request(ops.clone())).await?.update.events;
     Ok(events.iter().filter(|event| matches!(event, Event::Placed { .. })).count())
 }
 
