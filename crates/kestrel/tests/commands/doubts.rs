@@ -318,7 +318,7 @@ fn the_printed_line_keeps_its_key_and_its_cluster_in_any_shell() {
         let line = advised(&up.doubt("withdraw 7", Fault::AnswerLost(Signal::INT)));
         let mut pasted = kestrel(elsewhere.path(), &line);
         pasted.env("KESTREL_KEY", dir.path().join("kestrel-data/keys/account-2.key"));
-        let (succeeded, text) = outcome(pasted.output().unwrap());
+        let (succeeded, text) = settled(&mut pasted);
         assert!(succeeded && text.contains("withdrew 7 from account 1"), "{text}");
     });
 }
@@ -388,7 +388,7 @@ fn money_moves_only_if_a_note_or_a_reference_guards_it() {
         let key = std::fs::File::open(dir.path().join("kestrel-data/keys/account-1.key")).unwrap();
         let mut command = kestrel(up.dir, &format!("{line} --key /proc/self/fd/0"));
         command.env("XDG_STATE_HOME", "/dev/null");
-        outcome(command.stdin(key).output().unwrap())
+        settled(command.stdin(key))
     };
     up.moves(0, || assert!(without_folders("withdraw 7").1.contains("nothing was sent")));
     up.moves(-7, || assert!(without_folders("withdraw 7 --reference a").0));
@@ -644,8 +644,7 @@ fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
     let up = Up::start(dir.path());
     let unlistable = dir.path().join("loop");
     std::os::unix::fs::symlink(&unlistable, &unlistable).unwrap();
-    let run =
-        |line| outcome(kestrel(up.dir, line).env("XDG_STATE_HOME", &unlistable).output().unwrap());
+    let run = |line| settled(kestrel(up.dir, line).env("XDG_STATE_HOME", &unlistable));
     let (succeeded, text) = run("withdraw 7");
     assert!(!succeeded && text.contains("cannot look in"), "{text}");
     assert!(run("withdraw 7 --reference a").0 && run("key revoke 1").0);

@@ -1,6 +1,6 @@
 //! The example lender, as its suppliers and borrowers drive it.
 
-use crate::{Up, outcome};
+use crate::{Up, settled};
 use std::{collections::BTreeMap, path::Path, process::Command};
 
 #[test]
@@ -121,7 +121,7 @@ fn the_changelogs_steps_move_all_money_out_of_old_vaults_and_lenders() {
             let mut shell = Command::new("/bin/sh");
             let folder = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap();
             shell.args(["-c", &line]).current_dir(dir.path()).env_clear().env("PATH", folder);
-            let (succeeded, text) = outcome(shell.output().unwrap());
+            let (succeeded, text) = settled(&mut shell);
             assert!(succeeded, "{line}\ngave: {text}");
             for (name, words) in [("SHARES", r#""shares":"#), ("AMOUNT", r#""amount":"#)] {
                 values.extend(after(&text, words).map(|it| (name, it)));

@@ -1,6 +1,8 @@
 //! The command line, as a user drives it against `kestrel up`.
 
 mod accounts;
+#[path = "../common/mod.rs"]
+mod common;
 mod custody;
 mod doubts;
 mod fees;
@@ -19,6 +21,8 @@ mod starts;
 mod tripwire;
 mod vault;
 
+use common::{PATIENCE, Patient};
+use kestrel_client::{Client, Options};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::{Admin, Limits, Millis, Op, Query, Reply};
 use rustix::process::{Pid, Signal, kill_process};
@@ -41,7 +45,17 @@ fn number(value: &serde_json::Value) -> i64 {
 
 fn outcome(output: Output) -> (bool, String) {
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    (output.status.success(), text.split_whitespace().collect::<Vec<_>>().join(" "))
+    (output.status.success(), folded(&text))
+}
+
+fn folded(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// The outcome of a command that no election got in the way of.
+fn settled(command: &mut Command) -> (bool, String) {
+    let (succeeded, said, errors) = common::settle(command);
+    (succeeded, folded(&(said + &errors)))
 }
 
 /// `kestrel up`, running in a folder.
@@ -76,7 +90,8 @@ impl<'a> Up<'a> {
         let set = async {
             let config = ClusterConfig::load(&self.dir.join("kestrel-data/cluster.toml"))?;
             let key = KeyFile::load(&config.operator_key())?;
-            let client = kestrel_client::Client::connect(&config, Some(&key)).await?;
+            let options = Options { gateway: None, timeout: PATIENCE };
+            let client = Patient(Client::connect_with(&config, Some(&key), options).await?);
             let action = action(client.query(query).await?.1);
             anyhow::Ok(client.run(Op::Admin(action.into())).await?)
         };
@@ -85,7 +100,7 @@ impl<'a> Up<'a> {
 
     /// Whether a command succeeded, and all that it printed with runs of spaces folded.
     fn run(&self, line: &str) -> (bool, String) {
-        outcome(kestrel(self.dir, line).output().unwrap())
+        settled(&mut kestrel(self.dir, line))
     }
 
     fn json(&self, line: &str) -> serde_json::Value {

@@ -2,8 +2,10 @@
 
 use crate::venue::*;
 use anyhow::Result;
+use kestrel_client::ClientError;
 use kestrel_examples::probe;
 use kestrel_net::NodeName;
+use kestrel_types::client_wire::is_control_in_doubt;
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
 use serde_json::Value;
@@ -78,7 +80,18 @@ impl Venue {
     }
 
     pub async fn inject(&self, id: NodeId, fault: Fault) -> Result<()> {
-        Ok(self.operator.control(Some(id), Control::Fault(fault)).await.map(drop)?)
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.operator.control(Some(id), Control::Fault(fault)).await {
+                // The gateway may be dialling it again. A fault only sets a state.
+                Err(ClientError::Control(why))
+                    if is_control_in_doubt(&why) && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                answer => return Ok(answer.map(drop)?),
+            }
+        }
     }
 }
 
@@ -90,16 +103,22 @@ async fn a_replica_that_is_cut_off_shows_its_lag_behind_the_cluster() -> Result<
     venue.inject(id, Fault::Isolate { for_ms: 600_000 }).await?;
     let of = |name: &str| format!("kestrel_replica_{name}{{replica=\"{id}\"}}");
     venue.until_shown(|shown| shown.metric(&of("lag_seconds")) > Some(2.5)).await?;
-    let shown = venue.until_trouble("replica_behind").await?;
-    assert!(shown.status.contains(&format!("replica_behind, replica {id}: ")), "{}", shown.status);
-    assert_eq!(shown.metric(&of("voting")), Some(0.0));
-    let own = venue.cluster.statuses().await.into_iter().find(|it| it.id == id).unwrap();
+    let named = format!("replica_behind, replica {id}: ");
+    let is_named = |it: &Shown| it.has("replica_behind") == [true; 3] && it.status.contains(&named);
+    assert_eq!(venue.until_shown(is_named).await?.metric(&of("voting")), Some(0.0));
+    let own = venue
+        .cluster
+        .wait_for("its status", PATIENCE, |all| all.iter().find(|it| it.id == id).cloned())
+        .await?;
     assert!(own.pulse.lag_ms > 2_000, "it tells a tool {:?}", own.pulse);
 
     venue.inject(id, Fault::WrongClock { ahead_ms: -60_000 }).await?;
     venue.inject(id, Fault::Isolate { for_ms: 0 }).await?;
-    let shown = venue.until_trouble("wrong_clock").await?;
-    assert!(shown.status.contains(&format!("replica {id}: its clock is 60.0 s behind")));
+    // A slow round trip blurs one measurement.
+    let named = format!("replica {id}: its clock is 60.0 s behind");
+    venue
+        .until_shown(|it| it.has("wrong_clock") == [true; 3] && it.status.contains(&named))
+        .await?;
     venue.inject(id, Fault::WrongClock { ahead_ms: 0 }).await?;
     venue.until_healthy().await.map(drop)
 }

@@ -23,9 +23,10 @@ impl Venue {
         Ok(all)
     }
 
-    async fn followers(&mut self) -> Result<[NodeId; 2]> {
+    /// The leader and then its followers, from one look, since the lead can move.
+    async fn replicas(&mut self) -> Result<[NodeId; 3]> {
         let leader = self.cluster.leader().await?.0;
-        Ok([leader, leader + 1].map(|id| NodeId(id % 3 + 1)))
+        Ok([leader - 1, leader, leader + 1].map(|id| NodeId(id % 3 + 1)))
     }
 }
 
@@ -78,16 +79,17 @@ fn assert_blames_no_gateway(overviews: &[Value]) {
 async fn a_calls_wait_shows_between_boundaries_and_grows_in_an_outage() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     let client = venue.client(Some(&venue.open_account().await?), None).await?;
-    let followers = venue.followers().await?;
-    // A kill blocks this task until the process is gone, and the venue serves until the second one.
     let caller = client.clone();
     tokio::spawn(async move { keep_calling(&caller).await });
     let wait = |it: &Value| it["call_wait_ms"].as_u64().unwrap_or(0);
     let waits = Vec::from_iter(venue.overviews(5 * SECOND).await?.iter().map(wait));
     ensure!(waits.iter().any(|ms| *ms > 1_000 && ms % 1_000 != 0), "{waits:?}");
 
+    let [_, followers @ ..] = venue.replicas().await?.map(NodeName::Replica);
     tokio::time::timeout(PATIENCE, queue_a_call(&client)).await??;
-    followers.into_iter().for_each(|id| venue.cluster.kill(NodeName::Replica(id)));
+    // A kill blocks until the process is gone, and the venue would serve until the second one.
+    followers.iter().try_for_each(|it| venue.cluster.pause(*it))?;
+    followers.into_iter().for_each(|it| venue.cluster.kill(it));
     let shown = venue.until_trouble("calls_stuck").await?;
     ensure!(shown.metric("kestrel_call_wait_seconds") > Some(5.0) && wait(&shown.overview) > 5_000);
     Ok(())
@@ -98,7 +100,7 @@ async fn a_leader_that_is_cut_off_is_no_second_leader_and_the_outages_calls_are_
 -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     let client = venue.client(Some(&venue.open_account().await?), None).await?;
-    let (leader, [follower, _]) = (venue.cluster.leader().await?, venue.followers().await?);
+    let [leader, follower, _] = venue.replicas().await?;
     venue.inject(leader, Fault::Isolate { for_ms: 600_000 }).await?;
     for overview in venue.overviews(2 * SECOND).await? {
         let states = overview["replicas"].as_array().unwrap().iter().map(|it| &it["state"]);
@@ -157,9 +159,8 @@ async fn disks_that_hang_stay_named_while_they_stop_the_venue() -> Result<()> {
             && it.status.contains(words)
             && it.has("replica_behind") == [true; 3]
     };
-    let shown =
-        venue.until_shown(|it| names_them(it, "its disk, which has stored nothing")).await?;
-    assert_eq!(behind(&shown, ""), sick);
+    let words = "its disk, which has stored nothing";
+    venue.until_shown(|it| names_them(it, words) && behind(it, "") == sick).await?;
 
     std::fs::write(&listings, "")?;
     venue.until_shown(|it| names_them(it, "has given no status")).await?;
@@ -183,7 +184,7 @@ async fn replicas_that_execute_nothing_are_named_in_the_outage_that_they_cause()
 async fn a_replica_that_has_yet_to_load_its_state_is_not_behind_by_the_venues_age() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     venue.until_shown(|it| it.metric("kestrel_replica_block{replica=\"1\"}") > Some(50.0)).await?;
-    let [id, _] = venue.followers().await?;
+    let [_, id, _] = venue.replicas().await?;
     // With an empty disk and no peer to answer, it stays without a state.
     venue.cluster.wipe(id)?;
     for other in (1..=3).map(NodeId).filter(|it| *it != id) {
@@ -220,9 +221,11 @@ async fn a_gateway_that_was_paused_shows_no_spike_and_blames_no_gateway() -> Res
     venue.until_healthy().await?;
     let client = venue.client(Some(&venue.open_account().await?), Some(2)).await?;
     // One request at a time, so at most 20 a second.
+    let (began, mut answered) = (Instant::now(), 0.0);
     let orders = async {
         for id in 1.. {
             client.request(vec![order(id, Side::Buy, 990)]).await?;
+            answered += 1.0;
             sleep(SECOND / 20).await;
         }
         anyhow::bail!("out of ids")
@@ -236,7 +239,8 @@ async fn a_gateway_that_was_paused_shows_no_spike_and_blames_no_gateway() -> Res
     let overviews = tokio::select! { failed = orders => failed, seen = watch => seen }?;
     let seconds = overviews.iter().flat_map(|it| it["seconds"].as_array().unwrap());
     let peak = seconds.filter_map(|it| it["requests"].as_f64()).fold(0.0, f64::max);
-    assert!((5.0..30.0).contains(&peak), "{peak} requests a second");
+    let mean = answered / began.elapsed().as_secs_f64();
+    assert!((mean / 2.0..30.0).contains(&peak), "{peak} requests a second, for a mean of {mean}");
     assert_blames_no_gateway(&overviews);
     Ok(())
 }

@@ -98,7 +98,7 @@ async fn clients_with_leases_go_home_too_and_keep_their_quotes() -> Result<()> {
     let mut venue = Venue::start(&[]).await?;
     let keys = try_join_all((0..2 * EACH).map(|_| venue.open_account())).await?;
     let makers = try_join_all(keys.iter().map(|key| venue.client(Some(key), None))).await?;
-    let quote = async |maker: &Client| {
+    let quote = async |maker: &Patient| {
         maker.cancel_on_disconnect(Some(Lease { within: Millis(60_000), markets: vec![] })).await?;
         maker.run(order(1, Side::Buy, 990)).await
     };

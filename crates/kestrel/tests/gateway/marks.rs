@@ -2,13 +2,13 @@
 
 use crate::venue::*;
 use anyhow::Result;
-use kestrel_client::Client;
+
 use kestrel_examples::probe::{self, Seen, abi};
 use kestrel_net::KeyFile;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
-async fn oracle(venue: &Venue) -> Result<Client> {
+async fn oracle(venue: &Venue) -> Result<Patient> {
     venue.client(Some(&KeyFile::load(&venue.cluster.config().oracle_key())?), None).await
 }
 

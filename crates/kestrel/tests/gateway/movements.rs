@@ -15,19 +15,12 @@ fn movement(reference: &str, funds: Funds) -> Movement {
 async fn race(
     venue: &mut Venue,
     movement_of: impl Fn(usize) -> Movement,
-) -> Result<(kestrel_client::Client, Vec<Result<Moved, ClientError>>)> {
+) -> Result<(Patient, Vec<Result<Moved, ClientError>>)> {
     let key = KeyFile::load(&venue.cluster.config().operator_key())?;
     let clients = try_join_all((0..8).map(|n| venue.client(Some(&key), Some(1 + n % 2)))).await?;
     let race = clients.into_iter().enumerate().map(|(n, client)| {
         let movement = movement_of(n);
-        tokio::spawn(async move {
-            loop {
-                match client.move_money(movement.clone()).await {
-                    Err(ClientError::Refused(Refusal::NoMajority)) => {}
-                    answer => return answer,
-                }
-            }
-        })
+        tokio::spawn(async move { client.move_money(movement).await })
     });
     let race = try_join_all(Vec::from_iter(race));
     let leader = venue.cluster.leader().await?;

@@ -99,7 +99,7 @@ async fn a_venue_that_falls_behind_refuses_the_excess_but_takes_cancels() -> Res
     let client = venue.client(Some(&key), None).await?;
     client.run(order(0, Side::Buy, 900)).await?;
     for node in (1..=3).map(NodeId) {
-        venue.operator.control(Some(node), Control::Fault(Fault::Stall { for_ms: 8_000 })).await?;
+        venue.inject(node, Fault::Stall { for_ms: 8_000 }).await?;
     }
     let mut batches = Vec::new();
     for batch in 1..=120 {

@@ -1,20 +1,20 @@
 //! Three replicas, two gateways and one market.
 
+pub use crate::common::{PATIENCE, Patient};
 use anyhow::{Result, bail};
 use kestrel_client::{Client, Identity, Notice, Options, Session, SessionError};
 use kestrel_local::LocalCluster;
 use kestrel_net::KeyFile;
 use kestrel_types::{client_wire::Updates, *};
-use std::time::Duration;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{net::TcpStream, time::timeout};
 
 pub const MARKET: MarketId = MarketId(0);
-pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Venue {
     pub cluster: LocalCluster,
-    pub operator: Client,
+    pub operator: Patient,
 }
 
 impl Venue {
@@ -59,7 +59,7 @@ impl Venue {
         Ok(key)
     }
 
-    pub async fn client(&self, key: Option<&KeyFile>, gateway: Option<u32>) -> Result<Client> {
+    pub async fn client(&self, key: Option<&KeyFile>, gateway: Option<u32>) -> Result<Patient> {
         connect(&self.cluster, key, gateway).await
     }
 
@@ -72,8 +72,10 @@ async fn connect(
     cluster: &LocalCluster,
     key: Option<&KeyFile>,
     gateway: Option<u32>,
-) -> Result<Client> {
-    Client::connect_with(cluster.config(), key, Options { gateway, timeout: PATIENCE }).await
+) -> Result<Patient> {
+    Client::connect_with(cluster.config(), key, Options { gateway, timeout: PATIENCE })
+        .await
+        .map(Patient)
 }
 
 pub fn order(client_id: u64, side: Side, price: u32) -> Op {

@@ -31,7 +31,7 @@ impl Venue {
         let diverged = |it: &ReplicaStatus| it.role == ReplicaRole::Diverged;
         let status = self.status_when(wrong, "it to be outvoted", diverged).await;
         assert!(has_alarm(&status, "diverged"), "{status:?}");
-        assert_eq!(self.cluster.statuses().await.iter().filter(|it| diverged(it)).count(), 1);
+        assert!(self.cluster.statuses().await.iter().all(|it| it.id == wrong || !diverged(it)));
     }
 
     async fn rebuild(&mut self, wrong: NodeId) {

@@ -137,7 +137,7 @@ async fn a_venue_that_restarts_on_clocks_that_are_behind_runs_on_and_names_the_c
     ids.iter().for_each(|id| venue.cluster.kill(NodeName::Replica(*id)));
     ids.iter().for_each(|id| venue.cluster.restart(NodeName::Replica(*id)).unwrap());
     venue.await_alarm("time_ahead", ids).await;
-    let alarms = venue.cluster.statuses().await.remove(0).alarms;
+    let alarms = venue.status_when(NodeId(1), "a status", |_| true).await.alarms;
     assert!(alarms.iter().any(|it| it.detail.contains("kestrel cluster set-time")), "{alarms:?}");
     let later = venue.time().await + Millis(3_000);
     assert!(later >= before + Millis(3_000));
@@ -192,7 +192,7 @@ async fn a_venue_that_every_clock_took_ahead_steps_back_on_command_and_trades_ag
 async fn the_clocks_of_a_gateway_and_an_oracle_decide_nothing() {
     let venue = ahead_by(9 * HOURS_8).await;
     let key = KeyFile::load(&venue.cluster.config().oracle_key()).unwrap();
-    let oracle = Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
+    let oracle = connect(venue.cluster.config(), &key).await;
     let time = oracle.run(Op::SetPrices(vec![(MARKET, Ticks(MARK))])).await.unwrap().head.time;
 
     let wallet = Wallet::generate();

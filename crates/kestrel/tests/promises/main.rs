@@ -9,6 +9,8 @@ mod broken;
 mod calls;
 mod chaos;
 mod clocks;
+#[path = "../common/mod.rs"]
+mod common;
 mod damage;
 mod disks;
 mod feeds;

@@ -1,8 +1,8 @@
 //! A maker that is cut off loses its quotes, on real processes.
 
-use crate::user::{PATIENCE, until};
+use crate::user::{PATIENCE, Patient, connect, until};
 use crate::venue::*;
-use kestrel_client::Client;
+
 use kestrel_net::KeyFile;
 use kestrel_types::*;
 use std::time::{Duration, Instant};
@@ -17,11 +17,11 @@ async fn quotes_stay_while_their_client_lives_and_go_when_it_does() {
     };
     let key = KeyFile::generate(trader.account);
     trader.run(vec![Op::AddKey(KeyGrant { key: key.public(), role: Role::Trader }.into())]).await;
-    let maker = Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
+    let maker = connect(venue.cluster.config(), &key).await;
     let lease = |within| Some(Lease { within: Millis(within), markets: vec![MARKET] });
     maker.cancel_on_disconnect(lease(3_000)).await.unwrap();
     assert!(maker.cancel_on_disconnect(lease(1)).await.is_err(), "and that changes nothing");
-    maker.place(order(1, Side::Buy, MARK - 1, 1_000)).await.unwrap();
+    maker.run(place(1, Side::Buy, MARK - 1, 1_000)).await.unwrap();
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(open_orders().await, 1, "the client renews its lease");
 
@@ -40,13 +40,14 @@ async fn a_renewal_that_fails_is_tried_again_without_waiting_for_the_next() {
     let venue = Venue::open(&[RICH]).await;
     let (account, client) = (venue.traders[0].account, &venue.traders[0].client);
     let lease = |within| Some(Lease { within: Millis(within), markets: Vec::new() });
+    let sibling = async || Patient(client.sibling().await.unwrap());
     let mut sessions = Vec::new();
     for _ in 0..63 {
-        let other = client.sibling().await.unwrap();
+        let other = sibling().await;
         other.cancel_on_disconnect(lease(60_000)).await.unwrap();
         sessions.push(other);
     }
-    let (maker, last) = (client.sibling().await.unwrap(), client.sibling().await.unwrap());
+    let (maker, last) = (sibling().await, sibling().await);
     maker.cancel_on_disconnect(lease(20_000)).await.unwrap();
     // Its lease ends, as when its connection is reset, and another takes the account's last place.
     until("the last place", async || {

@@ -100,7 +100,7 @@ async fn a_diverged_replica_stops_serving_and_a_restart_rebuilds_it() {
     let diverged = |it: &ReplicaStatus| it.role == ReplicaRole::Diverged && !it.pulse.serves;
     venue.status_when(wrong, "it to notice", diverged).await;
     let others = venue.cluster.statuses().await;
-    assert_eq!(others.iter().filter(|it| it.role == ReplicaRole::Diverged).count(), 1);
+    assert!(others.iter().all(|it| it.id == wrong || it.role != ReplicaRole::Diverged));
 
     venue.traders[1].run(vec![place(3, Side::Buy, MARK, 1)]).await;
     venue.cluster.kill(NodeName::Replica(wrong));
@@ -118,7 +118,7 @@ async fn a_leader_that_was_frozen_leaves_a_line_and_the_status_says_what_binds()
     let is_shown = async |text| venue.command("status").await.ok().filter(|it| it.contains(text));
     crate::user::until("a load", async || is_shown("% of capacity, by ").await).await;
     let frozen_for = std::time::Duration::from_millis(1_250);
-    venue.cluster.pause(NodeName::Replica(leader)).unwrap();
+    venue.cluster.pause_fully(NodeName::Replica(leader)).unwrap();
     tokio::time::sleep(frozen_for).await;
     venue.cluster.resume(NodeName::Replica(leader)).unwrap();
     let tells_of_it = |line: &str| {

@@ -1,7 +1,7 @@
 //! Clusters that each release ran and was killed on. `saved-cluster/kill.sh` made them.
 
 use crate::traffic::kestrel;
-use crate::user::{PATIENCE, until};
+use crate::user::{PATIENCE, connect, until};
 use kestrel_client::{Client, ClientError};
 use kestrel_local::{LocalCluster, Options};
 use kestrel_log::Witness;
@@ -110,13 +110,13 @@ async fn opens_whole_and_activates(release: u32) {
     }
 
     let key = KeyFile::load(&cluster.config().account_key(AccountId(5))).unwrap();
-    let client = Client::connect(cluster.config(), Some(&key)).await.unwrap();
+    let client = connect(cluster.config(), &key).await;
     let supplied = |calls: i128| Atoms(calls * 100_000_000);
     until("the queued calls", async || (cash(&client).await == supplied(3)).then_some(())).await;
     let waiting = format!("rules {} are waiting for `kestrel cluster activate`", Rules::NEWEST);
     assert!(run("status").await.contains(&waiting));
     let operator = KeyFile::load(&cluster.config().operator_key()).unwrap();
-    let operator = Client::connect(cluster.config(), Some(&operator)).await.unwrap();
+    let operator = connect(cluster.config(), &operator).await;
     // Under rules 3 its gain of 2,000,000 has paid what the fund could not, and under rules 4 that
     // waits for the market to open. An activation changes nothing of either.
     let check_levy = async || {

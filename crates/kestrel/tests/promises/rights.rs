@@ -213,7 +213,7 @@ async fn a_removed_replica_has_no_rights_although_the_file_still_lists_it() {
             all.iter().all(|(id, status)| status.is_some() == (*id != out)).then_some(())
         };
         until("the gateway to drop it", links_only_to_members).await;
-        assert!(venue.cluster.statuses().await.iter().any(|it| it.id == out), "it still runs");
+        venue.status_when(out, "word that it still runs", |_| true).await;
     }
 }
 
@@ -290,7 +290,7 @@ async fn the_operators_and_the_oracles_keys_rotate() {
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.0)), [new.public_bytes()]);
     let unlisted = KeyFile::generate(AccountId::VENUE);
     let grant = KeyGrant { key: unlisted.public(), role: Role::Operator };
-    let client = Client::connect(&old.0, Some(&new)).await.unwrap();
+    let client = connect(&old.0, &new).await;
     client.run(Op::AddKey(grant.into())).await.unwrap();
     let client = Client::connect(&old.0, Some(&unlisted)).await.unwrap();
     let refusal = client.control(None, Control::HandOver { to: None }).await.unwrap_err();

@@ -97,8 +97,13 @@ impl Venue {
 
 /// Runs the `kestrel` command, and gives its output or its complaint.
 pub async fn kestrel(arguments: &[&str]) -> Result<String, String> {
-    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    let output = command.args(arguments).output().await.unwrap();
-    let text = |bytes| String::from_utf8(bytes).unwrap();
-    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    let (succeeded, said, errors) = settled(arguments).await;
+    if succeeded { Ok(said) } else { Err(errors) }
+}
+
+/// Runs the `kestrel` command until no election gets in its way.
+pub async fn settled(arguments: &[&str]) -> (bool, String, String) {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.args(arguments);
+    tokio::task::spawn_blocking(move || crate::common::settle(&mut command)).await.unwrap()
 }

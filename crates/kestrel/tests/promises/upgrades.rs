@@ -2,7 +2,7 @@
 //! one; `scripts/upgrade/run` does the same with builds that really differ.
 
 use crate::traffic::*;
-use crate::user::until;
+use crate::user::{connect, until};
 use crate::venue::*;
 use kestrel_check::Record;
 use kestrel_examples::probe;
@@ -166,7 +166,7 @@ async fn an_activation_that_skips_a_release_first_lists_the_customers_whom_that_
         .run(vec![Op::OpenSubAccount("desk".into()), transfer, place(1, Side::Buy, MARK, 60)])
         .await;
     key.account = AccountId(3);
-    let desk = kestrel_client::Client::connect(venue.cluster.config(), Some(&key)).await.unwrap();
+    let desk = connect(venue.cluster.config(), &key).await;
     desk.run(place(1, Side::Buy, MARK, 60)).await.unwrap();
     for line in ["admin terms 0 --position-max 0.1", "admin limits --account 2 --ops-per-block 7"] {
         venue.command(line).await.unwrap();

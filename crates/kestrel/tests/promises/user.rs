@@ -7,8 +7,13 @@ use kestrel_types::*;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-/// How long anything may take before a test gives up on it.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub use crate::common::{PATIENCE, Patient};
+
+/// A client whose requests the history does not record.
+pub async fn connect(cluster: &ClusterConfig, key: &KeyFile) -> Patient {
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    Patient(Client::connect_with(cluster, Some(key), options).await.unwrap())
+}
 
 pub fn now() -> Millis {
     Millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64)
@@ -46,16 +51,14 @@ impl History {
 #[derive(Clone)]
 pub struct User {
     pub account: AccountId,
-    pub client: Client,
+    pub client: Patient,
     history: History,
     last: Arc<Mutex<RequestId>>,
 }
 
 impl User {
     pub async fn connect(cluster: &ClusterConfig, key: &KeyFile, history: &History) -> Self {
-        let options = Options { timeout: PATIENCE, ..Options::default() };
-        let client = Client::connect_with(cluster, Some(key), options).await.unwrap();
-        Self::begin(client, key.account, history).await
+        Self::begin(connect(cluster, key).await.0, key.account, history).await
     }
 
     /// Goes on with the same key, in a new session.
@@ -78,7 +81,12 @@ impl User {
         let id = ack.update.head.answer.unwrap().id;
         history.add(Record::Sent(Request { account, id, expires: None, ops: ops.into() }));
         history.add(Record::FirstAnswer { block: ack.head, update: ack.update });
-        Self { account, client, history: history.clone(), last: Arc::new(Mutex::new(id)) }
+        Self {
+            account,
+            client: Patient(client),
+            history: history.clone(),
+            last: Arc::new(Mutex::new(id)),
+        }
     }
 
     /// Sends a request at once. The future waits out any doubt, for an acknowledgement or a refusal.

@@ -45,10 +45,8 @@ fn text(path: &Path) -> &str {
 
 /// Runs the `kestrel` command, and gives its standard output followed by its standard error.
 async fn run(arguments: &[&str]) -> Result<String, String> {
-    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    let output = command.args(arguments).output().await.unwrap();
-    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    if output.status.success() { Ok(said) } else { Err(said) }
+    let (succeeded, said, errors) = crate::traffic::settled(arguments).await;
+    if succeeded { Ok(said + &errors) } else { Err(said + &errors) }
 }
 
 /// How far a folder's log is committed, and where it ends. A running replica can spoil the reading.
@@ -101,7 +99,7 @@ impl Site {
 
     /// One whose queries see all that any client has been told. A new one may be at a gateway that lags.
     async fn current_client(&self, key: &KeyFile) -> Client {
-        let client = self.user(key).await.client;
+        let client = self.user(key).await.client.0;
         insist(&client, vec![Op::cancel(ClientOrderId(u64::MAX))]).await.unwrap();
         client
     }

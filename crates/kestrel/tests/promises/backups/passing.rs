@@ -82,11 +82,11 @@ async fn a_replica_that_lags_is_not_backed_up_though_its_hosts_clock_is_slow() {
     let (lagging, lock) = (site.path("lagging"), fs::File::open(site.path("lagging")).unwrap());
     lock.lock().unwrap();
     let commit = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        tokio::time::sleep(Duration::from_secs(6)).await;
         fs::rename(lagging.join("log"), site.path("log")).unwrap();
         fs::rename(site.path("later/log"), lagging.join("log")).unwrap();
     };
-    let (made, ()) = tokio::join!(site.back_up(&lagging, "refused", &["--wait=8"]), commit);
+    let (made, ()) = tokio::join!(site.back_up(&lagging, "refused", &["--wait=12"]), commit);
     assert_says(made.unwrap_err(), "is behind the venue");
     site.back_up(&site.data(follower.0), "backup", &[]).await.unwrap();
 }
