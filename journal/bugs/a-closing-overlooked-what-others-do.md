@@ -12,4 +12,4 @@
 **The price of the first fix.** Any program can write a fund's rows, so a stranger can now delay a closing with false shares, or with a gift of real ones. The pause is the operator's way past both. A delay can be seen and undone, whereas stranded shares went unnoticed.
 Counting only the funds that a called lender deals in was the other option. The venue cannot read that from a lender, and it would miss shares that were given.
 
-**Left open.** A restore forgets a closing that ended after its backup: `known_a_restore_forgets_that_an_account_was_closed_after_its_backup`.
+A restore also [forgot a closing](restore-forgot-a-closing.md) that ended after its backup.

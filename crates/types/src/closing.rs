@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub const CLOSING_SLIPPAGE_MAX: Ppm = Ppm(200_000);
 
 /// What the operator asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClosingTerms {
     /// A master, which is closed with its sub-accounts.
     pub account: AccountId,

@@ -10,7 +10,7 @@ mod findings;
 mod restore;
 
 pub use amends::{Amends, Memo, Moment, Right, is_within};
-pub use findings::{Findings, Gain, PastBlocks, PastDeposit, PastMovement};
+pub use findings::{Findings, Gain, Headway, PastBlocks, PastDeposit, PastMovement};
 pub use restore::{PaidOut, Restore, Retake, WithdrawalHold, WithdrawalsInfo};
 
 use crate::{NodeId, PublicKey, feed::BlockId, units::Millis};

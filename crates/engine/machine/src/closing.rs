@@ -65,6 +65,10 @@ impl Closings {
         self.open.contains_key(&(Letter, account))
     }
 
+    pub fn under_way(&self) -> impl Iterator<Item = &ClosingTerms> {
+        self.open.values().map(|it| &it.0.terms)
+    }
+
     fn set(&mut self, closing: &Closing) {
         let (open, closed) = match closing.stage {
             ClosingStage::Stopped => (None, None),
@@ -240,9 +244,7 @@ impl Machine {
             .try_for_each(|it| self.empty_into(master, *it))?;
         let amount = self.exchange.account(master)?.total_collateral();
         if amount == Atoms::ZERO {
-            self.restrict(master, AccountStatus::Frozen)?;
-            family.into_iter().for_each(|it| self.end_all_keys(it));
-            return Ok(ClosingStage::Closed);
+            return self.shut(master).map(|()| ClosingStage::Closed);
         }
         let (reference, destination) =
             (self.closing_reference(master, master)?, closing.terms.destination.clone());
@@ -298,9 +300,38 @@ impl Machine {
         Ok(())
     }
 
-    fn end_all_keys(&mut self, account: AccountId) {
-        for (id, _) in Vec::from_iter(self.keys.live(account)) {
-            self.end_key((account, id));
+    /// Freezes a family, and revokes all its keys.
+    fn shut(&mut self, master: AccountId) -> Result<(), Reject> {
+        self.restrict(master, AccountStatus::Frozen)?;
+        for account in self.exchange.controls().with_sub_accounts(master) {
+            for (id, _) in Vec::from_iter(self.keys.live(account)) {
+                self.end_key((account, id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a closing would find nothing to do but to shut a family.
+    pub(crate) fn has_nothing_left(&self, master: AccountId) -> bool {
+        let family = self.exchange.controls().with_sub_accounts(master);
+        let is_empty = |it: AccountInfo| {
+            it.total_collateral() == Atoms::ZERO && it.positions.iter().all(|it| it.lots.0 == 0)
+        };
+        family
+            .iter()
+            .all(|it| !self.exchange.owes(*it) && self.exchange.account(*it).is_ok_and(is_empty))
+            && self.customers.requests.page(Some(master), None).is_empty()
+            && self.check_untied(&family).is_ok()
+    }
+
+    /// Ends a closing as an abandoned block did.
+    pub(crate) fn keep_closed(&mut self, terms: &ClosingTerms) {
+        if self.shut(terms.account).is_ok() {
+            self.note_closing(Closing {
+                terms: terms.clone(),
+                stage: ClosingStage::Closed,
+                request: None,
+            });
         }
     }
 }

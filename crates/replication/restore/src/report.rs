@@ -60,6 +60,9 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
         )
     }));
     lines.extend(ending.undone.iter().map(|what| format!("{what} later, and that is UNDONE")));
+    let closed = ending.closed.iter();
+    lines.extend(closed.map(|it| format!("account {it} was closed later, and stays so")));
+    lines.extend(ending.unfinished.iter().cloned());
     lines.push(
         "all later orders, trades and calls are abandoned, with what owners set for their trading, such as \
          leverage, protection and agents' later ends. Announced upgrades and lasting grants have ended"

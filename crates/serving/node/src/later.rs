@@ -213,6 +213,9 @@ impl Restored<'_> {
             );
             return Ok(None);
         }
+        // Its roster has neither.
+        told.gains.retain(|it| matches!(it.1, Gain::Closing(..) | Gain::Recovery(..)));
+        findings.gains.extend(told.gains);
         findings.merge(own.learn_rights_from((&later.roster, end_of(&later)), &findings.amends));
         let end = (history, later.extent().end);
         let is_whole = is_joined_up && !later.roster.has_unknown_past;

@@ -135,11 +135,23 @@ impl Model {
                 }
             }
         }
+        self.shut(who);
+        Ok(Closed)
+    }
+
+    fn shut(&mut self, who: AccountId) {
         self.restrict(who, AccountStatus::Frozen);
-        for member in family {
+        for member in self.now.exchange.with_sub_accounts(who) {
             self.keys.live(member).into_iter().for_each(|(id, _)| self.revoke(member, id));
         }
-        Ok(Closed)
+    }
+
+    /// A restore does, for an account that was closed in an abandoned block.
+    pub(crate) fn keep_closed(&mut self, terms: &ClosingTerms) {
+        if self.check_customer(terms.account).is_ok() {
+            self.shut(terms.account);
+            self.tell_closing(Closing { terms: terms.clone(), stage: Closed, request: None });
+        }
     }
 
     /// A sub-account's money goes to its master, and the master's to custody.

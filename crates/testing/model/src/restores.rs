@@ -109,7 +109,12 @@ impl Model {
                 self.keys.forget(who, id);
             }
         }
-        entry.ops.iter().for_each(|(who, op)| self.act_for(*who, op));
+        for (who, op) in &entry.ops {
+            match op {
+                Op::Admin(it) if let Admin::CloseAccount(terms) = &**it => self.keep_closed(terms),
+                _ => self.act_for(*who, op),
+            }
+        }
         self.now.exchange.end_request();
         self.book_again(&entry.movements, &entry.paid);
         self.pause_what_debtors_gave_away();

@@ -26,14 +26,31 @@ impl PastBlocks {
     }
 }
 
-/// What an account got that is neither a [`Right`] nor a setting. A restore undoes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What an account got that is neither a [`Right`] nor a setting. A restore undoes it, unless it is a closing
+/// that can stand.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Gain {
     /// A key.
     Key(AccountId, KeyId),
     /// A program's new code.
     Code(AccountId, CodeHash),
+    /// A step of its closing. Since rules 7.
+    Closing(Headway, ClosingTerms),
+    /// A step of its recovery for a key. Since rules 7.
+    Recovery(Headway, AccountId, PublicKey),
+}
+
+/// How far a closing or a recovery has got. Of several steps in one block, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Headway {
+    /// It has ended short of its goal, or the account has been opened again.
+    Stopped,
+    /// It has begun.
+    UnderWay,
+    /// It is complete.
+    Done,
 }
 
 /// What records and data folders tell of abandoned blocks. Founders add theirs up, in any order of
@@ -75,7 +92,7 @@ pub struct Findings {
     pub folders: BTreeSet<(Moment, NodeId, BTreeSet<NodeId>)>,
     /// Whether the operator wants the restored rules kept, although they carry less over.
     pub keeps_rules: bool,
-    /// The keys and the code that accounts got.
+    /// The keys and the code that accounts got, and their closings and recoveries.
     pub gains: BTreeSet<(Moment, Gain)>,
     /// The blocks that some source has had as they were committed, and has told all of.
     pub read: BTreeSet<PastBlocks>,
@@ -218,6 +235,23 @@ impl Findings {
             }
             Event::ProgramChanged(it) if let ProgramChange::Upgraded(code) = it.change => {
                 self.gains.insert((at, Gain::Code(it.program, code)));
+            }
+            Event::Closing(it) => {
+                let progress = match it.stage {
+                    ClosingStage::Stopped => Headway::Stopped,
+                    ClosingStage::Closed => Headway::Done,
+                    _ => Headway::UnderWay,
+                };
+                self.gains.insert((at, Gain::Closing(progress, it.terms.clone())));
+            }
+            Event::Recovery(it) => {
+                let progress = match it.stage {
+                    RecoveryStage::Vetoed | RecoveryStage::Cancelled => Headway::Stopped,
+                    RecoveryStage::Begun => Headway::UnderWay,
+                    RecoveryStage::Completed => Headway::Done,
+                };
+                let KeyRecovery { account, key, .. } = it.recovery;
+                self.gains.insert((at, Gain::Recovery(progress, account, key)));
             }
             Event::Receipt(it) if it.outcome.is_ok() => {
                 it.program.into_iter().for_each(|it| self.note_account(it));

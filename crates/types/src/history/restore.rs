@@ -14,7 +14,8 @@ pub struct Restore {
     pub amends: Amends,
     /// The keys of entries that may not have been committed. They can be added again.
     pub unsure_keys: Vec<(AccountId, KeyId)>,
-    /// What takes back the other rights of those entries, and tightens limits again.
+    /// What takes back the other rights of those entries, and tightens limits again. An
+    /// [`Admin::CloseAccount`] stands for a closing that was complete, and closes its account at once.
     pub ops: Vec<(AccountId, Op)>,
     /// The [movements](Funds::needs_reference) to run again, with their senders.
     pub movements: Vec<(AccountId, Movement)>,

@@ -1,7 +1,7 @@
 //! What a restore does to accounts, keys, rights and sessions. See `docs/operators/backups.md`.
 
 use crate::keys::{KeyRef, KeyRow, Keys};
-use crate::restore::forks::CutoffRow;
+use crate::restore::{customers::closing_in, forks::CutoffRow};
 use crate::sub_accounts::Arrival;
 use crate::{Amended, Machine};
 use kestrel_types::*;
@@ -155,7 +155,12 @@ impl Machine {
                 self.keys.put(key, KeyRow { grant: UNKNOWN_KEY, revoked: true, ..row });
             }
         }
-        restore.ops.iter().for_each(|(account, op)| _ = self.run_op(*account, op, None));
+        for (account, op) in &restore.ops {
+            match closing_in(op) {
+                Some(terms) => self.keep_closed(terms),
+                None => _ = self.run_op(*account, op, None),
+            }
+        }
         self.exchange.answer_moves(&mut self.outbox.open.raw);
         self.book_again(&restore.movements, &restore.paid);
         self.pause_gifts_of_debtors();

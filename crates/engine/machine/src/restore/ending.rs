@@ -2,8 +2,8 @@
 //! blocks. No replica needs this to execute them. See `docs/operators/backups.md`.
 
 use crate::keys::KeyRef;
-use crate::restore::gifts;
 use crate::restore::naming::{Naming, in_turn};
+use crate::restore::{customers, customers::Proceedings, gifts};
 use crate::{Amended, Machine, Redone, Roster, Setting};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +46,10 @@ pub struct Ending {
     pub doubtful: Vec<PaidOut>,
     /// Describes the rights, keys and code that were given later, and that the restored state lacks.
     pub undone: BTreeSet<String>,
+    /// The accounts that were closed later, and stay so.
+    pub closed: Vec<AccountId>,
+    /// Describes the other closings, and the recoveries, which the operator has to begin again.
+    pub unfinished: Vec<String>,
     /// The programs that are paused because an account that owes has handed them over, each with that account.
     pub stopped: Vec<(AccountId, AccountId)>,
     /// The lost rights that come back, since the rules cannot take them away.
@@ -71,6 +75,14 @@ pub struct Retaken {
     pub paid: PaidOut,
     /// How much of it is free to be taken at once.
     pub taken: Atoms,
+}
+
+impl Retaken {
+    /// What takes it under rules by which no account owes.
+    fn request(&self) -> (AccountId, Op) {
+        let movement = PaidOut { amount: self.taken, ..self.paid.clone() }.movement();
+        (self.paid.account, Op::Move(movement.into()))
+    }
 }
 
 impl Ending {
@@ -159,9 +171,8 @@ impl Machine {
         let first = self.generation().account(roster.accounts.count()).0;
         amended.reserved = first..first + set_aside;
 
-        if let Some(sure) = committed.and_then(|it| it.safeguards) {
-            let kept = Safeguards::stricter(roster.safeguards, Some(sure));
-            self.operators.set_safeguards(kept);
+        if let sure @ Some(_) = committed.and_then(|it| it.safeguards) {
+            self.operators.set_safeguards(Safeguards::stricter(roster.safeguards, sure));
         }
         let mut sub_accounts = Vec::new();
         if rules.holds_withdrawals() {
@@ -181,11 +192,12 @@ impl Machine {
         } else {
             self.try_requests(findings)
         };
-        for &family in &sub_accounts {
-            let bounds = self.bounds_of_master(family, &amends, &settings);
-            ops.extend(bounds.map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
-        }
+        let bounds = sub_accounts.iter().map(|it| self.bounds_of_master(*it, &amends, &settings));
+        ops.extend(bounds.flatten().map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
+        let mut proceedings = Proceedings::under_way(&self).and_later(findings);
+        let closed = proceedings.take_standing(&self, findings);
+        ops.extend(closed.iter().map(customers::upholding));
         let stopped = self.given_away_by_debtors(&amended);
         if !rules.debts_bind_customers() {
             ops.extend(stopped.iter().map(|it| (AccountId::VENUE, gifts::pause(it.0))));
@@ -209,10 +221,7 @@ impl Machine {
         } else {
             amends.unnumbered = set_aside;
             amends.revoked.extend(&unsure_keys);
-            for Retaken { paid, taken, .. } in retaken.iter().filter(|it| it.taken > Atoms::ZERO) {
-                let movement = PaidOut { amount: *taken, ..paid.clone() }.movement();
-                ops.push((paid.account, Op::Move(movement.into())));
-            }
+            ops.extend(retaken.iter().filter(|it| it.taken > Atoms::ZERO).map(Retaken::request));
             roster.ending_before_rules_5(amends, ops, history)
         };
         Ending {
@@ -233,6 +242,8 @@ impl Machine {
             stopped,
             is_end_presumed,
             undone: roster.undone(findings),
+            closed: closed.iter().map(|it| it.account).collect(),
+            unfinished: proceedings.describe().collect(),
             regained: findings.lost_beyond(rules),
             unset: findings.settings_beyond(rules),
             of_debtors: self.of_debtors(&sub_accounts),

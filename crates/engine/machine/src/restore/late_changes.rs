@@ -3,7 +3,7 @@
 //! Founders compare an old folder's state with the backup's. A latecomer compares it with the running state, which
 //! knows what has been given since.
 
-use crate::{Machine, Roster};
+use crate::{Machine, Roster, restore::customers::Proceedings};
 use kestrel_types::*;
 
 /// What one replica knows of abandoned blocks, but for money.
@@ -52,6 +52,7 @@ impl LateChanges {
         told.gains.retain(|it| is_new(it.0));
         told.settings.retain(|it| is_new(it.0));
         left.extend(own.undone(&told).iter().map(|it| format!("{it}, which is undone")));
+        left.extend(Proceedings::default().and_later(&told).describe());
         let settings = machine.changed_settings(&told).into_iter();
         left.extend(settings.map(|it| format!("the setting {:?}, which is undone", it.later)));
         (amends, left)

@@ -3,6 +3,7 @@
 pub(crate) mod amends;
 pub(crate) mod circles;
 pub(crate) mod collecting;
+pub(crate) mod customers;
 pub(crate) mod debts;
 pub(crate) mod ending;
 pub(crate) mod forks;

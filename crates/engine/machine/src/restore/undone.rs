@@ -34,8 +34,9 @@ impl Roster {
         let given = rights.filter(|it| it.2 && self.holds(it.0) == Some(false));
         let mut all = BTreeSet::from_iter(given.filter_map(|it| describe_gain(it.0)));
         let mut last_code = BTreeMap::new();
-        for &(_, gain) in &findings.gains {
-            match gain {
+        for (_, gain) in &findings.gains {
+            match *gain {
+                Gain::Closing(..) | Gain::Recovery(..) => {}
                 Gain::Code(program, code) => _ = last_code.insert(program, code),
                 Gain::Key(account, key) => {
                     if self.accounts.has(account) && !self.keys.contains_key(&(account, key)) {

@@ -1,6 +1,6 @@
 //! An account is wound down within its slippage, paid out through custody, and left without keys.
 
-use crate::custody::{restored_after, two_steps};
+use crate::custody::{findings_since, restored_after, restored_knowing, two_steps};
 use crate::operators::*;
 use crate::safeguards::*;
 use crate::venue::*;
@@ -183,21 +183,59 @@ fn it_needs_a_second_key_and_is_refused_for_what_only_the_owner_can_give_up() {
     office.expect(SECOND, approve(1), "Done");
 }
 
+/// Alice has nothing left.
+fn emptied() -> Venue {
+    let mut office = Office(Venue::new(2));
+    office.0.send(ALICE, [Op::Withdraw(FUNDS.into())]);
+    office.expect(FOUNDER, two_steps(), "Done");
+    office.0
+}
+
+fn close_and_wait(venue: &mut Venue) {
+    venue.accepts(VENUE, close(ALICE));
+    venue.pass(20);
+}
+
+fn deposit() -> Op {
+    under("late", Funds::Deposit { account: ALICE, amount: Atoms(5) })
+}
+
 #[test]
-#[should_panic(expected = "it takes deposits again")]
-fn known_a_restore_forgets_that_an_account_was_closed_after_its_backup() {
-    let backup = || {
-        let mut office = Office(Venue::new(2));
-        office.0.send(ALICE, [Op::Withdraw(FUNDS.into())]);
-        office.expect(FOUNDER, two_steps(), "Done");
-        office.0
-    };
-    let mut office = Office(restored_after(backup, |venue| {
-        venue.accepts(VENUE, close(ALICE));
-        venue.pass(20);
-        let Reply::Closing(info) = venue.ask(Query::Closing(ALICE)) else { unreachable!() };
-        assert_eq!(info.closing.map(|it| it.stage), Some(Closed));
-    }));
+fn an_account_that_was_closed_after_the_backup_stays_closed_unless_it_was_reopened() {
+    let findings = findings_since(emptied(), close_and_wait);
+    let ending = emptied().machine.end_restore(None, &findings, HISTORY);
+    assert_eq!((ending.closed, ending.unfinished), (vec![ALICE], Vec::new()));
+    let mut office = Office(restored_knowing(emptied, &findings));
     assert_eq!(office.0.ask(Query::Keys(ALICE)), Reply::Keys(Vec::new()));
-    assert_eq!(office.stage(), Some(Closed), "it takes deposits again");
+    assert_eq!(office.stage(), Some(Closed));
+    let late = office.0.request(VENUE, KeyId(FOUNDER), [deposit()]);
+    let session = SessionId::at(HISTORY.time() + Millis(1), 0);
+    office.0.run(&Request { id: RequestId { session, ..late.id }, ..late });
+    office.0.pass(1);
+    let mut events = office.0.feed.updates.iter().flat_map(|it| &it.1.events);
+    assert!(events.any(|it| matches!(it, Event::Rejected { reason: Reject::AccountClosed, .. })));
+
+    let mut office = Office(restored_after(emptied, |venue| {
+        close_and_wait(venue);
+        venue.accepts(VENUE, set(AccountStatus::Active));
+        venue.accepts(VENUE, set(AccountStatus::Frozen));
+        venue.pass(1);
+    }));
+    assert_eq!(office.stage(), None);
+}
+
+#[test]
+fn a_restore_lists_the_closings_that_it_stops_or_must_undo() {
+    let listed = |backup: Venue, findings: &Findings| {
+        let ending = backup.machine.end_restore(None, findings, HISTORY);
+        assert_eq!(ending.closed, []);
+        ending.unfinished.concat()
+    };
+    assert!(listed(Office::closing().0, &<_>::default()).contains("account 1 is STOPPED"));
+    let mut findings = findings_since(emptied(), close_and_wait);
+    for backup in [Office::closing().0, Venue::new(2)] {
+        assert!(listed(backup, &findings).contains("account 1 is UNDONE"), "it has money again");
+    }
+    findings.note_deposits(vec![(Moment::default(), ALICE, Atoms(5), None)]);
+    assert!(listed(emptied(), &findings).contains("account 1 is UNDONE"), "a deposit is due");
 }

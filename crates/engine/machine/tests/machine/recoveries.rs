@@ -1,5 +1,6 @@
 //! A lost key is replaced only by two old operators' keys, after a delay, and without a veto.
 
+use crate::custody::{findings_since, restored_knowing};
 use crate::operators::*;
 use crate::safeguards::*;
 use crate::venue::*;
@@ -154,6 +155,28 @@ fn a_restore_a_cancellation_and_the_end_of_either_key_stop_it() {
         assert!(!office.has_new_owner(LOSER));
         assert_eq!(office.stages(LOSER).last(), Some(&Cancelled));
     }
+}
+
+#[test]
+fn a_restore_lists_a_recovery_and_gives_a_revoked_lost_key_nothing_back() {
+    let backup = || Office::recovering().0;
+    let ending = |findings: &Findings| backup().machine.end_restore(None, findings, HISTORY);
+    let pending = ending(&Findings::default()).unfinished.concat();
+    assert!(pending.contains("recovery of account 2") && pending.contains("CANCELLED"));
+
+    let findings = findings_since(backup(), |venue| {
+        venue.pass(2 * DELAY_BLOCKS);
+        let by_heir = venue.request(LOSER, KeyId(1), [Op::RevokeKey(KeyId(0))]);
+        venue.run(&by_heir);
+        venue.pass(1);
+    });
+    let ending = ending(&findings);
+    assert!(ending.unfinished.concat().contains("UNDONE"), "{:?}", ending.unfinished);
+    assert_eq!(ending.amended.orphans, [LOSER].into());
+    assert_eq!(
+        restored_knowing(backup, &findings).ask(Query::Keys(LOSER)),
+        Reply::Keys(Vec::new())
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::generate::{Mix, World, history_with};
 use crate::limits::venue;
-use crate::script::{OPERATOR, Writer};
+use crate::script::{OPERATOR, Step, Writer};
 use kestrel_examples::probe::{self, abi::fund};
 use kestrel_types::*;
 
@@ -142,6 +142,21 @@ fn no_gift_holds_up_a_closing_or_reaches_a_closed_account() {
     give(&mut log, "once-closed");
     assert_eq!(log.leavers_closing().ties, []);
     assert!(log.agree().contains_key("AccountClosed"));
+}
+
+#[test]
+fn a_restore_upholds_a_closing() {
+    let mut log = Writer::with_a_leaver();
+    let (history, destination) = (HistoryId(1 << 37), "bank".parse().unwrap());
+    let terms = ClosingTerms { account: LEAVER, destination, slippage: Ppm(0) };
+    let ops = vec![(AccountId::VENUE, Op::Admin(Admin::CloseAccount(terms).into()))];
+    let restore = Restore { ops, ..Restore::default() };
+    log.model.branch(history);
+    log.model.restore(&restore);
+    log.steps.extend([Step::Branch(history), Step::Restore(restore.into())]);
+    log.pass_two_turns();
+    assert_eq!(log.leavers_stage(), Some(ClosingStage::Closed));
+    log.agree();
 }
 
 #[test]
