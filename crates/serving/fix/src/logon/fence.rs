@@ -5,11 +5,10 @@
 //! nothing of an earlier connection can run from then on, whichever gateway holds it. Nor can the same logon be
 //! used twice.
 
-use super::{Failure, ask};
+use super::{Failure, ask, venue::Venue};
 use crate::message::Fault;
 use crate::{desk::Terms, tags::SENDING_TIME};
 use kestrel_client::ClientError;
-use kestrel_gateway::Handle;
 use kestrel_types::client_wire::Refusal;
 use kestrel_types::*;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,9 +33,37 @@ fn session_of(
     remembered.iter().filter(is_own).max_by_key(|it| it.1).copied().unwrap_or(fresh)
 }
 
+/// A lease that a logon has taken, and that no connection has yet. It ends when this is dropped, or each failed
+/// logon would keep the account's quotes up for another term, with nobody there to cancel them.
+struct Unheld<'a, V: Venue>(&'a V, KeyInfo, Option<RequestId>);
+
+impl<V: Venue> Drop for Unheld<'_, V> {
+    fn drop(&mut self) {
+        // A later logon has a higher number, so this cannot end that one's lease.
+        if let Some(RequestId { session, seq, .. }) = self.2 {
+            self.0.tell((self.1, session, seq + 1), Op::Disconnect { session, seq });
+        }
+    }
+}
+
+/// Sets the fence, and then does the rest of a logon, as of the block in which that ran.
+pub async fn behind_fence<T, F: Future<Output = Result<T, QueryError>>>(
+    handle: &impl Venue,
+    key: KeyInfo,
+    logon: (&str, Millis),
+    lease: Option<Lease>,
+    rest: impl FnOnce(BlockId) -> F,
+) -> Result<(T, Terms), Failure> {
+    let (block, terms) = fence(handle, key, logon, lease).await?;
+    let mut unheld = Unheld(handle, key, terms.lease.is_some().then_some(terms.fence));
+    let read = rest(block).await?;
+    unheld.2 = None;
+    Ok((read, terms))
+}
+
 /// It also takes the lease, or gives up that of an earlier connection. Gives the block in which it ran.
-pub async fn fence(
-    handle: &Handle,
+async fn fence(
+    handle: &impl Venue,
     key: KeyInfo,
     (client, signed_at): (&str, Millis),
     lease: Option<Lease>,
@@ -53,11 +80,10 @@ pub async fn fence(
     // A copy of this logon gets the first one's answer, which then has another mark.
     let mark = OrderRef::Tag(OrderTag(u128::from(salt)).into());
     let ops = [Op::CancelOnDisconnect(lease.clone().map(Box::new)), Op::Cancel(mark.clone())];
-    let ack =
-        handle.submit(key, session, seq, None, ops.into()).await.map_err(|error| match error {
-            ClientError::Refused(Refusal::Superseded) => stale().into(),
-            other => Failure::Venue(other.to_string()),
-        })?;
+    let ack = handle.submit((key, session, seq), &ops).await.map_err(|error| match error {
+        ClientError::Refused(Refusal::Superseded) => stale().into(),
+        other => Failure::Venue(other.to_string()),
+    })?;
     match &ack.update.events[..] {
         [Event::Rejected { reason, .. }, ..] => Err(Failure::Venue(reason.to_string())),
         [.., Event::Gone(name)] if *name == mark => {
@@ -71,6 +97,61 @@ pub async fn fence(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures_util::FutureExt;
+    use kestrel_client::Ack;
+    use parking_lot::Mutex;
+    use std::future::{pending, ready};
+
+    /// Runs every request, and notes it.
+    #[derive(Default)]
+    struct Willing(Mutex<Vec<(SessionId, u64, Op)>>);
+
+    impl Venue for Willing {
+        async fn query(&self, _: BlockId, _: Query) -> QueryResult {
+            Ok((BlockHead::default(), Reply::Sessions(Vec::new())))
+        }
+
+        fn submit(
+            &self,
+            (key, session, seq): (KeyInfo, SessionId, u64),
+            ops: &[Op],
+        ) -> impl Future<Output = Result<Ack, ClientError>> + Send {
+            self.tell((key, session, seq), ops[0].clone());
+            let result = |op: &Op| match op {
+                Op::Cancel(name) => Event::Gone(name.clone()),
+                _ => Event::Done,
+            };
+            let head = UpdateHead { account: key.account, seq: UpdateSeq(1), answer: None };
+            let update = Update { head, events: ops.iter().map(result).collect() };
+            ready(Ok(Ack { head: BlockHead::default(), update }))
+        }
+
+        fn tell(&self, (_, session, seq): (KeyInfo, SessionId, u64), op: Op) {
+            self.0.lock().push((session, seq, op));
+        }
+    }
+
+    /// Whether a logon whose reads go like this ends its lease. It is given up if it has to wait.
+    fn ends_its_lease(cancels: bool, reads: impl Future<Output = Result<(), QueryError>>) -> bool {
+        let (account, id, last_update, session_floor) = Default::default();
+        let key = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
+        let lease = cancels.then(|| Lease { within: Millis(5_000), markets: Vec::new() });
+        let venue = Willing::default();
+        behind_fence(&venue, key, ("DESK", Millis(1_000)), lease, |_| reads).now_or_never();
+        let sent = venue.0.into_inner();
+        let (session, seq, _) = sent[0];
+        let end = (session, seq + 1, Op::Disconnect { session, seq });
+        assert!(sent.len() == 1 || sent[1..] == [end], "{sent:?}");
+        sent.len() > 1
+    }
+
+    #[test]
+    fn a_logon_that_fails_or_is_given_up_ends_the_lease_that_it_has_taken() {
+        assert!(ends_its_lease(true, ready(Err(QueryError::Busy))));
+        assert!(ends_its_lease(true, pending()));
+        assert!(!ends_its_lease(true, ready(Ok(()))));
+        assert!(!ends_its_lease(false, pending()));
+    }
 
     #[test]
     fn a_name_finds_its_latest_session_and_never_a_native_or_an_ended_one() {

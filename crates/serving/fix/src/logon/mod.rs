@@ -3,12 +3,13 @@
 mod credentials;
 mod fence;
 mod resume;
+mod venue;
 
 use crate::codec::FixCodec;
 use crate::link::{Link, Now};
 use crate::message::{Fault, Fields, Flaw};
 use crate::outgoing::Outgoing;
-use crate::{DROP_COPY, ORDER_ENTRY, ReadToken, cursor::Cursor, frames, markets::Markets};
+use crate::{DROP_COPY, ORDER_ENTRY, ReadToken, cursor::Cursor, frames};
 use crate::{session::Opening, tags::*};
 pub use credentials::{CLOCK_SKEW_MAX, Proof};
 use foldhash::HashMap;
@@ -198,16 +199,16 @@ impl Porter {
         };
         // A bad cursor must not end the connection that this one would replace.
         let (mut starts, time) = resume::starts(handle, &keys, wishes.cursor.as_ref()).await?;
-        let (at_least, terms) = match proof.signed_at.filter(|_| !wishes.is_copy) {
-            Some(at) => fence::fence(handle, key, (client, at), wishes.lease.clone())
-                .await
-                .map(|it| (it.0, Some(it.1)))?,
-            None => (head.id, None),
+        let (markets, terms) = match proof.signed_at.filter(|_| !wishes.is_copy) {
+            Some(at) => {
+                let fenced =
+                    fence::behind_fence(handle, key, (client, at), wishes.lease.clone(), |block| {
+                        resume::read_state(handle, &mut starts, block, true)
+                    });
+                fenced.await.map(|(markets, terms)| (markets, Some(terms)))?
+            }
+            None => (resume::read_state(handle, &mut starts, head.id, false).await?, None),
         };
-        let reads =
-            starts.iter_mut().map(|it| resume::read_orders(handle, it, at_least, terms.is_some()));
-        futures_util::future::try_join_all(reads).await?;
-        let markets = Markets::new(ask!(handle, at_least, Query::Markets, Reply::Markets)?.1);
         let link = Link::new(venue, client, Duration::from_secs(wishes.heartbeat), Now::read());
         Ok((
             Opening { link, welcome: wishes.welcome(logon), markets, starts, time, terms },

@@ -3,7 +3,7 @@
 use super::{Failure, ask};
 use crate::cursor::{Cursor, Position};
 use crate::known::{ENDED_KEPT, Known, KnownOrders};
-use crate::{message::Fault, session::Start, tags::RESUME_CURSOR};
+use crate::{markets::Markets, message::Fault, session::Start, tags::RESUME_CURSOR};
 use futures_util::future::try_join_all;
 use kestrel_gateway::Handle;
 use kestrel_types::*;
@@ -93,8 +93,19 @@ async fn first_where<E, F: Future<Output = Result<bool, E>>>(
     Ok(first)
 }
 
+/// Reads each account's orders, and gives the markets.
+pub async fn read_state(
+    handle: &Handle,
+    starts: &mut [Start],
+    at_least: BlockId,
+    trades: bool,
+) -> Result<Markets, QueryError> {
+    try_join_all(starts.iter_mut().map(|it| read_orders(handle, it, at_least, trades))).await?;
+    Ok(Markets::new(ask!(handle, at_least, Query::Markets, Reply::Markets)?.1))
+}
+
 /// Reads the live orders. To trade, a session also needs the last that have ended, since their names are taken.
-pub async fn read_orders(
+async fn read_orders(
     handle: &Handle,
     start: &mut Start,
     at_least: BlockId,
