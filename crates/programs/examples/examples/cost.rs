@@ -103,6 +103,9 @@ impl Stub {
             HostCall::Risk(RiskAction::Trade(..)) => {
                 RiskReply::traded(&Traded::default(), &Totals::default(), 0)
             }
+            HostCall::Risk(RiskAction::TryTrade(..)) => {
+                RiskReply::tried(&Traded::default(), &Totals::default(), 0)
+            }
             _ => Reply::Acted(Ok(())),
         }
     }
@@ -139,23 +142,39 @@ fn figures() -> Figures {
 }
 
 fn main() {
-    let none = Load::default();
     println!("{:.0} spins a microsecond", kestrel_examples::spins_per_microsecond());
+    each_call(Stub::time);
+}
+
+#[test]
+fn the_driver_commits_each_call() {
+    let mut count = 0;
+    each_call(|stub, _, call| {
+        stub.run(Entry::Call, call);
+        count += 1;
+    });
+    assert_eq!(count, 4);
+}
+
+fn each_call(mut take: impl FnMut(&mut Stub, &str, &Call)) {
+    let none = Load::default();
     let mut stub = Stub::deploy(&compute::deploy());
-    stub.time("compute nothing", &compute::call(PROGRAM, none));
+    take(&mut stub, "compute nothing", &compute::call(PROGRAM, none));
 
     let mut stub = Stub::deploy(&lender::deploy(&lender::open_terms(Atoms(LOT))));
     stub.run(
         Entry::Call,
         &lender::call(PROGRAM, lender::Command::Supply { amount: 1_000_000 * LOT }, none),
     );
-    stub.time(
+    take(
+        &mut stub,
         "borrow or repay",
         &lender::call(PROGRAM, lender::Command::BorrowOrRepay { amount: LOT }, none),
     );
 
     let mut stub = Stub::deploy(&vault::deploy(&vault::loose_terms(AccountId(1))));
-    stub.time(
+    take(
+        &mut stub,
         "deposit",
         &vault::call(PROGRAM, vault::Command::DepositAndQueue { amount: LOT }, none),
     );
@@ -169,5 +188,5 @@ fn main() {
         seed: 1,
     };
     let rebalance = vault::call(PROGRAM, vault::Command::Rebalance(plan), none);
-    stub.time("rebalance", &rebalance);
+    take(&mut stub, "rebalance", &rebalance);
 }
