@@ -24,7 +24,8 @@ pub fn hint(op: &Op, reason: Reject) -> Option<&'static str> {
         }
         Reject::NeedsSafeguards => Some("`kestrel admin safeguards` turns them on."),
         Reject::KeyTooNew => Some(
-            "A key's age counts from when it had the custody role with safeguards on. `kestrel admin \
+            "For a recovery, a key's age counts from when it had the custody role with safeguards on. \
+             `grant-owner` waits as long after a full key was last added without approval. `kestrel admin \
              recoveries ACCOUNT` shows the delay.",
         ),
         Reject::AlreadyInUse if matches!(op, Op::Admin(it) if matches!(**it, Admin::Recover { .. })) => {
@@ -55,6 +56,12 @@ fn why_not_permitted(op: &Op) -> Option<&'static str> {
             Admin::GrantOwner { .. } | Admin::GrantReader { .. } => {
                 "That takes the custody role, and a customer's account that is no sub-account and has no \
                  owner but wallets. For a lost key, see `kestrel admin recover`."
+            }
+            // Under safeguards, most actions are checked only here.
+            Admin::Approve(_) => {
+                "That takes the proposed action's roles, which `kestrel admin operators` shows, and an account \
+                 that the action is allowed for. `grant-owner` is refused for a sub-account, and for an \
+                 account with an owner that is no wallet. For a lost key, see `kestrel admin recover`."
             }
             Admin::Recover { .. } => {
                 "That takes the custody role, and a customer's account that is no sub-account."

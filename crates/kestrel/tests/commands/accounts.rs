@@ -29,7 +29,9 @@ fn a_recovery_waits_for_a_veto_and_then_gives_the_money_back() {
          key list --key new.key ~> 1 owner {new}
          withdraw 50 --key new.key => withdrawal
          key veto --key lost.key !> no pending recovery
-         records show 13 --kind key {OPERATOR} ~> the recovery of account 13 for {new} is complete"
+         records show 13 --kind key {OPERATOR} ~> the recovery of account 13 for {new} is complete
+         admin grant-owner 1 {new} !> proposal 2
+         admin approve 2 --key second.key !> see `kestrel admin recover`"
     ));
 }
 
