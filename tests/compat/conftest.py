@@ -23,6 +23,9 @@ from hyperliquid.exchange import Exchange
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("KESTREL_BINARY", str(ROOT / "target/release/kestrel"))
 T = TypeVar("T")
+PATIENCE_S = 120
+FIRST_GATEWAY = ("--gateway", "1", "--timeout", str(PATIENCE_S))
+"""Tests read there. A read is only sure to show what its own gateway has acknowledged."""
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
@@ -91,15 +94,24 @@ class Venue:
         return requests.post(self.url + path, json=body, timeout=30, **options)
 
     def info(self, **body: Any) -> Any:
-        response = self.post("/info", body)
+        """It waits out a stall. To judge whether a read is served at once, use `post`."""
+        deadline = time.monotonic() + PATIENCE_S
+        while (response := self.post("/info", body)).status_code == 503:
+            assert time.monotonic() < deadline, response.text
+            time.sleep(0.05)
         response.raise_for_status()
         return response.json()
 
     def exchange(self, wallet: int) -> Any:
         return Exchange(Account.from_key(self.wallets[wallet]["private_key"]), self.url)
 
-    def command(self, *words: str | Path) -> None:
-        subprocess.run([BINARY, *words, "--cluster", self.dir / "cluster.toml"], check=True)
+    def run(self, *words: str | Path) -> str:
+        """Gives a command's output."""
+        line = [BINARY, *words, "--cluster", self.dir / "cluster.toml"]
+        return subprocess.check_output(line, text=True)
+
+    def command(self, *words: str | Path) -> str:
+        return self.run(*words, *FIRST_GATEWAY)
 
     def key(self, wallet: int) -> Path:
         """The native key file of a wallet's account."""

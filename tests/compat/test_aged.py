@@ -294,7 +294,8 @@ def test_a_restore_copies_the_records_that_only_the_cheaper_bucket_has(
 
         backup, restored = tmp_path / "backup", tmp_path / "restored"
         subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
-        venue.command("restore", "--id", "1", "--from", backup, "--data", restored)
+        line: list[str | Path] = ["--cluster", file, "--from", backup, "--data", restored]
+        subprocess.check_call([BINARY, "restore", "--id", "1", *line])
         assert files(restored.with_suffix(".records"))[0].read_bytes() == recorded
 
 

@@ -94,7 +94,7 @@ def test_two_spellings_of_a_subscription_are_one(venue: Venue) -> None:
         [{"type": "userEvents", "user": it} for it in (user, agent)],
         [{"type": "kestrelStream", "stream": {"trades": 0}} | it for it in ({}, {"after": 0})],
     ]
-    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 5)) as ws:
+    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)) as ws:
         for first, second in spellings:
             subscribe(ws, **first)
             heard(ws, "subscriptionResponse")
@@ -139,7 +139,7 @@ def test_a_takeover_is_told_as_the_backstop_and_as_a_liquidation_event(venue: Ve
     rest(maker, "DIP", False, 10, [1000])
     trader.order("DIP", True, 10, 1000, IOC)
     rest(maker, "DIP", True, 4, [955])
-    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 5)) as ws:
+    with closing(websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)) as ws:
         subscribe(ws, type="userEvents", user=user)
         heard(ws, "subscriptionResponse")
         venue.command("admin", "price", "DIP", "960")

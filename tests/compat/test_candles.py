@@ -89,7 +89,7 @@ def test_candles_and_daily_figures_outlive_the_archive_and_every_process(venue: 
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
     eventually(lambda: all(map(check, gateways)), 120)
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
     assert info.candles_snapshot("ETH", "1M", 0, now())[0] == candles_of(trades, "1M")[0]
 
 

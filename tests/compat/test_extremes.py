@@ -69,5 +69,5 @@ def test_no_extreme_number_stops_a_node(venue: Venue) -> None:
         answers = list(pool.map(lambda it: venue.post("/exchange", it), actions))
         answers += pool.map(lambda it: venue.post("/info", {**it, "user": user}), reads)
     assert {200, 400, 422} <= {it.status_code for it in answers}
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
     assert venue.output.read_text() == started

@@ -3,14 +3,13 @@
 import os
 import re
 import signal
-import subprocess
 import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Venue, freeze, running
+from conftest import Venue, freeze, running
 from fix_client import COPY, CURSOR, ORDERS, Fix, LoggedOutError, Message, Session, greet, order
 
 pytestmark = pytest.mark.xdist_group("fix")
@@ -21,11 +20,6 @@ def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
     """Each test has its own accounts and market."""
     with running(tmp_path_factory.mktemp("venue"), "--no-oracle") as venue:
         yield venue
-
-
-def run(venue: Venue, *words: str | Path) -> str:
-    where = ["--cluster", str(venue.dir / "cluster.toml"), "--timeout", "120"]
-    return subprocess.check_output([BINARY, *words, *where], text=True)
 
 
 def number_in(answer: str, event: str) -> str:
@@ -40,15 +34,17 @@ def test_only_a_live_key_trades_and_each_of_its_logons_only_once(
     venue: Venue, tmp_path: Path
 ) -> None:
     owner, bot = venue.key(0), tmp_path / "bot.key"
-    public = run(venue, "key", "new", bot, "--account", "1").split()[-1]
+    public = venue.command("key", "new", bot, "--account", "1").split()[-1]
     with pytest.raises(LoggedOutError, match="does not have this key"):
         session(venue, bot)
-    added = number_in(run(venue, "key", "add", public, "--key", owner, "--json"), "key_added")
+    added = number_in(venue.command("key", "add", public, "--key", owner, "--json"), "key_added")
     trading = session(venue, bot)
     with pytest.raises(LoggedOutError, match=r"SendingTime \(52\)"):
         greet(lambda: (Fix(venue, gateway=2), trading.last_logon))
 
-    token = next(it for it in run(venue, "token", "new", "--key", owner).split() if "-read-" in it)
+    token = next(
+        it for it in venue.command("token", "new", "--key", owner).split() if "-read-" in it
+    )
     session(venue, token, COPY)
     with pytest.raises(LoggedOutError, match=r"Password \(554\)"):
         session(venue, token)
@@ -56,7 +52,7 @@ def test_only_a_live_key_trades_and_each_of_its_logons_only_once(
     with pytest.raises(LoggedOutError, match="does not have this key"):
         session(venue, f"1-{secret}", COPY)
 
-    run(venue, "key", "revoke", added, "--key", owner)
+    venue.command("key", "revoke", added, "--key", owner)
     with pytest.raises(LoggedOutError, match="revoked|does not have this key"):
         trading.read_until(lambda _: False)
 
@@ -113,9 +109,9 @@ def test_a_family_s_drop_copy_resumes_from_every_report(venue: Venue, tmp_path: 
     master, sub_key = venue.key(4), tmp_path / "sub.key"
     copy = session(venue, master, COPY)
     first_cursor = copy.cursor
-    opened = run(venue, "sub-account", "open", "desk", "--key", master, "--json")
+    opened = venue.command("sub-account", "open", "desk", "--key", master, "--json")
     sub = number_in(opened, "account_opened")
-    run(venue, "sub-account", "deposit", sub, "10000", "--key", master)
+    venue.command("sub-account", "deposit", sub, "10000", "--key", master)
     sub_key.write_text(master.read_text().replace("account = 5", f"account = {sub}"))
     own, desk, taker = (session(venue, it) for it in (master, sub_key, venue.key(5)))
     for name, maker in enumerate([own, desk, own]):

@@ -14,7 +14,7 @@ from typing import Any
 
 import requests
 import websocket
-from conftest import BINARY, ROOT, Venue, eventually, freeze
+from conftest import ROOT, Venue, eventually, freeze
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from trading import now
@@ -111,15 +111,11 @@ def test_an_action_that_finds_no_room_for_its_nonce_is_in_doubt_and_runs_once(ve
 def test_a_revoked_trade_key_stops_working(venue: Venue) -> None:
     agent = Account.create()
 
-    def key_command(*words: str) -> None:
-        files = ["--cluster", venue.dir / "cluster.toml", "--key", venue.dir / "keys/account-3.key"]
-        subprocess.run([BINARY, "key", *words, *map(str, files)], check=True)
-
-    key_command("add", agent.address)
+    venue.command("key", "add", agent.address, "--key", venue.key(2))
     request = signed(agent.key.hex(), buy("2000"), now())
     first = venue.post("/exchange", request).text
     assert "resting" in first
-    key_command("revoke", "2")
+    venue.command("key", "revoke", "2", "--key", venue.key(2))
     assert requests.post(venue.urls[1] + "/exchange", json=request, timeout=30).text == first
     assert "may not" in refusal(venue, signed(agent.key.hex(), buy("2001"), now()))
     assert len(venue.info(type="openOrders", user=venue.wallets[2]["address"])) == 1

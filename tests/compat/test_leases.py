@@ -228,7 +228,7 @@ def test_a_far_gateway_runs_orders_under_a_lease_that_is_shorter_than_its_round_
 
 def test_a_woken_gateway_changes_no_quotes_of_a_maker_that_has_moved(venue: Venue) -> None:
     """The test holds the actions back, as a gateway that hangs would."""
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
     bid = {"a": ETH, "b": True, "p": "2000", "s": "0.01", "r": False}
     with closing(Maker(venue, 1, wallet=3)) as old, closing(Maker(venue, wallet=3)) as new:
         old.do("kestrelCancelOnDisconnect", withinMs=60_000)

@@ -97,7 +97,7 @@ def frozen(venue: Venue, *nodes: str) -> Iterator[None]:
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-        venue.command("cluster", "wait")
+        venue.run("cluster", "wait")
         eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
         venue.wait_for_fresh_marks()
 
@@ -346,6 +346,8 @@ def test_a_gateway_that_stops_answers_its_posts_and_leaves_the_quotes(tmp_path: 
         with suppress(OSError):
             for count in range(60):
                 maker.send(maker.sign("order", orders=[order], grouping="na"))
+                if count == 0:
+                    eventually(lambda: len(maker.orders()) == 3)
                 if count == 30:
                     os.kill(venue.pid("gateway-2"), signal.SIGTERM)
                 time.sleep(0.005)

@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import signal
-import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from typing import Any
@@ -13,7 +12,7 @@ import ccxt.pro
 import pytest
 import requests
 import websocket
-from conftest import BINARY, Venue, eventually, freeze, running
+from conftest import Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from test_makers import NONCES
@@ -42,8 +41,7 @@ class Customer:
         self.address: str = self.token["address"]
 
     def run(self, *words: str) -> str:
-        files = ["--cluster", self.venue.dir / "cluster.toml", "--key", self.venue.key(self.number)]
-        return subprocess.check_output([BINARY, *words, *map(str, files)], text=True)
+        return self.venue.command(*words, "--key", self.venue.key(self.number))
 
     def post(self, path: str, body: Any) -> requests.Response:
         return requests.post(self.token["urls"][0] + path, json=body, timeout=60)

@@ -16,7 +16,7 @@ def test_profit_counts_fees_and_marks_but_no_deposit_or_withdrawal(venue: Venue)
     rest(venue.exchange(0), "ETH", False, 2, [2510])
     trader.update_leverage(5, "ETH", is_cross=False)
     trader.order("ETH", True, 2, 2510, IOC)
-    venue.command("withdraw", "1000", "--key", venue.key(1), "--gateway", "1")
+    venue.command("withdraw", "1000", "--key", venue.key(1))
     periods = dict(trader.info.portfolio(user))
     loss = 20 + Decimal(trader.info.user_fills(user)[0]["fee"])
     assert len(periods) == 8

@@ -30,8 +30,7 @@ REMOTE = {"X-Forwarded-For": "192.0.2.1"}
 
 
 def run(venue: Venue, wallet: int, *words: str) -> str:
-    flags: list[str | Path] = ["--cluster", venue.dir / "cluster.toml", "--key", venue.key(wallet)]
-    return subprocess.check_output([BINARY, *words, *flags], text=True)
+    return venue.command(*words, "--key", venue.key(wallet))
 
 
 def new_token(venue: Venue, wallet: int) -> Any:
@@ -70,15 +69,15 @@ def test_a_rivals_claim_to_a_wallet_locks_nobody_out_and_tells_it_nothing(venue:
 
 
 def test_a_revoked_token_of_the_operator_brings_no_action(venue: Venue) -> None:
-    operator = ["--cluster", f"{venue.dir}/cluster.toml", "--key", f"{venue.dir}/keys/operator.key"]
-    token = loads(subprocess.check_output([BINARY, "token", "new", "--json", *operator]))
+    operator = ["--key", f"{venue.dir}/keys/operator.key"]
+    token = loads(venue.command("token", "new", "--json", *operator))
 
     def send(nonce: int) -> Any:
         action = signed(venue.wallets[2]["private_key"], {"type": "noop"}, nonce)
         return requests.post(token["urls"][0] + "exchange", json=action, timeout=30).json()
 
     assert send(now())["status"] == "ok"
-    subprocess.run([BINARY, "key", "revoke", str(token["id"]), *operator], check=True)
+    venue.command("key", "revoke", str(token["id"]), *operator)
     eventually(lambda: requests.post(token["urls"][0] + "info", json={}).status_code == 401)
     assert "another venue" in send(now())["response"]
 
@@ -177,7 +176,7 @@ def test_a_gateway_that_was_frozen_tells_a_revoked_token_nothing_newer(venue: Ve
         assert all(ask(it).ok for it in sessions)
         with ThreadPoolExecutor(len(sessions)) as pool:
             with frozen(venue, "gateway-2"):
-                run(venue, 6, "token", "revoke", str(token["id"]), "--gateway", "1")
+                run(venue, 6, "token", "revoke", str(token["id"]))
                 rest(maker, "SOL", False, 1, [150])
                 assert "filled" in status(taker.order("SOL", True, 1, 150, IOC))
                 answers = pool.map(ask, sessions)

@@ -76,7 +76,7 @@ def engine(venue: Venue, folder: Path) -> Iterator[Engine]:
     pipe, settings = folder / "fix_pipe", folder / "quickfix.cfg"
     flags = ["-std=c++14", "-w", "-DHAVE_SSL=1", "-lquickfix", "-lssl", "-lcrypto"]
     subprocess.run(["g++", ROOT / "examples/fix_pipe.cpp", "-o", pipe, *flags], check=True)
-    venue.command("fix", folder, "--key", venue.key(1))
+    venue.run("fix", folder, "--key", venue.key(1))
     # A starved engine must not lose its quotes, or take a slow logon for none.
     text = settings.read_text().replace("CancelOnDisconnect=Y", "")
     settings.write_text(text.replace("HeartBtInt=5", "HeartBtInt=30\nLogonTimeout=60"))
@@ -91,7 +91,7 @@ def engine(venue: Venue, folder: Path) -> Iterator[Engine]:
 
 def test_each_order_runs_once_and_the_drop_copy_has_each_fill_once(tmp_path: Path) -> None:
     with running(tmp_path, "--no-oracle") as venue, engine(venue, tmp_path) as fix:
-        venue.command("order", "sell", "1", "BTC", "65000", "--timeout", str(PATIENCE))
+        venue.command("order", "sell", "1", "BTC", "65000")
         eventually(lambda: fix.logons[ORDERS] and fix.logons[COPY], PATIENCE)
         resting = fix.ask("35=D|" + order("resting", 1, "0.01", 60_000))[37]
         fix.ask("35=G|41=resting|" + order("moved", 1, "0.02", 60_001))

@@ -29,8 +29,7 @@ Row = tuple[Any, ...]
 
 
 def run(venue: Venue, line: str, key: str = "operator") -> str:
-    flags = ["--cluster", f"{venue.dir}/cluster.toml", "--key", f"{venue.dir}/keys/{key}.key"]
-    return subprocess.check_output([BINARY, *line.split(), *flags], text=True)
+    return venue.command(*line.split(), "--key", venue.dir / f"keys/{key}.key")
 
 
 def lines(venue: Venue, line: str) -> list[Any]:

@@ -34,8 +34,7 @@ def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
 
 
 def command(venue: Venue, *words: str | Path) -> Any:
-    flags: list[str | Path] = ["--json", "--cluster", venue.dir / "cluster.toml"]
-    return json.loads(subprocess.check_output([BINARY, *words, *flags]).splitlines()[-1])
+    return json.loads(venue.command(*words, "--json").splitlines()[-1])
 
 
 def send(url: str, body: Any) -> requests.Response:
@@ -99,7 +98,7 @@ def test_a_gateway_that_was_frozen_takes_no_order_with_a_token_revoked_meanwhile
         with ThreadPoolExecutor(8) as pool:
             with frozen(venue, "gateway-2"):
                 time.sleep(1.5)
-                run(venue, 1, "token", "revoke", str(token["id"]), "--gateway", "1")
+                run(venue, 1, "token", "revoke", str(token["id"]))
                 answers = pool.map(post, range(8), [buy("2000")] * 8)
                 time.sleep(0.3)
             assert 200 not in list(answers)

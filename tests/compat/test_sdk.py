@@ -22,9 +22,10 @@ def test_place_modify_fill_and_cancel(venue: Venue, info: Any) -> None:
     maker, taker = venue.exchange(0), venue.exchange(1)
     user = maker.wallet.address
     heard: dict[str, list[Any]] = {}
-    for kind in ("l2Book", "trades", "userEvents", "userFills", "orderUpdates"):
+    for kind in ("trades", "userEvents", "userFills", "orderUpdates", "l2Book"):
         subject = {"coin": "ETH"} if kind in ("l2Book", "trades") else {"user": user}
         info.subscribe({"type": kind, **subject}, heard.setdefault(kind, []).append)
+    # The gateway has then read them all.
     eventually(lambda: heard["l2Book"])
 
     cloid = Cloid.from_int(2**127 + 5)

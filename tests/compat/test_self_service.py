@@ -32,7 +32,7 @@ class Customer:
     def __init__(self, venue: Venue) -> None:
         self.wallet = Account.create()
         self.key, self.user = self.wallet.key.hex(), self.wallet.address.lower()
-        opening = ("open-account", "--owner", self.user, "--deposit", "5000", "--gateway", "1")
+        opening = ("open-account", "--owner", self.user, "--deposit", "5000")
         self.opened = command(venue, "admin", *opening)
         self.number = str(self.opened["events"][0]["account_opened"])
         self.url = owner_url(venue, self.key)
@@ -109,7 +109,7 @@ def test_grants_and_calls_need_the_accounts_owner_token_or_the_venues_name(venue
 
 def test_a_trade_token_lets_no_owners_call_in(venue: Venue) -> None:
     wallet = Account.create()
-    opening = ("open-account", "--owner", wallet.address, "--deposit", "50", "--gateway", "1")
+    opening = ("open-account", "--owner", wallet.address, "--deposit", "50")
     trade = command(venue, "admin", *opening)["urls"][0]
     call = {"type": "kestrelCall", "program": 11, "gasLimit": 150_000, "lateGasLimit": 0}
     for action in (call, call | {"spend": "9"}):
@@ -218,12 +218,12 @@ def test_ccxt_funds_a_sub_account_and_custody_pays_what_it_withdraws(venue: Venu
     first, second = ann.read("kestrelProfile")["pendingWithdrawals"]
     assert (first["usdc"], first["destination"]) == ("40.0", elsewhere.lower())
     for step, it in (("confirm", first), ("void", second)):
-        command(venue, "admin", "withdrawals", step, ann.number, it["reference"], "--gateway", "1")
+        command(venue, "admin", "withdrawals", step, ann.number, it["reference"])
     assert (ann.money(), ann.money(sub)) == (4760, 200)
     kinds = ["subAccountTransfer"] * 2 + ["withdraw"] * 3
     assert [it["type"] for it in client.fetch_ledger()] == ["deposit", *kinds]
-    command(venue, "admin", "deposit", ann.number, "9", "--reference", "wrong", "--gateway", "1")
-    command(venue, "admin", "reverse", "wrong", "--gateway", "1")
+    command(venue, "admin", "deposit", ann.number, "9", "--reference", "wrong")
+    command(venue, "admin", "reverse", "wrong")
     assert [it["amount"] for it in client.fetch_withdrawals()] == [40, 7, -7]
     assert [it["amount"] for it in client.fetch_deposits()] == [5000, 9, -9]
 
@@ -236,8 +236,8 @@ def test_the_sdk_sends_an_amount_that_it_writes_with_an_exponent(venue: Venue) -
 
 def test_an_account_shows_what_it_owes_of_a_reversed_deposit(venue: Venue) -> None:
     ann, bob = Customer(venue), Customer(venue)
-    command(venue, "admin", "deposit", ann.number, "90", "--reference", "wrong", "--gateway", "1")
+    command(venue, "admin", "deposit", ann.number, "90", "--reference", "wrong")
     assert ann.sdk.usd_transfer(5060, bob.user)["status"] == "ok"
     assert "kestrelOwed" not in ann.read("clearinghouseState")
-    command(venue, "admin", "reverse", "wrong", "--gateway", "1")
+    command(venue, "admin", "reverse", "wrong")
     assert ann.read("clearinghouseState")["kestrelOwed"] == "60.0"

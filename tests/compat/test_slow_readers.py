@@ -2,7 +2,6 @@
 
 import json
 import socket
-import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -12,7 +11,7 @@ from urllib.parse import urlparse
 import pytest
 import requests
 import websocket
-from conftest import BINARY, Venue, eventually, running
+from conftest import Venue, eventually, running
 from trading import rest
 
 
@@ -20,8 +19,7 @@ class Customer:
     """An account with its own token."""
 
     def __init__(self, venue: Venue, wallet: int, stack: ExitStack) -> None:
-        files = ["--cluster", str(venue.dir / "cluster.toml"), "--key", str(venue.key(wallet))]
-        made = subprocess.check_output([BINARY, "token", "new", "--json", *files])
+        made = venue.command("token", "new", "--json", "--key", venue.key(wallet))
         self.url, self.stack = json.loads(made)["urls"][0], stack
         self.trader = venue.exchange(wallet)
         self.orders = {"type": "openOrders", "user": self.trader.wallet.address}

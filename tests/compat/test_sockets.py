@@ -115,7 +115,7 @@ def test_ccxt_raises_for_a_posted_action_that_is_refused_or_in_doubt(venue: Venu
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
     eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
 
 
@@ -176,7 +176,7 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
-        venue.command("cluster", "wait")
+        venue.run("cluster", "wait")
         eventually(lambda: venue.post("/info", {"type": "meta"}).ok)
         eventually(lambda: say(socket, method="ping")["channel"] == "pong")
     eventually(lambda: venue.info(type="exchangeStatus")["specialStatuses"] is None)
@@ -184,7 +184,7 @@ def test_a_socket_is_told_that_its_gateway_gets_no_blocks(venue: Venue) -> None:
 
 def test_a_subscription_that_waits_out_an_outage_is_answered_meanwhile(venue: Venue) -> None:
     """nktkas would give it up after 10 s."""
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
     subscription = {"type": "userFills", "user": venue.exchange(0).wallet.address}
     echo = {"method": "subscribe", "subscription": subscription}
     with connect(venue) as socket:
@@ -195,7 +195,7 @@ def test_a_subscription_that_waits_out_an_outage_is_answered_meanwhile(venue: Ve
             assert pending in (json.loads(socket.recv()) for _ in range(2))
         assert next(told)["data"] == echo
         assert next(told)["data"]["isSnapshot"]
-    venue.command("cluster", "wait")
+    venue.run("cluster", "wait")
 
 
 def test_reads_do_not_fail_with_the_replica_that_had_them(venue: Venue) -> None:

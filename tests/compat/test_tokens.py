@@ -21,7 +21,7 @@ import pytest
 import requests
 import websocket
 from chaos_clients import over_http, over_socket
-from conftest import BINARY, eventually, free_port
+from conftest import BINARY, FIRST_GATEWAY, eventually, free_port
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
@@ -49,6 +49,9 @@ class Deployment:
             [BINARY, *words], cwd=self.dir, env=os.environ | cluster, text=True
         )
 
+    def command(self, *words: str) -> str:
+        return self.run(*words, *FIRST_GATEWAY)
+
     def start(self, stack: ExitStack, kind: str, number: int, *flags: str) -> None:
         """Runs a node from its own host's folder. Gateways log all that they can."""
         (key,) = self.dir.glob(f"prod/hosts/*/keys/{kind}-{number}.pem")
@@ -65,13 +68,13 @@ class Bot:
 
     def __init__(self, venue: Deployment, name: str) -> None:
         self.venue, self.key, self.wallet = venue, f"{name}.key", Account.create()
-        venue.run("admin", "open-account", "--new-key", self.key, "--deposit", "50000")
+        venue.command("admin", "open-account", "--new-key", self.key, "--deposit", "50000")
         self.run("key", "add", self.wallet.address)
         self.token = json.loads(self.run("token", "new", "--trade", "--json"))
         self.url: str = self.token["urls"][0]
 
     def run(self, *words: str) -> str:
-        return self.venue.run(*words, "--key", self.key)
+        return self.venue.command(*words, "--key", self.key)
 
     @property
     def account(self) -> str:
@@ -105,9 +108,9 @@ def deployed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Deployment]:
         for number in (1, 2):
             venue.start(stack, "gateway", number)
         listing = ["BTC", "--lot-decimals", "5", "--tick", "0.1", "--mark", "65000"]
-        venue.run("admin", "list", *listing, "--timeout", "60")
+        venue.command("admin", "list", *listing)
         # It has no oracle.
-        venue.run("admin", "limits", "--price-age-ms", "86400000")
+        venue.command("admin", "limits", "--price-age-ms", "86400000")
         yield venue
 
 
@@ -182,7 +185,7 @@ def test_a_token_opens_only_what_is_shown_to_its_account(deployed: Deployment) -
         return [post(url, **it).status_code for it in reads]
 
     operators = json.loads(
-        deployed.run("token", "new", "--json", "--key", "prod/keys/operator.key")
+        deployed.command("token", "new", "--json", "--key", "prod/keys/operator.key")
     )
     assert statuses(bot.url) == statuses(operators["urls"][0]) == [200] * 5
     assert statuses(bare) == statuses(rival.url) == [403] * 5
@@ -205,13 +208,13 @@ def test_the_operators_token_only_reads(deployed: Deployment) -> None:
     bot, operator = Bot(deployed, "bot"), ("--key", "prod/keys/operator.key")
     # That of an earlier release has the form of a trade token.
     public = deployed.run("key", "new", "old.key", "--account", "0").strip()
-    deployed.run("key", "add", public, "--role", "reader", *operator)
+    deployed.command("key", "add", public, "--role", "reader", *operator)
     secret = tomllib.loads((deployed.dir / "old.key").read_text())["secret"]
     old = re.sub("/t/.*", f"/t/0-{secret}/", bot.url)
-    new = json.loads(deployed.run("token", "new", "--json", *operator))["urls"][0]
-    assert "trade" not in deployed.run("token", "list", *operator)
+    new = json.loads(deployed.command("token", "new", "--json", *operator))["urls"][0]
+    assert "trade" not in deployed.command("token", "list", *operator)
     with pytest.raises(subprocess.CalledProcessError):
-        deployed.run("token", "new", "--trade", *operator)
+        deployed.command("token", "new", "--trade", *operator)
 
     for url in (old, new):
         body = signed(bot.wallet.key.hex(), {"type": "noop"}, now())
@@ -256,8 +259,10 @@ def test_revoking_ends_a_token_on_every_gateway_and_no_file_holds_it(deployed: D
 
 
 def test_both_clients_reconcile_a_run_with_funding_through_a_token(deployed: Deployment) -> None:
-    deployed.run("admin", "list", "ETH", "--lot-decimals", "4", "--tick", "0.01", "--mark", "2500")
-    deployed.run("admin", "limits", "--funding-interval-ms", "1000")
+    deployed.command(
+        "admin", "list", "ETH", "--lot-decimals", "4", "--tick", "0.01", "--mark", "2500"
+    )
+    deployed.command("admin", "limits", "--funding-interval-ms", "1000")
     bots = [Bot(deployed, name) for name in ("funded", "funding")]
     maker, long = (Exchange(it.wallet, it.url) for it in bots)
     # Deep bids above the mark make longs pay.

@@ -37,7 +37,7 @@ def test_a_wallet_deposits_reads_only_its_own_holding_and_withdraws(venue: Venue
     ann, bob, (number, vault) = Customer(venue), Customer(venue), new_vault(venue)
     assert ann.sdk.info.user_vault_equities(ann.user) == []
     assert ann.sdk.vault_usd_transfer(vault, True, 1000 * 10**6)["status"] == "ok"
-    command(venue, "admin", "deposit", number, "100", "--gateway", "1")
+    command(venue, "admin", "deposit", number, "100")
     [held] = ann.sdk.info.user_vault_equities(ann.user)
     assert (held["vaultAddress"], held["equity"]) == (vault, "1079.999999")
 
@@ -65,8 +65,8 @@ def test_a_wallet_deposits_reads_only_its_own_holding_and_withdraws(venue: Venue
     command(venue, "vault", "lower-fees", number, "--performance", "5%")
     assert command(venue, "vault", "show", number)["performance_ppm"] == 50000
     [fee] = command(venue, "account")["vaults"]
-    command(venue, "viewer", "add", "2", "--gateway", "1")
-    as_viewer = ("--key", venue.dir / "keys/account-2.key", "--gateway", "1")
+    command(venue, "viewer", "add", "2")
+    as_viewer = ("--key", venue.dir / "keys/account-2.key")
     assert "vaults" not in command(venue, "account", "1", *as_viewer)
     assert command(venue, "vault", "withdraw", number, "--all")["amount"] == fee["value"]
     assert round(int(fee["value"]) / 10**6) == 20

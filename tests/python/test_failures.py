@@ -32,7 +32,7 @@ def settled(pending: Pending[list[Result]]) -> list[Result]:
 
 
 def test_each_order_runs_once_through_a_killed_leader_and_gateway(venue: Venue) -> None:
-    with connect(venue, 1) as maker, connect(venue, 2) as taker:
+    with connect(venue, 1, None) as maker, connect(venue, 2, None) as taker:
         maker.place("SOL", "sell", 10_000, 150)
         updates, trades = taker.updates(), taker.trades("SOL")
 
@@ -58,7 +58,10 @@ def test_each_order_runs_once_through_a_killed_leader_and_gateway(venue: Venue) 
         eventually(trades_again, PATIENCE)
         answered = [fill for it in sent for result in settled(it) for fill in result.fills]
         assert [it.position for it in answered] == list(range(1, len(answered) + 1))
-        assert taker.account().position("SOL") == -maker.account().position("SOL") == len(answered)
+        assert taker.account().position("SOL") == len(answered)
+        # Its gateway may be behind the taker's, but not behind an answer of its own.
+        settled(maker.submit([Cancel(1)]))
+        assert maker.account().position("SOL") == -len(answered)
         streamed: list[kestrel.Fill] = []
         while len(streamed) < len(answered):
             streamed += take(updates).fills
@@ -74,7 +77,7 @@ def test_a_doubt_is_no_refusal_and_its_answer_follows(venue: Venue) -> None:
             return Client.connect(*files(venue, 1), gateway=1, timeout=2)
         return None
 
-    with connect(venue, 1) as patient, eventually(log_on, PATIENCE) as hasty:
+    with connect(venue, 1, None) as patient, eventually(log_on, PATIENCE) as hasty:
         try:
             for it in gateways:
                 freeze(it)

@@ -27,8 +27,9 @@ def files(venue: Venue, key: int | str) -> tuple[Path, Path]:
     return venue.dir / "cluster.toml", venue.dir / f"keys/{name}.key"
 
 
-def connect(venue: Venue, key: int | str) -> kestrel.Client:
-    return kestrel.Client.connect(*files(venue, key), timeout=PATIENCE)
+def connect(venue: Venue, key: int | str, gateway: int | None = 1) -> kestrel.Client:
+    """Clients share a gateway, since a read is only sure to show what its own has acknowledged."""
+    return kestrel.Client.connect(*files(venue, key), gateway=gateway, timeout=PATIENCE)
 
 
 def take(stream: kestrel.Stream[T]) -> T:
