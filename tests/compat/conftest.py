@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -17,6 +18,7 @@ from typing import Any, TypeVar
 
 import pytest
 import requests
+import stalls
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 
@@ -34,12 +36,31 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items.sort(key=lambda it: it.path.stem not in longest)
 
 
+@pytest.fixture(autouse=True)
+def wait_out_stalls() -> Iterator[None]:
+    with stalls.waited_out():
+        yield
+
+
 def eventually(look: Callable[[], T | None], seconds: float = 30, gap: float = 0.05) -> T:
     deadline = time.monotonic() + seconds
     while not (found := look()):
         assert time.monotonic() < deadline, "it did not happen in time"
         time.sleep(gap)
     return found
+
+
+def output_of(line: list[str | Path], **options: Any) -> str:
+    def attempt() -> subprocess.CompletedProcess[str]:
+        return subprocess.run(line, capture_output=True, text=True, **options)
+
+    # A command that is in doubt would be a new request if it ran again.
+    done = stalls.wait_out(
+        attempt, lambda it: it.returncode and "in doubt" not in it.stderr and it.stderr
+    )
+    print(done.stderr, end="", file=sys.stderr)
+    done.check_returncode()
+    return done.stdout
 
 
 def freeze(pid: int) -> None:
@@ -50,6 +71,7 @@ def freeze(pid: int) -> None:
             return (thread / "stat").read_text().rpartition(") ")[2][0] not in "TZX"
         return False
 
+    stalls.begin_faults()
     os.kill(pid, signal.SIGSTOP)
     eventually(lambda: not any(map(runs, Path(f"/proc/{pid}/task").iterdir())), gap=0.001)
 
@@ -94,11 +116,7 @@ class Venue:
         return requests.post(self.url + path, json=body, timeout=30, **options)
 
     def info(self, **body: Any) -> Any:
-        """It waits out a stall. To judge whether a read is served at once, use `post`."""
-        deadline = time.monotonic() + PATIENCE_S
-        while (response := self.post("/info", body)).status_code == 503:
-            assert time.monotonic() < deadline, response.text
-            time.sleep(0.05)
+        response = self.post("/info", body)
         response.raise_for_status()
         return response.json()
 
@@ -108,7 +126,7 @@ class Venue:
     def run(self, *words: str | Path) -> str:
         """Gives a command's output."""
         line = [BINARY, *words, "--cluster", self.dir / "cluster.toml"]
-        return subprocess.check_output(line, text=True)
+        return output_of(line)
 
     def command(self, *words: str | Path) -> str:
         return self.run(*words, *FIRST_GATEWAY)
@@ -144,9 +162,13 @@ class Venue:
         end = max(eventually(block_time), time.time() * 1_000) + seconds * 1_000
         eventually(lambda: block_time() >= end, seconds + 30)
 
+    def kill(self, node: str) -> None:
+        stalls.begin_faults()
+        os.kill(self.pid(node), signal.SIGKILL)
+
     def kill_leader(self) -> None:
         leader = eventually(lambda: self.info(type="kestrelBoundaries")["leader"])
-        os.kill(self.pid(f"replica-{leader}"), signal.SIGKILL)
+        self.kill(f"replica-{leader}")
 
 
 @contextmanager

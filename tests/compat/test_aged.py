@@ -21,6 +21,9 @@ from test_permanent import files, restarted
 from test_records import has_block, s3_server, use_s3
 from trading import GTC, IOC, cancel, connect, now, paged, rest, status
 
+# An archive ages by what is written, at whatever pace the host allows.
+AGEING_S = 480
+
 
 @pytest.fixture
 def venue(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Venue]:
@@ -49,7 +52,7 @@ def age_out(venue: Venue, churner: Any, user: str) -> None:
         cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
         return int(venue.post("/info", history).headers.get("kestrel-since", 0)) > last_seen + 1_000
 
-    eventually(has_aged, 120)
+    eventually(has_aged, AGEING_S)
 
 
 def test_answers_outlive_the_archive(venue: Venue) -> None:
@@ -97,7 +100,7 @@ def test_answers_outlive_the_archive(venue: Venue) -> None:
         cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
         return int(venue.post("/info", history).headers.get("kestrel-since", 0)) > last_seen + 1_000
 
-    eventually(has_aged, 120)
+    eventually(has_aged, AGEING_S)
     assert read() == before
     for receipt in settled:
         assert venue.info(type="kestrelReceipt", user=user, call=receipt["call"]) == receipt
@@ -242,7 +245,7 @@ def test_a_bot_hears_of_its_fills_while_the_records_are_away(
         with s3_server(tmp_path, address) as bucket:
             bucket.make_bucket("venue")
             taker.order("SOL", False, 1, 149, IOC)
-            eventually(has_aged, 120)
+            eventually(has_aged, AGEING_S)
         with closing(
             websocket.create_connection(venue.url.replace("http", "ws") + "/ws", 30)
         ) as ws:
@@ -280,7 +283,7 @@ def test_a_restore_copies_the_records_that_only_the_cheaper_bucket_has(
             objects = bucket.list_objects("venue", recursive=True)
             return has_block([str(it.object_name) for it in objects], 100)
 
-        eventually(has_aged, 120)
+        eventually(has_aged, AGEING_S)
         eventually(lambda: len(files(store)) > 1, 120)
         hold_ports(file, held)
         os.kill(venue.up, signal.SIGINT)
@@ -313,7 +316,7 @@ def test_a_restore_fails_if_the_replicas_own_bucket_lacks_the_backups_records(
                 cancel(churner, "BTC", rest(churner, "BTC", True, 0.001, [60_000.0] * 9_990))
                 return min(int(it.stem) // 2 for it in data.glob("archive/*.pages")) > 100
 
-            eventually(has_aged, 120)
+            eventually(has_aged, AGEING_S)
             subprocess.check_call([BINARY, "backup", "--data", data, "--to", backup])
             file = shutil.copy(venue.dir / "cluster.toml", tmp_path)
 

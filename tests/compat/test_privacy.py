@@ -198,7 +198,7 @@ def test_a_token_outlives_its_gateways_feed(tmp_path: Path) -> None:
             # Replicas that restart from a later checkpoint do not have its place in the feed.
             venue.let_pass(22)
             for number in range(1, 6):
-                os.kill(venue.pid(f"replica-{number}"), signal.SIGKILL)
+                venue.kill(f"replica-{number}")
             eventually(lambda: venue.output.read_text().count("Started again") == 5, 120)
             eventually(lambda: venue.post("/info", asked).ok, 120)
             reads = pool.map(read, range(8))

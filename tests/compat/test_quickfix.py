@@ -3,8 +3,6 @@
 It is Debian's libquickfix-dev, which checks every message against the shipped dictionary.
 """
 
-import os
-import signal
 import subprocess
 import threading
 from collections import Counter
@@ -98,7 +96,7 @@ def test_each_order_runs_once_and_the_drop_copy_has_each_fill_once(tmp_path: Pat
 
         # Account 2's home is the first gateway.
         def kill_gateway() -> None:
-            os.kill(venue.pid("gateway-1"), signal.SIGKILL)
+            venue.kill("gateway-1")
 
         for name, fault in (("leader", venue.kill_leader), ("gateway", kill_gateway)):
             names = [f"{name}-{it}" for it in range(ROUND)]

@@ -215,8 +215,8 @@ def test_reads_do_not_fail_with_the_replica_that_had_them(venue: Venue) -> None:
         pollers = [pool.submit(poll, url) for url in venue.urls * 2]
         try:
             time.sleep(0.5)
-            os.kill(venue.pid(followers[0]), signal.SIGKILL)
-            os.kill(venue.pid(followers[-1]), signal.SIGKILL)
+            venue.kill(followers[0])
+            venue.kill(followers[-1])
             eventually(lambda: venue.output.read_text().count("Started again") == 2)
         finally:
             stop.set()

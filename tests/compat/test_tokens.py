@@ -21,7 +21,7 @@ import pytest
 import requests
 import websocket
 from chaos_clients import over_http, over_socket
-from conftest import BINARY, FIRST_GATEWAY, eventually, free_port
+from conftest import BINARY, FIRST_GATEWAY, eventually, free_port, output_of
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
@@ -45,9 +45,7 @@ class Deployment:
 
     def run(self, *words: str) -> str:
         cluster = {"KESTREL_CLUSTER": str(self.dir / "prod/cluster.toml")}
-        return subprocess.check_output(
-            [BINARY, *words], cwd=self.dir, env=os.environ | cluster, text=True
-        )
+        return output_of([BINARY, *words], cwd=self.dir, env=os.environ | cluster)
 
     def command(self, *words: str) -> str:
         return self.run(*words, *FIRST_GATEWAY)

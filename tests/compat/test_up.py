@@ -49,7 +49,7 @@ def test_abort_messages_are_hidden_from_a_proxy_and_accounts_by_default(tmp_path
         # A gateway without flags takes the place of the first, while `up` cannot restart it.
         files = ["--cluster", str(venue.dir / "cluster.toml")]
         freeze(venue.up)
-        os.kill(venue.pid("gateway-1"), signal.SIGKILL)
+        venue.kill("gateway-1")
         eventually(lambda: not is_ready(venue.url))
         with subprocess.Popen([BINARY, "gateway", "--id", "1", *files]) as other:
             try:
