@@ -389,6 +389,12 @@ fn turns_side_by_side_within_firms_limits() {
     crate::agree_on(history, 0..8, "Abreast PositionLimit Removed:MarginShort");
 }
 
+/// In this history a mark's move uses up what a resting order has borrowed, and a later order does not make that good.
+#[test]
+fn isolated_pools_on_thin_margins() {
+    crate::agree_on(|seed| history_with(Twist::Isolation, seed), 577..578, "Abreast");
+}
+
 /// Account 2 is long 10 and protects its quotes. A second exit that is larger than what is left ends the run.
 #[test]
 fn a_run_takes_resting_exits_that_their_position_covers() {

@@ -16,12 +16,16 @@ pub struct Promises {
     /// Whether a restore has had an entry in the open block, and in any.
     is_restored: bool,
     was_restored: bool,
+    /// The pools whose orders have rested through a move of the mark, or a funding.
+    drifted: Pools,
     /// Each live bracket, with the lots that its entry has filled less those of its exits.
     brackets: Vec<(AccountId, Bracket, i128)>,
     /// The key behind each account's grant to a program, and behind its last announcement for one.
     givers: BTreeMap<(AccountId, AccountId), KeyId>,
     announcers: BTreeMap<AccountId, (AccountId, KeyId)>,
 }
+
+type Pools = BTreeSet<(AccountId, MarketId)>;
 
 /// A block, and the venue before and after it.
 struct Step<'a> {
@@ -52,7 +56,10 @@ impl Promises {
             ("FillsAreInTradeOrder", step.fills_are_in_trade_order()),
             ("EventsTellAllFunding", step.events_tell_all_funding()),
             ("FundingSparesHalfTheBackstop", step.funding_spares_half_the_backstop()),
-            ("IsolatedOrdersHoldMargin", is_restored || step.isolated_orders_hold_margin()),
+            (
+                "IsolatedOrdersHoldMargin",
+                is_restored || step.isolated_orders_hold_margin(&self.drifted),
+            ),
             ("CustomersShareALimit", step.customers_share_a_limit()),
             ("RestrictedMoneyStays", step.restricted_money_stays()),
             ("BlockedAccountsOnlyGetLiquidated", step.blocked_accounts_only_get_liquidated()),
@@ -66,6 +73,7 @@ impl Promises {
             ("RightsEndWithTheirKey", self.rights_end_with_their_key(&step)),
             ("ExitsCloseWhatWasOpened", self.exits_close_what_was_opened(&step, machine)),
         ];
+        self.drifted = step.drifted(&self.drifted);
         self.last = after;
         kept.into_iter().filter(|it| !it.1).map(|it| it.0).collect()
     }
@@ -252,16 +260,35 @@ impl Step<'_> {
             || self.funding_rates().iter().all(|(market, rate)| 2 * rate.abs() <= backstop(*market))
     }
 
+    /// Whether a market's positions may have gained or lost without a trade.
+    fn may_have_moved(&self, market: MarketId) -> bool {
+        let marks = |at: &Customers| at.markets.get(usize::from(market.0)).map(|it| it.mark);
+        let mut ops = self.requests.iter().flat_map(|it| &it.ops);
+        ops.any(|it| matches!(it, Op::SetPrices(all) if all.iter().any(|it| it.0 == market)))
+            || self.funding_rates().contains_key(&market)
+            || marks(self.before) != marks(self.after)
+    }
+
+    fn drifted(&self, before: &Pools) -> Pools {
+        let all = self
+            .accounts()
+            .flat_map(|(who, _, it)| it.info.positions.iter().map(move |it| (who, it)));
+        let with_orders =
+            all.filter(|(_, it)| it.isolated.is_some() && it.bid_lots + it.ask_lots > Lots::ZERO);
+        let pools = with_orders.map(|(who, it)| (who, it.market));
+        pools.filter(|it| before.contains(it) || self.may_have_moved(it.1)).collect()
+    }
+
     /// A pool that had its initial margin still has it, if nothing happened but that its own orders added to it.
-    fn isolated_orders_hold_margin(&self) -> bool {
+    /// One that has `drifted` may have had it only thanks to what its orders borrowed, and no order borrows for a
+    /// position's loss.
+    fn isolated_orders_hold_margin(&self, drifted: &Pools) -> bool {
         let ops = || self.requests.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         let is_calm = |who, market, sign| {
-            let is_voted = ops().any(
-                |it| matches!(it.1, Op::SetPrices(all) if all.iter().any(|it| it.0 == market)),
-            );
             let mut fills = self.fills().filter(|it| it.0 == who && it.1.market == market);
-            !(is_voted || self.has_settings() || self.funding_rates().contains_key(&market))
-                && self.before.market(market).mark == self.after.market(market).mark
+            !(self.may_have_moved(market)
+                || self.has_settings()
+                || drifted.contains(&(who, market)))
                 && ops().all(|it| it.0 != who || matches!(it.1, Op::Place { .. }))
                 && fills.all(|(_, it)| {
                     it.kind == FillKind::Taker && (it.side == Side::Buy) == (sign > 0)

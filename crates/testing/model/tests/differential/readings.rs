@@ -19,7 +19,7 @@ pub struct Customers {
     pub time: Millis,
     /// Those that have had an update.
     pub accounts: BTreeMap<AccountId, Reading>,
-    markets: Vec<MarketInfo>,
+    pub markets: Vec<MarketInfo>,
     withdrawals: WithdrawalsInfo,
 }
 
