@@ -359,6 +359,11 @@ impl Client {
                     }),
                 }
             }
+            Notice::Reply { result, .. }
+                if *result == Err(ReadError::Query(QueryError::Unavailable)) =>
+            {
+                env.count("reads unavailable");
+            }
             // Sending the reference again settles it.
             Notice::InDoubt { why: Doubt::RulesNotActive, .. }
                 if env.weather.has(Trouble::Upgrade) => {}

@@ -300,6 +300,12 @@ fn slow_disks_and_a_hand_over_among_them_cause_no_election_and_no_refusal() {
     }
 }
 
+/// Every read should be answered. See `journal/narrow-links-and-slow-disks.md`.
+#[test]
+fn known_reads_fail_while_all_disks_are_very_slow() {
+    assert!(run_script(Script::SlowDisks, 6, "reads unavailable") > 0);
+}
+
 #[test]
 fn gateways_refuse_within_about_a_second_wherever_between_two_leaders_the_majority_is_lost() {
     for seed in 0..40 {
