@@ -52,6 +52,20 @@ A sync and a half is the floor, since a write waits for the one under way. The r
 A later run over HTTP did not bear these figures out: with syncs of 300, 500 and 800 ms, the median order took 1.1, 2.1 and 3.5 s, and reads about as long. At 800 ms most reads failed. Native orders under load took 1.0 to 1.2 s at 300 ms. We have not traced that.
 Checkpoints sync once for each MiB, so under heavy load such disks will still hold execution up. That was not measured.
 
+### Reads that still fail
+
+A gateway gives a read 2 s, and its two replicas must answer for the same block, which may be one that has yet to commit. We tried a longer wait in the simulator's `SlowDisks`, which slows only the logs and has a hand-over after 10 s.
+Six seeds make about 1,100 reads.
+
+| Sync | Failed with 2 s | Of those, before the hand-over | Failed with 6 s |
+|---|---|---|---|
+| 300 ms | 0 | 0 | Not run |
+| 500 ms | 6 | 0 | 1 |
+| 800 ms | 75 | 7 | 23 |
+
+So a longer wait is no cure. Clients also leave a gateway whose reads take over 3 s, and the replicas' patience and the gateway's readiness go by the same constant. It was left as it is.
+`known_reads_fail_while_all_disks_are_very_slow` asserts the fault. Orders' four syncs were not traced.
+
 ## Hand-overs
 
 A successor cannot take back the term that it has begun to store. If the leader gives up meanwhile and logs again, the successor deposes it and then loses the election.

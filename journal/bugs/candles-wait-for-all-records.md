@@ -8,5 +8,6 @@
 
 **Still open.** No fix was built. Reading the last day first is not enough by itself. An answer also needs each market's last earlier price, and must equal that of a replica which has read everything, or one of them counts as wrong.
 A fix needs a query of its own for recent candles, or candles in the backup.
+A second reading found no smaller way. An old folder's tiles cannot simply be kept, since they already hold the abandoned trades, and a candle cannot give a trade back.
 
 **Test.** `even_the_newest_candle_is_refused_until_all_old_records_are_read`.

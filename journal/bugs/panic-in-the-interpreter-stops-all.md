@@ -13,6 +13,6 @@ Open. No program is known to cause one.
 | Carry a copy of `wasmi` with `sysv64-unwind` | It is one word, but in a fork that a published package cannot use |
 | Plan in a child process | Calls are parked and resumed on the matching thread, and a suspended run cannot leave its process |
 
-The last three were reasoned, not built. [Generated modules](../gas.md) have found no panic.
+The last three were reasoned, not built. While 0.7.0 was prepared, 2.0.6 was still the newest `wasmi`. [Generated modules](../gas.md) have found no panic.
 
 **Test.** `known_panic_while_the_interpreter_runs_ends_the_process`.
