@@ -454,6 +454,7 @@ impl Rules {
     }
 
     /// The fund takes over a wave's pools once all of them have met the book. Before, each was taken over in its turn.
+    /// And the second wave takes all that are left, where it took only the accounts in many markets.
     pub fn takes_over_in_waves(self) -> bool {
         self >= Self(7)
     }

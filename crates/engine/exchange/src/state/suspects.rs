@@ -67,6 +67,16 @@ impl AccountShard {
     }
 }
 
+impl Suspects {
+    /// Whether an account with so many stakes is in its wave.
+    fn takes(&self, stakes: usize, rules: Rules) -> bool {
+        match self.is_wide {
+            false => stakes < WIDE_STAKES,
+            true => stakes >= WIDE_STAKES || rules.takes_over_in_waves(),
+        }
+    }
+}
+
 impl<S: Reads> Shard<'_, S> {
     /// It looks at accounts for a little more than its share of the round's work, and only names the rest.
     fn suspects(&self, walk: &Suspects, books: &Books, judges: bool) -> Listing {
@@ -110,7 +120,7 @@ impl<S: Reads> Shard<'_, S> {
         Listing { suspects, found }: &mut Listing,
     ) -> usize {
         let (row, stakes) = (&self.accounts[account], self.stakes_of[account].held());
-        let has_width = (stakes >= WIDE_STAKES) == walk.is_wide;
+        let has_width = walk.takes(stakes, self.common.rules);
         let is_fixed = judges && row.open_orders == 0 && row.isolated_stakes == 0;
         let mut add = |is_found, holdings: &mut dyn Iterator<Item = Holding>| {
             let is_near = |it: &Holding| {
@@ -198,7 +208,7 @@ impl Engine {
                 return Some((account, found.pop_front()));
             }
             self.catch_up(account);
-            if (self.stake_count(account) >= WIDE_STAKES) == walk.is_wide
+            if walk.takes(self.stake_count(account), self.rules)
                 && !self.acquit_if_healthy(account)
                 && self.shard(account).may_be(walk.sought, account)
             {

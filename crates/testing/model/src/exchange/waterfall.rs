@@ -109,7 +109,7 @@ impl Exchange {
             let mut wave = Vec::new();
             for who in self.account_ids() {
                 let is_in_wave = Some(who) != self.fund.account
-                    && (self.stake_count(who) >= FEW_STAKES) == is_wide
+                    && (is_wide || self.stake_count(who) < FEW_STAKES)
                     && self.pools(who).into_iter().any(|pool| is_next(self, who, pool));
                 is_out_of_work |= is_in_wave && spent >= self.budget(STEP_WORK);
                 if !is_in_wave || is_out_of_work {

@@ -105,8 +105,7 @@ fn positions_left_of(markets: u16) -> [usize; 2] {
     [at_once, at_the_close]
 }
 
-/// It should be closed at once, as it is with one market fewer or more.
 #[test]
-fn known_an_account_that_drops_to_31_markets_during_the_first_wave_waits_for_the_next_run() {
-    assert_eq!([31, 32, 33].map(positions_left_of), [[0, 0], [31, 0], [0, 0]]);
+fn an_account_that_drops_to_31_markets_during_the_first_wave_is_in_the_second() {
+    assert_eq!([31, 32, 33].map(positions_left_of), [[0, 0]; 3]);
 }
