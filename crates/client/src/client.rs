@@ -457,6 +457,10 @@ impl Client {
                 let signed = sign_control(key, &self.gateways.cluster_id(), it, &control);
                 self.pass_on(Some(it.node), signed).await
             }
+            // Without a challenge, the control itself is never sent.
+            Err(ClientError::Control(why)) if is_control_in_doubt(&why) => Err(
+                ClientError::Control("the replica could not be asked, so nothing was done".into()),
+            ),
             other => other.and(Err(ClientError::Unexpected)),
         }
     }

@@ -1,7 +1,7 @@
 //! A client against gateways that the test plays, on one thread, so that none is late by accident.
 
 use anyhow::Result;
-use kestrel_client::{Client, Options};
+use kestrel_client::{Client, ClientError, Options};
 use kestrel_net::{Address, GatewayConfig, KeyFile, ReplicaConfig, found_cluster};
 use kestrel_types::{client_wire::*, *};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -68,6 +68,9 @@ async fn play(mut socket: TcpStream, gateway: &Gateway) -> Result<()> {
             ToGateway::Status { id } => {
                 let status = ClusterStatus { leader: Some(NodeId(1)), ..ClusterStatus::default() };
                 vec![FromGateway::Status { id, status }]
+            }
+            ToGateway::Control { id, .. } if gateway.borrow().lacks_leader => {
+                vec![FromGateway::Controlled { id, result: Err(CONTROL_UNANSWERED.into()) }]
             }
             _ => Vec::new(),
         };
@@ -188,5 +191,14 @@ async fn a_client_keeps_its_gateway_during_an_election() -> Result<()> {
         waited = until(&home, |part| part.pings >= 6) => waited?,
     }
     assert_eq!(other.borrow().welcomed_keys, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_control_that_was_never_signed_is_not_in_doubt() -> Result<()> {
+    let (client, _gateways) = connect([Part { lacks_leader: true, ..Part::default() }]).await?;
+    let answer = client.control(None, node_wire::Control::HandOver { to: None }).await;
+    let Err(ClientError::Control(why)) = answer else { panic!("{answer:?}") };
+    assert!(!is_control_in_doubt(&why), "{why}");
     Ok(())
 }

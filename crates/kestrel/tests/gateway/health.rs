@@ -5,7 +5,7 @@ use anyhow::Result;
 use kestrel_client::ClientError;
 use kestrel_examples::probe;
 use kestrel_net::NodeName;
-use kestrel_types::client_wire::is_control_in_doubt;
+
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
 use serde_json::Value;
@@ -84,9 +84,7 @@ impl Venue {
         loop {
             match self.operator.control(Some(id), Control::Fault(fault)).await {
                 // The gateway may be dialling it again. A fault only sets a state.
-                Err(ClientError::Control(why))
-                    if is_control_in_doubt(&why) && Instant::now() < deadline =>
-                {
+                Err(ClientError::Control(_)) if Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }
                 answer => return Ok(answer.map(drop)?),
