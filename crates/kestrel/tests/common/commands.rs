@@ -4,7 +4,8 @@ use super::PATIENCE;
 use std::time::{Duration, Instant};
 
 /// After these, the command is to be run again as it is.
-const NOT_NOW: [&str; 9] = [
+const NOT_NOW: [&str; 10] = [
+    "error: no gateway can serve",
     "the replica could not be asked",
     "error: refused: no majority of replicas is reachable",
     "error: no replica has caught up with the log",

@@ -231,15 +231,17 @@ async fn funding_that_a_long_round_has_yet_to_pay_is_in_the_closing_equity() {
     until_told(&venue, 1, "funding", |it| RecordKind::of(it) == Some(RecordKind::Funding)).await;
     let today = Millis(venue.operator.query(Query::Venue).await.0.time.0 / DAY_MS * DAY_MS);
 
-    // Only two equal readings say what the statement between them should have found.
-    let between_fundings = async || {
-        let (before, found) = (equity(&venue, 1).await, statement(&venue, 1, today).await);
-        (before[1] != 0 && before == equity(&venue, 1).await).then_some((before, found))
+    // A statement must agree with two equal readings around it. If a funding came between them, it may
+    // show a third state, and then proves nothing.
+    let agrees = async || {
+        let before = equity(&venue, 1).await;
+        let (changes, [_, closing]) = statement(&venue, 1, today).await;
+        let after = equity(&venue, 1).await;
+        let unpaid = changes.iter().filter(|it| it.0 == "unpaid-funding").map(|it| it.1).sum();
+        assert!(before != after || [closing, unpaid] == before, "{before:?}: {changes:?}");
+        (unpaid != 0 && [before, after].contains(&[closing, unpaid])).then_some(())
     };
-    let ([equity, unpaid], (changes, [_, closing])) =
-        until("a still moment", between_fundings).await;
-    assert_eq!(closing, equity);
-    assert!(changes.contains(&("unpaid-funding".into(), unpaid)), "{changes:?}");
+    until("a statement with unpaid funding", agrees).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
