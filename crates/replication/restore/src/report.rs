@@ -20,7 +20,7 @@ pub(crate) fn is_lost(Retaken { paid, taken }: &Retaken, ending: &Ending) -> boo
 /// One line for each thing that the last entries of a restore do.
 pub fn describe_ending(ending: &Ending) -> Vec<String> {
     let Ending { rules, amended, unsure_keys, unsure_rights, retaken, settings, .. } = ending;
-    let mut lines = describe_amended(amended);
+    let mut lines = describe_amended(amended, &ending.closed);
     let unsure = "by an entry that may not have been committed";
     for (account, KeyId(key)) in unsure_keys {
         lines.push(format!(
@@ -105,6 +105,7 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
 
 fn describe_amended(
     Amended { reserved, revoked, operators, orphans, ops, agents_ends, .. }: &Amended,
+    closed: &[AccountId],
 ) -> Vec<String> {
     let mut lines = Vec::new();
     for (account, KeyId(key)) in revoked {
@@ -118,7 +119,7 @@ fn describe_amended(
         let new = operators.len();
         lines.push(format!("the operators are those of the cluster file, of which {new} are new"));
     }
-    for account in orphans {
+    for account in orphans.iter().filter(|it| !closed.contains(it)) {
         lines.push(format!(
             "account {account} has no owner left; `kestrel admin grant-owner` gives it one"
         ));
@@ -328,5 +329,21 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
         Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
         Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
         _ => Default::default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_owner_is_advised_for_an_account_that_stays_closed() {
+        let amended = Amended { orphans: [1, 2].map(AccountId).into(), ..Amended::default() };
+        let ending = Ending { amended, closed: vec![AccountId(1)], ..Ending::default() };
+        let lines = describe_ending(&ending).join("\n");
+        assert!(lines.contains("account 1 was closed later, and stays so"), "{lines}");
+        assert!(
+            !lines.contains("account 1 has no owner") && lines.contains("account 2 has no owner")
+        );
     }
 }
