@@ -19,7 +19,7 @@ def case(venue: Venue) -> str:
     activate = ("cluster", "activate", 3, "--accept-changes")
     need(until(lambda: venue.cli(*activate, must=False), 60), "no activation")
     venue.cli("admin", "insure", 7, "--reference", "later")
-    feed = venue.tool("records", "custody", "--cluster", venue.file, must=False)
+    feed = venue.tool("records", "custody", *venue.first_gateway(), must=False)
     if "differ from the sum of the feed" in feed.stderr:
         raise Wrong(feed.stderr)
     need("later" in feed.stdout, f"the feed failed otherwise: {feed.stderr}")

@@ -33,9 +33,12 @@ def case(venue: Venue) -> str:
     need(until(lambda: ahead() < 1_000, 30), "the time does not step back")
     answer = bot.act({"type": "cancel", "cancels": [{"a": market, "o": oid}]})
     need(not bot.info("openOrders"), f"the cancel got {answer}")
-    answer = bot.act({"type": "order", "orders": [wire(market, True, 1, 90)], "grouping": "na"})
-    if not bot.info("openOrders"):
-        raise Wrong(f"with every clock right, the order got {answer}")
+    # A nonce may by luck lie between two bands of forgotten ones, and it then runs.
+    for count in range(1, 21):
+        answer = bot.act(batch(wire(market, True, 1, 90)))
+        if len(bot.info("openOrders")) < count:
+            raise Wrong(f"with every clock right, order {count} got {answer}")
+        time.sleep(0.3)
     return "the bot could cancel and order"
 
 

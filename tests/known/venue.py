@@ -361,9 +361,14 @@ class Venue:
             raise RuntimeError(f"kestrel {' '.join(map(str, args))}: {done.stdout} {done.stderr}")
         return done
 
+    def first_gateway(self) -> tuple[object, ...]:
+        return "--cluster", self.file, "--gateway", 1
+
     def cli(self, *args: object, must: bool = True) -> list[Json]:
-        """The JSON lines that a command prints."""
-        done = self.tool(*args, "--json", "--cluster", self.file, must=must)
+        """The JSON lines that a command prints. Accounts share a gateway, so each sees the others' writes."""
+        is_free = "--gateway" in args or args[0] in ("cluster", "status")
+        where = ("--cluster", self.file) if is_free else self.first_gateway()
+        done = self.tool(*args, "--json", *where, must=must)
         self.said = done.stderr.strip()
         return [json.loads(line) for line in done.stdout.splitlines()]
 
@@ -567,7 +572,7 @@ class Trader:
     def program(self, *args: object) -> dict[str, Json]:
         """The receipt of a `kestrel program` command. Its `refused` is why it had no effect, or None."""
         done = self.venue.tool(
-            "program", *args, "--json", "--cluster", self.venue.file, "--key", self.key, must=False
+            "program", *args, "--json", *self.venue.first_gateway(), "--key", self.key, must=False
         )
         receipt = json.loads(done.stdout.splitlines()[0]) if done.stdout.strip() else {}
         said = done.stderr.strip().rpartition("\n")[2]
