@@ -48,7 +48,8 @@ def case(venue: Venue) -> str:
         if requests(data) < logged:
             break
     saved = venue.dir / "backup"
-    done = venue.tool("backup", "--data", data, "--to", saved, must=False)
+    # On a slow host the other replicas have got further than the saved folder.
+    done = venue.tool("backup", "--data", data, "--to", saved, "--accept-stale", must=False)
     if done.returncode == 0:
         venue.tool("verify", saved)
         raise Wrong(f"backup and verify pass with {requests(saved)} of {logged} requests")

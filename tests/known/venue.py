@@ -161,8 +161,10 @@ class Venue:
             raise
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: object = None, *_: object) -> None:
         self.closing.set()
+        for log in sorted(self.dir.glob("*.log")) if failure not in (None, Wrong) else []:
+            print(log.name, *log.read_text(errors="replace").splitlines()[-30:], sep="\n")
         for name in list(self.processes):
             self.kill(name)
         for oracle in self.oracles:
