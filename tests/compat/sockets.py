@@ -1,4 +1,4 @@
-"""What several tests do with a subscription."""
+"""What several tests do with a socket."""
 
 import json
 import time
@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from typing import Any
 
+import stalls
 import websocket
 from conftest import Venue
 
@@ -21,6 +22,24 @@ def follow(venue: Venue, kind: str, **fields: Any) -> Iterator[Any]:
         assert first["channel"] == "subscriptionResponse", first
         socket.confirmation = first["data"]
         yield socket
+
+
+def send_action(socket: Any, signed: Any) -> None:
+    request = {"type": "action", "payload": signed}
+    socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
+
+
+def post(socket: Any, signed: Any) -> Any:
+    """An action's answer, which must be the next message, except for the warning of a doubt."""
+
+    def attempt() -> Any:
+        send_action(socket, signed)
+        told = json.loads(socket.recv())["data"]
+        if str(told).startswith("Post 1: "):
+            told = json.loads(socket.recv())["data"]
+        return told["response"]["payload"]
+
+    return stalls.wait_out(attempt, lambda it: it.get("code", 0) >= 500 and it["msg"])
 
 
 def until(socket: Any, is_last: Callable[[Any], Any]) -> list[Any]:

@@ -20,6 +20,7 @@ import websocket
 from conftest import ROOT, Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
+from sockets import post, send_action
 from trading import IOC, now, status, statuses
 
 ETH, SOL = 1, 2
@@ -42,12 +43,10 @@ class Maker:
         return {"action": action, "nonce": nonce, "signature": signature}
 
     def send(self, signed: Any) -> None:
-        request = {"type": "action", "payload": signed}
-        self.socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
+        send_action(self.socket, signed)
 
     def post(self, signed: Any) -> Any:
-        self.send(signed)
-        return json.loads(self.socket.recv())["data"]["response"]["payload"]
+        return post(self.socket, signed)
 
     def answer(self, signed: Any) -> Any:
         """The same, where an `error` may come first."""

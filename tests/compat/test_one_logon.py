@@ -15,6 +15,7 @@ import websocket
 from conftest import Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
+from sockets import post, send_action
 from test_makers import NONCES
 from trading import GTC, now, status
 
@@ -73,12 +74,6 @@ def stack() -> Iterator[ExitStack]:
 @pytest.fixture
 def maker(shared: Venue, stack: ExitStack) -> Customer:
     return Customer(shared, stack, 0, "--one-logon")
-
-
-def post(socket: Any, signed: Any) -> Any:
-    request = {"type": "action", "payload": signed}
-    socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
-    return json.loads(socket.recv())["data"]["response"]["payload"]
 
 
 def runs(socket: Any, signed: Any) -> bool:
@@ -198,8 +193,7 @@ def test_a_gateway_that_is_behind_runs_nothing_after_the_tokens_end(maker: Custo
     try:
         url = elsewhere + "/exchange"
         eventually(lambda: '"ok"' in requests.post(url, json=revocation, timeout=60).text)
-        request = {"type": "action", "payload": late}
-        socket.send(json.dumps({"method": "post", "id": 1, "request": request}))
+        send_action(socket, late)
     finally:
         os.kill(gateway, signal.SIGCONT)
     while heard := socket.recv():
