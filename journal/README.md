@@ -92,6 +92,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [Makers' tools](makers-tools.md)
 - [Making a slow block cheap to settle](settling-cost.md)
 - [Making CI shorter](ci.md)
+- [The Python tests on a host that stalls](tests-on-a-stalling-host.md)
 - [Making gas bound time](gas-bounds-time.md)
 - [Making the load generator keep time](keeping-time.md)
 - [Making the simulator combine faults](combined-faults.md)
