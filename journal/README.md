@@ -92,7 +92,6 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [Makers' tools](makers-tools.md)
 - [Making a slow block cheap to settle](settling-cost.md)
 - [Making CI shorter](ci.md)
-- [The Python tests on a host that stalls](tests-on-a-stalling-host.md)
 - [Making gas bound time](gas-bounds-time.md)
 - [Making the load generator keep time](keeping-time.md)
 - [Making the simulator combine faults](combined-faults.md)
@@ -151,6 +150,8 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [The oracle feeder](oracle-feeder.md)
 - [The promises of 0.5.0, checked from outside](check-from-outside.md)
 - [The Python package](python-package.md)
+- [The Python tests on a host that stalls](tests-on-a-stalling-host.md)
+- [The scripts that showed 0.6.0's bugs, run on 0.7.0](the-scripts-of-0.6.0.md)
 - [The seal, and who pays for delaying the queue](seal.md)
 - [The simulator](simulator.md)
 - [The staged engine on separate machines](separate-machines.md)
