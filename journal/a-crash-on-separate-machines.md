@@ -32,3 +32,11 @@ No run broke a promise, left a request unanswered or had an election.
 - **With cores of their own, planners keep up, and settling binds.** Few windows ended for lack of plans, and many for lack of time. Calls still miss 2.5 s in all three hard scenarios, so more cores alone would not meet the goals.
 - **`thin-panic` refused no operation,** and its worst second had 687 ms, even on these hosts.
 - **`climb` shows no higher ceiling.** It refused from 1.5 million operations a second on, and acknowledged 1.0 to 2.2 million after that. A typical block waited 35 ms for the matching thread. We cannot say how much of that the hosts caused.
+
+## The release's questions
+
+The first series had no valid floor, and ran no fault and no bot. One machine cannot answer these:
+
+1. What do `peak`, `panic` and `climb` give on the released code, beside a null venue that is near 100 ms?
+2. Do 60 cores of gateways carry `all-web`, with every signature checked? One machine has only 32 in all.
+3. At peak load across three sites, what do the loss of the leader's site and a limping leader cost, and does every promise hold?
