@@ -20,13 +20,14 @@ const WORKLOADS: [&[u8]; Rules::NEWEST.0 as usize] = [
 ];
 
 /// The fingerprints of the versions that have been released, oldest first.
-const RELEASED: [u128; 6] = [
+const RELEASED: [u128; 7] = [
     0x9309ce2471bbd1202764e91ae61908f2,
     0xcc600a3a17f8273af479c5fad5f2c610,
     0x9db14f1a8fa57bd5f877098761efac68,
     0x0457ec4f4329d3ba34f9376452c118d7,
     0x47b018554f1303ab7e49cbd2ec7fa824,
     0x685381f5d49ef40251098c2e9842499d,
+    0xc083b7bbf65b37e5d91be02bb761ff55,
 ];
 
 /// The fingerprint that every build must have for these rules, unless they are still open to change.
@@ -79,7 +80,7 @@ mod tests {
     use super::*;
 
     /// The fingerprint of unreleased rules, if there are any. It moves to [`RELEASED`] with them.
-    const OPEN: u128 = 0xc083b7bbf65b37e5d91be02bb761ff55;
+    const OPEN: u128 = 0;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {

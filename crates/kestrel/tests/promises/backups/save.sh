@@ -33,6 +33,7 @@ trade 0.05
 as 2 withdraw 12.5 --reference wire-1
 source "$root/crates/replication/replica/tests/saved/rules-5.sh"
 source "$root/crates/replication/replica/tests/saved/rules-6.sh"
+source "$root/crates/replication/replica/tests/saved/rules-7.sh"
 sleep 1 && kestrel backup --data kestrel-data/replica-1 --to early
 
 # The restore takes the trade back, and makes amends for the rest.

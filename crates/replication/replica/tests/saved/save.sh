@@ -84,6 +84,7 @@ kestrel admin withdraw-fees 1
 
 source "$here/rules-5.sh"
 source "$here/rules-6.sh"
+source "$here/rules-7.sh"
 
 # A fall that fires the stop and liquidates account 13, and markets in every status.
 kestrel admin price BTC 62000
