@@ -144,6 +144,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [The 20 ms after a close](after-a-close.md)
 - [The baseline of 0.7.0, and what the benchmark hid](baseline-of-0.7.0.md)
 - [The baseline](baseline.md)
+- [The figures of 0.7.0](figures-of-0.7.0.md)
 - [The first figures of the staged engine](first-figures-of-the-stages.md)
 - [The interface between programs and the venue](program-interface.md)
 - [The log on disk](log-format.md)

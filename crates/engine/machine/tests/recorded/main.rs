@@ -43,3 +43,8 @@ fn logs_of_943f646c_replay_as_they_did() {
 fn logs_of_rules_6_replay_as_they_did() {
     replay(include_bytes!("6.zst"), include_str!("6.txt"));
 }
+
+#[test]
+fn logs_of_rules_7_replay_as_they_did() {
+    replay(include_bytes!("7.zst"), include_str!("7.txt"));
+}
