@@ -66,3 +66,39 @@ The log's tests are as strict: a log without a term is now expected to be unwitn
 Four new troubles change what the simulator's seeds draw, but its list of paths that must be reached lost nothing.
 
 After this reading, the limits of the first two rows were put back, and so were the flood's calls of 2 ms. The other gaps stand.
+
+## A third reading, of `3e399c39..f02215bd`
+
+A model that wrote none of them read the changes to tests, checkers and the model's promises. It ran nothing.
+No scenario's file, range of seeds or promised time changed, and the checker of histories has only a new comment. These are not as strict as before:
+
+| Test | What can now pass | Verdict |
+|---|---|---|
+| `giving_way.rs`, two unit tests | A thread that gets 10 to 30% of a core is never relieved. A share of 0.2 moved from one test to its opposite | They follow a changed threshold, and had caught that change. It must stand on its measurements |
+| `the_demo_checks_its_own_story` | Any refusal while the leader is killed, even of every order | Too wide. A slow election explains only `NoMajority` |
+| Python tests with a bucket that is away | Refused orders and failed reads, for 60 s | Too wide. Killing the bucket's server does not end the resending |
+| `IsolatedOrdersHoldMargin` | Any shortfall of a pool whose orders have rested through a price | The old promise was wrong. The new one excuses more than the move's loss, so only the comparison with the model covers those pools. A test shows that it still catches rules 5 |
+| Rust's `settle` and `Patient` | A command or request that is wrongly refused at first, or a control that is always in doubt once | Accepted for set-up. They also stay on after a test's own fault, as in a hand-over during a rolling restart |
+| Python's `stalls.py` | A spurious 503 in a test without faults, with a warning | Accepted. The chaos record is made without it, and each freeze or crash of a node ends it |
+| Python's commands | They may take 120 s instead of 10, also after faults. They and most clients use one gateway | No such time is promised. The tests of failover keep both gateways |
+
+Rust's clients that count refusals go round the resending: the recorded users, the rolling restart's traffic, the traders that go home, and both tests of a lost majority or of overload.
+
+| Test | Why it still catches its fault |
+|---|---|
+| The paused gateway's peak | The spike's limit of 30 stands. The floor, now half of the mean, only shows that there was traffic |
+| A call's wait in an outage | Pausing both followers before the kills ends in the same outage |
+| Single looks at a status that became waits | They need the same words, and all three views of a trouble |
+| One diverged replica | The wait before it shows that one, and no other may be |
+| Unpaid funding | Equal readings must still match the statement, and one statement must have the line |
+| The lagging backup, at 6 and 12 s | It still has 6 s after the commit in which to be fooled |
+| The frozen leader | It is now frozen for the whole time |
+| A gateway that stops | Each order that rests must still have been answered |
+| Ageing in 480 s, sockets' 30 s, the SDK's subscriptions, the maker's position | Waits before the same assertions |
+| The known bug of a zeroed log, with `--accept-stale` | Its control still needs the words for a torn log |
+| The known bug of fast clocks | Twenty orders must run instead of one |
+| Two known bugs that were fixed | They assert the right results |
+| Messages, alerts, links and the guarantees' names | The same checks, of other or more pages |
+
+Of the ten [older scripts](the-scripts-of-0.6.0.md) whose checks changed, only the differences were read. Each follows a stated change of the product.
+Those of a heavy call under rules 2 and of the custody feed no longer reach their first triggers, since old rules take no requests.
