@@ -71,6 +71,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [Funding from the prices that takers were shown](funding-from-shown-prices.md)
 - [Gas](gas.md)
 - [Generating the reference](generating-the-reference.md)
+- [Giving way only under strain](giving-way-only-under-strain.md)
 - [Holding a fund to its budget between calls](loss-limit.md)
 - [Holding orders, not requests](holding-orders.md)
 - [How a fund learns what it owes](loans-of-a-fund.md)

@@ -1,5 +1,7 @@
 # Background threads give way
 
+Threads now give way [only under strain](giving-way-only-under-strain.md), since the rule below cost calls too much on a calm day.
+
 ## The problem
 
 In `peak`, [a matching thread waited for a core 0.7 times as long as it ran](where-the-time-goes.md). Planners had niceness 5, and all background threads [rested around each close](waiting-for-a-core.md).

@@ -39,7 +39,7 @@ Five replicas also had 40 planners on 32 cores. One that waits for a core leaves
 3. **Replicas on one host share its cores** when they count their planners, and all planners start 120 ms after the close. That replaced an even pace, at which further planners joined one by one.
 
 A fourth rule came later, once [three runs in turns](after-the-second-speed-work.md) had shown its gain. For a second after orders alone have made a block slow, a late plan gives way like any other, and planners rest twice as long as each block takes, up to 75 ms.
-The warden also leaves a thread in the idle class down to 10% of a core, and not 30%.
+The warden also leaves a thread in the idle class down to 10% of a core, and not 30%. That rule made `peak` worse, and [has been replaced](giving-way-only-under-strain.md).
 
 ## Both sides of the trade
 

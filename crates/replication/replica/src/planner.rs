@@ -3,9 +3,8 @@
 //! The first planner starts at the seal, and the others once the orders that waited for it have their answers. Once
 //! settling has begun, they leave it the cores until it nearly runs out of plans.
 //!
-//! Planners rest while blocks close, unless the plan would then miss its window. They also give way to other threads,
-//! unless the queue would then grow. So a backlog gets every spare core. The driver overrules both while orders lack
-//! cores. See `journal/late-plans.md`.
+//! Planners rest while blocks close, unless the plan would then miss its window. The driver overrules that while
+//! orders lack cores. See `journal/late-plans.md`.
 
 use crate::{Result, stage::*};
 use kestrel_machine::Plan;
@@ -58,12 +57,6 @@ enum Effort {
     WithoutRest,
 }
 
-impl Effort {
-    fn is_urgent(self) -> bool {
-        matches!(self, Self::StandBy | Self::WithoutRest)
-    }
-}
-
 /// How a plan stands, so long after its boundary's close.
 struct Outlook {
     age: Option<Duration>,
@@ -74,29 +67,19 @@ struct Outlook {
 }
 
 impl Outlook {
-    /// Whether settling may lack the plans that keep the queue from growing.
-    fn is_late(&self) -> bool {
-        self.effort_for(self.needed, 0).is_urgent()
-    }
-
     fn effort(&self, planner: u32) -> Effort {
-        // Planning beside settling slows that, so a backlog is no reason for it.
-        self.effort_for(if self.is_settling_near.is_some() { self.needed } else { 1.0 }, planner)
-    }
-
-    /// What it takes to plan this part in time.
-    fn effort_for(&self, part: f64, planner: u32) -> Effort {
         let due = |pace: Range<Duration>, age: Duration| {
             age.saturating_sub(pace.start).div_duration_f64(pace.end - pace.start).min(1.0)
         };
         let last_pace = if self.follows_late { PACE_AFTER_LATE } else { LAST_PACE };
-        let lacks = |share: f64| self.progress < part * share;
+        // Planning beside settling slows that, so a backlog is no reason for it.
+        let lacks_needed = self.progress < self.needed * SHARE_BESIDE_SETTLING;
         match (self.is_settling_near, self.age) {
             (Some(true), _) => Effort::WithoutRest,
             (_, None) => Effort::BetweenRests,
-            (Some(false), _) if lacks(SHARE_BESIDE_SETTLING) => Effort::WithoutRest,
+            (Some(false), _) if lacks_needed => Effort::WithoutRest,
             (Some(false), _) => Effort::StandBy,
-            (None, Some(age)) if lacks(due(last_pace, age)) => Effort::WithoutRest,
+            (None, Some(age)) if self.progress < due(last_pace, age) => Effort::WithoutRest,
             (None, Some(age)) if planner == 0 || age >= START => Effort::BetweenRests,
             _ => Effort::None,
         }
@@ -141,9 +124,6 @@ impl Logic for Planner {
             || assignment.head_alone && assignment.plan.is_at_head();
         let outlook = assignment.outlook(now, self.too_late[0]);
         self.effort = outlook.effort(self.number);
-        if outlook.progress < 1.0 && outlook.is_late() {
-            world.plan_is_late();
-        }
         self.too_late[1] |= outlook.is_too_late();
         if self.effort >= Effort::BetweenRests && !makes_way && assignment.plan.long_step() {
             return Ok(AGAIN);
@@ -153,7 +133,7 @@ impl Logic for Planner {
     }
 
     fn is_urgent(&self) -> bool {
-        self.effort.is_urgent()
+        matches!(self.effort, Effort::StandBy | Effort::WithoutRest)
     }
 }
 
@@ -196,17 +176,8 @@ mod tests {
     }
 
     #[test]
-    fn for_a_backlog_they_give_up_their_rests_but_go_on_giving_way() {
+    fn they_give_them_up_for_a_backlog_too() {
         assert!(matches!(planned(2_300, 0.3, 3, false), (..1_000, 1..)));
-        let age = Some(Duration::from_millis(800));
-        let outlook = |progress| Outlook {
-            age,
-            progress,
-            needed: 0.3,
-            is_settling_near: None,
-            follows_late: false,
-        };
-        assert_eq!([0.2, 0.4].map(|it| outlook(it).is_late()), [true, false]);
     }
 
     #[test]

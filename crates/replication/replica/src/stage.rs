@@ -40,8 +40,6 @@ pub trait World {
     fn close_committed(&mut self, _block: kestrel_types::BlockNumber) {}
     /// Says that a fast block's last piece has been sent.
     fn block_published(&mut self, _block: kestrel_types::BlockNumber) {}
-    /// Says that the next slow block's plan may miss its window.
-    fn plan_is_late(&mut self) {}
     /// Says where a member can be reached.
     fn introduce(&mut self, _peer: NodeId, _address: &str) {}
     /// Says that the replica is ready for the stop that [`Input::leave`] asked for.

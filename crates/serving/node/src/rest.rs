@@ -4,11 +4,12 @@
 //! protect that work: it still shares its core's other hardware thread, and Linux stops looking for
 //! an idle core once the machine is nearly full. So stages whose work can wait rest between their
 //! steps and within long ones, where they hold no lock.
-//! Between rests they [give way](kestrel_net::priority::give_way), which also covers steps that are under way.
+//! Planners whose plan is late skip their rests.
 //!
-//! Planners whose plan is late do neither, unless the replica is *strained*: orders alone have just made a block
-//! slow. Calls then wait, and not orders, since a leader settles little more than was planned.
-//! See `journal/waiting-for-a-core.md`, `journal/after-a-close.md` and `journal/what-orders-can-spare.md`.
+//! A replica is *strained* while orders alone keep its blocks slow. All planners then rest, and between rests
+//! background threads [give way](kestrel_net::priority::give_way). So calls wait, and not orders, since a leader
+//! settles little more than was planned. On a calm day that would cost calls seconds and gain orders nothing.
+//! See `journal/waiting-for-a-core.md`, `journal/after-a-close.md` and `journal/giving-way-only-under-strain.md`.
 
 use kestrel_types::{BLOCK_MS, BLOCKS_PER_BOUNDARY, BlockNumber};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -32,12 +33,12 @@ const BOUNDARY: Duration = Duration::from_millis(BLOCK_MS);
 const BOUNDARY_GAP_MIN: Duration = GAP_MIN.saturating_mul(BLOCKS_PER_BOUNDARY as u32);
 /// A replica is level with the venue for so long after a close that gateways await.
 const LEVEL: Duration = Duration::from_millis(2 * BLOCK_MS);
-/// How long a planner's word lasts that its plan is late.
-const LATE: Duration = Duration::from_millis(BLOCK_MS);
-/// A block that takes this long to leave strains the replica.
-const SLOW_BLOCK: Duration = Duration::from_millis(50);
-/// How long that lasts.
-const STRAIN: Duration = Duration::from_secs(1);
+/// Blocks that take this long to leave, on a running average, strain the replica.
+const STRAINED_BLOCK: Duration = Duration::from_millis(20);
+/// Each block is one of so many parts of that average.
+const AVERAGE_PARTS: u64 = 8;
+/// And counts as at most this long, so that one stall is no strain.
+const COUNTED_MAX: Duration = Duration::from_millis(50);
 /// Planners then rest for twice as long as each block takes, since gateways have as much to do. This bounds that.
 const STRAINED_REST_MAX: Duration = Duration::from_millis(75);
 /// How the names of the threads begin that give way.
@@ -64,9 +65,9 @@ pub(crate) struct Rest {
     committed_at: AtomicU64,
     /// Whether it has left, and within a rest. Rests that are full already are not made longer.
     has_left_soon: AtomicBool,
-    plan_late_until: AtomicU64,
     published_at: AtomicU64,
-    strained_until: AtomicU64,
+    /// How long blocks have lately taken to leave.
+    average_block: AtomicU64,
     strained_rest_ends_at: AtomicU64,
     boundary_ends_at: AtomicU64,
     next_boundary_from: AtomicU64,
@@ -84,17 +85,13 @@ impl Rest {
         Ok(rest)
     }
 
-    /// None does while the replica catches up, since its background threads then set its pace. Nor while a
-    /// plan is late, which needs the keeper's view as well as its planners, unless under strain.
     fn gives_way(&self, thread: &str, now: Duration) -> bool {
-        let is_level = self.since_commit(now) < LEVEL;
-        let is_late = micros(now) < self.plan_late_until.load(Relaxed);
-        let may_wait = !is_late || self.is_strained(now);
-        is_level && may_wait && GIVING_WAY.iter().any(|it| thread.starts_with(it))
+        self.is_strained(now) && GIVING_WAY.iter().any(|it| thread.starts_with(it))
     }
 
+    /// A replica that catches up never is, since its background threads then set its pace.
     fn is_strained(&self, now: Duration) -> bool {
-        micros(now) < self.strained_until.load(Relaxed)
+        self.since_commit(now) < LEVEL && self.average_block.load(Relaxed) >= micros(STRAINED_BLOCK)
     }
 
     pub fn close_committed(&self, block: BlockNumber, now: Duration) {
@@ -120,10 +117,6 @@ impl Rest {
             0 => Duration::MAX,
             at => now.saturating_sub(Duration::from_micros(at)),
         }
-    }
-
-    pub fn plan_is_late(&self, now: Duration) {
-        self.plan_late_until.store(micros(now + LATE), Relaxed);
     }
 
     /// Runs a step of the matching thread.
@@ -156,8 +149,10 @@ impl Rest {
         if block.0 == self.block.load(Relaxed) {
             self.strained_rest_ends_at.fetch_min(micros(now + took), Relaxed);
         }
-        if took >= SLOW_BLOCK && !follows_boundary && self.since_commit(now) < LEVEL {
-            self.strained_until.store(micros(now + STRAIN), Relaxed);
+        if !follows_boundary && self.since_commit(now) < LEVEL {
+            let earlier = self.average_block.load(Relaxed) * (AVERAGE_PARTS - 1);
+            let average = (earlier + micros(took.min(COUNTED_MAX))) / AVERAGE_PARTS;
+            self.average_block.store(average, Relaxed);
         }
     }
 
@@ -228,42 +223,47 @@ mod tests {
         assert_eq!(rested_ms_of(Rester::Planner, 100, 6), rested_ms(100, 6));
     }
 
+    /// Closes blocks on time from block 500 on, which take so many milliseconds each.
+    /// Gives the number after which a planner gave way.
+    fn run_blocks(rest: &Rest, blocks: u64, takes_ms: impl Fn(u64) -> u64) -> usize {
+        let ms = Duration::from_millis;
+        rest.block_published(BlockNumber(499), ms(49_910));
+        let gives_way = |block: &u64| {
+            rest.close_committed(BlockNumber(*block), ms(100 * block));
+            rest.block_published(BlockNumber(*block), ms(100 * block + takes_ms(*block)));
+            rest.gives_way("planner", ms(100 * block + 99))
+        };
+        (500..500 + blocks).filter(gives_way).count()
+    }
+
     #[test]
-    fn background_threads_give_way_while_the_replica_is_level_and_its_plan_on_time() {
+    fn nothing_gives_way_on_a_calm_day_whatever_its_windows_and_single_stalls() {
+        let giving_way = |takes_ms: fn(u64) -> u64| run_blocks(&Rest::default(), 100, takes_ms);
+        assert_eq!(giving_way(|_| 8), 0);
+        assert_eq!(giving_way(|block| if block % 10 == 5 { 95 } else { 8 }), 0);
+        assert_eq!(giving_way(|block| if block % 10 == 1 { 95 } else { 18 }), 0);
+    }
+
+    #[test]
+    fn strain_begins_with_the_third_slow_block_and_ends_within_a_second_of_the_last() {
+        let takes_ms = |block| if (522..550).contains(&block) { 60 } else { 8 };
+        let giving_way = [24, 25, 50, 100].map(|it| run_blocks(&Rest::default(), it, takes_ms));
+        assert_eq!(giving_way, [0, 1, 26, 36]);
+    }
+
+    #[test]
+    fn only_background_threads_give_way_and_only_while_the_replica_is_level() {
         let (rest, ms) = (Rest::default(), Duration::from_millis);
+        run_blocks(&rest, 20, |_| 40);
         let giving_way =
             |at| ["executor", "hasher-1", "planner"].map(|it| rest.gives_way(it, ms(at)));
-        rest.close_committed(BlockNumber(500), ms(900));
-        assert_eq!(giving_way(950), [false; 3]);
-        rest.block_published(BlockNumber(500), ms(990));
-        rest.close_committed(BlockNumber(501), ms(1_000));
-        assert_eq!(giving_way(1_010), [false, true, true]);
-        rest.plan_is_late(ms(1_020));
-        let later = [1_030, 1_130, 1_200].map(giving_way);
-        assert_eq!(later, [[false; 3], [false, true, true], [false; 3]]);
+        assert_eq!([52_099, 52_100].map(giving_way), [[false, true, true], [false; 3]]);
     }
 
     #[test]
     fn a_hurried_planner_rests_only_while_blocks_are_slow_and_keeps_a_quarter_of_the_time() {
-        let rested = [6, 45, 55, 90].map(|it| rested_ms_of(Rester::HurriedPlanner, 100, it));
-        assert_eq!(rested, [0, 0, 750, 750]);
-    }
-
-    #[test]
-    fn a_slow_block_has_a_late_plan_give_way_for_a_second_unless_a_window_made_it_slow() {
-        let gives_way_after = |block: u64| {
-            let (rest, ms) = (Rest::default(), Duration::from_millis);
-            rest.block_published(BlockNumber(block - 1), ms(910));
-            let blocks = (0..20).map(|later| {
-                let (block, at) = (BlockNumber(block + later), 1_000 + 100 * later);
-                rest.close_committed(block, ms(at));
-                rest.block_published(block, ms(at + if later == 0 { 60 } else { 6 }));
-                rest.plan_is_late(ms(at + 70));
-                rest.gives_way("planner", ms(at + 80))
-            });
-            blocks.filter(|it| *it).count()
-        };
-        assert_eq!([505, 501].map(gives_way_after), [10, 0]);
+        let rested = [6, 18, 35, 55, 90].map(|it| rested_ms_of(Rester::HurriedPlanner, 100, it));
+        assert_eq!(rested, [0, 0, 700, 750, 750]);
     }
 
     #[test]

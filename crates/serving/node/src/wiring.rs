@@ -103,10 +103,6 @@ impl World for &Wiring {
         self.rest.block_published(block, elapsed());
     }
 
-    fn plan_is_late(&mut self) {
-        self.rest.plan_is_late(elapsed());
-    }
-
     fn introduce(&mut self, peer: NodeId, address: &str) {
         match address.parse() {
             Ok(address) => self.peers.introduce(peer, address),
