@@ -6,7 +6,7 @@ use crate::commands::status::replica_table;
 use crate::markets::Markets;
 use crate::output::{describe, describe_receipt};
 use anyhow::{Result, ensure};
-use kestrel_client::{Client, ClientError};
+use kestrel_client::{Client, ClientError, Refusal};
 use kestrel_net::{NodeName, say};
 use kestrel_types::{node_wire::ReplicaStatus, *};
 use std::collections::BTreeSet;
@@ -126,7 +126,7 @@ impl Demo {
         let (mut longest, mut placed) = (Duration::ZERO, Vec::new());
         for (id, wait) in (1..).zip(waits) {
             match wait.await? {
-                Err(ClientError::Refused(_)) => continue,
+                Err(ClientError::Refused(Refusal::NoMajority)) => continue,
                 waited => longest = longest.max(waited?),
             }
             placed.push(id);
