@@ -18,6 +18,7 @@ from typing import Any
 import duckdb
 import pandas
 import pytest
+import stalls
 from conftest import BINARY, ROOT, Venue, eventually, free_port, running
 from minio import Minio
 from test_makers import frozen
@@ -154,6 +155,7 @@ def s3_server(folder: Path, address: str) -> Iterator[Minio]:
         eventually(lambda: is_ready(address))
         yield Minio(address, access_key=KEY_ID, secret_key=SECRET, secure=False, region="us-east-1")
     finally:
+        stalls.begin_faults()
         server.send_signal(signal.SIGKILL)
         server.wait()
 
