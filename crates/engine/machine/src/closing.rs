@@ -320,6 +320,7 @@ impl Machine {
         family
             .iter()
             .all(|it| !self.exchange.owes(*it) && self.exchange.account(*it).is_ok_and(is_empty))
+            && self.customers.debts.iter().all(|((_, (_, receiver)), _)| !family.contains(receiver))
             && self.customers.requests.page(Some(master), None).is_empty()
             && self.check_untied(&family).is_ok()
     }
