@@ -239,3 +239,21 @@ fn a_restore_lists_the_closings_that_it_stops_or_must_undo() {
     findings.note_deposits(vec![(Moment::default(), ALICE, Atoms(5), None)]);
     assert!(listed(emptied(), &findings).contains("account 1 is UNDONE"), "a deposit is due");
 }
+
+#[test]
+fn an_account_that_another_still_owes_does_not_stay_closed() {
+    let mut backup = emptied();
+    let mut findings = findings_since(emptied(), close_and_wait);
+    // Bob passed on a later deposit, which Alice lost by trading before she was closed.
+    let (reference, amount) = ("rest".parse().unwrap(), Atoms(5));
+    let funds = Funds::RequestWithdrawal { amount: FUNDS, destination: "iban".parse().unwrap() };
+    backup.accepts(BOB, under("all", funds));
+    backup.pass(1);
+    let at = (HistoryId::ORIGINAL, backup.machine.head().id.next());
+    findings.note_deposits(vec![(at, BOB, amount, None)]);
+    let transfer = Movement { reference, funds: Funds::Transfer { to: ALICE, amount } };
+    findings.movements.insert(((at, UpdateSeq(20)), BOB, transfer));
+    let ending = backup.machine.end_restore(None, &findings, HISTORY);
+    assert_eq!(ending.closed, []);
+    assert!(ending.unfinished.concat().contains("account 1 is UNDONE"), "{:?}", ending.unfinished);
+}
