@@ -165,9 +165,12 @@ impl Session {
 
     async fn handle(&mut self, text: &str) -> Result<()> {
         while self.tasks.try_join_next().is_some() {}
-        self.feeds.retain(|_, it| !it.is_refused.load(Acquire));
+        let method = serde_json::from_str(text)?;
+        if matches!(method, Method::Subscribe { .. } | Method::Unsubscribe { .. }) {
+            self.feeds.retain(|_, it| !it.is_refused.load(Acquire));
+        }
         let outbox = &self.outbox;
-        match serde_json::from_str(text)? {
+        match method {
             // ccxt connects again when its pings go unanswered.
             Method::Ping if self.is_stuck() => {}
             Method::Ping => outbox.send("pong", &()).await,
