@@ -59,7 +59,7 @@ async fn a_resend_on_another_gateway_under_another_leader_gets_the_first_result(
 
     let leader = venue.cluster.leader().await?;
     venue.cluster.kill(NodeName::Replica(leader));
-    venue.client(Some(&key), Some(2)).await?.cancel(ClientOrderId(1)).await?;
+    venue.client(Some(&key), Some(2)).await?.0.cancel(ClientOrderId(1)).await?;
     session.disconnected();
     let mut second = None;
     let is_answer = |notice| {

@@ -12,6 +12,14 @@ pub async fn cluster_command(venue: &Venue, command: &str, id: NodeId) -> Result
     kestrel(&["cluster", command, &id.to_string(), "--cluster", file.to_str().unwrap()]).await
 }
 
+/// For use after a test's own fault, when the first answer must be the right one.
+async fn cluster_command_once(venue: &Venue, command: &str, id: NodeId) -> Result<(), String> {
+    let mut kestrel = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    kestrel.args(["cluster", command, &id.to_string(), "--cluster"]);
+    let output = kestrel.arg(venue.cluster.config().path()).output().await.unwrap();
+    output.status.success().then_some(()).ok_or_else(|| String::from_utf8(output.stderr).unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rolling_restart_under_load_refuses_nothing() {
     let mut venue = forgetful_venue(0).await;
@@ -20,7 +28,12 @@ async fn a_rolling_restart_under_load_refuses_nothing() {
         if let [leader, successor, ..] = venue.replicas().await[..]
             && leader == id
         {
-            cluster_command(&venue, "hand-over", successor).await.unwrap();
+            if id == NodeId(1) {
+                // Nothing has been killed yet.
+                cluster_command(&venue, "hand-over", successor).await.unwrap();
+            } else {
+                cluster_command_once(&venue, "hand-over", successor).await.unwrap();
+            }
             assert_eq!(venue.replicas().await[0], successor);
             let is_held =
                 |it: &ReplicaStatus| it.lead.as_ref().is_some_and(|it| it.held_for.is_some());
@@ -59,11 +72,11 @@ async fn an_observer_replaces_a_voter_and_then_counts_in_the_majority() {
     let [leader, lost, third, fourth, _] = venue.replicas().await[..] else { panic!() };
     venue.checkpoints_pass(leader, 3).await;
     venue.cluster.wipe(lost).unwrap();
-    assert!(cluster_command(&venue, "promote", new).await.is_err());
-    cluster_command(&venue, "add-observer", new).await.unwrap();
+    assert!(cluster_command_once(&venue, "promote", new).await.is_err());
+    cluster_command_once(&venue, "add-observer", new).await.unwrap();
     venue.status_when(new, "a level observer", |it| it.role == ReplicaRole::Observer).await;
-    cluster_command(&venue, "remove", lost).await.unwrap();
-    cluster_command(&venue, "promote", new).await.unwrap();
+    cluster_command_once(&venue, "remove", lost).await.unwrap();
+    cluster_command_once(&venue, "promote", new).await.unwrap();
     let voters =
         venue.status_when(new, "its vote", |it| it.role == ReplicaRole::Follower).await.voters;
     assert!(voters.len() == 5 && !voters.contains(&lost), "{voters:?}");
