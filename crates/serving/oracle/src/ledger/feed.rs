@@ -52,6 +52,8 @@ pub(super) struct Feed {
     taken: Option<(Ticks, Instant, Instant)>,
     /// The number of the last quote that did not get there, and why, until a later one has.
     failure: Option<(u64, String)>,
+    /// The number of the quote that is on its way to the venue.
+    unanswered: Option<u64>,
 }
 
 #[derive(Debug, serde::Serialize)]
@@ -82,6 +84,7 @@ impl Feed {
             watches_until,
             taken,
             failure,
+            unanswered: None,
         }
     }
 
@@ -217,6 +220,7 @@ impl Feed {
 
     /// The answer for a quote can come after a later one has been dropped.
     pub fn note_fate(&mut self, number: u64, failure: Option<String>) {
+        self.unanswered.take_if(|it| *it == number);
         if self.failure.as_ref().is_none_or(|last| last.0 <= number) {
             self.failure = failure.map(|why| (number, why));
         }
@@ -224,7 +228,7 @@ impl Feed {
 
     pub fn take_waiting(&mut self) -> Option<Due> {
         let Offer { number, price, expires, .. } = self.newest.filter(|_| self.is_waiting)?;
-        self.is_waiting = false;
+        (self.is_waiting, self.unanswered) = (false, Some(number));
         let (name, text) = (self.spec().name.clone(), self.spec().prices().format(price.0));
         Some(Due { number, name, market: self.info.id, price, text, expires })
     }
@@ -254,6 +258,9 @@ impl Feed {
         let cause = || match (source_failure, self.failure()) {
             (Some(failure), _) => format!("the source failed: {failure}"),
             (_, Some(failure)) => failure.to_owned(),
+            _ if self.is_waiting || self.unanswered.is_some() => {
+                "a quote has come, but the venue has not answered".into()
+            }
             _ => format!("no new quote of {} has come", self.symbol),
         };
         MarketHealth {

@@ -176,6 +176,19 @@ fn the_outcome_is_that_of_each_markets_last_quote() {
 }
 
 #[test]
+fn a_silent_venue_is_told_from_a_silent_source() {
+    let mut rig = Rig::new("");
+    let later = rig.now + std::time::Duration::from_secs(600);
+    let problem = |rig: &Rig| rig.ledger.health(later).markets["ETH"].problem.clone().unwrap();
+    rig.hear_with("ETH 101", |_| {});
+    assert!(problem(&rig).contains("the venue has not answered"));
+    let due = rig.ledger.take_due(rig.now);
+    assert!(problem(&rig).contains("the venue has not answered"));
+    rig.ledger.answered(&due[0], None, rig.now);
+    assert_eq!(problem(&rig), "no new quote of ETH has come");
+}
+
+#[test]
 fn a_quote_that_is_nearly_too_old_takes_no_other_with_it() {
     let mut rig = Rig::new("");
     rig.hear_with("BTC 5 T-10\nETH 6 T-1999\nID 7 T-20", |_| {});
