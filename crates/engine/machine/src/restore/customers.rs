@@ -64,7 +64,7 @@ impl Proceedings {
             }
             Headway::Done => Some(format!(
                 "the closing of account {account} is UNDONE. It is frozen and has no keys, but takes \
-                 deposits; send its abandoned ones, and then {CLOSE}"
+                 deposits; send any abandoned ones, deposit what it then still owes, and {CLOSE}"
             )),
         });
         let recoveries = self.recoveries.iter().filter_map(|((account, key), progress)| {
