@@ -16,8 +16,8 @@ pub struct Promises {
     /// Whether a restore has had an entry in the open block, and in any.
     is_restored: bool,
     was_restored: bool,
-    /// The pools whose orders have rested through a move of the mark, or a funding.
-    drifted: Pools,
+    /// The most that moves of the mark and funding can have cost each pool since it last had no orders.
+    drifted: Drifts,
     /// Each live bracket, with the lots that its entry has filled less those of its exits.
     brackets: Vec<(AccountId, Bracket, i128)>,
     /// The key behind each account's grant to a program, and behind its last announcement for one.
@@ -25,7 +25,7 @@ pub struct Promises {
     announcers: BTreeMap<AccountId, (AccountId, KeyId)>,
 }
 
-type Pools = BTreeSet<(AccountId, MarketId)>;
+type Drifts = BTreeMap<(AccountId, MarketId), i128>;
 
 /// A block, and the venue before and after it.
 struct Step<'a> {
@@ -260,35 +260,53 @@ impl Step<'_> {
             || self.funding_rates().iter().all(|(market, rate)| 2 * rate.abs() <= backstop(*market))
     }
 
-    /// Whether a market's positions may have gained or lost without a trade.
-    fn may_have_moved(&self, market: MarketId) -> bool {
-        let marks = |at: &Customers| at.markets.get(usize::from(market.0)).map(|it| it.mark);
-        let mut ops = self.requests.iter().flat_map(|it| &it.ops);
-        ops.any(|it| matches!(it, Op::SetPrices(all) if all.iter().any(|it| it.0 == market)))
-            || self.funding_rates().contains_key(&market)
-            || marks(self.before) != marks(self.after)
+    /// The most that a lot's value may have changed by without a trade, in atoms.
+    fn swing(&self, market: MarketId) -> i128 {
+        let marks = [self.before, self.after].map(|it| it.markets.get(usize::from(market.0)));
+        let sent = self.requests.iter().flat_map(|it| &it.ops).flat_map(|op| match op {
+            Op::SetPrices(all) => &all[..],
+            _ => &[],
+        });
+        let sent = sent.filter(|it| it.0 == market).map(|it| it.1);
+        let prices = Vec::from_iter(marks.iter().flatten().map(|it| it.mark).chain(sent));
+        let [low, high] =
+            [prices.iter().min(), prices.iter().max()].map(|it| i128::from(it.unwrap().0));
+        let tick = i128::from(self.after.market(market).spec.tick_value);
+        let funding = self.funding_rates().get(&market).map_or(0, |rate| {
+            high.saturating_mul(tick).saturating_mul(rate.abs().into()) / 1_000_000 + 1
+        });
+        (high - low).saturating_mul(tick).saturating_add(funding)
     }
 
-    fn drifted(&self, before: &Pools) -> Pools {
-        let all = self
-            .accounts()
-            .flat_map(|(who, _, it)| it.info.positions.iter().map(move |it| (who, it)));
-        let with_orders =
-            all.filter(|(_, it)| it.isolated.is_some() && it.bid_lots + it.ask_lots > Lots::ZERO);
-        let pools = with_orders.map(|(who, it)| (who, it.market));
-        pools.filter(|it| before.contains(it) || self.may_have_moved(it.1)).collect()
+    /// Adds this block's swings, which move both a pool's equity and its margin.
+    fn drifted(&self, before: &Drifts) -> Drifts {
+        let mut drifts = Drifts::new();
+        for (who, reading) in &self.after.accounts {
+            let has_orders = |it: &&PositionInfo| it.bid_lots + it.ask_lots > Lots::ZERO;
+            for now in reading.info.positions.iter().filter(has_orders) {
+                if now.isolated.is_none() {
+                    continue;
+                }
+                let was = self.before.accounts.get(who).and_then(|it| it.position(now.market));
+                let lots = exposure(now).max(was.map_or(0, exposure));
+                let added = self.swing(now.market).saturating_mul(lots);
+                let added = added.saturating_add(added / i128::from(now.leverage));
+                let pool = (*who, now.market);
+                drifts.insert(pool, added.saturating_add(before.get(&pool).copied().unwrap_or(0)));
+            }
+        }
+        drifts
     }
 
     /// A pool that had its initial margin still has it, if nothing happened but that its own orders added to it.
     /// One that has `drifted` may have had it only thanks to what its orders borrowed, and no order borrows for a
-    /// position's loss.
-    fn isolated_orders_hold_margin(&self, drifted: &Pools) -> bool {
+    /// position's loss. So it may lack as much as it has drifted.
+    fn isolated_orders_hold_margin(&self, drifted: &Drifts) -> bool {
         let ops = || self.requests.iter().flat_map(|it| it.ops.iter().map(|op| (it.account, op)));
         let is_calm = |who, market, sign| {
             let mut fills = self.fills().filter(|it| it.0 == who && it.1.market == market);
-            !(self.may_have_moved(market)
-                || self.has_settings()
-                || drifted.contains(&(who, market)))
+            self.swing(market) == 0
+                && !self.has_settings()
                 && ops().all(|it| it.0 != who || matches!(it.1, Op::Place { .. }))
                 && fills.all(|(_, it)| {
                     it.kind == FillKind::Taker && (it.side == Side::Buy) == (sign > 0)
@@ -297,11 +315,14 @@ impl Step<'_> {
         self.accounts().all(|(who, before, after)| {
             after.info.positions.iter().all(|now| {
                 let Some(was) = before.position(now.market) else { return true };
-                let lacks = |at: &Customers, it| at.isolated_free(it).is_some_and(|free| free < 0);
+                let drift = drifted.get(&(who, now.market)).copied().unwrap_or(0);
+                let lacks = |at: &Customers, it, excused: i128| {
+                    at.isolated_free(it).is_some_and(|free| free < -excused)
+                };
                 let has_grown =
                     exposure(now) > exposure(was) && now.lots.0.signum() * was.lots.0.signum() >= 0;
-                !(has_grown && lacks(self.after, now))
-                    || lacks(self.before, was)
+                !(has_grown && lacks(self.after, now, drift))
+                    || lacks(self.before, was, 0)
                     || !is_calm(who, now.market, now.lots.0)
             })
         })
