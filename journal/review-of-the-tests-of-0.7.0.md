@@ -102,3 +102,14 @@ Rust's clients that count refusals go round the resending: the recorded users, t
 
 Of the ten [older scripts](the-scripts-of-0.6.0.md) whose checks changed, only the differences were read. Each follows a stated change of the product.
 Those of a heavy call under rules 2 and of the custody feed no longer reach their first triggers, since old rules take no requests.
+
+### Mended after the third reading
+
+| What | Now |
+|---|---|
+| The demo | It excuses only `NoMajority` |
+| A bucket that is away | Killing its server ends the resending |
+| `settle` and `Patient` | The rolling restart's hand-overs after its first kill, the changes of members after a wiped voter, and the cancel after a leader's kill take the first answer. Other tests still resend after their faults |
+| `IsolatedOrdersHoldMargin` | A pool may lack only what the swings of its mark and its funding can have cost since it last had no orders. That is a bound: it counts gains too. Seeds 500 to 899 with isolated pools pass |
+
+The reading also found two flaws in the product. A restore kept an account closed although another still owed it money, and a WebSocket walked all its feeds at every message. Both are mended.

@@ -7,6 +7,6 @@
 **Who is right.** The engine and the model, which agree. An order borrows only what the orders need, and never for the position's loss, or [requotes would feed that loss](requotes-feed-an-isolated-loss.md).
 The promise took the pool for sound beforehand, but the position was short of its own margin, and only the offer's 400 hid that. No reading shows what a pool has borrowed.
 
-**Fix.** The promise passes over a pool whose orders have rested through a move of its mark or a funding, until it has no orders. It still catches the fault of rules 5 that it was written for.
+**Fix.** A pool may lack as much as moves of its mark and funding can have cost it since it last had no orders. The first fix passed over such a pool altogether, which excused too much. It still catches the fault of rules 5 that it was written for.
 
 **Test.** `isolated_pools_on_thin_margins`, on that seed.
