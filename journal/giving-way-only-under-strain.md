@@ -71,6 +71,41 @@ A replica is strained while its blocks take 20 ms on a running average, of which
 Those figures are not the ones that we timed. Both `panic`s with the average were 40 to 50 ms slower than run 12, and we cannot tell whether the average or the 30% did that. So the warden keeps its 10%.
 The average became slower and its limit lower, so that it holds between a crash's bursts and is no easier to set off by a stall.
 
+## The rule as it landed, in turns
+
+This is another machine of the same kind. "Old" is release 0.6.0, "new" is `d07eda5c`, and "parent" is that without this rule. No run broke a promise, refused anything or left anything unanswered, and none is left out.
+"Waited" is the time for which the virtual cores waited for the host's, set-up included. It stands in for stolen time, which the old build does not report.
+
+| Scenario | Build | Run | Waited, s | Stolen, s | Order p50, p99, p99.9, ms | Call p99, s | Slipped, % | Unplanned windows | Cores: replicas, all | Price to last liquidation, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `peak` | Old | 1 | 0.8 | | 67, 115.5, 123 | 2.11 | 0 | | 16.0, 25.3 | |
+| | | 8 | 0.5 | | 66, 114.4, 121 | 2.11 | 0 | | 15.7, 24.9 | |
+| | | 12 | 3.7 | | 71, 125.3, 138 | 2.11 | 0 | | 16.4, 25.9 | |
+| | New | 2 | 1.8 | 1.7 | 66, 114.9, 123 | 2.11 | 0.1 | 1 | 16.0, 25.7 | |
+| | | 6 | 18.2 | 18.0 | 72, 127.4, 143 | **3.62** | 30 | 12 | 16.2, 26.3 | |
+| | | 13 | 1.3 | 1.1 | 66, 115.6, 125 | 2.11 | 0.1 | 1 | 16.1, 25.7 | |
+| | Parent | 3 | 1.0 | 1.0 | 66, 115.3, 128 | 2.11 | 0.5 | 2 | 16.0, 25.8 | |
+| | | 7 | 3.9 | 3.6 | 69, 120.2, 132 | 2.57 | 20 | 21 | 16.6, 26.3 | |
+| | | 11 | 8.2 | 7.9 | 69, 122.2, 145 | 2.23 | 2.9 | 8 | 16.4, 26.3 | |
+| `panic` | Old | 5 | 0.8 | | 92, 238, 282 | 10.9 | 98 | | 15.4, 22.2 | 438 |
+| | | 9 | 2.7 | | 97, 250, 365 | 12.2 | 98 | | 15.6, 22.4 | 499 |
+| | | 15 | 0.6 | | 93, 228, 273 | 11.7 | 98 | | 15.6, 22.2 | 391 |
+| | New | 4 | 2.7 | 2.0 | 88, 226, 259 | 8.9 | 96 | 15 | 15.6, 23.3 | 423 |
+| | | 10 | 9.8 | 7.1 | 89, 240, 301 | 9.3 | 96 | 13 | 15.5, 23.4 | 464 |
+| | | 14 | 1.7 | 0.4 | 88, 203, 240 | 7.8 | 97 | 17 | 15.9, 23.4 | 540 |
+| `hot-programs` | Old | 17 | 1.8 | | 77, 150, 210 | 6.1 | 75 | | 17.8, 26.9 | |
+| | New | 16 | 5.7 | 5.6 | 75, 150, 192 | 7.6 | 75 | 22 | 16.9, 26.7 | |
+
+- **`peak` is level with 0.6.0 in the two runs that lost under 2 s,** on 0.4 to 0.8 more cores. In the run that lost 18 s its calls missed 2.5 s, and the old build had no run like it. The goal of 110 ms is missed.
+- **These runs do not prove that the rule cured the regression.** The parent passed its one quiet run on each machine too, and no run of the new build lost between 2 and 8 s, where the parent slips.
+  What speaks for it: with nothing giving way on a calm day, all five runs that lost under 2 s, three of them the experiment's, had at most one unplanned window and 0.4% slipped. Under the old rule, two of seven such runs on four machines stayed within 2.5 s.
+- **0.6.0 may still have more margin.** It has had no call slip in any of these runs. It has eight planners, and a window that goes on without plans.
+- **`panic` keeps a gain:** 10 to 25 ms in each turn, and calls 2 to 4 s sooner. The orders' ranges overlap. The parent had 183 to 225 ms on other machines, so some of its gain may be lost.
+- **`hot-programs` shows no gain.**
+
+**Not timed with this rule:** `thin-panic`, `call-flood`, `climb`, `rebuild` and the other failures, and anything on separate machines. Two things could cost there. A backlog's planners now skip their rests without giving way.
+And a steady load whose blocks take 20 to 50 ms now counts as strain, which slows planning even on a machine with free cores.
+
 ## What lost
 
 | Option | Why |
