@@ -1,6 +1,7 @@
 # The figures of 0.7.0
 
-These are all the runs behind [the manual's figures](../docs/performance.md). None is left out.
+These are the runs behind [the manual's figures](../docs/performance.md), and none is left out. Other entries have those of [the released rule for planners](giving-way-only-under-strain.md) in turns with 0.6.0,
+and those on [separate machines](a-crash-on-separate-machines.md#the-releases-questions).
 
 ## How they ran
 
@@ -42,6 +43,21 @@ In `thin-panic`, both builds rejected 8% of the operations for lack of margin. T
 
 **The crashes had improved, but `peak` had regressed:** its calls missed a goal that the baseline meets.
 
+### Where `peak`'s time went
+
+This is the run under `scripts/time_table.py`. [The baseline's table](where-the-time-goes.md) explains the phases and counts the limits: 55 ms for a typical order, 104 at p99, and 10 cores. This run had 71, 126 and 27.
+Each cell is the ms from when a close was due until so many replicas had finished, for a typical block and at p99.
+
+| Phase | Its length | The first | The second | Half | The fourth | The last |
+|---|---|---|---|---|---|---|
+| Logging the close | | 0.0 (1) | 0.4 (2) | 0.5 (2) | 0.7 (2) | 0.9 (4) |
+| Committing it | 1.5 (4) | 1.8 (4) | 2.0 (5) | 2.1 (5) | 2.2 (5) | 2.3 (6) |
+| The matching thread gets there | 2.6 (365) | 3.6 (21) | 4.2 (24) | 5.0 (35) | 6.4 (281) | 9.7 (569) |
+| The close | 5.4 (15) | 8.4 (28) | 9.9 (30) | 11.2 (45) | 13.2 (287) | 17.4 (576) |
+| Publishing | 0.5 (5) | 9.2 (28) | 10.7 (32) | 12.3 (49) | 14.5 (288) | 19.4 (579) |
+
+Planners used 8.9 cores and waited for 6.7. A log synced for 10% of the time. In all 30 of the slowest blocks, the last replica's longest phase was getting to the close.
+
 ## What made `peak` worse
 
 `7789bd1a` added [the window's fourth rule](what-orders-can-spare.md#the-rules), which had been timed only on `panic` and `hot-programs`. So it ran in turns with its parent, `3e399c39`.
@@ -67,3 +83,53 @@ We first suspected that each replica now has four planners on this machine, and 
 | | 4 | 9.0 | 73, 138, 186 | 10.4 | 16.8 | 23 |
 
 **The guess was wrong, and the rule is most of the cause.** With it, none of ten runs of `peak` had its calls within 2.5 s. Without it, the three runs that lost under 4 s all had.
+[The rule has since changed](giving-way-only-under-strain.md), in `d07eda5c`.
+
+## The engine alone at `f02215bd`
+
+This is `alone SCENARIO --no-calls --threads 6`, on three seconds of `climb`'s traffic at 5 million operations a second. The builds took turns, and the host took under 0.6 s from each pair.
+Wall time is that of orders, prices, closes and their tails. CPU time adds settling, decoding, encoding and hashing.
+
+| Build | Wall ms a block | CPU ns an operation | Of which orders, ns | Million operations a second |
+|---|---|---|---|---|
+| Baseline | 112, 109, 113 | 951, 946, 956 | 563, 559, 565 | 4.56, 4.69, 4.53 |
+| New | 84, 85, 85 | 790, 804, 789 | 507, 514, 514 | 5.97, 5.93, 5.93 |
+
+That is 0.76 of the wall time and 0.83 of the CPU time, against goals of 0.5 and 0.6. The engine alone now keeps up with that rate on this machine, and the baseline does not.
+
+## Failures and overload at `f02215bd`
+
+These ran once each on the same machine, in this order, and before `d07eda5c`. **The host took a tenth or more of the machine from the first six, so their waits say little about the build.**
+They do show that every promise held there. `failover`, `backlog` and `rebuild` had 11.5 GB of state.
+
+| Scenario | Stolen, s | Order p50, p99, p99.9, ms | Call p99, s | Operations and calls refused | Late, ms | Longest gap, ms | Also |
+|---|---|---|---|---|---|---|---|
+| `overload` | 216 | 586, 1,381, 1,816 | 19.4 | 78%, 2.6% | 88, 60 | 527 | 1.43 million a second at first, then 0.78 to 1.21. One election |
+| `peak-limp` | 284 | 133, 1,879, 1,979 | 23.2 | 7.5%, 5.1% | 44, 63 | 288 | One election. From the ninth second on, each second's p99 was 186 to 309 ms |
+| `failover` | 364 | 106, 216, 330 | 43.4 | None | 28, 40 | 312 | Level after 44.9 s, at 3.6 times live speed |
+| `backlog` | 246 | 153, 3,172, 3,525 | 32.8 | None | 65, 164 | 3,048 | Level after 32.9 s, at 6.6 times. Orders took 9 s from the kill to get under 300 ms |
+| `frozen-leader` | 189 | 91, 452, 561 | 15.3 | None | 19, 36 | 526 | |
+| `upgrade`, from the baseline | 426 | 98, 292, 392 | 60.0 | None, 17% | 47, 58 | 200 | The slowest order waited 1,088 ms. Rules 7 were activated after 111 s |
+| `rebuild` | 0.4 | 69, 135, 189 | 15.7 | None | 4, 8 | 175 | Level after 29.6 s, at 8.0 times |
+| `stampede` | 0.3 | 107, 2,680, 3,423 | 7.1 | 33%, 28% | 420, 457 | 138 | Bystanders' p99 was 1,138 ms, and 24% of their operations were refused |
+| `mass-reconnect` | 0.1 | 85, 2,316, 2,729 | 4.6 | None | 28, 45 | 104 | Bystanders' p99 was 142 ms |
+
+**`rebuild`'s calls are far slower than [in 0.5.0](figures-of-0.5.0.md),** where their p99 was 2.0 s. 78 of its 80 windows ended for lack of plans, long after the recovery too. One program takes nearly all of its calls.
+
+## What binds
+
+| Missed goal | What binds |
+|---|---|
+| `peak` | Cores. [Planners take 8.5 against a floor of 4.5](where-the-time-goes.md#what-follows), and [plans have 60 ms to spare](giving-way-only-under-strain.md#what-they-show) |
+| `panic` | [Cores for planning](what-orders-can-spare.md#what-binds-now) on one machine, and [the time for settling](a-crash-on-separate-machines.md#what-they-show) on separate ones |
+| `thin-panic` | [Serial matching of makers at their limits, and finding short pools](waves.md#what-is-left) |
+| `hot-programs` | [Cores for planning, and a window of 55 to 110 ms](what-orders-can-spare.md#what-binds-now) |
+| A backlog of calls | [Settling, at 3.3 µs a call](planning-cost.md#how-far-to-plan) |
+| The engine alone | [Accepting, and then the hot market's filing](quick-codecs.md#figures) |
+| `climb`, and its fall | Nobody has measured the ceiling's cause. We [infer](a-crash-on-separate-machines.md#the-releases-questions) that the fall is a pause for the archive |
+| `overload` | On one machine, [the excess takes the engines' cores](overload.md#with-five-staged-engines-on-one-machine) |
+| `peak-web`, and a signed action's cost | [The gateways' cores](sockets-on-the-poll-loops.md#what-binds) |
+| `all-web` | Nobody has measured it. We [suspect](a-crash-on-separate-machines.md#the-releases-questions) the largest makers' single sockets |
+| `failover` | [Loading the state](catching-up.md#orders-on-all-the-workers) |
+| `stampede` | [The first queue must take a burst of 600 ms](crowds.md#what-each-change-gains) |
+| `rebuild`'s waits, `backlog`, `upgrade`, `frozen-leader`, `peak-limp`, and the calls of `mass-reconnect` | Nobody has measured it on this code |
