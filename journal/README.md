@@ -151,6 +151,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [The log on disk](log-format.md)
 - [The oracle feeder](oracle-feeder.md)
 - [The promises of 0.5.0, checked from outside](check-from-outside.md)
+- [The promises of 0.7.0, checked from outside](check-from-outside-0.7.0.md)
 - [The Python package](python-package.md)
 - [The Python tests on a host that stalls](tests-on-a-stalling-host.md)
 - [The scripts that showed 0.6.0's bugs, run on 0.7.0](the-scripts-of-0.6.0.md)
