@@ -116,6 +116,55 @@ They do show that every promise held there. `failover`, `backlog` and `rebuild` 
 
 **`rebuild`'s calls are far slower than [in 0.5.0](figures-of-0.5.0.md),** where their p99 was 2.0 s. 78 of its 80 windows ended for lack of plans, long after the recovery too. One program takes nearly all of its calls.
 
+## The released code, `fff2ccf0`
+
+These ran once each, in this order, with no run to warm up. `core` had no `spins_per_us` in either build.
+
+| Scenario | Stolen, s | Order p50, p99, p99.9, ms | Call p99, s | Cores: replicas, all | Unplanned windows | Also |
+|---|---|---|---|---|---|---|
+| `thin-panic` | 2.2 | 105, 605, 686 | 11.1 | 15.3, 22.8 | 2 of 30 | 742 ms to the last liquidation. 35% of calls refused and 8% of operations rejected, for lack of margin |
+| `peak-limp` | 3.0 | 71, 143, 163 | 5.0 | 14.9, 24.8 | 9 of 30 | One election. From the fifth second on, each second's p99 was 111 to 178 ms |
+| `real-vaults` | 2.3 | 73, 137, 162 | 10.3 | 17.4, 27.0 | 20 of 30 | |
+| `rebuild` | 1.5 | 69, 142, 218 | 29.2 | 14.5, 23.9 | 78 of 80 | Level after 28.7 s, at 5.9 times live speed |
+| `failover` | 1.4 | 78, 168, 250 | 17.6 | 18.3, 27.8 | 57 of 60 | A gap of 192 ms. Level after 28.5 s, at 4.6 times. Most later seconds had a p99 of 120 to 150 ms |
+| `vault-storm` | 0.9 | 68, 131, 162 | 22.3 | 16.1, 21.0 | 0 of 30 | 21 windows were ceded to orders |
+| `hot-programs-2x` | 1.9 | 67, 123, 169 | 29.1 | 14.0, 24.4 | 0 of 30 | 26 were ceded. 17% of calls refused, as too much gas was queued |
+| `peak-post-only` | 0.8 | 70, 125, 158 | 2.8 | 17.6, 27.2 | 13 of 30 | 20% of calls slipped |
+| `core`, at `9c2c41f` | 0.5 | 68, 133, 149 | 2.1 | 10.4, 18.5 | | |
+| `core` | 0.7 | 64, 112, 118 | 2.1 | 13.4, 23.1 | 0 of 30 | |
+| `call-flood` | 0.7 | 64, 112, 153 | 11.7 | 8.3, 16.5 | 0 of 45 | Two seconds before the kill had 155 and 167 ms. A gap of 135 ms |
+| `panic`, under `time_table.py` | 0.3 | 87, 197, 226 | 8.4 | 15.9, 23.6 | 15 of 30 | 459 ms to the last liquidation |
+| `peak`, the same | 0.3 | 70, 124, 142 | 2.48 | 17.4, 26.8 | 6 of 30 | 8% of calls slipped |
+| `secured-loans` | 14.0 | 77, 144, 175 | 13.0 | 16.6, 27.0 | 27 of 30 | |
+
+- **The new rule has not cured `peak` on every host.** This one was quiet, and yet calls slipped, on as many cores as with the old rule. The baseline did not run here.
+- **Nor has it cured `rebuild`,** whose calls were slower still than at `f02215bd`, on another machine. So giving way is not the only cause, and we have not found the other.
+
+### Where the time goes
+
+The cells are as in the table above. The limits are 55 and 104 ms for `peak`'s typical and slowest orders, and 56 and 106 for `panic`'s.
+
+| Scenario | Phase | Its length | The first | The second | Half | The fourth | The last |
+|---|---|---|---|---|---|---|---|
+| `peak` | Committing the close | 1.4 (5) | 1.6 (7) | 1.9 (7) | 1.9 (7) | 2.0 (7) | 2.2 (9) |
+| | The matching thread gets there | 2.5 (104) | 3.5 (17) | 4.0 (21) | 4.6 (29) | 5.4 (87) | 8.1 (208) |
+| | The close | 5.1 (14) | 8.2 (22) | 9.4 (27) | 10.5 (36) | 12.1 (92) | 16.0 (218) |
+| | Publishing | 0.5 (6) | 8.7 (22) | 10.1 (29) | 11.6 (38) | 13.6 (98) | 17.5 (218) |
+| `panic` | Committing the close | 1.2 (6) | 1.3 (8) | 1.6 (8) | 1.7 (8) | 1.7 (9) | 1.9 (9) |
+| | The matching thread gets there | 1.6 (112) | 2.7 (61) | 3.1 (65) | 3.3 (84) | 3.6 (120) | 4.5 (202) |
+| | The close | 12.6 (52) | 14.0 (81) | 15.2 (91) | 16.5 (110) | 17.9 (150) | 20.3 (210) |
+| | Publishing | 0.7 (8) | 14.9 (83) | 16.1 (97) | 17.7 (118) | 19.0 (152) | 21.7 (213) |
+
+| Cores used, and waited for | `peak` | `panic` |
+|---|---|---|
+| Planners | 9.5, 5.6 | 5.7, 4.4 |
+| Matching threads and their workers | 2.6, 1.9 | 4.1, 2.1 |
+| The rest of the replicas | 5.2, 5.3 | 6.1, 4.7 |
+| Gateways | 4.4, 4.6 | 3.4, 2.4 |
+| The generator and its checker | 4.7, 5.9 | 3.9, 4.4 |
+
+A log synced for 10% of the time in both. In 29 of each run's 30 slowest blocks, the last replica's longest phase was getting to the close. 11 and 12 of them followed a boundary, where chance gives 3.
+
 ## What binds
 
 | Missed goal | What binds |
@@ -124,12 +173,13 @@ They do show that every promise held there. `failover`, `backlog` and `rebuild` 
 | `panic` | [Cores for planning](what-orders-can-spare.md#what-binds-now) on one machine, and [the time for settling](a-crash-on-separate-machines.md#what-they-show) on separate ones |
 | `thin-panic` | [Serial matching of makers at their limits, and finding short pools](waves.md#what-is-left) |
 | `hot-programs` | [Cores for planning, and a window of 55 to 110 ms](what-orders-can-spare.md#what-binds-now) |
+| `real-vaults`, `secured-loans`, and the calls of `rebuild` and `failover` | Most windows end for [lack of plans](#the-released-code-fff2ccf0). Nobody has measured why |
+| `vault-storm`, `hot-programs-2x` | Most windows are [ceded to orders](#the-released-code-fff2ccf0). Nobody has measured why |
 | A backlog of calls | [Settling, at 3.3 µs a call](planning-cost.md#how-far-to-plan) |
 | The engine alone | [Accepting, and then the hot market's filing](quick-codecs.md#figures) |
 | `climb`, and its fall | Nobody has measured the ceiling's cause. We [infer](a-crash-on-separate-machines.md#the-releases-questions) that the fall is a pause for the archive |
 | `overload` | On one machine, [the excess takes the engines' cores](overload.md#with-five-staged-engines-on-one-machine) |
 | `peak-web`, and a signed action's cost | [The gateways' cores](sockets-on-the-poll-loops.md#what-binds) |
 | `all-web` | Nobody has measured it. We [suspect](a-crash-on-separate-machines.md#the-releases-questions) the largest makers' single sockets |
-| `failover` | [Loading the state](catching-up.md#orders-on-all-the-workers) |
 | `stampede` | [The first queue must take a burst of 600 ms](crowds.md#what-each-change-gains) |
-| `rebuild`'s waits, `backlog`, `upgrade`, `frozen-leader`, `peak-limp`, and the calls of `mass-reconnect` | Nobody has measured it on this code |
+| The orders of `rebuild` and `failover`, `backlog`, `upgrade`, `frozen-leader`, `peak-limp`, and the calls of `mass-reconnect` | Nobody has measured it on this code |
