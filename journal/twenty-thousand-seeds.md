@@ -55,3 +55,7 @@ Neither the limit nor the sizes were changed. An answer [now goes on through seg
 
 Seed 97008483 failed with "the archives of replica 3 are short or wrong". Its log shows the simulator itself meeting an unreadable sector of that replica's disk at every look, and the replica meeting none after the storm.
 By the code, `first_kept` reads a copy of the whole archive to learn what may have aged out, and gives up at such a sector. So the run could not be judged. The simulator was not changed, and the seed still fails.
+
+## The seeds of 0.7.0
+
+`SEEDS=107000000..107001500` ran on `98aaed1a`, in a release build. All 1,500 passed.
