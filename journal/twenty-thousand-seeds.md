@@ -58,4 +58,4 @@ By the code, `first_kept` reads a copy of the whole archive to learn what may ha
 
 ## The seeds of 0.7.0
 
-`SEEDS=107000000..107001500` ran on `98aaed1a`, in a release build. All 1,500 passed.
+`SEEDS=107000000..107001500` ran on `98aaed1a`, in a release build. None of the 1,500 failed. Three runs were excused, because a client was away for longer than the archive keeps.
