@@ -296,7 +296,7 @@ def test_a_restore_copies_the_records_that_only_the_cheaper_bucket_has(
         oldest.unlink()
 
         backup, restored = tmp_path / "backup", tmp_path / "restored"
-        # This replica was killed first, so the others may have logged another block.
+        # Any replica can fill the bucket, so this one may not have caught up again.
         subprocess.check_call([BINARY, "backup", "--accept-stale", "--data", data, "--to", backup])
         line: list[str | Path] = ["--cluster", file, "--from", backup, "--data", restored]
         subprocess.check_call([BINARY, "restore", "--id", "1", *line])
