@@ -5,7 +5,7 @@
 #
 # usage: scripts/save-formats.sh     (CARGO names another cargo)
 set -eu
-version=7 cargo=${CARGO:-cargo}
+version=8 cargo=${CARGO:-cargo}
 cd "$(dirname "$0")/.."
 folder=crates/replication/replica/tests/saved/$version-every-operation
 backup=crates/kestrel/tests/promises/backups/saved-$version

@@ -23,7 +23,7 @@ pub struct LinkVersions {
 
 impl LinkVersions {
     /// This build's: one version for this release, and one for the last. Replicas tell each other's releases apart by them.
-    pub const SPOKEN: Self = Self { newest: LinkVersion(7), oldest: LinkVersion(6) };
+    pub const SPOKEN: Self = Self { newest: LinkVersion(8), oldest: LinkVersion(7) };
 
     /// The highest version in both ranges.
     pub fn agree(self, other: Self) -> Option<LinkVersion> {

@@ -15,7 +15,7 @@ impl Rules {
     /// What a log runs under until its first [`crate::Entry::Activate`].
     pub const FIRST: Self = Self(1);
     /// The newest that this build can execute.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// Those of the last release, and the oldest under which a venue takes requests. Older ones only replay.
     pub const OLDEST_SERVED: Self = Self(Self::NEWEST.0 - 1);

@@ -17,6 +17,7 @@ const WORKLOADS: [&[u8]; Rules::NEWEST.0 as usize] = [
     include_bytes!("../workloads/5.lz4"),
     include_bytes!("../workloads/6.lz4"),
     include_bytes!("../workloads/7.lz4"),
+    include_bytes!("../workloads/8.lz4"),
 ];
 
 /// The fingerprints of the versions that have been released, oldest first.
