@@ -255,7 +255,7 @@ fn a_venue_on_the_first_rules_takes_money_once_and_settles_a_doubt_across_its_ac
         up.doubt("withdraw 5", Fault::AnswerLost(Signal::KILL));
         up.doubt(open, Fault::AnswerLost(Signal::KILL));
         up.play(&format!(
-            "cluster activate --accept-changes => rules 7
+            "cluster activate --accept-changes => rules 8
              withdraw 5 => a repeat
              {open} => account 13 opened
              account --key ann.key => collateral 60"

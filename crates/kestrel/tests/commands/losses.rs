@@ -83,7 +83,7 @@ fn debt_from_earlier_rules_shows_until_it_is_repaid() {
     a_crash_empties_the_fund(&up);
     another_follows(&up);
     up.play(
-        "cluster activate --accept-changes => rules 7
+        "cluster activate --accept-changes => rules 8
          venue => insurance fund 0 debt 1000000
          status ~> the venue is in debt
          account --key e => equity 10000000
@@ -104,7 +104,7 @@ fn a_deficit_that_is_open_at_the_activation_falls_on_the_fund_and_on_no_earlier_
          admin halt X => done
          admin price X 80 => done
          account --key b => equity 3000000
-         cluster activate --accept-changes => rules 7
+         cluster activate --accept-changes => rules 8
          admin open X => done
          admin price X 80 => done
          fills --key a ~> sold 100000 X at 80

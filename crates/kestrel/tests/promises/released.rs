@@ -84,6 +84,36 @@ async fn a_killed_cluster_of_the_sixth_release_opens_whole_with_a_deficit_open()
     opens_whole_and_activates(6).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_cluster_of_the_seventh_release_opens_whole_with_a_deficit_open() {
+    opens_whole_and_activates(7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_order_records_of_the_seventh_release_stay_and_go_on_without_a_gap() {
+    let (dir, saved) = (tempfile::tempdir().unwrap(), Path::new(SAVED).join("7"));
+    let mut cluster = stopped_cluster(&saved, dir.path()).await;
+    let place = dir.path().join("orders");
+    let store = place.join(format!("{:032x}", u128::from_be_bytes(cluster.config().id)));
+    std::fs::create_dir(&place).unwrap();
+    copy(&saved.join("orders"), &store);
+    let flag = format!("--order-records={}", place.display());
+    for id in (1..=5).map(NodeId) {
+        cluster.start_with(NodeName::Replica(id), &[&flag]).unwrap();
+    }
+    let file = |first: u64| {
+        format!("orders/history-0/000000/{first:012}-{:012}.parquet", first + 99)
+    };
+    let have_next = async || [101, 201].iter().all(|it| store.join(file(*it)).exists()).then_some(());
+    until("the next two files", have_next).await;
+    let [kept, first] = [&store, &saved.join("orders")].map(|it| std::fs::read(it.join(file(1))));
+    assert!(kept.unwrap() == first.unwrap(), "the release's file has changed");
+    for status in cluster.statuses().await {
+        let alarms = status.alarms;
+        assert!(alarms.iter().all(|it| !it.name.starts_with("order_records")), "{alarms:?}");
+    }
+}
+
 async fn opens_whole_and_activates(release: u32) {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = stopped_cluster(format!("{SAVED}/{release}").as_ref(), dir.path()).await;
@@ -128,14 +158,15 @@ async fn opens_whole_and_activates(release: u32) {
     check_levy().await;
     let funds = Funds::Withdraw(Atoms(1));
     let withdrawal = Op::Move(Movement { reference: "a".parse().unwrap(), funds }.into());
-    let refused = (release < 6).then_some(ClientError::Refused(Refusal::RulesNotActive));
+    let is_served = Rules(release) >= Rules::OLDEST_SERVED;
+    let refused = (!is_served).then_some(ClientError::Refused(Refusal::RulesNotActive));
     assert_eq!(client.run(withdrawal.clone()).await.err(), refused);
     let readiness = format!("http://{}/readyz", cluster.config().gateway(1).unwrap().http);
     let says = async |words| {
         let said = reqwest::get(&readiness).await.unwrap().text().await.unwrap();
         said.contains(words).then_some(())
     };
-    let expected = if release < 6 { "take no requests" } else { "ready" };
+    let expected = if is_served { "ready" } else { "take no requests" };
     until("/readyz to say whether requests are taken", async || says(expected).await).await;
 
     // These venues pay funding each second, which rules 5 turn into an hourly rate.

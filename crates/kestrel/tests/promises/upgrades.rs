@@ -10,7 +10,7 @@ use kestrel_local::Options;
 use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::*;
 
-const OLD: &str = "--rules=6";
+const OLD: &str = "--rules=7";
 
 fn new() -> String {
     format!("--rules={}", Rules::NEWEST)
@@ -57,7 +57,7 @@ impl Venue {
     /// Waits until a node stops by itself, and checks that it says why.
     async fn assert_stops_for_want_of_rules(&mut self) {
         let last_words = until("it to stop", async || self.cluster.check_alive().err()).await;
-        let why = "have been activated, but this build supports only rules up to 6";
+        let why = "have been activated, but this build supports only rules up to 7";
         assert!(last_words.to_string().contains(why), "{last_words}");
     }
 }

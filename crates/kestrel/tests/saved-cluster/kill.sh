@@ -6,17 +6,18 @@
 # Under rules 3 a levy is open too: account 15 has paid 400,000 of what a halted mark gave it. Under
 # later rules that deficit waits for its market to open.
 #
-# Folders `1` to `6` here are from the releases: those lists, each replica's archive, checkpoint, log
+# Folders `1` to `7` here are from the releases: those lists, each replica's archive, checkpoint, log
 # and records, and the keys of the operator, the oracle and account 5, which protect nothing.
+# From `7` on, the venue ran with `--order-records`, and `orders` has that store.
 #
-# usage: kill.sh PATH_TO_KESTREL FOLDER    It exits with 75 if a call settled before the kill.
+# usage: kill.sh PATH_TO_KESTREL FOLDER [FLAGS_OF_UP]    It exits with 75 if a call settled before the kill.
 set -eu
 binary=$(realpath "$1")
 kestrel() { "$binary" "$@"; }
 as() { kestrel "${@:2}" --key "kestrel-data/keys/account-$1.key"; }
 mkdir -p "$2" && cd "$2"
 
-"$binary" up --no-oracle >up.log 2>&1 &
+"$binary" up --no-oracle "${@:3}" >up.log 2>&1 &
 venue=$!
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 until [ -f kestrel-data/endpoints.json ]; do kill -0 "$venue"; sleep 0.1; done

@@ -10,8 +10,6 @@ use tokio::sync::{Notify, watch};
 
 /// The frame with which a node that was dialled says that it has a new certificate. No message begins so.
 pub(crate) const NOTICE: &[u8] = b"\xff\xff\xff\xff\xff\xffrenewed";
-/// The first version of links that has it.
-pub(crate) const NOTICE_SINCE: kestrel_types::LinkVersion = kestrel_types::LinkVersion(7);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// What a node showed when a link was opened.

@@ -4,7 +4,7 @@
 
 use crate::credentials::{Current, Shown, follow_files};
 use crate::hello::{Hello, refused};
-use crate::renewal::{NOTICE_SINCE, Showing};
+use crate::renewal::Showing;
 use crate::*;
 use anyhow::{Context, Result, anyhow};
 use kestrel_types::node_wire::{Control, ControlReply, FromReplica, ReplicaStatus, ToReplica};
@@ -149,7 +149,7 @@ impl Linker {
             });
             let (mut reader, mut writer) = split(tls.into(), version);
             reader.lapse = Box::pin(lapse(self.changes(), (name, theirs)));
-            writer.showing = (version >= NOTICE_SINCE).then(|| Showing::new(self.changes(), shown));
+            writer.showing = Some(Showing::new(self.changes(), shown));
             (reader.caller_address, reader.is_visit) = (address, is_visit);
             Ok((name, reader, writer))
         };

@@ -40,6 +40,9 @@ pub(crate) fn affected_in(disk: Arc<dyn Disk>, end: &Position) -> Result<Vec<Str
 
 /// One line for each account, market or setting that the newest rules treat otherwise than `active`.
 pub async fn affected(ask: &impl Ask, active: Rules) -> Result<Vec<String>> {
+    if active.limits_families() {
+        return Ok(Vec::new());
+    }
     let accounts = directory(ask).await?;
     if !active.has_sub_accounts() {
         let mut lines = Vec::from_iter(accounts.iter().filter_map(owners_wallet));

@@ -145,7 +145,7 @@ async fn an_earlier_releases_backup_ends_under_the_newest_rules(rules: u32) {
     let (old, other) = (site.path("old-1"), site.path("other"));
     let flags = ["--keep-rules", "--abandoned", text(&old)];
     let said = site.restore_to(1, &other, "backup", &flags).await.unwrap_err();
-    assert_says(&said, "--keep-rules needs at least rules 6");
+    assert_says(&said, "--keep-rules needs at least rules 7");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,7 +52,7 @@ fn history(seed: u64) -> Vec<Step> {
             }
         }
     }
-    if let Some(earlier) = [Rules(5), Rules::OLDEST_SERVED].get(seed as usize % 3) {
+    if let Some(earlier) = [Rules(5), Rules(6), Rules::OLDEST_SERVED].get(seed as usize % 4) {
         steps.insert(middle, Step::Activate(*earlier));
     }
     steps
