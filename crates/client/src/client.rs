@@ -204,12 +204,16 @@ impl Client {
 
     /// Has the account's quotes pulled when this client is dropped, dies or is cut off; or no longer.
     /// It renews the lease by itself, also after a reconnection. A call that fails leaves the last lease
-    /// in force, and one in doubt takes over if it runs.
-    pub async fn cancel_on_disconnect(&self, lease: Option<Lease>) -> Result<Ack> {
+    /// in force, and one in doubt takes over if it runs. Like [`Self::submit`], it sends at once.
+    pub fn cancel_on_disconnect(
+        &self,
+        lease: Option<Lease>,
+    ) -> impl Future<Output = Result<Ack>> + use<> {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let ops = vec![Op::CancelOnDisconnect(lease.clone().map(Box::new))];
         self.hand_over(ops, None, Waiter { sets_lease: Some(lease), ..self.waiter(sender, None) });
-        Pending { outcomes, _client: self.clone() }.wait().await?.accepted()
+        let mut pending = Pending { outcomes, _client: self.clone() };
+        async move { pending.wait().await?.accepted() }
     }
 
     /// Waits until the session has ended for good, as when its key is revoked.

@@ -14,9 +14,6 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long a gateway may take to fail a read, and answer no other, before another is tried.
 const UNANSWERED_MAX: Duration = Duration::from_millis(QUERY_TIMEOUT_MS * 3 / 2);
 
-/// What a question gets that the client protocol lacks.
-const TOO_NEW: ClientError = ClientError::Read(ReadError::Query(QueryError::RulesNotActive));
-
 pub(crate) type Answer<T> = oneshot::Sender<Result<T, ClientError>>;
 
 /// Why the session has ended. It is set before any waiter hears of it.
@@ -62,18 +59,10 @@ struct Question {
 }
 
 impl Question {
-    /// Sends it if the session is ready. False if the protocol lacks it, so that the gateway would hang up.
-    fn send(&mut self, session: &mut Session<Waiter>) -> bool {
-        let needs = match &self.message {
-            ToGateway::Query { query, .. } => query.first_link().0 as u16,
-            _ => CLIENT_PROTOCOL_OLDEST,
-        };
+    /// Sends it if the session is ready.
+    fn send(&mut self, session: &mut Session<Waiter>) {
         self.sent = session.is_ready();
-        if self.sent && needs > CLIENT_PROTOCOL_NEWEST {
-            return false;
-        }
         session.send(&self.message);
-        true
     }
 }
 
@@ -170,11 +159,8 @@ impl Driver {
                 let (made, sent) = (Instant::now(), false);
                 let mut question =
                     Question { message, deadline, answer, made, sent, failure: None };
-                if question.send(&mut self.link.session) {
-                    self.questions.insert(self.next_question, question);
-                } else {
-                    _ = question.answer.send(Err(TOO_NEW));
-                }
+                question.send(&mut self.link.session);
+                self.questions.insert(self.next_question, question);
             }
         }
     }
@@ -278,9 +264,7 @@ impl Driver {
 
     fn send_questions(&mut self) {
         let session = &mut self.link.session;
-        for (_, question) in self.questions.extract_if(|_, it| !it.sent && !it.send(session)) {
-            _ = question.answer.send(Err(TOO_NEW));
-        }
+        self.questions.values_mut().filter(|it| !it.sent).for_each(|it| it.send(session));
     }
 
     fn tick(&mut self, now: Instant) {

@@ -1,6 +1,6 @@
 //! The gateways that a client may use, which follow its cluster file.
 
-use crate::{GREETING_WITHIN, Sites};
+use crate::{GREETING_WITHIN, Sites, forks::Listed};
 use anyhow::{Result, ensure};
 use kestrel_net::{tokio_rustls::TlsConnector, *};
 use std::{io, pin::Pin, sync::Arc, time::Duration};
@@ -135,6 +135,7 @@ async fn connect(
 ) -> io::Result<(Box<dyn Socket>, Reached)> {
     let tcp = gateway.address.dial().await?;
     crate::tune_socket(&tcp)?;
+    let tcp = Listed::new(tcp);
     if gateway.address.is_loopback() {
         return Ok((Box::new(tcp), Reached { gateway, certificate: None }));
     }

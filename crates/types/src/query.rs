@@ -224,7 +224,7 @@ impl Query {
         )
     }
 
-    /// The first version, of links and of the client protocol, that has it. Nothing older than 5 is spoken.
+    /// The first version of links that has it. Nothing older than 5 is spoken.
     pub fn first_link(&self) -> crate::LinkVersion {
         use Query::*;
         crate::LinkVersion(match self {
