@@ -9,6 +9,9 @@ use kestrel_client::{Ack, Client, ClientError};
 use kestrel_net::remark;
 use kestrel_types::*;
 use serde::Serialize;
+use std::time::Duration;
+
+const LOOK_FOR_A_GATEWAY_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Answered {
     pub ack: Ack,
@@ -142,7 +145,7 @@ impl Answered {
         shown
     }
 
-    /// Waits as long as it takes for the receipt of the call that was queued.
+    /// Waits for the receipt of the call that was queued, for as long as a gateway can be reached.
     pub async fn receipt(
         &self,
         client: &Client,
@@ -166,11 +169,27 @@ impl Answered {
                 }
             }
         };
+        let wait = async {
+            tokio::select! {
+                receipt = wait => receipt,
+                error = loss_of_all_gateways(client) => Err(error),
+            }
+        };
         match answer(&self.advice, wait).await? {
             Err(ClientError::Read(why)) if why != QueryError::TooOld.into() => {
                 bail!(self.advice.doubt(why))
             }
             outcome => Ok(outcome),
+        }
+    }
+}
+
+/// Ends once the client has found no gateway for as long as its timeout.
+async fn loss_of_all_gateways(client: &Client) -> ClientError {
+    loop {
+        tokio::time::sleep(LOOK_FOR_A_GATEWAY_EVERY).await;
+        if let Err(error @ ClientError::Unreachable(_)) = client.rules().await {
+            return error;
         }
     }
 }

@@ -78,9 +78,15 @@ impl Up<'_> {
 
     fn followers(&self) -> Vec<Pid> {
         let leader = format!("replica-{}", self.json("status")["leader"]);
+        self.pids(|name| name.starts_with("replica") && name != leader)
+    }
+
+    fn pids(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<Pid> {
         let nodes = self.nodes.split(',').flat_map(|node| node.trim().split_once(' '));
-        let followers = nodes.filter(|(name, _)| name.starts_with("replica") && *name != leader);
-        followers.map(|(_, pid)| Pid::from_raw(pid.parse().unwrap()).unwrap()).collect()
+        nodes
+            .filter(|(name, _)| is_wanted(name))
+            .map(|(_, pid)| Pid::from_raw(pid.parse().unwrap()).unwrap())
+            .collect()
     }
 
     /// Checks what a script does to all deposits less withdrawals.
@@ -665,6 +671,31 @@ fn a_retry_finds_its_doubt_or_fails_whatever_it_can_no_longer_read() {
         .into_iter()
         .chain([&*by_example])
         .for_each(|line| up.play(&format!("{line} => a repeat")));
+}
+
+#[test]
+fn a_call_whose_receipt_no_gateway_can_bring_ends_in_doubt() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let line = r#"program call 11 --example vault --spend 10 {"deposit":{"amount":10000000,"min_shares":0}}"#;
+    let mut command = kestrel(dir.path(), &format!("{line} --timeout 20"));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("is queued")));
+    let gateways = up.pids(|name| name.starts_with("gateway"));
+    gateways.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
+    let deadline = Instant::now() + PATIENCE;
+    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let has_ended = child.try_wait().unwrap().is_some();
+    gateways.iter().for_each(|pid| kill_process(*pid, Signal::CONT).unwrap());
+    assert!(has_ended, "it still waits");
+    let said = Vec::from_iter(said).join("\n");
+    // On a stalling host, the receipt can come before the gateways are stopped.
+    if !child.wait().unwrap().success() {
+        assert!(up.follow_advice(&said).contains("a repeat"), "{said}");
+    }
 }
 
 #[test]
