@@ -96,3 +96,24 @@ def test_a_doubt_is_no_refusal_and_its_answer_follows(venue: Venue) -> None:
         assert doubt.value.pending.result(PATIENCE).order.client_id == 7
     with connect(venue, 1) as client:
         assert [it.client_id for it in client.orders()] == [7]
+
+
+def test_a_request_that_was_in_doubt_is_not_so_again_while_the_venue_is_away(venue: Venue) -> None:
+    def log_on() -> Client | None:
+        with suppress(kestrel.Unreachable, kestrel.ReadFailed):
+            return Client.connect(*files(venue, 1), gateway=1, timeout=2)
+        return None
+
+    gateway = venue.pid("gateway-1")
+    with eventually(log_on, PATIENCE) as hasty:
+        try:
+            freeze(gateway)
+            pending = hasty.submit([Place("SOL", "buy", 1, 140, client_id=7)])
+            with pytest.raises(InDoubt):
+                pending.result(0.1)
+            # The client's own timeout passes meanwhile.
+            with pytest.raises(InDoubt, match="nothing came"):
+                pending.result(4)
+        finally:
+            os.kill(gateway, signal.SIGCONT)
+        assert pending.result(PATIENCE)[0].order.client_id == 7

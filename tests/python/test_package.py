@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal as D
 from pathlib import Path
-from subprocess import check_output
+from subprocess import PIPE, Popen, check_output
 from typing import Any
 
 import kestrel
@@ -356,6 +356,54 @@ def test_asyncio_keeps_the_order_of_requests_and_survives_cancellation(venue: Ve
     asyncio.run(asyncio.wait_for(trade(), PATIENCE))
 
 
+def test_calls_keep_their_places_among_other_requests(venue: Venue) -> None:
+    vault = json.loads((venue.dir / "endpoints.json").read_text())["vault"]
+    deposit = Call(vault, {"deposit": {"amount": kestrel.atoms(10), "min_shares": 1}}, spend=10)
+
+    async def run() -> None:
+        async with await AsyncClient.connect(*files(venue, 6), timeout=PATIENCE) as client:
+            receipts = await asyncio.gather(*(client.call(deposit) for _ in range(12)))
+            assert [it.call for it in receipts] == sorted(it.call for it in receipts)
+            misspelt = Call(vault, {"depsit": {}})
+            made = [client.call(misspelt), client.call(deposit), client.kill(), client.lift()]
+            outcomes = await asyncio.gather(*made, return_exceptions=True)
+            assert isinstance(outcomes[0], ValueError), outcomes
+            assert isinstance(outcomes[1], kestrel.Reverted), outcomes
+
+    asyncio.run(asyncio.wait_for(run(), PATIENCE))
+
+
+def test_a_request_keeps_its_place_while_a_new_market_is_read(tmp_path: Path) -> None:
+    async def run(venue: Venue, blocking: Client) -> None:
+        async with await AsyncClient.connect(*files(venue, 3), gateway=1, timeout=PATIENCE) as it:
+            venue.run(*"admin list DOGE --lot-decimals 0 --tick 0.01 --mark 1".split())
+            unknown = it.submit([Place("DOGGY", "buy", 100, "0.99")])
+            placed = it.submit([Place("DOGE", "buy", 100, "0.99", client_id=7)])
+            assert not (await it.cancel(7)).gone
+            assert (await placed.result())[0].order.client_id == 7
+            with pytest.raises(kestrel.UnknownMarket):
+                await unknown.result()
+        assert blocking.submit([Place("DOGE", "buy", 100, "0.99")]).result()[0].order
+
+    with quiet_venue(tmp_path) as venue, connect(venue, 3) as blocking:
+        asyncio.run(asyncio.wait_for(run(venue, blocking), PATIENCE))
+
+
+def test_a_stop_can_be_modified_after_it_has_fired(venue: Venue) -> None:
+    with connect(venue, 3) as client:
+        mark = client.market("SOL").mark
+        stop = client.run(Place("SOL", "sell", 1, mark + 2, stop=mark + 1)).order
+        eventually(lambda: client.orders()[0].stop is None, PATIENCE)
+        client.modify(stop, 2, mark + 3)
+        assert [(it.size, it.price) for it in client.orders()] == [(2, mark + 3)]
+        client.cancel_all()
+
+
+def test_any_query_of_the_protocol_can_be_asked(venue: Venue) -> None:
+    with connect(venue, 8) as client:
+        assert client.query({"largest_trades": {"account": 8, "market": 0}})
+
+
 def test_other_threads_run_while_one_waits(venue: Venue) -> None:
     with connect(venue, 3) as client, ThreadPoolExecutor() as threads:
         # The package waits in short turns, which would hide a wait that held the GIL.
@@ -365,6 +413,24 @@ def test_other_threads_run_while_one_waits(venue: Venue) -> None:
         threads.submit(lambda: (client.account(), client.cancel(1)))
         task.wait(PATIENCE)
         assert task.outcome()
+
+
+def test_a_forked_process_does_not_keep_a_killed_makers_quotes(venue: Venue) -> None:
+    script = """if True:
+        import kestrel, os, sys
+        client = kestrel.Client.connect(sys.argv[1], sys.argv[2], gateway=1, timeout=120)
+        client.cancel_on_disconnect(within=60)
+        client.quote("SOL", bids=[(140, 1)])
+        if not os.fork():
+            print("forked", flush=True)
+        sys.stdin.read()"""
+    command = [sys.executable, "-c", script, *map(str, files(venue, 3))]
+    # The child lives until its input is closed.
+    with Popen(command, stdin=PIPE, stdout=PIPE) as maker, connect(venue, 3) as client:
+        assert maker.stdout and maker.stdout.readline() == b"forked\n"
+        assert len(client.orders()) == 1
+        maker.kill()
+        eventually(lambda: client.orders() == [], 35)
 
 
 def test_a_forked_process_has_its_own_ids_and_leaves_its_parents_client_alone(venue: Venue) -> None:

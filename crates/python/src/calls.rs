@@ -34,10 +34,17 @@ impl Prepared {
         Ok(Self { call, command, schema_read: Some(read) })
     }
 
-    pub async fn run(self, client: &Client, reporter: &Reporter) -> Outcome {
+    /// Sends it at once.
+    pub fn run(self, client: Client, reporter: Reporter) -> impl Future<Output = ()> {
         let (pending, receipt) = client.submit_call(self.call.clone());
-        requests::answer(pending, reporter).await?.accepted()?;
-        Ok(self.receipt_json(client, receipt.await.map_err(Failure::of_request)?).await)
+        async move {
+            let settle = async {
+                requests::answer(pending, &reporter).await?.accepted()?;
+                Ok(self.receipt_json(&client, receipt.await.map_err(Failure::of_request)?).await)
+            };
+            let outcome = settle.await;
+            reporter.finish(outcome);
+        }
     }
 
     pub async fn dry_run(self, client: &Client) -> Outcome {

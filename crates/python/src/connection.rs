@@ -4,7 +4,7 @@ use crate::failure::{Failure, Kind};
 use crate::feeds::{Feed, Source};
 use crate::json::{self, bad_input};
 use crate::task::{Outcome, Reporter, Task};
-use crate::{calls::Prepared, requests};
+use crate::{calls::Prepared, line::Line, turn::Turn};
 use kestrel_client::{Client, ClientError, Options, RecordCursor};
 use kestrel_net::{ClusterConfig, KeyFile};
 use kestrel_types::*;
@@ -21,15 +21,39 @@ pub fn closed() -> Failure {
     Failure::new(Kind::SessionEnded, "closed", "the client is closed")
 }
 
-fn closed_in_doubt() -> Failure {
+pub fn closed_in_doubt() -> Failure {
     Failure::new(Kind::InDoubt, "closed", "in doubt: the client was closed before the answer")
+}
+
+/// What a connection's work runs on, until it is closed.
+#[derive(Clone)]
+pub struct Threads {
+    runtime: Arc<Mutex<Option<Runtime>>>,
+    pub handle: Handle,
+}
+
+impl Threads {
+    /// Starts what may change the venue. Once the client is closed or its session has ended, it starts
+    /// nothing, so the outcome is in no doubt.
+    pub fn start_request<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        client: Client,
+        reporter: Reporter,
+        start: impl FnOnce(Client, Reporter) -> F,
+    ) {
+        match (&*self.runtime.lock(), client.why_ended()) {
+            (None, _) => reporter.finish(Err(closed())),
+            (_, Some(why)) => reporter.finish(Err(why.into())),
+            (Some(runtime), None) => drop(runtime.spawn(start(client, reporter))),
+        }
+    }
 }
 
 /// One session with a venue. Every method returns at once.
 #[pyclass(frozen)]
 pub struct Connection {
-    runtime: Mutex<Option<Runtime>>,
-    handle: Handle,
+    threads: Threads,
+    line: Line,
     client: Arc<OnceLock<Client>>,
     /// A forked process has none of the threads.
     process: u32,
@@ -45,7 +69,7 @@ impl Connection {
 
     fn spawn(&self, work: impl Future<Output = Outcome> + Send + 'static) -> Task {
         let (task, reporter) = Task::new(closed);
-        self.handle.spawn(async move { reporter.finish(work.await) });
+        self.threads.handle.spawn(async move { reporter.finish(work.await) });
         task
     }
 
@@ -55,21 +79,6 @@ impl Connection {
     ) -> PyResult<Task> {
         let read = read(self.client()?);
         Ok(self.spawn(async move { Ok(json::write(&read.await?)) }))
-    }
-
-    /// Starts what may change the venue. Once the client is closed or its session has ended, it starts
-    /// nothing, so the outcome is in no doubt.
-    fn request<F: Future<Output = ()> + Send + 'static>(
-        &self,
-        start: impl FnOnce(Client, Reporter) -> F,
-    ) -> PyResult<Task> {
-        let (client, (task, reporter)) = (self.client()?, Task::new(closed_in_doubt));
-        match (&*self.runtime.lock(), client.why_ended()) {
-            (None, _) => reporter.finish(Err(closed())),
-            (_, Some(why)) => reporter.finish(Err(why.into())),
-            (Some(runtime), None) => drop(runtime.spawn(start(client, reporter))),
-        }
-        Ok(task)
     }
 }
 
@@ -81,7 +90,8 @@ impl Connection {
         let runtime =
             builder.worker_threads(THREADS).thread_name("kestrel").enable_all().build()?;
         let (handle, process) = (runtime.handle().clone(), std::process::id());
-        Ok(Self { runtime: Some(runtime).into(), handle, client: Arc::default(), process })
+        let threads = Threads { runtime: Arc::new(Some(runtime).into()), handle };
+        Ok(Self { threads, line: Line::default(), client: Arc::default(), process })
     }
 
     /// Gives the key's account and role, or null for a guest.
@@ -115,13 +125,12 @@ impl Connection {
 
     /// Ends the session, its lease and all its tasks.
     fn close(&self) {
-        let Some(runtime) = self.runtime.lock().take() else { return };
-        if self.process == std::process::id() {
-            runtime.shutdown_background();
-        } else {
-            // It is the parent's, and shares its sockets.
-            std::mem::forget(runtime);
+        if self.process != std::process::id() {
+            // They are the parent's, whose locks may have been held at the fork.
+            return std::mem::forget(self.threads.clone());
         }
+        let runtime = self.threads.runtime.lock().take();
+        runtime.into_iter().for_each(Runtime::shutdown_background);
     }
 
     fn venue_time(&self) -> PyResult<u64> {
@@ -129,36 +138,9 @@ impl Connection {
     }
 
     /// Requests run in the order of these calls.
-    fn submit(&self, ops: &str, expires_in_ms: Option<u32>) -> PyResult<Task> {
-        let ops = json::read::<Vec<Op>>(ops)?;
-        requests::check(&ops).map_err(bad_input)?;
-        self.request(|client, reporter| {
-            let expires = expires_in_ms.map(|span| client.venue_time() + Millis(span.into()));
-            let expires = expires.or_else(|| client.usual_expiry(&ops));
-            let pending = client.submit(ops, expires);
-            async move {
-                let answer = requests::answer(pending, &reporter).await;
-                reporter.finish(answer.map(requests::ack_json));
-            }
-        })
-    }
-
-    fn lease(&self, lease: &str) -> PyResult<Task> {
-        let lease = json::read(lease)?;
-        self.request(|client, reporter| async move {
-            let answer = client.cancel_on_disconnect(lease).await.map(requests::ack_json);
-            reporter.finish(answer.map_err(|it| Failure::of_request(it).for_good()));
-        })
-    }
-
-    fn call(&self, call: &str, args: Option<&str>) -> PyResult<Task> {
-        let (call, args) = (json::read(call)?, args.map(json::read).transpose()?);
-        self.request(|client, reporter| async move {
-            let run =
-                async { Prepared::new(&client, call, args).await?.run(&client, &reporter).await };
-            let outcome = run.await;
-            reporter.finish(outcome);
-        })
+    fn take_turn(&self) -> PyResult<Turn> {
+        let client = self.client()?;
+        Ok(Turn::new(self.line.join(), self.threads.clone(), client))
     }
 
     fn dry_run(&self, call: &str, args: Option<&str>) -> PyResult<Task> {
@@ -187,26 +169,31 @@ impl Connection {
 
     fn control(&self, control: &str, replica: Option<u64>) -> PyResult<Task> {
         let control = json::read(control)?;
-        self.request(|client, reporter| async move {
+        let (task, reporter) = Task::new(closed_in_doubt);
+        self.threads.start_request(self.client()?, reporter, |client, reporter| async move {
             let reply = client.control(replica.map(NodeId), control).await;
             reporter.finish(reply.map(|it| json::write(&it)).map_err(Failure::of_request));
-        })
+        });
+        Ok(task)
     }
 
     fn stream(&self, stream: &str, after: Option<&str>) -> PyResult<Feed> {
         let not_a_cursor = |_| bad_input("a stream's cursor is such as 12 or 12@1799335797111");
         let after = after.map(|it| it.trim().parse()).transpose().map_err(not_a_cursor)?;
         let source = Source::Unstarted(self.client()?, json::read(stream)?, after);
-        Ok(Feed::new(self.handle.clone(), source))
+        Ok(Feed::new(self.threads.handle.clone(), source))
     }
 
     fn watch(&self, watch: &str) -> PyResult<Feed> {
-        Ok(Feed::new(self.handle.clone(), Source::Unwatched(self.client()?, json::read(watch)?)))
+        Ok(Feed::new(
+            self.threads.handle.clone(),
+            Source::Unwatched(self.client()?, json::read(watch)?),
+        ))
     }
 
     fn blocks(&self) -> PyResult<Feed> {
-        let _runtime = self.handle.enter();
-        Ok(Feed::new(self.handle.clone(), Source::Blocks(self.client()?.blocks())))
+        let _runtime = self.threads.handle.enter();
+        Ok(Feed::new(self.threads.handle.clone(), Source::Blocks(self.client()?.blocks())))
     }
 
     fn records(
@@ -222,7 +209,7 @@ impl Connection {
         let all = RecordsQuery::new(Subject::Account(AccountId(account)), kinds);
         let query = RecordsQuery { past: after.map(|it| it.0), ..all };
         let source = Source::Records { client: self.client()?, query, follows };
-        Ok(Feed::new(self.handle.clone(), source))
+        Ok(Feed::new(self.threads.handle.clone(), source))
     }
 }
 

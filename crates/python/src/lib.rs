@@ -8,10 +8,13 @@ mod calls;
 mod connection;
 mod failure;
 mod feeds;
+mod forks;
 mod json;
+mod line;
 mod requests;
 mod scale;
 mod task;
+mod turn;
 
 #[pyo3::pymodule]
 mod _native {
@@ -20,7 +23,9 @@ mod _native {
         connection::Connection,
         failure::rejection_text,
         feeds::Feed,
+        forks::{after_fork_in_child, after_fork_in_parent, before_fork},
         scale::Scale,
         task::{Bell, Task},
+        turn::Turn,
     };
 }

@@ -47,6 +47,12 @@ impl Reporter {
         self.slot.fill(Err(failure));
     }
 
+    /// Changes the outcome of work that is dropped.
+    pub fn if_unfinished(mut self, failure: fn() -> Failure) -> Self {
+        self.unfinished = Some(failure);
+        self
+    }
+
     pub fn finish(mut self, outcome: Outcome) {
         self.unfinished = None;
         self.slot.fill(outcome);

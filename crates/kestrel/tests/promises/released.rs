@@ -101,10 +101,10 @@ async fn the_order_records_of_the_seventh_release_stay_and_go_on_without_a_gap()
     for id in (1..=5).map(NodeId) {
         cluster.start_with(NodeName::Replica(id), &[&flag]).unwrap();
     }
-    let file = |first: u64| {
-        format!("orders/history-0/000000/{first:012}-{:012}.parquet", first + 99)
-    };
-    let have_next = async || [101, 201].iter().all(|it| store.join(file(*it)).exists()).then_some(());
+    let file =
+        |first: u64| format!("orders/history-0/000000/{first:012}-{:012}.parquet", first + 99);
+    let have_next =
+        async || [101, 201].iter().all(|it| store.join(file(*it)).exists()).then_some(());
     until("the next two files", have_next).await;
     let [kept, first] = [&store, &saved.join("orders")].map(|it| std::fs::read(it.join(file(1))));
     assert!(kept.unwrap() == first.unwrap(), "the release's file has changed");

@@ -10,17 +10,23 @@ import json
 import math
 import time
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar, cast
+from typing import Any, TypeAlias, TypeVar, cast
 
-from ._native import Bell, Connection, Task
+from ._forks import watch_forks
+from ._native import Bell, Connection, Task, Turn
 from ._wire import encode
 from .errors import UnknownMarket, _from_failure
 from .markets import Listing
 
 T = TypeVar("T")
 
+#: A request's task, or the work that gives it once a new market has been read.
+Started: TypeAlias = Task | asyncio.Task[Task]
+
 #: Python handles signals only between two waits.
 _SIGNALS_EVERY = 0.05
+
+watch_forks()
 
 
 def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -38,9 +44,33 @@ class Session:
         self.connection = Connection()
         self.listing = Listing()
 
-    async def value(self, task: Task, timeout: float | None = None) -> Any:
+    def start(self, send: Callable[[Turn, Listing], Task]) -> Started:
+        """Gives a request its place now. If it names a new market, it waits there for that."""
+        turn = self.connection.take_turn()
+        try:
+            return send(turn, self.listing)
+        except UnknownMarket:
+            return self._run(self._send_with_new_markets(turn, send))
+        except BaseException:
+            turn.give_up()
+            raise
+
+    async def _send_with_new_markets(
+        self, turn: Turn, send: Callable[[Turn, Listing], Task]
+    ) -> Task:
+        try:
+            return send(turn, await self.read_markets())
+        finally:
+            turn.give_up()
+
+    def _run(self, work: Coroutine[Any, Any, Task]) -> Started:
+        return run_blocking(work)
+
+    async def value(self, task: Started, timeout: float | None = None) -> Any:
         """A task's value, or its failure as an exception. An interrupted wait can be repeated."""
         deadline = math.inf if timeout is None else time.monotonic() + timeout
+        if not isinstance(task, Task):
+            task = await asyncio.wait_for(asyncio.shield(task), timeout)
         while (outcome := task.outcome()) is None:
             left = deadline - time.monotonic()
             if not left > 0:
@@ -78,6 +108,9 @@ class AsyncSession(Session):
         super().__init__()
         self._loop = asyncio.get_running_loop()
         self._wakers = _Wakers(self._loop)
+
+    def _run(self, work: Coroutine[Any, Any, Task]) -> Started:
+        return self._loop.create_task(work)
 
     async def _pause(self, task: Task, seconds: float) -> None:
         if asyncio.get_running_loop() is not self._loop:

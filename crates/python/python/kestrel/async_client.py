@@ -1,16 +1,18 @@
 """The client for `asyncio`. The blocking one runs the same methods."""
 
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from os import PathLike
 from typing import Any, Self, TypeAlias, TypeVar
 
 from . import back_office
-from ._native import Feed, Task
-from ._session import AsyncSession, Session
+from ._native import Feed, Task, Turn
+from ._session import AsyncSession, Session, Started
 from ._wire import Raw, encode, milliseconds, not_text, variant
 from .accounts import Account, account_of
 from .back_office import CustodyEntry, Moved, Record, WithdrawalRequest
 from .calls import Call, Receipt, receipt_of
+from .errors import Rejected
 from .events import Block, Order, Result, Update, block_of, order_of, results_of, update_of
 from .firm_limits import FirmLimits, Keep, KillSwitch, SetFirmLimits, firm_limits_of
 from .market_data import Book, Trade, book_of, trade_of
@@ -105,8 +107,7 @@ class AsyncClient:
 
         They are rejected as `expired` if they have not run within `expires_in` seconds.
         """
-        task = self._submit(raw_forms(operations, self._session.listing), expires_in)
-        return AsyncPending(self._session, task, results_of)
+        return AsyncPending(self._session, self._submit(operations, expires_in), results_of)
 
     async def send(
         self, operations: Iterable[Operation], *, expires_in: float | None = None
@@ -138,10 +139,21 @@ class AsyncClient:
     async def modify(
         self, order: Order, size: Number, price: Number, *, expires_in: float | None = None
     ) -> Result:
-        """Gives an order a new open size and price, unless it is `gone`. It takes no liquidity."""
+        """Gives an order a new open size and price, unless it is `gone`. It takes no liquidity.
+
+        A stop or a take-profit may have fired since `order` was read.
+        """
         wanted = Modify(order.market, order.side, size, price, client_id=order.client_id)
         wanted.tif, wanted.reduce_only = order.tif, order.reduce_only
-        wanted.stop, wanted.take_profit = order.stop, order.take_profit
+        if order.stop is None and order.take_profit is None:
+            return await self.run(wanted, expires_in=expires_in)
+        # An order loses its trigger by firing, and never gets it back. So one of the two fits.
+        waiting = replace(wanted, stop=order.stop, take_profit=order.take_profit)
+        try:
+            return await self.run(waiting, expires_in=expires_in)
+        except Rejected as rejection:
+            if rejection.reason != "setting_out_of_range":
+                raise
         return await self.run(wanted, expires_in=expires_in)
 
     async def cancel(self, client_id: int) -> Result:
@@ -169,13 +181,17 @@ class AsyncClient:
         It covers these markets, or else all. `None` ends the lease.
         """
         names = list(not_text(markets, "a list of markets"))
-        ids = await self._session.with_markets(lambda it: [it.named(name).id for name in names])
-        lease = None if within is None else {"within": milliseconds(within), "markets": ids}
-        await self._session.value(self._connection.lease(encode(lease)))
+
+        def send(turn: Turn, listing: Listing) -> Task:
+            ids = [listing.named(name).id for name in names]
+            lease = None if within is None else {"within": milliseconds(within), "markets": ids}
+            return turn.lease(encode(lease))
+
+        await self._session.value(self._session.start(send))
 
     async def call(self, call: Call) -> Receipt:
         """Calls a program, and waits for its receipt. It raises `Reverted` if it had no effect."""
-        task = self._connection.call(*call._encoded())
+        task = self._session.start(lambda turn, _: turn.call(*call._encoded()))
         return await AsyncPending(self._session, task, receipt_of).result()
 
     # A firm's own controls
@@ -365,15 +381,14 @@ class AsyncClient:
     async def _market_id(self, name: str) -> int:
         return await self._session.with_markets(lambda it: it.named(name).id)
 
-    def _submit(self, ops: list[Raw], expires_in: float | None) -> Task:
-        span = None if expires_in is None else milliseconds(expires_in)
-        return self._connection.submit(encode(ops), span)
+    def _submit(self, operations: Iterable[Operation], expires_in: float | None) -> Started:
+        ops, span = list(operations), None if expires_in is None else milliseconds(expires_in)
+        return self._session.start(lambda turn, it: turn.submit(encode(raw_forms(ops, it)), span))
 
     async def _request(
         self, ops: list[Operation], expires_in: float | None, pick: Callable[[list[Result]], T]
     ) -> T:
-        raw = await self._session.with_markets(lambda it: raw_forms(ops, it))
-        task = self._submit(raw, expires_in)
+        task = self._submit(ops, expires_in)
         pending = AsyncPending(self._session, task, lambda ack, it: pick(results_of(ack, it)))
         return await pending.result()
 

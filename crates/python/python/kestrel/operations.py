@@ -90,7 +90,8 @@ class Place:
 class Modify(Place):
     """Gives the order with this `client_id` a new price and open size, and never takes liquidity.
 
-    All else must be as it was placed. Only a reduction keeps its place in the queue.
+    All else must be as the order now has it, and one that has fired has no trigger. Only a
+    reduction keeps its place in the queue.
     """
 
     client_id: int = field(kw_only=True)
