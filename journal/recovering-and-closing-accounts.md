@@ -28,4 +28,5 @@ So the venue notes only when a key was last added alone, and `grant-owner` waits
 
 A loan on a credit line is only in its lender's storage. Reading the example lender's rows in the engine would have made its layout a rule. So the command asks each program that the account has called, in a dry run, with the question that vaults put to their lenders.
 
-A firm's kill switch refuses the closing's orders too, and a customer can use up its own rate limit. Either stalls a closing, which says why. The account can add no risk and take no money out meanwhile, so this was left.
+A firm's kill switch refuses the closing's orders too, and a customer can use up its own rate limit. Either stalls a closing, which says why. The account can add no risk and take no money out meanwhile, so rules 7 left this.
+That was wrong, since no operator can lift a kill switch. Rules 8 [make the orders the venue's](bugs/closings-orders-were-the-customers.md).

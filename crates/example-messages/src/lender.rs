@@ -21,6 +21,13 @@ pub const CREDIT_TERM_MS: u64 = 30 * 24 * 3_600_000;
 /// The most credit lines of one pool.
 pub const CREDIT_LINES_MAX: usize = 64;
 
+/// The storage key of the [`Terms`].
+pub const TERMS_TAG: u8 = b't';
+/// With an account's number, the key of a row that begins with its pool shares, as an `i128`.
+pub const HOLDINGS_TAG: u8 = b's';
+/// Likewise of one that begins with the units of its debt.
+pub const LOANS_TAG: u8 = b'd';
+
 messages! {
     /// The constructor's input. It never changes, so suppliers know whom they lend to.
     #[cfg_attr(feature = "serde", serde(default))]

@@ -888,6 +888,12 @@ impl Rules {
         self >= Self::FIRST_WITH_CLOSINGS
     }
 
+    /// A closing is the venue's own act. Before, its orders were the customer's, gifts of shares held it up, it let
+    /// any pending request be paid, and it ended while others still owed the account.
+    pub fn closes_as_the_venue(self) -> bool {
+        self >= Self(8)
+    }
+
     /// A mass quote must fit in what is left of the rate limit. It used to need only 1 of that.
     pub fn fits_ladders_in_the_rate(self) -> bool {
         self >= Self(6)

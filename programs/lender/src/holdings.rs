@@ -4,10 +4,11 @@ use crate::defaults::Claims;
 use crate::stakes::{Split, Stake};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
+use kestrel_example_messages::lender::HOLDINGS_TAG;
 use kestrel_program::storage::Map;
 use kestrel_program::{AccountId, Atoms};
 
-const HOLDINGS: Map<AccountId, Holding> = Map::new(b's');
+const HOLDINGS: Map<AccountId, Holding> = Map::new(HOLDINGS_TAG);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Holding {

@@ -35,7 +35,7 @@ use kestrel_program::storage::Constant;
 use kestrel_program::{Context, reply, require};
 use pool::Pool;
 
-const TERMS: Constant<Terms> = Constant::new(b't');
+const TERMS: Constant<Terms> = Constant::new(kestrel_example_messages::lender::TERMS_TAG);
 const UNPRICED: &str = "a loan cannot be valued while a mark is in doubt or the vault is paused";
 
 kestrel_program::program!(init, call);

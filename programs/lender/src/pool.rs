@@ -6,7 +6,7 @@
 use crate::ladder::{self, Secured};
 use crate::stakes::{Asset, Split};
 use borsh::{BorshDeserialize, BorshSerialize};
-use kestrel_example_messages::lender::Terms;
+use kestrel_example_messages::lender::{LOANS_TAG, Terms};
 use kestrel_program::math::{MILLION, Round, mul_div};
 use kestrel_program::storage::{Cell, Counters, Map};
 use kestrel_program::{AccountId, Atoms, Context, require};
@@ -16,7 +16,7 @@ use kestrel_program::{AccountId, Atoms, Context, require};
 const TOTALS: Counters<5> = Counters::new(b'p');
 /// The index, and when it was that.
 const INDEX: Cell<(i128, u64)> = Cell::new(b'i');
-const LOANS: Map<AccountId, Loan> = Map::new(b'd');
+const LOANS: Map<AccountId, Loan> = Map::new(LOANS_TAG);
 
 /// Fine enough that a second at 0.01% a year still counts.
 const INDEX_ONE: i128 = 1 << 60;

@@ -1,7 +1,9 @@
 //! Closes a customer's account. See `docs/operators/customers.md`.
 //!
 //! Each turn looks at the account afresh and does the first thing that is left, so no stage decides what
-//! comes next. Its orders are ordinary stops that are already due, so the close matches them under every guard.
+//! comes next.
+
+mod positions;
 
 use crate::Machine;
 use crate::movements::Run;
@@ -19,9 +21,6 @@ const VENUE: AccountId = AccountId::VENUE;
 const OPEN_MAX: usize = 1_000;
 /// The fewest blocks from one turn of a closing to its next, in which makers can quote again.
 const TURN_BLOCKS: usize = 10;
-const ORDERS_A_TURN: usize = 64;
-/// The client id of its order in market 0. Those of other markets count down from it.
-const FIRST_CLIENT_ID: u64 = u64::MAX - 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct OpenRow(Closing);
@@ -96,23 +95,19 @@ impl Closings {
     }
 }
 
-/// An immediate order for a whole position, whose trigger any mark reaches.
-fn closing_order(position: &PositionInfo, mark: Ticks, slippage: Ppm) -> Op {
-    let slack = (u64::from(mark.0) * slippage.0 as u64 / 1_000_000) as u32;
-    let (side, price, trigger) = match position.lots.0 < 0 {
-        true => (Side::Buy, mark.0.saturating_add(slack), Trigger::Stop(Ticks(1))),
-        false => (Side::Sell, mark.0 - slack, Trigger::TakeProfit(Ticks(1))),
-    };
-    let order = Order {
-        client_id: ClientOrderId(FIRST_CLIENT_ID - u64::from(position.market.0)),
-        market: position.market,
-        side,
-        price: Ticks(price),
-        lots: Lots(position.lots.0.unsigned_abs()),
-        tif: TimeInForce::ImmediateOrCancel,
-        reduce_only: true,
-    };
-    Op::Place { order, extras: Some(OrderExtras { tag: None, trigger: Some(trigger) }.into()) }
+/// What keeps a family from being shut, in the order in which a closing deals with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Left {
+    Positions,
+    Calls,
+    /// It owes.
+    Debt,
+    Request,
+    /// The fund holds its share of the venue's debt.
+    Share,
+    Money,
+    /// Another account owes it.
+    Claim,
 }
 
 impl Machine {
@@ -128,19 +123,27 @@ impl Machine {
         } else if closings.open.len() >= OPEN_MAX && !closings.is_open(account) {
             return Err(Reject::TableFull);
         }
-        self.check_untied(&self.exchange.controls().with_sub_accounts(account))?;
+        let (pending, is_the_venues) =
+            (self.pending_request_of_closing(account), self.rules().closes_as_the_venue());
+        if is_the_venues && pending.as_ref().is_some_and(|it| it.destination != terms.destination) {
+            return Err(Reject::AlreadyInUse);
+        }
+        // An account that is being closed can call no program, so any later tie is somebody's gift.
+        if !(is_the_venues && closings.is_open(account)) {
+            self.check_untied(&self.exchange.controls().with_sub_accounts(account))?;
+        }
         self.restrict(account, AccountStatus::ReduceOnly)?;
         let (stage, request) =
-            (ClosingStage::WindingDown, self.pending_request_of_closing(account));
+            (ClosingStage::WindingDown, pending.map(|it| it.withdrawal.reference));
         self.note_closing(Closing { terms: terms.clone(), stage, request });
         Ok(())
     }
 
     /// It stays the closing's own under new terms, so that its void still stops the closing.
-    fn pending_request_of_closing(&self, account: AccountId) -> Option<Reference> {
+    fn pending_request_of_closing(&self, account: AccountId) -> Option<WithdrawalRequest> {
         let reference = self.operators.closings.get(account)?.request.as_ref()?;
         let request = self.customers.requests.get(account, reference)?;
-        matches!(request.state, WithdrawalState::Pending).then(|| reference.clone())
+        matches!(request.state, WithdrawalState::Pending).then_some(request)
     }
 
     /// It is told as the operator's own action, so that a restore keeps the status.
@@ -173,9 +176,16 @@ impl Machine {
         open.into_iter().for_each(|it| self.stop_closing(it));
     }
 
-    /// The mildest status under which custody can confirm none of an account's requests.
-    pub(crate) fn status_that_bars_payment(&self, account: AccountId) -> AccountStatus {
-        match self.operators.closings.is_open(account) {
+    /// The mildest status under which custody cannot confirm an account's request. A closing's own restriction keeps
+    /// no money from its destination.
+    pub(crate) fn status_that_bars_payment(
+        &self,
+        account: AccountId,
+        to: &Destination,
+    ) -> AccountStatus {
+        let closing = self.operators.closings.open.get(&(Letter, account));
+        let is_payee = |it: &OpenRow| it.0.terms.destination == *to;
+        match closing.is_some_and(|it| is_payee(it) || !self.rules().closes_as_the_venue()) {
             true => AccountStatus::Frozen,
             false => AccountStatus::NoWithdrawals,
         }
@@ -224,26 +234,66 @@ impl Machine {
         let controls = self.exchange.controls();
         family.iter().try_for_each(|it| controls.check_milder(*it, AccountStatus::Frozen))?;
         self.exchange.cancel_orders(master, None, &mut self.outbox.open.raw);
-        if self.close_positions(&family, closing.terms.slippage)?
-            || self.slow.has_queued_calls(master, &family)
-        {
-            return Ok(ClosingStage::WindingDown);
-        } else if family.iter().any(|it| self.exchange.owes(*it)) {
-            return Err(Reject::OwesWithdrawal);
-        } else if !self.customers.requests.page(Some(master), None).is_empty() {
-            return Ok(ClosingStage::Paying);
+        let left = self.first_left(&family);
+        match left {
+            Some(Left::Positions) => {
+                self.offer_positions(&family, closing.terms.slippage)?;
+                return Ok(ClosingStage::WindingDown);
+            }
+            Some(Left::Calls) => return Ok(ClosingStage::WindingDown),
+            Some(Left::Debt) => return Err(Reject::OwesWithdrawal),
+            Some(Left::Request) => return Ok(ClosingStage::Paying),
+            Some(Left::Share | Left::Money | Left::Claim) | None => {}
         }
-        self.check_untied(&family)?;
+        let is_the_venues = self.rules().closes_as_the_venue();
+        if !is_the_venues {
+            self.check_untied(&family)?;
+        }
         self.withdrawals.check(false)?;
-        if family.iter().any(|it| self.exchange.withheld(Some(*it)) > Atoms::ZERO) {
-            return Err(Reject::VenueInDebt);
+        match left {
+            Some(Left::Share) => Err(Reject::VenueInDebt),
+            Some(Left::Money) => self.pay_out(closing, &family),
+            Some(Left::Claim) if is_the_venues => Err(Reject::OwesWithdrawal),
+            _ => self.shut(master).map(|()| ClosingStage::Closed),
         }
-        family
-            .iter()
-            .filter(|it| **it != master)
-            .try_for_each(|it| self.empty_into(master, *it))?;
+    }
+
+    /// The one test of whether a family, whose master comes first, has anything left.
+    fn first_left(&self, family: &[AccountId]) -> Option<Left> {
+        let (exchange, customers) = (&self.exchange, &self.customers);
+        let accounts = Vec::from_iter(family.iter().filter_map(|it| exchange.account(*it).ok()));
+        if accounts.iter().flat_map(|it| &it.positions).any(|it| it.lots.0 != 0) {
+            Some(Left::Positions)
+        } else if self.slow.has_queued_calls(family[0], family) {
+            Some(Left::Calls)
+        } else if family.iter().any(|it| exchange.owes(*it)) {
+            Some(Left::Debt)
+        } else if !customers.requests.page(Some(family[0]), None).is_empty() {
+            Some(Left::Request)
+        } else if family.iter().any(|it| exchange.withheld(Some(*it)) > Atoms::ZERO) {
+            Some(Left::Share)
+        } else if accounts.iter().any(|it| it.total_collateral() != Atoms::ZERO) {
+            Some(Left::Money)
+        } else {
+            let mut receivers = customers.debts.iter().map(|((_, (_, receiver)), _)| receiver);
+            receivers.any(|it| family.contains(it)).then_some(Left::Claim)
+        }
+    }
+
+    /// Gathers a family's money in its master, and requests it all.
+    fn pay_out(
+        &mut self,
+        closing: &mut Closing,
+        family: &[AccountId],
+    ) -> Result<ClosingStage, Reject> {
+        let master = closing.terms.account;
+        if self.rules().closes_as_the_venue() {
+            family.iter().for_each(|it| self.exchange.return_idle_collateral(*it));
+        }
+        family[1..].iter().try_for_each(|it| self.empty_into(master, *it))?;
         let amount = self.exchange.account(master)?.total_collateral();
         if amount == Atoms::ZERO {
+            // A sub-account's money has covered the master's deficit.
             return self.shut(master).map(|()| ClosingStage::Closed);
         }
         let (reference, destination) =
@@ -254,29 +304,6 @@ impl Machine {
         self.note_movement(master, Movement { reference: reference.clone(), funds }, master);
         closing.request = Some(reference);
         Ok(ClosingStage::Paying)
-    }
-
-    /// Gives whether there is any position, or the first refusal. A refused order keeps no other from its turn.
-    fn close_positions(&mut self, family: &[AccountId], slippage: Ppm) -> Result<bool, Reject> {
-        let (mut placed, mut refusal) = (0, None);
-        for &account in family {
-            let positions = self.exchange.account(account)?.positions;
-            for position in positions.iter().filter(|it| it.lots.0 != 0) {
-                if placed == ORDERS_A_TURN {
-                    break;
-                }
-                let op =
-                    closing_order(position, self.exchange.market(position.market)?.mark, slippage);
-                let out = &mut self.outbox.open.raw;
-                self.exchange.apply(account, &op, out);
-                // The stage tells of it, and only once.
-                match out.events.pop_if(|it| matches!(it.1, Event::Rejected { .. })) {
-                    Some((_, Event::Rejected { reason, .. })) => refusal = refusal.or(Some(reason)),
-                    _ => placed += 1,
-                }
-            }
-        }
-        refusal.map_or(Ok(placed > 0), Err)
     }
 
     /// The master's reference for a movement of one account's money.
@@ -311,18 +338,10 @@ impl Machine {
         Ok(())
     }
 
-    /// Whether a closing would find nothing to do but to shut a family.
+    /// Whether a closing could begin, and would find nothing to do but to shut a family.
     pub(crate) fn has_nothing_left(&self, master: AccountId) -> bool {
         let family = self.exchange.controls().with_sub_accounts(master);
-        let is_empty = |it: AccountInfo| {
-            it.total_collateral() == Atoms::ZERO && it.positions.iter().all(|it| it.lots.0 == 0)
-        };
-        family
-            .iter()
-            .all(|it| !self.exchange.owes(*it) && self.exchange.account(*it).is_ok_and(is_empty))
-            && self.customers.debts.iter().all(|((_, (_, receiver)), _)| !family.contains(receiver))
-            && self.customers.requests.page(Some(master), None).is_empty()
-            && self.check_untied(&family).is_ok()
+        self.first_left(&family).is_none() && self.check_untied(&family).is_ok()
     }
 
     /// Ends a closing as an abandoned block did.

@@ -4,6 +4,7 @@ use super::*;
 use crate::actions::percent;
 use crate::output::money;
 use anyhow::ensure;
+use kestrel_examples::lender;
 use kestrel_types::funds::FundRequest;
 
 /// A lender's command `Shares`, with its load. Vaults ask for their own debts in the same way.
@@ -13,7 +14,8 @@ const SHARES_AND_DEBT: [u8; 6] = [14, 0, 0, 0, 0, 0];
 pub enum ClosingCommand {
     /// Close an account and its sub-accounts: their positions, then their money, then their keys
     ///
-    /// It goes on by itself, and `kestrel admin closing` shows how far it has got. Running it again changes its terms.
+    /// It goes on by itself, and `kestrel admin closing` shows how far it has got. Running it again changes its terms,
+    /// but a request that it has made for the old destination must be voided first.
     CloseAccount {
         /// The account
         account: AccountId,
@@ -39,11 +41,16 @@ pub async fn run(sender: &Sender, command: ClosingCommand, output: Output) -> Re
             let action = Admin::CloseAccount(ClosingTerms { account, destination, slippage });
             let op = Op::Admin(action.into());
             check_nothing_is_left(client, &op).await?;
-            sender.once(op).await?.report(&Markets::load(client).await?, output)
+            sender.once(op).await?.report(&Markets::load(client).await?, output)?;
+            for wait in waits(client, client.closing(account).await?.closing.as_ref()).await? {
+                eprintln!("{wait}");
+            }
+            Ok(())
         }
         ClosingCommand::Closing { account } => {
             let ClosingInfo { closing, ties } = client.closing(account).await?;
-            let obstacles = obstacles(client, &ties).await?;
+            let mut obstacles = waits(client, closing.as_ref()).await?;
+            obstacles.extend(describe_ties(client, &ties).await?);
             let idle = || format!("account {account} is not being closed");
             let stage = closing.as_ref().map_or_else(idle, describe_stage);
             let shown = serde_json::json!({"closing": closing, "obstacles": obstacles});
@@ -52,22 +59,69 @@ pub async fn run(sender: &Sender, command: ClosingCommand, output: Output) -> Re
     }
 }
 
-/// Names all that the customer must settle first, if the operation closes an account.
+/// Names all that must be settled first, if the operation closes an account.
 pub async fn check_nothing_is_left(client: &Client, op: &Op) -> Result<()> {
-    if let Op::Admin(action) = op
-        && let Admin::CloseAccount(ClosingTerms { account, .. }) = **action
-    {
-        let obstacles = obstacles(client, &client.closing(account).await?.ties).await?;
-        ensure!(
-            obstacles.is_empty(),
-            "account {account} cannot be closed until its owner has settled this:\n{}",
-            obstacles.join("\n")
-        );
-    }
+    let Op::Admin(action) = op else { return Ok(()) };
+    let Admin::CloseAccount(terms @ ClosingTerms { account, .. }) = &**action else {
+        return Ok(());
+    };
+    let ClosingInfo { closing, ties } = client.closing(*account).await?;
+    let under_way = closing.filter(|it| it.stage != ClosingStage::Closed);
+    let own = under_way.as_ref().and_then(|it| it.request.as_ref());
+    // Older rules would let custody confirm every one of them.
+    let bars_others = client.rules().await?.closes_as_the_venue();
+    let mut stray = requests_to_elsewhere(client, terms).await?;
+    stray.retain(|it| !bars_others || Some(&it.withdrawal.reference) == own);
+    ensure!(
+        stray.is_empty(),
+        "nothing has changed. Run this again once these are void:\n{}",
+        Vec::from_iter(stray.iter().map(advise_void)).join("\n")
+    );
+    let obstacles = describe_ties(client, if under_way.is_some() { &[] } else { &ties }).await?;
+    ensure!(
+        obstacles.is_empty(),
+        "account {account} cannot be closed until its owner has settled this:\n{}",
+        obstacles.join("\n")
+    );
     Ok(())
 }
 
-async fn obstacles(client: &Client, ties: &[Tie]) -> Result<Vec<String>> {
+async fn requests_to_elsewhere(
+    client: &Client,
+    terms: &ClosingTerms,
+) -> Result<Vec<WithdrawalRequest>> {
+    let mut pending = client.pending_withdrawals(Some(terms.account)).await?;
+    pending.retain(|it| it.destination != terms.destination);
+    Ok(pending)
+}
+
+fn advise_void(WithdrawalRequest { withdrawal, destination, .. }: &WithdrawalRequest) -> String {
+    let RequestedWithdrawal { account, reference, amount } = withdrawal;
+    format!(
+        "request {reference} of account {account} would pay {} to {destination}; void it with `kestrel admin \
+         withdrawals void`",
+        money(*amount)
+    )
+}
+
+/// What a closing that is under way needs of custody and of debtors, besides the confirmation of its request.
+async fn waits(client: &Client, closing: Option<&Closing>) -> Result<Vec<String>> {
+    let Some(Closing { terms, .. }) = closing.filter(|it| it.stage != ClosingStage::Closed) else {
+        return Ok(Vec::new());
+    };
+    let mut waits =
+        Vec::from_iter(requests_to_elsewhere(client, terms).await?.iter().map(advise_void));
+    let mut family =
+        Vec::from_iter(client.profile(terms.account).await?.sub_accounts.iter().map(|it| it.0));
+    family.push(terms.account);
+    let debts = ask!(client, Query::Withdrawals, Reply::Withdrawals(it) => it).debts;
+    for (payer, receiver, amount) in debts.into_iter().filter(|it| family.contains(&it.1)) {
+        waits.push(format!("account {payer} still owes account {receiver} {}", money(amount)));
+    }
+    Ok(waits)
+}
+
+async fn describe_ties(client: &Client, ties: &[Tie]) -> Result<Vec<String>> {
     let mut all = Vec::new();
     for &Tie { account, kind, with } in ties {
         let what = match kind {
@@ -94,11 +148,7 @@ async fn dealings_with_lender(
     let output =
         match asked.with_context(|| format!("cannot ask program {program} for loans"))?.outcome {
             Ok(output) => output,
-            Err(Revert::Paused) => {
-                return Ok(vec![format!(
-                    "has used program {program}, which is paused and cannot tell of loans"
-                )]);
-            }
+            Err(Revert::Paused) => return dealings_in_rows(client, account, program).await,
             Err(_) => return Ok(Vec::new()),
         };
     let ([shares, _, debt], []) = output.as_chunks() else { return Ok(Vec::new()) };
@@ -106,6 +156,31 @@ async fn dealings_with_lender(
     let supplied = (shares > 0).then(|| format!("has supplied money to lender {program}"));
     let owed = (debt > 0).then(|| format!("owes lender {program} {}", money(Atoms(debt))));
     Ok(supplied.into_iter().chain(owed).collect())
+}
+
+/// A paused program answers nothing, but the rows of one that is laid out as the example lender can be read.
+async fn dealings_in_rows(
+    client: &Client,
+    account: AccountId,
+    program: AccountId,
+) -> Result<Vec<String>> {
+    let row = async |key: Vec<u8>| -> Result<_> {
+        let query = Query::Storage { program, key: key.into() };
+        Ok(ask!(client, query, Reply::Storage(it) => it).unwrap_or_default())
+    };
+    let mut dealings = Vec::new();
+    if !lender::are_terms(&row(vec![lender::TERMS_TAG]).await?) {
+        return Ok(dealings);
+    }
+    for (tag, what) in
+        [(lender::HOLDINGS_TAG, "has supplied money to"), (lender::LOANS_TAG, "owes")]
+    {
+        let value = row([&[tag][..], &account.0.to_le_bytes()].concat()).await?;
+        if value.first_chunk().is_some_and(|it| i128::from_le_bytes(*it) > 0) {
+            dealings.push(format!("{what} lender {program}, which is paused"));
+        }
+    }
+    Ok(dealings)
 }
 
 /// As it follows "to close".
@@ -124,6 +199,9 @@ pub fn describe_stage(Closing { terms, stage, request }: &Closing) -> String {
                 "account {account} is closing its positions, within {} of the marks",
                 percent(terms.slippage)
             )
+        }
+        (ClosingStage::Stuck(Reject::OwesWithdrawal), _) => {
+            format!("the closing of account {account} waits: it still owes, or is owed, money")
         }
         (ClosingStage::Stuck(why), _) => format!("the closing of account {account} waits: {why}"),
         (ClosingStage::Paying, Some(request)) => {

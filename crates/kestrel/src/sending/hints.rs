@@ -31,6 +31,11 @@ pub fn hint(op: &Op, reason: Reject) -> Option<&'static str> {
         Reject::AlreadyInUse if matches!(op, Op::Admin(it) if matches!(**it, Admin::Recover { .. })) => {
             Some("The account has a pending recovery, or it or a sub-account has had that key.")
         }
+        Reject::AlreadyInUse if matches!(op, Op::Admin(it) if matches!(**it, Admin::CloseAccount(_))) => {
+            Some(
+                "The closing has requested the money for its old destination. Void that request first.",
+            )
+        }
         Reject::TiedToProgram => Some("`kestrel admin closing ACCOUNT` names them."),
         Reject::NotTwoStep if matches!(op, Op::Admin(_)) => {
             Some("A closing pays through custody, so run `kestrel admin withdrawals two-step on`.")

@@ -47,14 +47,24 @@ fn a_closing_names_a_loan_and_then_pays_out_through_custody() {
         program call 14 --example lender {"borrow":{"amount":400000000}} --key ann.key => committed
         admin close-account 1 --to iban !> account 1 owns program 14 account 1 has supplied money to lender 14
         admin close-account 13 --to iban !> account 13 owes lender 14 400
-        program call 14 --example lender --spend 400 repay --key ann.key => "debt":0
+        admin pause-program 14 => done
+        program call 14 --example lender shares --key ann.key !> paused
+        admin close-account 13 --to iban !> account 13 owes lender 14, which is paused
+        admin pause-program 14 --resume => done
+        program call 14 --example lender --spend 400 repay --key ann.key ~> "debt":0
+        admin pause-program 14 => done
+        program call 14 --example lender shares --key ann.key !> paused
         order sell 0.01 BTC 65000 as2 => accepted
         order buy 0.01 BTC 65000 --key ann.key => bought
         order buy 0.01 BTC 64900 as2 => accepted
         admin close-account 13 --to iban !> two-step on
         admin withdrawals two-step on => done
+        withdraw 5 --to thief --reference rent --key ann.key => rent
         admin close-account 13 --to iban => closing its positions
-        admin closing 13 ~> waits for custody to confirm request closing-13-"#,
+        admin closing 13 => request rent of account 13 would pay 5 to thief
+        admin withdrawals void 13 rent --reference no-rent => rent
+        admin closing 13 ~> waits for custody to confirm request closing-13-
+        admin close-account 13 --to other !> nothing has changed"#,
     );
     let closing = up.json("admin closing 13");
     let request = closing["closing"]["request"].as_str().unwrap();

@@ -197,6 +197,11 @@ pub mod lender {
         if rules.serves_funds() { WASM } else { WASM_0_3 }
     }
 
+    /// Whether a stored value is a lender's [`Terms`].
+    pub fn are_terms(value: &[u8]) -> bool {
+        borsh::from_slice::<Terms>(value).is_ok()
+    }
+
     /// Terms at 2% to 20% a year, with credit for every account and no collateral. For load tests.
     pub fn open_terms(credit_limit: Atoms) -> Terms {
         let (credit, credit_limit) = (Credit::Everyone, credit_limit.0);

@@ -5,7 +5,7 @@
 //! it refuses deposits, keys and tokens too.
 //!
 //! Shares tie an account to a program however it came by them, and any program can claim that it has some. So a closing
-//! passes over a paused program that the account has never called or deployed.
+//! passes over a paused program that the account has never called or deployed, and over all that comes after its start.
 
 use crate::{Model, exchange::need};
 use kestrel_types::{ClosingStage::*, *};
@@ -44,6 +44,11 @@ impl Model {
         self.closings.iter().filter(|it| it.1.stage != Closed).map(|it| *it.0).collect()
     }
 
+    /// Custody may pay an account that is being closed only at the closing's destination.
+    pub(crate) fn is_paid_by_closing(&self, who: AccountId, to: &Destination) -> bool {
+        self.being_closed().contains(&who) && self.closings[&who].terms.destination == *to
+    }
+
     fn closing_of(&self, who: AccountId) -> Option<&Closing> {
         let exchange = &self.now.exchange;
         self.closings.get(&exchange.check_account(who).map_or(who, |()| exchange.head_of(who)))
@@ -64,12 +69,16 @@ impl Model {
         need((0..=200_000).contains(&terms.slippage.0), Reject::SettingOutOfRange)?;
         need(self.now.exchange.withdrawals_info().two_step, Reject::NotTwoStep)?;
         need(open.len() < 1_000 || open.contains(&who), Reject::TableFull)?;
-        self.check_untied(who)?;
-        self.restrict(who, AccountStatus::ReduceOnly);
         let requests = &self.now.exchange.withdrawals.requests;
         let is_pending =
             |it: &Reference| requests[&(who, it.clone())].state == WithdrawalState::Pending;
         let request = self.closings.get(&who).and_then(|it| it.request.clone()).filter(is_pending);
+        let goes_there = |it| requests[&(who, it)].destination == terms.destination;
+        need(request.clone().is_none_or(goes_there), Reject::AlreadyInUse)?;
+        if !open.contains(&who) {
+            self.check_untied(who)?;
+        }
+        self.restrict(who, AccountStatus::ReduceOnly);
         self.tell_closing(Closing { terms: terms.clone(), stage: WindingDown, request });
         Ok(())
     }
@@ -122,10 +131,13 @@ impl Model {
         if withdrawals.pending().any(|it| it.withdrawal.account == who) {
             return Ok(Paying);
         }
-        self.check_untied(who)?;
         withdrawals.check(who)?;
         let withheld = family.iter().map(|it| self.now.exchange.withheld(Some(*it)));
         need(withheld.sum::<i128>() == 0, Reject::VenueInDebt)?;
+        let money = |it| self.now.exchange.account_info(it).expect("it exists").total_collateral();
+        if family.iter().any(|it| money(*it) != Atoms::ZERO) {
+            family.iter().for_each(|it| self.now.exchange.return_idle_collateral(*it));
+        }
         for &from in family[1..].iter().chain([&who]) {
             let money = self.now.exchange.account_info(from).expect("it exists").total_collateral();
             if money != Atoms::ZERO {
@@ -135,6 +147,8 @@ impl Model {
                 }
             }
         }
+        let mut debts = self.now.exchange.withdrawals.debts.between.keys();
+        need(!debts.any(|it| family.contains(&it.1)), Reject::OwesWithdrawal)?;
         self.shut(who);
         Ok(Closed)
     }
@@ -194,31 +208,17 @@ impl Model {
                 }
                 let mark = i64::from(exchange.market_info(market).mark.0);
                 let price = mark - lots.0.signum() * (mark * i64::from(slippage.0) / 1_000_000);
-                let (side, trigger) = match lots.0 > 0 {
-                    true => (Side::Sell, Trigger::TakeProfit(Ticks(1))),
-                    false => (Side::Buy, Trigger::Stop(Ticks(1))),
-                };
                 let order = Order {
-                    client_id: ClientOrderId(u64::MAX - 2 - u64::from(market.0)),
+                    client_id: ClientOrderId::TO_BE_NUMBERED,
                     market,
-                    side,
+                    side: if lots.0 > 0 { Side::Sell } else { Side::Buy },
                     price: Ticks(price.try_into().unwrap_or(u32::MAX)),
-                    lots: Lots(lots.0.unsigned_abs()),
+                    lots: Lots(lots.0.unsigned_abs().min((1 << 36) - 1)),
                     tif: TimeInForce::ImmediateOrCancel,
                     reduce_only: true,
                 };
-                let extras = Some(OrderExtras { tag: None, trigger: Some(trigger) }.into());
-                let op = Op::Place { order, extras };
-                exchange.make_way(who, &op);
-                let at = exchange.events.len();
-                exchange.execute(who, &op);
-                results.push(match exchange.events[at].1 {
-                    Event::Rejected { reason, .. } => {
-                        exchange.events.remove(at);
-                        Err(reason)
-                    }
-                    _ => Ok(()),
-                });
+                results
+                    .push(exchange.close_for_operator(who, order, |it| self.numbering.id_of(it)));
             }
         }
         Ok(!results.into_iter().collect::<Result<Vec<()>, _>>()?.is_empty())

@@ -24,7 +24,7 @@ impl Numbering {
         Self { first_run: floor + width / 4, unseen: 0 }
     }
 
-    fn id_of(&self, order: OrderId) -> ClientOrderId {
+    pub fn id_of(&self, order: OrderId) -> ClientOrderId {
         let order = order.0 + self.unseen;
         ClientOrderId((1 << 52) + 1_024 * ((self.first_run + order / 1_000) % RUNS) + order % 1_000)
     }

@@ -1,6 +1,7 @@
 //! The operator's control of an account, and transfers between accounts. See `docs/traders/rules.md`.
 
-use crate::limits::check_amount;
+use super::entry::Incoming;
+use crate::limits::{ORDER_LOTS_MAX, check_amount};
 use crate::state::{Controls, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
@@ -40,6 +41,48 @@ impl Engine {
                 None => self.sweep_account(member, RemoveReason::Operator, out),
                 Some(Some(stake)) => self.sweep_stake(stake, RemoveReason::Operator, out),
                 Some(None) => {}
+            }
+        }
+        self.return_vacated();
+    }
+
+    /// Trades an immediate order that reduces a position, for the closing of its account, and names it. It is the
+    /// venue's order, so nothing that the customer sets or uses up applies to it.
+    pub fn close_for_operator(
+        &mut self,
+        account: AccountId,
+        mut order: Order,
+        names: OrderNames,
+        out: &mut Output,
+    ) -> Result<(), Reject> {
+        let market = self.known_market(order.market)?;
+        market.check_open()?;
+        market.check_price(order.price)?;
+        order.lots = order.lots.min(ORDER_LOTS_MAX);
+        // The customer can foresee a name, and a bracket that had it would bound the order.
+        let brackets = Vec::from_iter(self.shards[account].brackets_of((account, order.market)));
+        loop {
+            order.client_id = names.of(OrderId(self.venue.last_order.0 + 1));
+            self.file_for_place(account, &order);
+            let mut tied = brackets.iter().flat_map(|it| it.orders.ids());
+            if !tied.any(|it| it == order.client_id)
+                && self.find_named(account, order.client_id).is_none()
+            {
+                break;
+            }
+            self.venue.last_order.0 += 1;
+        }
+        let stake = self.stake_id(account, order.market);
+        let incoming = Incoming::new(account, stake, &order, &Incoming::NO_EXTRAS);
+        let placed = |order_id| Event::Placed { order, order_id, extras: None };
+        self.accept_and_match(&incoming, placed, out)
+    }
+
+    /// Moves the collateral of an account's isolated stakes that have no position or order to its cross pool.
+    pub fn return_idle_collateral(&mut self, account: AccountId) {
+        for pool in Vec::from_iter(self.isolated_pools(account)) {
+            if let Pool::Isolated(stake) = pool {
+                self.vacate(stake);
             }
         }
         self.return_vacated();

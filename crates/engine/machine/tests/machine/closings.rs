@@ -4,13 +4,17 @@ use crate::custody::{findings_since, restored_after, restored_knowing, two_steps
 use crate::operators::*;
 use crate::safeguards::*;
 use crate::venue::*;
-use kestrel_examples::probe;
+use kestrel_examples::probe::{self, abi::fund};
 use kestrel_types::{ClosingStage::*, *};
 
 const DESK: AccountId = AccountId(3);
 
 fn close(account: AccountId) -> Op {
-    let (destination, slippage) = ("iban".parse().unwrap(), Ppm(10_000));
+    close_to(account, "iban")
+}
+
+fn close_to(account: AccountId, destination: &str) -> Op {
+    let (destination, slippage) = (destination.parse().unwrap(), Ppm(10_000));
     admin(Admin::CloseAccount(ClosingTerms { account, destination, slippage }))
 }
 
@@ -256,4 +260,153 @@ fn an_account_that_another_still_owes_does_not_stay_closed() {
     let ending = backup.machine.end_restore(None, &findings, HISTORY);
     assert_eq!(ending.closed, []);
     assert!(ending.unfinished.concat().contains("account 1 is UNDONE"), "{:?}", ending.unfinished);
+}
+
+fn with_two_steps() -> Office {
+    let mut office = Office(Venue::new(2));
+    office.expect(FOUNDER, two_steps(), "Done");
+    office
+}
+
+#[test]
+fn it_lets_no_request_to_another_destination_be_paid() {
+    let mut office = with_two_steps();
+    let (amount, reference) = (Atoms(900), "rent".parse().unwrap());
+    let funds = Funds::RequestWithdrawal { amount, destination: "thief".parse().unwrap() };
+    office.0.accepts(ALICE, under("rent", funds));
+    office.expect(FOUNDER, set(AccountStatus::Frozen), "Done");
+    office.expect(FOUNDER, close(ALICE), "Done");
+    let theft = RequestedWithdrawal { account: ALICE, reference, amount };
+    for _ in 0..2 {
+        let confirm = under("a", Funds::ConfirmWithdrawal(theft.clone()));
+        office.expect(FOUNDER, confirm, "AccountRestricted");
+        office.0.pass(20);
+    }
+    office.expect(FOUNDER, under("a", Funds::VoidWithdrawal(theft)), "Done");
+    assert_eq!(office.wind_down().amount, FUNDS);
+}
+
+#[test]
+fn a_new_destination_is_refused_while_the_money_is_requested_for_the_old() {
+    let mut office = Office::closing();
+    office.expect(FOUNDER, close_to(ALICE, "typo"), "Done");
+    office.expect(FOUNDER, close(ALICE), "Done");
+    office.wind_down();
+    office.expect(FOUNDER, close_to(ALICE, "other"), "AlreadyInUse");
+    office.expect(FOUNDER, close(ALICE), "Done");
+}
+
+/// What Alice does in every block, given the time and the names that the venue will choose next.
+type Obstruction = fn(Millis, [ClientOrderId; 2]) -> Vec<Op>;
+
+#[test]
+fn nothing_that_the_customer_sets_or_uses_up_holds_it_up() {
+    let obstructions: [(&str, Obstruction); 5] = [
+        ("kill switch", |_, _| vec![Op::kill_switch(None, true)]),
+        ("rate limit", |_, _| vec![immediate(Side::Buy, 1, 1); 100]),
+        ("dead-man switch", |now, _| vec![Op::SetDeadMan { at: Some(now + Millis(1)) }]),
+        ("bracket", |_, [exit, other]| {
+            let (entry, other_exit) = (ClientOrderId(9), Some(other));
+            vec![Op::Bracket(
+                Bracket { market: MARKET, side: Side::Buy, entry, exit, other_exit }.into(),
+            )]
+        }),
+        ("isolated collateral", |_, _| {
+            let isolate =
+                Op::SetLeverage { market: MARKET, leverage: 1, mode: MarginMode::Isolated };
+            vec![isolate, Op::AdjustIsolated { market: MARKET, amount: Atoms(5).into() }]
+        }),
+    ];
+    let mut stalling = Vec::new();
+    for (name, obstruct) in obstructions {
+        let mut office = Office::closing();
+        let ceilings = SomeAccountLimits { ops_per_block_max: Some(50), open_orders_max: None };
+        office.expect(
+            FOUNDER,
+            admin(Admin::SetAccountCeilings { account: ALICE, ceilings }),
+            "Done",
+        );
+        office.0.send(BOB, [limit(7, Side::Buy, 990, 500), limit(8, Side::Sell, 1_010, 500)]);
+        for _ in 0..40 {
+            let placed = office.0.send(BOB, [immediate(Side::Buy, 1, 1)]);
+            let Event::Placed { order_id, .. } = placed[0] else { panic!("{placed:?}") };
+            let names =
+                [1, 2].map(|it| OrderNames::after([].into_iter()).of(OrderId(order_id.0 + it)));
+            office.0.send(ALICE, obstruct(office.0.machine.head().time, names));
+            office.0.pass(1);
+        }
+        stalling.extend((office.stage() != Some(Paying)).then_some(name));
+    }
+    assert_eq!(stalling, [""; 0]);
+}
+
+#[test]
+fn each_of_its_orders_has_a_name_of_its_own() {
+    let mut office = Office::closing();
+    office.0.pass(30);
+    let names = Vec::from_iter(office.0.events().filter_map(|it| match it {
+        Event::Placed { order, .. } if order.reduce_only => Some(order.client_id),
+        _ => None,
+    }));
+    assert!(names.len() >= 4 && names.iter().all(|it| it.is_numbered()), "{names:?}");
+    assert!(names.is_sorted_by(|one, next| one.0 < next.0), "{names:?}");
+}
+
+#[test]
+fn it_closes_a_position_that_is_larger_than_any_order() {
+    let mut office = with_two_steps();
+    let value = Atoms(10_i128.pow(18));
+    office.expect(FOUNDER, admin(Admin::SetPositionCap { market: MARKET, value }), "Done");
+    for account in [ALICE, BOB] {
+        office.expect(FOUNDER, admin(Admin::Deposit { account, amount: value }), "Done");
+    }
+    let lots = Lots::WHOLE_POSITION.0;
+    for id in [1, 2] {
+        office.0.accepts(BOB, limit(id, Side::Sell, MARK, lots));
+        office.0.accepts(ALICE, immediate(Side::Buy, MARK, lots));
+    }
+    assert_eq!(office.0.account(ALICE).positions[0].lots.0, 2 * lots as i64);
+    office.0.send(BOB, [3, 4].map(|id| limit(id, Side::Buy, MARK, lots)));
+    office.expect(FOUNDER, close(ALICE), "Done");
+    office.0.pass(40);
+    assert_eq!(office.stage(), Some(Paying));
+}
+
+#[test]
+fn it_does_not_end_while_another_account_owes_it() {
+    let mut backup = emptied();
+    let funds = Funds::RequestWithdrawal { amount: FUNDS, destination: "iban".parse().unwrap() };
+    backup.accepts(BOB, under("all", funds));
+    backup.pass(1);
+    let (at, mut findings) =
+        ((HistoryId::ORIGINAL, backup.machine.head().id.next()), Findings::default());
+    findings.note_deposits(vec![(at, BOB, Atoms(5), None)]);
+    let funds = Funds::Transfer { to: ALICE, amount: Atoms(5) };
+    let transfer = Movement { reference: "rest".parse().unwrap(), funds };
+    findings.movements.insert(((at, UpdateSeq(20)), BOB, transfer));
+    let mut office = Office(backup);
+    let backup = office.back_up();
+    office.restore(backup, None, &findings);
+    office.expect(FOUNDER, admin(Admin::HoldWithdrawals { held: false }), "Done");
+    office.expect(FOUNDER, close(ALICE), "Done");
+    office.0.pass(20);
+    assert_eq!(office.stage(), Some(Stuck(Reject::OwesWithdrawal)));
+    office.expect(FOUNDER, admin(Admin::Deposit { account: BOB, amount: Atoms(5) }), "Done");
+    office.0.pass(20);
+    assert_eq!(office.stage(), Some(Paying));
+}
+
+#[test]
+fn shares_that_come_after_its_start_do_not_hold_it_up() {
+    let mut office = Office::closing();
+    let request = office.wind_down();
+    let balance = [&[fund::BALANCES_TAG][..], &ALICE.0.to_le_bytes()].concat();
+    let rows =
+        [probe::set(&[fund::CHARTER_TAG], &[1]), probe::set(&balance, &5_i128.to_le_bytes())];
+    office.0.queue(BOB, probe::deploy(&rows));
+    assert!(office.0.settle()[0].program.is_some());
+    office.expect(FOUNDER, close(ALICE), "Done");
+    office.expect(FOUNDER, under("a", Funds::ConfirmWithdrawal(request)), "Done");
+    office.0.pass(10);
+    assert_eq!(office.stage(), Some(Closed));
 }

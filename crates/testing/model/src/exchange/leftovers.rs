@@ -76,6 +76,12 @@ impl Exchange {
             .for_each(|it| self.remove(it, RemoveReason::ReduceOnly));
     }
 
+    pub fn return_idle_collateral(&mut self, who: AccountId) {
+        let markets = Vec::from_iter(self.account(who).wallet.stakes.keys().copied());
+        self.vacated.extend(markets.into_iter().map(|it| (who, it)));
+        self.clear_leftovers();
+    }
+
     fn return_isolated(&mut self, who: AccountId, market: MarketId) {
         self.keep_what_is_spare(who, market);
         if let Some(amount @ 1..) = self.stake(who, market).isolated {

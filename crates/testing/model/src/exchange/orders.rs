@@ -91,6 +91,31 @@ impl Exchange {
         self.enter(Source::Operation, None, new, result)
     }
 
+    /// A closing's order is the venue's, so only its market can refuse it. It takes the first name that is free.
+    pub fn close_for_operator(
+        &mut self,
+        who: AccountId,
+        mut order: Order,
+        name_of: impl Fn(OrderId) -> ClientOrderId,
+    ) -> Result<(), Reject> {
+        need(self.market(order.market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
+        self.market(order.market).check_price(order.price)?;
+        let id = loop {
+            let id = self.next_order_id();
+            order.client_id = name_of(id);
+            if self.find(who, &OrderRef::Id(order.client_id)).is_none()
+                && !self.is_in_a_bracket(who, order.market, order.client_id)
+            {
+                break id;
+            }
+        };
+        let (extras, filled, is_due, is_asleep, doom, holding) = Default::default();
+        let new = Live { owner: who, id, filled, is_due, is_asleep, order, extras, doom, holding };
+        self.tell(who, Event::Placed { order, order_id: id, extras: None });
+        self.insert(new);
+        self.match_and_rest(Source::Operation, None, new, None)
+    }
+
     fn has_too_many_without_margin(
         &self,
         who: AccountId,

@@ -19,6 +19,10 @@ impl World {
             10..14 => Admin::HoldWithdrawals { held: false },
             14..35 => return self.customers_act(),
             35..37 => return self.firms_act(),
+            37..39 => {
+                let status = self.pick(&[MarketStatus::Open, MarketStatus::CancelOnly]);
+                Admin::SetStatus { market: self.market().0, status }
+            }
             _ => {
                 let pending = self.pending_withdrawals();
                 if !pending.is_empty() {

@@ -196,9 +196,15 @@ impl Step<'_> {
             matches!(event, Event::Memo(it) if matches!(**it, Memo::FirmLimits { .. }))
         });
         let is_blocked = |who| self.before.accounts.get(&who).is_some_and(|it| it.is_blocked);
+        // A closing's orders are the venue's. No request asks for them, and they only take and reduce.
+        let is_closed = |head: &UpdateHead| {
+            head.answer.is_none() && self.before.accounts[&head.account].is_being_closed
+        };
         let acts = |(head, event): (UpdateHead, &Event)| {
             is_blocked(head.account)
                 && match event {
+                    Event::Placed { order, .. } if is_closed(&head) => !order.reduce_only,
+                    Event::Filled(fill) if is_closed(&head) => fill.kind == FillKind::Maker,
                     Event::Placed { .. } | Event::Replaced { .. } | Event::Triggered { .. } => true,
                     Event::Filled(fill) => matches!(fill.kind, FillKind::Maker | FillKind::Taker),
                     Event::Queued { .. } => head.answer.is_some(),
