@@ -153,7 +153,7 @@ impl Archivist {
         }
         // While a peer's changes are taken, the archive sets the pace, and nothing is hashed.
         let is_live = self.board.executing.get().has_machine;
-        let alone = if self.executed.len() < 2 { &self.resting } else { &Workers::INLINE };
+        let alone = if self.is_urgent() { &Workers::INLINE } else { &self.resting };
         self.archive.append_with(block, if is_live { alone } else { &self.hashers })?;
         Ok(was_there)
     }
@@ -416,6 +416,11 @@ impl Archivist {
 impl Logic for Archivist {
     type Mail = ToArchivist;
 
+    /// Matching pauses for an archive that falls far behind.
+    fn is_urgent(&self) -> bool {
+        self.executed.len() >= 2
+    }
+
     fn handle(&mut self, mail: ToArchivist, world: &mut dyn World) -> Result<()> {
         match mail {
             ToArchivist::Block(block) => self.executed.push_back(block),
@@ -503,7 +508,7 @@ mod tests {
     }
 
     #[test]
-    fn it_rests_within_a_block_unless_others_wait() {
+    fn it_rests_within_and_between_blocks_unless_others_wait() {
         let rests = |waiting| {
             let (board, (rest, rests)) = (Board::default(), std::sync::mpsc::channel());
             board.executing.take_pen().post(|it| it.has_machine = true);
@@ -513,9 +518,9 @@ mod tests {
             let head = BlockHead { id: BlockId::FIRST.next(), ..BlockHead::default() };
             let next = Chunk { block: head.id, close: Some(head), ..Chunk::default() };
             archivist.store(&[next]).unwrap();
-            rests.try_iter().count()
+            (rests.try_iter().count(), archivist.is_urgent())
         };
-        assert_eq!([0, 2].map(rests), [2, 0]);
+        assert_eq!([0, 2].map(rests), [(2, false), (0, true)]);
     }
 
     #[test]

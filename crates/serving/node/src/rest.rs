@@ -41,9 +41,10 @@ const AVERAGE_PARTS: u64 = 8;
 const COUNTED_MAX: Duration = Duration::from_millis(50);
 /// Planners then rest for twice as long as each block takes, since gateways have as much to do. This bounds that.
 const STRAINED_REST_MAX: Duration = Duration::from_millis(75);
-/// How the names of the threads begin that give way.
-const GIVING_WAY: [&str; 7] =
-    ["planner", "keeper", "hasher", "archivist", "recorder", "charter", "checkpointer"];
+/// How the names of the threads begin that give way. The archivist does not: its work grows with the very orders
+/// that strain a replica, and matching pauses for it.
+const GIVING_WAY: [&str; 6] =
+    ["planner", "keeper", "hasher", "recorder", "charter", "checkpointer"];
 
 /// Who rests.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -258,6 +259,13 @@ mod tests {
         let giving_way =
             |at| ["executor", "hasher-1", "planner"].map(|it| rest.gives_way(it, ms(at)));
         assert_eq!([52_099, 52_100].map(giving_way), [[false, true, true], [false; 3]]);
+    }
+
+    #[test]
+    fn the_archivist_keeps_its_share_under_strain() {
+        let rest = Rest::default();
+        assert!(run_blocks(&rest, 20, |_| 40) > 0);
+        assert!(!rest.gives_way("archivist", Duration::from_millis(52_000)));
     }
 
     #[test]
