@@ -73,7 +73,7 @@ pub(super) struct Admission {
     strain_end: [Duration; 2],
     grace_end: Duration,
     grace_window: u64,
-    /// Whether the last leader was overloaded when it was last heard.
+    /// Whether requests were being refused when the last leader was last heard.
     was_overloaded: bool,
     /// Since when the leader's lag has been [`QUEUE`] or more.
     lags_since: Option<Duration>,
@@ -108,19 +108,19 @@ impl Admission {
         5 * self.best_fifth
     }
 
-    /// Takes the lag that the leader has reported until now.
-    pub fn leader_lagged(&mut self, settings: &Settings, now: Duration, lag: Duration) {
-        self.was_overloaded = self.is_refusing(now) && lag >= settings.healthy_age;
+    /// Notes that there has been a leader until now. Its lag tells nothing, since refusing keeps that short.
+    pub fn was_led(&mut self, now: Duration) {
+        self.was_overloaded = self.is_refusing(now);
     }
 
-    /// Takes the lag that it reports from now on.
+    /// Takes the lag that the leader reports from now on.
     pub fn leader_lags(&mut self, now: Duration, lag: Duration) {
         self.lags_since = (lag >= QUEUE).then(|| self.lags_since.unwrap_or(now));
     }
 
     pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
         self.least_wait = None;
-        // An overloaded leader makes way, and a wider window would soon make the next one do so.
+        // A wider window would let the whole flood in.
         if self.was_overloaded {
             return;
         }

@@ -219,8 +219,7 @@ impl Shard {
     pub(super) fn set_route(&mut self, route: Route) {
         let old = std::mem::replace(&mut self.route, route);
         if old.leadership == Leadership::Led {
-            let lag = Duration::from_millis(old.lag_ms.into());
-            self.admission.leader_lagged(&self.settings, self.now, lag);
+            self.admission.was_led(self.now);
         }
         let lag_ms = if route.leadership == Leadership::Led { route.lag_ms } else { 0 };
         self.admission.leader_lags(self.now, Duration::from_millis(lag_ms.into()));

@@ -40,14 +40,17 @@ fn a_client_gets_no_new_window_by_leaving_its_requests_behind() {
 
 #[test]
 fn a_leader_that_makes_way_under_overload_does_not_widen_the_window() {
-    let (mut rig, user) = stuck();
-    rig.replicas.values_mut().for_each(|it| it.lag_ms = 1_000);
-    for leader in [NODES[1], NODES[2]] {
-        (0..100).for_each(|_| _ = rig.users[user].session.submit(&vec![order(); 100], None, ()));
-        rig.run_ms(100);
-        assert_eq!(rig.venue.queue.len(), 1 + 20);
-        rig.elect(Some(leader));
-        rig.run_ms(100);
+    for lag_ms in [1_000, 100, 0] {
+        let (mut rig, user) = stuck();
+        rig.replicas.values_mut().for_each(|it| it.lag_ms = lag_ms);
+        for leader in [NODES[1], NODES[2]] {
+            (0..100)
+                .for_each(|_| _ = rig.users[user].session.submit(&vec![order(); 100], None, ()));
+            rig.run_ms(100);
+            assert_eq!(rig.venue.queue.len(), 1 + 20, "with a lag of {lag_ms} ms");
+            rig.elect(Some(leader));
+            rig.run_ms(100);
+        }
     }
 }
 
