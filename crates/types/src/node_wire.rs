@@ -513,6 +513,8 @@ impl Shortage {
 /// - `time_ahead`: The venue's time is over 2 s ahead of the voters' clocks. Check that most clocks are right. The
 ///   venue trades on, and loses a minute of error in four minutes.
 /// - `site_majority`: The loss of one site would leave no majority.
+/// - `no_commits`: It has seen no entry commit for 3 s. If every replica says so, the venue stands still: start more
+///   voters, or repair their disks, clocks or links. If only one does, the leader's log does not reach it.
 /// - `slow_leader`: Orders would wait less under another leader.
 /// - `create_ignored`: It was started with `--create`, but the venue has run before, or its records cannot be read.
 /// - `certificate_expires`: A certificate is due for renewal. See `docs/operators/security.md`.

@@ -18,6 +18,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 /// The most that a slow disk adds to a wait for votes.
 pub(crate) const SYNC_WAIT_MAX: Duration = Duration::from_secs(3);
+/// For this long after it has given up the lead, a replica stands after all others.
+const RESIGNED: Duration = Duration::from_secs(60);
 
 /// Counts only the time in which this process ran. A replica that was itself starved or paused
 /// has learnt nothing about its peers from their silence.
@@ -57,6 +59,11 @@ pub(crate) struct Election {
     last_leader: NodeId,
     loyal_until: Duration,
     first_turn_at: Duration,
+    resigned_until: Duration,
+    /// The term of the last heartbeat, and when that came on the monotonic clock.
+    heartbeat: (u64, Duration),
+    /// Until then, what the leader says may have been on its way for long.
+    is_news_old_until: Duration,
     /// Since a leader was last heard.
     pre_votes: u32,
     terms: u32,
@@ -77,6 +84,9 @@ impl Election {
             last_leader: NodeId(0),
             loyal_until: Duration::ZERO,
             first_turn_at: timing.heartbeat * 5,
+            resigned_until: Duration::ZERO,
+            heartbeat: <_>::default(),
+            is_news_old_until: Duration::ZERO,
             pre_votes: 0,
             terms: 0,
             term_began_at: None,
@@ -98,6 +108,27 @@ impl Election {
         self.first_turn_at = now + self.timing.election;
         (self.pre_votes, self.terms, self.term_began_at) = (0, 0, None);
         self.rivals = Rivals::default();
+    }
+
+    pub fn heard_heartbeat(&mut self, clock: &AwakeClock, term: u64) {
+        if self.has_missed_heartbeats(clock, term) {
+            self.is_news_old_until = clock.now + self.timing.election / 2;
+        }
+        self.heartbeat = (term, clock.elapsed);
+    }
+
+    fn has_missed_heartbeats(&self, clock: &AwakeClock, term: u64) -> bool {
+        term == self.heartbeat.0 && clock.elapsed >= self.heartbeat.1 + self.timing.election
+    }
+
+    /// Whether the leader's word may have waited out a pause or a partition, as the heartbeats around it have.
+    pub fn is_news_old(&self, clock: &AwakeClock, term: u64) -> bool {
+        self.has_missed_heartbeats(clock, term) || clock.now < self.is_news_old_until
+    }
+
+    /// This replica has stepped down, since nothing committed under it. Its log is the longest, so it would win again.
+    pub fn resigned(&mut self, now: Duration) {
+        self.resigned_until = now + RESIGNED;
     }
 
     /// The leader's connection closed, which most often means that its process died.
@@ -164,11 +195,11 @@ impl Election {
         self.first_turn_at = self.first_turn_at.max(now + least + jitter);
     }
 
-    /// When this replica should stand. One without a usable state stands last, but does stand:
+    /// When this replica should stand. One that has resigned or has no usable state stands last, but does stand:
     /// its log may be the only one that can win.
     pub fn turn(&self, members: &Membership, lag: Option<Duration>) -> Duration {
         let ahead = members.voters.iter().filter(|id| self.comes_after(**id)).count();
-        let handicap = match lag {
+        let handicap = match lag.filter(|_| self.first_turn_at >= self.resigned_until) {
             Some(lag) if lag <= self.timing.level => Duration::ZERO,
             Some(_) => self.timing.stagger * members.voters.len() as u32 + self.round_trip,
             None => self.timing.election * 2,
@@ -177,6 +208,6 @@ impl Election {
     }
 }
 
-fn doubled(time: Duration, times: u32) -> Duration {
+pub(crate) fn doubled(time: Duration, times: u32) -> Duration {
     time * (1 << times.min(4))
 }

@@ -10,16 +10,15 @@ use crate::{
     message::{EntryId, Health},
     pipe::Pipe,
     sequencer::Sequencer,
+    stalls::STALL,
 };
 use kestrel_log::Body;
 use kestrel_types::{BlockNumber, EQUALLY_NEAR, Entry, Lineup, NodeId, Rules};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// How long nothing may commit, though a majority answers, before no more requests are invited.
-const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
-/// And how long before it leaves the lead to one that may reach voters which it does not.
-const STUCK_MAX: Duration = Duration::from_secs(3);
+/// What a leader adds to its patience where slow disks have a part in a stall.
+const DISKS_SLACK: Duration = Duration::from_secs(1);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
 /// The heartbeats for which the commit index is remembered. They outlast any round trip.
@@ -28,6 +27,8 @@ const COMMITS_KEPT: usize = 100;
 #[derive(Default)]
 struct Follower {
     heard_at: Option<Duration>,
+    /// The same on the monotonic clock.
+    heard_elapsed: Option<Duration>,
     health: Health,
     has_told_health: bool,
     is_whole: bool,
@@ -39,6 +40,16 @@ struct Follower {
     storing: Lap,
     /// The last entry that it is known to have received.
     received: u64,
+    /// When it last got more of the log, lacked none, or waited for its own disk.
+    fed_at: Option<Duration>,
+}
+
+impl Follower {
+    fn has_received(&mut self, now: Duration, index: u64) {
+        if index > self.received {
+            (self.received, self.fed_at) = (index, Some(now));
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -108,9 +119,10 @@ impl Leading {
     }
 
     /// A follower's health comes with whether it is whole.
-    pub fn heard(&mut self, now: Duration, from: NodeId, health: Option<(Health, bool)>) {
+    pub fn heard(&mut self, clock: &AwakeClock, from: NodeId, health: Option<(Health, bool)>) {
         let follower = self.followers.entry(from).or_default();
-        (follower.heard_at, follower.is_lost) = (Some(now), false);
+        (follower.heard_at, follower.heard_elapsed) = (Some(clock.now), Some(clock.elapsed));
+        follower.is_lost = false;
         follower.has_told_health |= health.is_some();
         (follower.health, follower.is_whole) =
             health.unwrap_or((follower.health, follower.is_whole));
@@ -120,13 +132,17 @@ impl Leading {
     pub fn heard_syncing(
         &mut self,
         engine: &Engine,
-        now: Duration,
+        clock: &AwakeClock,
         from: NodeId,
         (term, last): (u64, EntryId),
     ) {
-        if term == self.term && last.term == term && engine.store().holds(last) {
+        let now = clock.now;
+        if term == self.term {
             let follower = self.followers.entry(from).or_default();
-            follower.received = follower.received.max(last.index);
+            follower.fed_at = Some(now);
+            if last.term == term && engine.store().holds(last) {
+                follower.has_received(now, last.index);
+            }
         }
         // The successor cannot take back its term. If anything were logged meanwhile, it would depose
         // this leader and then lose the election.
@@ -135,7 +151,7 @@ impl Leading {
             && now < *handover.stands_since.get_or_insert(now) + SYNC_WAIT_MAX
         {
             handover.until = now + handover.lasts;
-            self.heard(now, from, None);
+            self.heard(clock, from, None);
         }
     }
 
@@ -172,26 +188,46 @@ impl Leading {
     }
 
     /// The time since a majority was last heard.
-    pub fn silence(&self, engine: &Engine, now: Duration) -> Duration {
+    fn silence(&self, engine: &Engine, now: Duration) -> Duration {
         let heard_at = self.majority_reach(engine, Some(now), |follower| follower.heard_at);
         now.saturating_sub(heard_at.unwrap_or(self.answers_due))
     }
 
-    /// Whether a majority stores what is logged. A follower whose disk hangs still answers.
-    pub fn commits(&self, now: Duration) -> bool {
-        now < self.committed.1 + COMMIT_WAIT_MAX
+    /// Whether gateways may count on a majority. Its own pauses are no reason to step down, but they
+    /// must not keep gateways taking requests.
+    pub fn has_majority(&self, engine: &Engine, now: Duration, elapsed: Duration) -> bool {
+        let may_be_there = |it: &Follower| {
+            !it.is_lost && it.heard_elapsed.is_none_or(|at| elapsed < at + self.timing.election * 2)
+        };
+        self.silence(engine, now) < self.timing.election
+            && self.majority_reach(engine, true, may_be_there)
     }
 
-    /// Whether to step down. Followers whose disks hang would keep it in office for good, although
-    /// one that stores might have a majority with the voters that are not heard here.
-    pub fn must_go(&self, engine: &Engine, now: Duration) -> bool {
-        let others = || engine.members().voters.iter().filter(|id| **id != engine.id());
+    pub fn has_lost_majority(&self, engine: &Engine, now: Duration) -> bool {
+        self.silence(engine, now) >= self.timing.election * 2
+    }
+
+    /// Whether a majority stores what is logged. A follower whose disk hangs still answers.
+    pub fn commits(&self, now: Duration) -> bool {
+        now < self.committed.1 + STALL
+    }
+
+    /// Whether nothing commits, and something might under another leader. Heartbeats show only that a follower
+    /// lives, so this goes by which voters the log reaches.
+    pub fn is_stuck(&self, engine: &Engine, now: Duration, patience: Duration) -> bool {
         let (commit, since) = self.committed;
-        let is_stuck = now >= since + STUCK_MAX
-            && commit == engine.committed().index
-            && others().any(|id| engine.matched(*id) > commit)
-            && others().any(|id| !self.is_reachable(*id, now));
-        is_stuck || self.silence(engine, now) >= self.timing.election * 2
+        if now < since + patience || commit < engine.committed().index {
+            return false;
+        }
+        let is_fed = |it: &Follower| it.fed_at.is_some_and(|at| now < at + patience);
+        let is_reached =
+            |id: &NodeId| self.is_reachable(*id, now) && self.followers.get(id).is_some_and(is_fed);
+        let others = || engine.members().voters.iter().filter(|id| **id != engine.id());
+        // Where disks hang, one that stores might have a majority with the voters that are not reached from here.
+        !self.majority_reach(engine, true, is_fed)
+            || now >= since + patience + DISKS_SLACK
+                && others().any(|id| engine.matched(*id) > commit)
+                && !others().all(is_reached)
     }
 
     /// The lag of the most level follower that could take over.
@@ -345,11 +381,15 @@ impl Leading {
             engine.outbox.effects.push_back(Effect::Trial { term: self.term, boundary, offer });
         }
         engine.broadcast();
+        let last = engine.store().last().index;
         for (id, follower) in &mut self.followers {
-            follower.storing.see(clock.now, engine.matched(*id), engine.store().last().index);
-            follower.received = follower.received.max(engine.matched(*id));
+            follower.storing.see(clock.now, engine.matched(*id), last);
+            follower.has_received(clock.now, engine.matched(*id));
+            if follower.received >= last {
+                follower.fed_at = Some(clock.now);
+            }
         }
-        let delivered = self.majority_reach(engine, engine.store().last().index, |it| it.received);
+        let delivered = self.majority_reach(engine, last, |it| it.received);
         let round_trip = engine.distances.furthest_voter(engine.members());
         self.pipe.see(clock.now, engine.store(), delivered, round_trip);
         self.read_for_laggards(engine);

@@ -27,6 +27,7 @@ mod probes;
 mod rejoin;
 mod sequencer;
 mod shortfall;
+mod stalls;
 mod store;
 
 pub use config::{Config, Limits, Start, Timing};
@@ -103,4 +104,6 @@ pub struct Status {
     pub role: ReplicaRole,
     /// What keeps it from following or leading, for operators.
     pub waiting_for: Option<String>,
+    /// For how long it has run without seeing an entry commit.
+    pub stalled_for: Duration,
 }

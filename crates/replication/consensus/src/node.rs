@@ -13,6 +13,7 @@ use crate::{
     non_voters::NonVoters,
     rejoin::Rejoin,
     shortfall::Shortfall,
+    stalls::Stalls,
 };
 use kestrel_log::{Doubt, Incarnation, Incarnations, LogEntry, Membership, Position, Recovered};
 use kestrel_types::{
@@ -44,6 +45,7 @@ pub struct Consensus {
     /// The last term that is known to have begun with a handover.
     handed_term: u64,
     handing_on: HandingOn,
+    stalls: Stalls,
 }
 
 impl Consensus {
@@ -74,6 +76,7 @@ impl Consensus {
             seen: (engine.term(), None),
             handed_term: 0,
             handing_on: HandingOn::default(),
+            stalls: Stalls::default(),
             engine,
             config,
         };
@@ -123,7 +126,7 @@ impl Consensus {
             }
             Message::Syncing { term, last } => {
                 if let Some(leading) = &mut self.leading {
-                    leading.heard_syncing(&self.engine, self.clock.now, from, (term, last));
+                    leading.heard_syncing(&self.engine, &self.clock, from, (term, last));
                 }
             }
             Message::Report(asker, _) if asker != known.of(self.config.id) => {}
@@ -231,12 +234,18 @@ impl Consensus {
                     engine.step_down();
                 }
             }
-            Says::TakeOver if rejoin.is_some() => return,
+            // The leader may have given up and logged more, and would be deposed by one that cannot win.
+            Says::TakeOver if rejoin.is_some() || self.election.is_news_old(&self.clock, term) => {
+                return;
+            }
             Says::Append { .. } if engine.disk_is_behind() => return,
             Says::Append { .. } | Says::SkipTo(_) => from_leader = true,
             Says::Heartbeat { covered } => {
                 from_leader = true;
                 engine.covered = engine.covered.max(covered);
+                if term >= engine.term() {
+                    self.election.heard_heartbeat(&self.clock, term);
+                }
             }
             Says::Alive(reported) => health = Some((reported, true)),
             Says::Short(reported) => health = Some((reported, false)),
@@ -260,7 +269,7 @@ impl Consensus {
                 self.election.heard_leader(now, from);
                 self.time_commits();
             } else if let Some(leading) = self.leading.as_mut().filter(|_| follows) {
-                leading.heard(now, from, health);
+                leading.heard(&self.clock, from, health);
             }
         }
     }
@@ -330,6 +339,9 @@ impl Consensus {
             self.election.heard_leader(self.clock.now, engine.id());
         } else if term != self.seen.0 && leader.is_none() {
             self.election.entered_term(self.clock.now);
+        }
+        if leader.is_some() {
+            self.stalls.leader_changed(self.clock.now);
         }
         assert!(term >= self.seen.0, "the term went back");
         assert!(!engine.is_leader() || self.rejoin.is_none(), "elected while in doubt");
@@ -559,9 +571,8 @@ impl Consensus {
             self.election.stood(awake);
             self.engine.stand();
         }
-        if self.leading.as_ref().is_some_and(|leading| leading.must_go(&self.engine, awake)) {
-            self.engine.step_down();
-        }
+        self.stalls.see(awake, self.commit_index());
+        self.step_down_if_due();
         self.react();
         let committed = self.engine.committed().cursor;
         if committed.begun {
@@ -575,6 +586,17 @@ impl Consensus {
         }
         self.engine.trim();
         self.engine.outbox.flush();
+    }
+
+    fn step_down_if_due(&mut self) {
+        let (Some(leading), now) = (&self.leading, self.clock.now) else { return };
+        if leading.has_lost_majority(&self.engine, now) {
+            self.engine.step_down();
+        } else if leading.is_stuck(&self.engine, now, self.stalls.patience()) {
+            tracing::warn!("stepping down, as its entries reach too few voters");
+            self.election.resigned(now);
+            self.engine.step_down();
+        }
     }
 
     fn time_commits(&mut self) {
@@ -691,8 +713,7 @@ impl Consensus {
         let engine = &self.engine;
         let awake = self.clock.now + now.elapsed.saturating_sub(self.clock.elapsed);
         let leading = self.leading.as_ref().filter(|leading| leading.commits(awake));
-        let silence = leading.map(|leading| leading.silence(engine, awake));
-        let leads = silence.is_some_and(|silence| silence < self.config.timing.election);
+        let leads = leading.is_some_and(|it| it.has_majority(engine, awake, now.elapsed));
         let role = match () {
             () if self.rejoin.is_some() => ReplicaRole::Rejoining,
             () if engine.is_leader() => ReplicaRole::Leader,
@@ -712,6 +733,14 @@ impl Consensus {
             None if role == ReplicaRole::Observer => Some("word from a leader".to_owned()),
             None => Some("a reachable majority of the voters".to_owned()),
         };
-        Status { term: engine.term(), leader: engine.leader(), leads, role, waiting_for }
+        let stalled_for = self.stalls.length(self.clock.now);
+        Status {
+            term: engine.term(),
+            leader: engine.leader(),
+            leads,
+            role,
+            waiting_for,
+            stalled_for,
+        }
     }
 }

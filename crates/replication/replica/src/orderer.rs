@@ -47,6 +47,8 @@ use timekeeper::Timekeeper;
 const CONTROL_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a leader may be of use to no gateway, while one that reaches a follower finds none.
 const UNREACHED_MAX: Duration = Duration::from_secs(1);
+/// No election takes this long, even after a leader has waited out its patience.
+const STALLED_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
@@ -217,6 +219,9 @@ impl Orderer {
         {
             tracing::info!(waiting_for, "it waits");
         }
+        let is_stalled = committed.cursor.begun && status.stalled_for >= STALLED_MAX;
+        let stall = "it has seen nothing commit for over 3 s; check the voters' links and disks";
+        self.board.alarm("no_commits", is_stalled.then(|| stall.into()));
         let new_members = self.facts.post(|facts| {
             (facts.role, facts.leader) = (status.role, status.leader);
             facts.waits_for.clone_from(&status.waiting_for);
@@ -270,6 +275,7 @@ impl Orderer {
         }
     }
 
+    /// A probe does not show that the leader is reached: it may have come on a link that carries no requests.
     fn probed(
         &mut self,
         Caller { link, id }: Caller,
@@ -277,9 +283,7 @@ impl Orderer {
         world: &mut dyn World,
     ) {
         world.to_link(link, FromReplica::Logged { id, reach: self.consensus.reach() });
-        if plight.is_none() {
-            self.reached_at = world.elapsed();
-        } else if plight == Some(Plight::Stranded)
+        if plight == Some(Plight::Stranded)
             && let Some(leader) = self.consensus.status(world.now()).leader
             && leader != self.id
         {
@@ -378,6 +382,7 @@ impl Logic for Orderer {
                 }
             }
             ToOrderer::Distances(link, distances) => {
+                self.reached_at = now.elapsed;
                 if let Some(tenure) = &mut self.steering.tenure {
                     tenure.placement.hear_gateway(now.elapsed, link, distances);
                 }
@@ -498,29 +503,63 @@ mod tests {
     use kestrel_log::{Log, Options, Witness};
     use std::sync::Arc;
 
-    #[test]
-    fn a_checkpoint_trims_no_log_that_the_archive_needs() {
-        let (id, board, disk) = (NodeId(1), Board::default(), || Arc::new(SimDisk::new(0)));
+    fn sole_voter(board: &Board) -> Orderer {
+        let (id, disk) = (NodeId(1), || Arc::new(SimDisk::new(0)));
         let genesis = Genesis { keys: Vec::new(), time: Millis::ZERO };
         let mut config = kestrel_consensus::Config::new(id, 0, vec![id], genesis);
         (config.start, config.limits.retain_entries) = (kestrel_consensus::Start::Create, 5);
         let (_, log) = Log::open(disk(), Witness::on(disk()), Options::new(id, 0)).unwrap();
         let consensus = Consensus::new(config.clone(), log, &Position::default(), Now::default());
-        let mut orderer = Orderer::new(consensus, Ahead::default(), &Config::new(config), &board);
+        Orderer::new(consensus, Ahead::default(), &Config::new(config), board)
+    }
 
+    /// Ticks at this millisecond, on a disk that is quick unless it hangs.
+    fn run(orderer: &mut Orderer, ms: u64, hangs: bool) {
+        let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
+        orderer.consensus.tick(now);
+        while !hangs && let Some(effect) = orderer.consensus.poll() {
+            if let Effect::Write(write) = effect {
+                orderer.consensus.written(now, write.number);
+            }
+        }
+        orderer.wholeness.checkpoint_index = orderer.consensus.commit_index();
+        orderer.report(now, &orderer.consensus.status(now), &mut Idle);
+    }
+
+    #[test]
+    fn a_replica_that_sees_nothing_commit_has_an_alarm_for_as_long() {
+        let board = Board::default();
+        let mut orderer = sole_voter(&board);
+        let spells = [(0..4_000, false), (4_000..6_500, true), (6_500..7_500, true)];
+        let alarms = spells.into_iter().chain([(7_500..8_000, false)]).map(|(millis, hangs)| {
+            millis.for_each(|ms| run(&mut orderer, ms, hangs));
+            board.alarms().iter().any(|it| it.name == "no_commits")
+        });
+        assert_eq!(Vec::from_iter(alarms), [false, false, true, false]);
+    }
+
+    #[test]
+    fn only_a_link_that_carries_requests_shows_that_the_leader_is_reached() {
+        let distances = Distances { round_trips: Vec::new(), bytes_per_s: 0 };
+        let mails = [
+            ToOrderer::Probe(Caller { link: LinkId(0), id: 0 }, None),
+            ToOrderer::Distances(LinkId(0), distances),
+        ];
+        let is_reached = mails.map(|mail| {
+            let mut orderer = sole_voter(&Board::default());
+            orderer.reached_at = Duration::MAX;
+            orderer.handle(mail, &mut Idle).unwrap();
+            orderer.reached_at.is_zero()
+        });
+        assert_eq!(is_reached, [false, true]);
+    }
+
+    #[test]
+    fn a_checkpoint_trims_no_log_that_the_archive_needs() {
+        let mut orderer = sole_voter(&Board::default());
         for (millis, needs_log) in [(0..5_000, true), (5_000..6_000, false)] {
             orderer.wholeness.debts.needs_log = needs_log;
-            for ms in millis {
-                let now = Now { elapsed: Duration::from_millis(ms), wall: Millis(1_000 + ms) };
-                orderer.consensus.tick(now);
-                while let Some(effect) = orderer.consensus.poll() {
-                    if let Effect::Write(write) = effect {
-                        orderer.consensus.written(now, write.number);
-                    }
-                }
-                orderer.wholeness.checkpoint_index = orderer.consensus.commit_index();
-                orderer.report(now, &orderer.consensus.status(now), &mut Idle);
-            }
+            millis.for_each(|ms| run(&mut orderer, ms, false));
             assert!(orderer.consensus.commit_index() > 20);
             assert_eq!(orderer.consensus.log_start().0 == 0, needs_log);
         }

@@ -46,6 +46,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<u64, Node>,
     /// Messages from the first to the second are lost.
     cut: BTreeSet<(u64, u64)>,
+    /// Nothing of the log gets from the first to the second, though all that is small does.
+    pub loses_log: BTreeSet<(u64, u64)>,
     /// The round trips that are longer than a step.
     trips_ms: BTreeMap<(u64, u64), u64>,
     /// The bytes of log that reach a replica in a millisecond, and the microsecond until which its link is busy.
@@ -74,6 +76,7 @@ impl Cluster {
             rules: Rules::NEWEST,
             nodes: BTreeMap::new(),
             cut: BTreeSet::new(),
+            loses_log: BTreeSet::new(),
             trips_ms: BTreeMap::new(),
             narrow: BTreeMap::new(),
             under_way: BTreeMap::new(),
@@ -310,6 +313,9 @@ impl Cluster {
                 node.step(now, |to, message| sent.push((*id, to.0, message)));
                 node.process.iter_mut().for_each(|p| p.execute(self.ms, &mut self.history));
             }
+            sent.retain(|(from, to, it)| {
+                !it.brings_log() || !self.loses_log.contains(&(*from, *to))
+            });
             for (from, to, message) in sent {
                 let way_ms = self.trips_ms.get(&(from, to)).map_or(0, |trip| trip / 2);
                 let link = self.narrow.get_mut(&to).filter(|_| message.brings_log());

@@ -88,6 +88,13 @@ fn a_successor_that_misses_its_moment_gets_another() {
 }
 
 #[test]
+fn a_successor_that_fails_for_seconds_during_a_try_does_not_get_the_lead_at_its_return() {
+    let answer = |until| answer_among([1, 2, 3], 1_900..until, 2_010..until);
+    assert_eq!(answer(3_500), Ok(()));
+    assert!(answer(5_000).unwrap_err().contains("is unreachable or has not caught up"));
+}
+
+#[test]
 fn a_change_of_members_does_not_count_on_a_disk_that_has_just_hung() {
     let remove_the_third = |hangs| {
         outcome([1, 2, 3], [hangs, 0..0], |[_, _, third], consensus, now| {

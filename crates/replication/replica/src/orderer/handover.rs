@@ -11,6 +11,8 @@ use std::time::Duration;
 const RETRY_AFTER: Duration = Duration::from_millis(600);
 /// How long it waits for a follower to be fit, before it refuses.
 const REFUSE_AFTER: Duration = Duration::from_secs(1);
+/// A named one that fails for this long after a try has had more than a busy moment, and gets no other.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Handover {
     to: Option<NodeId>,
@@ -44,6 +46,11 @@ impl Handover {
             use ChangeError::*;
             match consensus.hand_over(now, self.to) {
                 Ok(()) => self.tried = Some((status.term, now.elapsed)),
+                Err(why @ NotLevel(_))
+                    if self.tried.is_some_and(|(_, at)| now.elapsed >= at + GIVE_UP_AFTER) =>
+                {
+                    return Some(Err(why.to_string()));
+                }
                 Err(_) if self.tried.is_some() => {}
                 Err(Busy | NoSuccessor | NotLevel(_)) if waited < REFUSE_AFTER => return None,
                 Err(Trails(_)) if waited < CONTROL_PATIENCE => return None,
