@@ -16,9 +16,9 @@ impl Machine {
             self.check_master_of(master, other)?;
         }
         let scope = account.map_or(FirmScope::Family(master), FirmScope::Account);
-        let limits = self.exchange.changed_firm_limits(scope, changes)?;
+        let changed = self.exchange.changed_firm_limits(scope, changes)?;
         self.emit(master, Event::Done);
-        if limits != self.exchange.controls().firm_limits(scope) {
+        if let Some(limits) = changed {
             self.tell_memo(Memo::FirmLimits { scope, limits: limits.clone() });
             self.set_firm_limits(scope, limits);
         }
@@ -40,9 +40,9 @@ impl Machine {
 
     pub(crate) fn firm_info(&self, account: AccountId) -> FirmInfo {
         let controls = self.exchange.controls();
-        let own = |it| (it, controls.firm_limits(FirmScope::Account(it)));
+        let own = |it| (it, controls.firm_limits(FirmScope::Account(it)).clone());
         FirmInfo {
-            family: controls.firm_limits(FirmScope::Family(controls.head_of(account))),
+            family: controls.firm_limits(FirmScope::Family(controls.head_of(account))).clone(),
             accounts: controls.with_sub_accounts(account).into_iter().map(own).collect(),
         }
     }

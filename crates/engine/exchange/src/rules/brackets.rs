@@ -6,6 +6,7 @@ use crate::state::{LiveBracket, StakeKey};
 use crate::{Engine, Output};
 use kestrel_book::{Resting, Slot};
 use kestrel_types::*;
+use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
 impl Engine {
@@ -158,14 +159,14 @@ impl Engine {
     }
 
     /// The exits that a review wakes if the bracket goes on, or else removes, and whether it does.
-    fn find_review(&self, key: StakeKey, bracket: &LiveBracket) -> (Vec<Slot>, bool) {
+    fn find_review(&self, key: StakeKey, bracket: &LiveBracket) -> (SmallVec<[Slot; 2]>, bool) {
         let (LiveBracket { orders, open, .. }, shard) = (*bracket, &self.shards[key]);
-        let mut exits = Vec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
+        let mut exits = SmallVec::from_iter(orders.exits().filter_map(|id| shard.find_in(key, id)));
         let goes_on =
             !exits.is_empty() && (open > Lots::ZERO || shard.find_in(key, orders.entry).is_some());
         // Under rules 5 it can be an older bracket's exit too, and that one decides.
         let wakes = |exit| open > Lots::ZERO && self.is_asleep(&exit) && !self.must_sleep(&exit);
-        exits.retain(|&slot| !goes_on || wakes(self.books.get(slot)));
+        exits.retain(|&mut slot| !goes_on || wakes(self.books.get(slot)));
         (exits, goes_on)
     }
 
@@ -173,7 +174,9 @@ impl Engine {
     pub(super) fn are_brackets_reviewed(&self) -> bool {
         self.shards.iter().all(|shard| {
             shard.reviewed_stakes().all(|key| {
-                shard.brackets_of(key).all(|it| self.find_review(key, &it) == (Vec::new(), true))
+                shard
+                    .brackets_of(key)
+                    .all(|it| self.find_review(key, &it) == (SmallVec::new(), true))
             })
         })
     }

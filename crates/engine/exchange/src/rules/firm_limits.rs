@@ -5,12 +5,12 @@ use crate::{Engine, Output};
 use kestrel_types::*;
 
 impl Engine {
-    /// What a scope's limits would be after some changes.
+    /// What a scope's limits would be after some changes, unless they stay as they are.
     pub fn changed_firm_limits(
         &self,
         scope: FirmScope,
         changes: &[FirmChange],
-    ) -> Result<FirmLimits, Reject> {
+    ) -> Result<Option<FirmLimits>, Reject> {
         check((1..=FIRM_CHANGES_MAX).contains(&changes.len()), Reject::SettingOutOfRange)?;
         for change in changes {
             match change {
@@ -23,7 +23,12 @@ impl Engine {
                 }
             }
         }
-        Ok(changes.iter().fold(self.controls.firm_limits(scope), FirmLimits::with))
+        // No limit counts a kill, so a repeated one must not cost a copy of the list of markets.
+        let old = self.controls.firm_limits(scope);
+        if old.is_blocked && changes.iter().all(|it| *it == FirmChange::Blocked(true)) {
+            return Ok(None);
+        }
+        Ok(Some(changes.iter().fold(old.clone(), FirmLimits::with)).filter(|new| new != old))
     }
 
     /// Counts a look at every account of a master's family, and at their stakes, towards its rate limit.

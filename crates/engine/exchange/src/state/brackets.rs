@@ -18,35 +18,85 @@ impl LiveBracket {
     pub fn names(&self, id: ClientOrderId) -> bool {
         self.orders.ids().any(|own| own == id)
     }
+
+    /// What it is once `order` has filled, and has left a position of `held`.
+    fn after_fill(
+        mut self,
+        order: Option<ClientOrderId>,
+        lots: Lots,
+        held: i64,
+        marks_missed: u64,
+    ) -> Self {
+        if order == Some(self.orders.entry) {
+            if self.open == Lots::ZERO {
+                self.marks_missed_before = marks_missed;
+            }
+            self.open += lots;
+        } else if self.orders.exits().any(|id| order == Some(id)) {
+            self.open -= lots.min(self.open);
+        }
+        let on_its_side = (held * crate::math::sign(self.orders.side)).max(0);
+        Self { open: Lots(on_its_side as u64).min(self.open), ..self }
+    }
 }
 
 /// A stake's brackets, oldest first. The log keeps each version, so those share what has not changed.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Brackets {
-    orders: Arc<[Bracket]>,
+    orders: Arc<Names>,
     open: Arc<[(Lots, u64)]>,
 }
 
+#[derive(Default, PartialEq, Eq)]
+struct Names {
+    brackets: Box<[Bracket]>,
+    /// Each exit with the place of its bracket, sorted. A fill can ask about all of a stake's exits.
+    exits: Box<[(ClientOrderId, u32)]>,
+}
+
+impl Names {
+    fn new(brackets: Box<[Bracket]>) -> Self {
+        let exits =
+            brackets.iter().zip(0..).flat_map(|(it, at)| it.exits().map(move |id| (id, at)));
+        let mut exits = Box::<[_]>::from_iter(exits);
+        exits.sort_unstable();
+        Self { brackets, exits }
+    }
+}
+
 impl Brackets {
+    /// The oldest, since under rules 5 two can share an exit.
     #[inline(never)]
     fn with_exit(&self, id: ClientOrderId) -> Option<LiveBracket> {
-        self.iter().find(|it| it.orders.exits().any(|exit| exit == id))
+        let exits = &self.orders.exits;
+        let &(exit, at) = exits.get(exits.partition_point(|it| it.0 < id))?;
+        (exit == id).then(|| self.at(at as usize))
+    }
+
+    #[inline(always)]
+    fn at(&self, place: usize) -> LiveBracket {
+        let (open, marks_missed_before) = self.open[place];
+        LiveBracket { orders: self.orders.brackets[place], open, marks_missed_before }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = LiveBracket> {
-        let all = self.orders.iter().zip(&*self.open);
-        all.map(|(&orders, &(open, marks_missed_before))| LiveBracket {
-            orders,
-            open,
-            marks_missed_before,
-        })
+        (0..self.open.len()).map(|place| self.at(place))
+    }
+
+    /// The next version.
+    fn with(&self, all: &[LiveBracket]) -> Self {
+        let brackets = all.iter().map(|it| it.orders);
+        let orders = match brackets.clone().eq(self.orders.brackets.iter().copied()) {
+            true => self.orders.clone(),
+            false => Names::new(brackets.collect()).into(),
+        };
+        Self { orders, open: all.iter().map(|it| (it.open, it.marks_missed_before)).collect() }
     }
 }
 
 impl From<Vec<LiveBracket>> for Brackets {
     fn from(all: Vec<LiveBracket>) -> Self {
-        let orders = all.iter().map(|it| it.orders).collect();
-        Self { orders, open: all.iter().map(|it| (it.open, it.marks_missed_before)).collect() }
+        Self::default().with(&all)
     }
 }
 
@@ -128,14 +178,10 @@ impl ShardMut<'_> {
         let old = self.brackets.get(&key).cloned().unwrap_or_default();
         let mut all = Vec::from_iter(old.iter());
         change(&mut all);
-        let mut new = Brackets::from(all);
-        if new.orders == old.orders {
-            if new.open == old.open {
-                return;
-            }
-            new.orders = old.orders;
+        if old.iter().eq(all.iter().copied()) {
+            return;
         }
-        self.brackets.set(key, (!new.orders.is_empty()).then_some(new));
+        self.brackets.set(key, (!all.is_empty()).then(|| old.with(&all)));
         self.review_brackets_later(key);
         self.bound_bracket_log();
     }
@@ -149,7 +195,7 @@ impl ShardMut<'_> {
         }
     }
 
-    /// A version can take 7 KB, and a request pays nothing for one.
+    /// A version can take 11 KB, and a request pays nothing for one.
     fn bound_bracket_log(&mut self) {
         if self.brackets.has_long_log() && !self.common.may_be_undone() {
             self.brackets.squash_log();
@@ -186,19 +232,9 @@ impl ShardMut<'_> {
             "an exit has closed more than its entry opened"
         );
         let marks_missed = self.common.missed_mark_count(key.1);
-        self.change_brackets(key, |brackets| {
-            for LiveBracket { orders, open, marks_missed_before } in brackets {
-                if order == Some(orders.entry) {
-                    if *open == Lots::ZERO {
-                        *marks_missed_before = marks_missed;
-                    }
-                    *open += lots;
-                } else if orders.exits().any(|id| order == Some(id)) {
-                    *open -= lots.min(*open);
-                }
-                let on_its_side = (held * crate::math::sign(orders.side)).max(0);
-                *open = Lots(on_its_side as u64).min(*open);
-            }
-        });
+        let after = |it: LiveBracket| it.after_fill(order, lots, held, marks_missed);
+        if self.brackets_of(key).any(|it| after(it) != it) {
+            self.change_brackets(key, |all| all.iter_mut().for_each(|it| *it = after(*it)));
+        }
     }
 }

@@ -5,6 +5,7 @@ use crate::export::Versioned;
 use crate::limits::check;
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
+use std::sync::LazyLock;
 
 /// What is set for one account. The default has no row.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -37,20 +38,21 @@ impl Default for Firms {
 impl Firms {
     pub(crate) const LETTER: Letter = Some(b'j');
 
-    fn row(&self, account: AccountId) -> FirmRow {
-        self.rows.get(&(account, ALL_MARKETS)).map(|it| it.0.clone()).unwrap_or_default()
+    fn row(&self, account: AccountId) -> &FirmRow {
+        static UNSET: LazyLock<FirmRow> = LazyLock::new(FirmRow::default);
+        self.rows.get(&(account, ALL_MARKETS)).map_or(&UNSET, |it| &it.0)
     }
 
     /// Works out what binds an account, and says whether anything does.
     pub(super) fn bind(&mut self, account: AccountId, head: AccountId) -> bool {
-        let family = self.row(head).family;
-        let limits = self.row(account).own.stricter(&family);
+        let family = &self.row(head).family;
+        let (limits, family_position_max) =
+            (self.row(account).own.stricter(family), family.position_max);
         let is_bound = limits != FirmLimits::default();
         if is_bound && self.bounds.len() <= account.slot() {
             self.bounds.resize_with(account.slot() + 1, || None);
         }
         if let Some(bound) = self.bounds.get_mut(account.slot()) {
-            let family_position_max = family.position_max;
             *bound = is_bound.then(|| FirmBound { limits, family_position_max }.into());
         }
         is_bound
@@ -64,10 +66,10 @@ fn is_within(most: Option<Atoms>, market: &Market, lots: i64) -> bool {
 
 impl Controls {
     /// What has been set for just this scope.
-    pub fn firm_limits(&self, scope: FirmScope) -> FirmLimits {
+    pub fn firm_limits(&self, scope: FirmScope) -> &FirmLimits {
         match scope {
-            FirmScope::Account(account) => self.firms.row(account).own,
-            FirmScope::Family(master) => self.firms.row(master).family,
+            FirmScope::Account(account) => &self.firms.row(account).own,
+            FirmScope::Family(master) => &self.firms.row(master).family,
         }
     }
 
@@ -90,8 +92,8 @@ impl Controls {
     pub(crate) fn set_firm_limits(&mut self, scope: FirmScope, limits: FirmLimits) {
         let account = scope.account();
         let row = match scope {
-            FirmScope::Account(_) => FirmRow { own: limits, ..self.firms.row(account) },
-            FirmScope::Family(_) => FirmRow { family: limits, ..self.firms.row(account) },
+            FirmScope::Account(_) => FirmRow { own: limits, ..self.firms.row(account).clone() },
+            FirmScope::Family(_) => FirmRow { family: limits, ..self.firms.row(account).clone() },
         };
         self.firms.rows.set((account, ALL_MARKETS), Versioned::stored(row));
         self.note_row(account);

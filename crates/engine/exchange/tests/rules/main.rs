@@ -6,6 +6,7 @@ mod bounds;
 mod brackets;
 mod capacity;
 mod caps;
+mod costs;
 mod crowds;
 mod debt;
 mod desk;

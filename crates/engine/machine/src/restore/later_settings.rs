@@ -121,7 +121,7 @@ impl Machine {
                 },
                 Admin::KeepFirmLimits { scope, .. } if self.rules().has_firm_limits() => {
                     self.known(scope.account()).ok()?;
-                    let limits = self.exchange.controls().firm_limits(scope);
+                    let limits = self.exchange.controls().firm_limits(scope).clone();
                     Admin::KeepFirmLimits { scope, limits }
                 }
                 Admin::SetRecoveryDelay(_) if self.rules().has_recoveries() => {
