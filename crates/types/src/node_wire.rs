@@ -313,6 +313,8 @@ pub struct ReplicaStatus {
     pub backup_lag_ms: Option<u64>,
     /// The replica that it last saw shipping there.
     pub backup_shipper: Option<NodeId>,
+    /// How far its host's clock is ahead of the venue's time, or 0 while it does not know that.
+    pub clock_lead_ms: i64,
 }
 
 /// Why the lead is where it is.

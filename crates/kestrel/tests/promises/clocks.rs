@@ -11,6 +11,8 @@ use kestrel_net::{KeyFile, NodeName};
 use kestrel_types::node_wire::{Control, Fault};
 use kestrel_types::*;
 use serde_json::{Value, json};
+use std::process::Stdio;
+use tokio::io::AsyncWriteExt;
 
 const HOURS_8: i64 = 8 * 3_600_000;
 
@@ -111,6 +113,32 @@ async fn a_cold_start_of_three_ignores_the_one_whose_clock_is_wrong() {
     venue.lead_with(NodeId(1)).await;
     venue.assert_on_time().await;
     venue.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feeders_timed_quotes_pass_while_the_venue_has_yet_to_follow_clocks_that_were_set_right()
+{
+    for error_ms in [-600_000, 600_000] {
+        let mut venue = ahead_by(error_ms).await;
+        let ids = venue.replicas().await;
+        for id in &ids {
+            venue.set_clock(*id, 0).await;
+        }
+        venue.await_alarm("wrong_clock", ids).await;
+        let market = venue.operator.client.markets().await.unwrap().remove(0).spec.name;
+        let feed = async |late_ms: u64| {
+            let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+            command.args(["oracle", "-", "--dry-run", "--age-max", "60000", "--cluster"]);
+            command.arg(venue.cluster.config().path()).stdin(Stdio::piped());
+            let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+            let line = format!("{market} 100 {}\n", now().0 - late_ms);
+            child.stdin.take().unwrap().write_all(line.as_bytes()).await.unwrap();
+            let said = String::from_utf8(child.wait_with_output().await.unwrap().stdout).unwrap();
+            said.contains(&format!("send {market}"))
+        };
+        until("a live quote to pass", async || feed(0).await.then_some(())).await;
+        assert!(!feed(600_000).await, "a late quote passes for fresh");
+    }
 }
 
 /// The audit also checks that no block's time is before the last one's.

@@ -51,6 +51,8 @@ pub(crate) type Board = Arc<Sections>;
 pub(crate) struct Sections {
     pub ordering: Posted<Ordering>,
     pub placing: Posted<Placing>,
+    /// The timekeeper's: how many milliseconds this host's clock is ahead of the venue's time.
+    pub clock_lead: Posted<i64>,
     /// The recorder's, while it copies old records.
     pub copying: Posted<Option<CopyProgress>>,
     /// When the log's writer began the write that it is in.

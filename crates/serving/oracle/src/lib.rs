@@ -17,6 +17,7 @@ mod health;
 mod json;
 mod layout;
 mod ledger;
+mod present;
 mod quote;
 mod skip;
 mod source;
@@ -82,11 +83,11 @@ pub async fn run(args: OracleArgs) -> Result<()> {
         "say where a message has its quotes, as in --quotes '$[*]' --symbol @.symbol \
          --price @.price, or that it is --lines of `SYMBOL PRICE`. Check it with --dry-run"
     );
-    let (venue, markets) = Venue::log_on(&connect, dry_run).await?;
-    symbols.check(markets.iter().map(|it| it.spec.name.as_str()))?;
+    let (venue, news) = Venue::log_on(&connect, dry_run).await?;
+    symbols.check(news.markets.iter().map(|it| it.spec.name.as_str()))?;
     let report = if dry_run { show_skip } else { log_skip };
     let mut ledger = Ledger::new(symbols, ages, Box::new(report));
-    venue.tell(&mut ledger, markets);
+    venue.tell(&mut ledger, news);
     venue.tell_votes(&mut ledger).await?;
     let ledger = Arc::new(Mutex::new(ledger));
     if let Some(address) = health {

@@ -1,6 +1,7 @@
 //! The venue's end: its markets and time come in, and prices go out.
 
 use crate::ledger::{Due, Ledger};
+use crate::present::lead_of_the_present;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kestrel_client::{Client, ClientError, ConnectArgs};
@@ -17,6 +18,19 @@ const SEND_EVERY: Duration = Duration::from_millis(BLOCK_MS);
 /// How often to look for new markets, which also keeps the client's idea of the venue's time right.
 const MARKETS_EVERY: Duration = Duration::from_secs(2);
 
+/// What the ledger must know of the venue.
+pub(crate) struct News {
+    pub markets: Vec<MarketInfo>,
+    /// How many milliseconds the present is ahead of the venue's time.
+    lead: i64,
+}
+
+impl News {
+    async fn read(client: &Client) -> Result<Self, ClientError> {
+        Ok(Self { markets: client.markets().await?, lead: lead_of_the_present(client).await })
+    }
+}
+
 pub(crate) struct Venue<'a> {
     connect: &'a ConnectArgs,
     is_dry_run: bool,
@@ -25,22 +39,19 @@ pub(crate) struct Venue<'a> {
 
 impl<'a> Venue<'a> {
     /// A dry run has no key, so it could not send a price even by mistake.
-    pub async fn log_on(
-        connect: &'a ConnectArgs,
-        is_dry_run: bool,
-    ) -> Result<(Self, Vec<MarketInfo>)> {
+    pub async fn log_on(connect: &'a ConnectArgs, is_dry_run: bool) -> Result<(Self, News)> {
         let client = match is_dry_run {
             true => connect.connect_guest().await?,
             false => connect.connect_or(ClusterConfig::oracle_key).await?,
         };
         let is_oracle = client.key().is_some_and(|key| key.role == Role::Oracle);
         ensure!(is_oracle || is_dry_run, "that is not an oracle's key");
-        let markets = client.markets().await?;
-        Ok((Self { connect, is_dry_run, client }, markets))
+        let news = News::read(&client).await?;
+        Ok((Self { connect, is_dry_run, client }, news))
     }
 
-    pub fn tell(&self, ledger: &mut Ledger, markets: Vec<MarketInfo>) {
-        ledger.set_time(self.client.venue_time(), Instant::now());
+    pub fn tell(&self, ledger: &mut Ledger, News { markets, lead }: News) {
+        ledger.set_time(self.client.venue_time(), lead, Instant::now());
         ledger.set_markets(markets);
         ledger.hear_strangers();
     }
@@ -70,9 +81,9 @@ impl<'a> Venue<'a> {
             tracing::warn!(%error, "logging on to the venue again");
             ensure!(!has_ended.get(), error);
             match Self::log_on(self.connect, self.is_dry_run).await {
-                Ok((venue, markets)) => {
+                Ok((venue, news)) => {
                     self = venue;
-                    self.tell(&mut ledger.lock(), markets);
+                    self.tell(&mut ledger.lock(), news);
                 }
                 Err(error) if is_outage(&error) => {}
                 Err(error) => return Err(error).context("the venue no longer takes this feeder"),
@@ -99,8 +110,8 @@ impl<'a> Venue<'a> {
     async fn follow_markets(&self, ledger: &Mutex<Ledger>) -> ClientError {
         loop {
             sleep(MARKETS_EVERY).await;
-            match self.client.markets().await {
-                Ok(markets) => self.tell(&mut ledger.lock(), markets),
+            match News::read(&self.client).await {
+                Ok(news) => self.tell(&mut ledger.lock(), news),
                 Err(error) => return error,
             }
         }
@@ -121,8 +132,8 @@ impl<'a> Venue<'a> {
             }
             let is_last = has_ended.get();
             if is_last && ledger.lock().has_strangers() {
-                let markets = self.client.markets().await?;
-                self.tell(&mut ledger.lock(), markets);
+                let news = News::read(&self.client).await?;
+                self.tell(&mut ledger.lock(), news);
             }
             if ledger.lock().has_repeats() {
                 let marks = self.marks().await?;

@@ -86,6 +86,7 @@ impl Monitor {
             copying: *board.copying.get(),
             backup_lag_ms: backup_lag.map(|lag| lag.as_millis() as u64),
             backup_shipper: backup::shipper(board),
+            clock_lead_ms: *board.clock_lead.get(),
             loads: world.loads(),
             timings: board.timings(),
             alarms: [board.alarms(), backup::alarms(board, now), backup_off, world.alarms()]

@@ -1,6 +1,7 @@
 //! Trades clock readings with the voters, gives consensus their time, and raises alarms about it.
 
-use crate::{Config, Now, board::Board, clock::*, peer::*, stage::World};
+use crate::board::{Board, Pen};
+use crate::{Config, Now, clock::*, peer::*, stage::World};
 use kestrel_log::Position;
 use kestrel_types::{Millis, NodeId, STEP_BACK_MIN, clock_error_text};
 use std::time::Duration;
@@ -12,6 +13,7 @@ pub(super) struct Timekeeper {
     /// The configured voters, until the log names some.
     voters: Vec<NodeId>,
     board: Board,
+    lead: Pen<i64>,
     /// An injected fault: added to this machine's wall clock.
     pub error_ms: i64,
     was_wrong: bool,
@@ -25,6 +27,7 @@ impl Timekeeper {
             steady: SteadyClock::default(),
             voters: config.consensus.peers.clone(),
             board: board.clone(),
+            lead: board.clock_lead.take_pen(),
             error_ms: config.clock_error_ms,
             was_wrong: false,
         }
@@ -66,6 +69,9 @@ impl Timekeeper {
             }
             self.report_own(self.clocks.own_error(own.elapsed, self.steady.skipped_ms()));
             self.report_venue(committed, time);
+            let wall = own.wall.0 as i64 + self.steady.skipped_ms();
+            let lead = time.map_or(0, |time| wall - time.max(committed.cursor.time).0 as i64);
+            self.lead.post(|it| *it = lead);
         }
         Now { wall: time.unwrap_or(Now::UNKNOWN), ..own }
     }

@@ -76,8 +76,10 @@ pub(crate) struct Ledger {
     resumption: Resumption,
     /// The number of the last since which some market has had prices that are no replay.
     live: Option<u64>,
-    /// The venue's time at some instant.
+    /// The [present](crate::present) at some instant.
     clock: (Millis, Instant),
+    /// How many milliseconds that is ahead of the venue's time.
+    lead: i64,
     /// By name, which outlasts a restore where a number may not.
     feeds: BTreeMap<String, Feed>,
     /// The markets of each symbol in upper case.
@@ -116,6 +118,7 @@ impl Ledger {
             resumption: Resumption { number: 0, at: clock.1 },
             live: None,
             clock,
+            lead: 0,
             feeds,
             markets,
             strangers: Default::default(),
@@ -125,12 +128,13 @@ impl Ledger {
         }
     }
 
-    pub fn set_time(&mut self, venue_time: Millis, now: Instant) {
-        // Once the venue's time has stepped back, no right time would be newer than the wrong ones.
-        if venue_time + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
+    pub fn set_time(&mut self, venue_time: Millis, lead: i64, now: Instant) {
+        let present = Millis(venue_time.0.saturating_add_signed(lead));
+        // Once that has stepped back, no right time would be newer than the wrong ones.
+        if present + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
             self.feeds.values_mut().for_each(Feed::forget_newest);
         }
-        self.clock = (venue_time, now);
+        (self.clock, self.lead) = ((present, now), lead);
     }
 
     pub fn set_markets(&mut self, all: Vec<MarketInfo>) {
@@ -170,7 +174,8 @@ impl Ledger {
     pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
         for mark in marks {
             for vote in mark.votes.iter().filter(|it| it.key == key) {
-                let latest = vote.time + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
+                let sent = Millis(vote.time.0.saturating_add_signed(self.lead));
+                let latest = sent + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
                 for feed in self.feeds.values_mut() {
                     feed.note_earlier(mark.market, vote.price, mark.jump.and(Some(latest)));
                 }
@@ -278,11 +283,11 @@ impl Ledger {
         // The clock may have been read before or after.
         let ms = |from, to: Instant| to.saturating_duration_since(from).as_millis() as u64;
         let (Millis(read), read_at) = self.clock;
-        let venue_time = Millis((read + ms(read_at, now)).saturating_sub(ms(now, read_at)));
-        let off = |time: Millis| Duration::from_millis(time.0.abs_diff(venue_time.0));
+        let present = Millis((read + ms(read_at, now)).saturating_sub(ms(now, read_at)));
+        let off = |time: Millis| Duration::from_millis(time.0.abs_diff(present.0));
         let (age, reason, what) = match time {
             None => (now - since, Reason::TooOld, "it may have waited to be read for"),
-            Some(time) if time <= venue_time => {
+            Some(time) if time <= present => {
                 (off(time), Reason::TooOld, "its time is behind the venue's by")
             }
             Some(time) if off(time) < self.ages.max => return Ok(now + self.ages.max),

@@ -46,7 +46,7 @@ impl Rig {
         let log = skips.clone();
         let report = Box::new(move |skip: &Skip, _| log.lock().push(skip.reason.to_string()));
         let mut ledger = Ledger::new(Symbols::load(symbols).unwrap(), ages, report);
-        ledger.set_time(Millis(NOW), now);
+        ledger.set_time(Millis(NOW), 0, now);
         ledger.set_markets(vec![market(0, "BTC"), market(1, "ETH"), market(2, "ID")]);
         Self { layout, ledger, now, skips }
     }
@@ -212,7 +212,7 @@ fn only_a_newer_quote_is_sent_and_only_once() {
     rig.ledger.set_markets(vec![market(0, "BTC")]);
     assert_eq!(rig.gives("BTC 7 T-70"), "not_newer");
 
-    rig.ledger.set_time(Millis(NOW - 60_000), rig.now);
+    rig.ledger.set_time(Millis(NOW - 60_000), 0, rig.now);
     assert_eq!(rig.gives("BTC 9 T-60000"), "BTC=9");
 }
 
@@ -445,7 +445,7 @@ fn a_new_markets_early_quotes_are_judged_as_of_their_arrival() {
         let mut rig = Rig::new("");
         messages.iter().for_each(|it| rig.hear_with(it, |_| {}));
         rig.now += Duration::from_millis(1_500);
-        rig.ledger.set_time(Millis(NOW + 1_500), rig.now);
+        rig.ledger.set_time(Millis(NOW + 1_500), 0, rig.now);
         assert_eq!(rig.lists_new(), gives, "{messages:?}");
     }
 }
