@@ -10,6 +10,10 @@ use kestrel_types::AccountId;
 /// Planning stops once its traces and parked runs hold this much: enough for a full block of
 /// calls, half of which park.
 const PLAN_BYTES_MAX: usize = BLOCK_CALLS_MAX * (16 << 10);
+/// Gaps are planned up to this much.
+const GAPS_BYTES_MAX: usize = PLAN_BYTES_MAX / 4 * 5;
+/// A row's memory counts only once it is over, so it ends at this much.
+pub(super) const ROW_BYTES_MAX: usize = 4 << 20;
 /// A customer's share is one in so many.
 const SHARES: u64 = 16;
 /// No number of calls that are within this reaches a bound.
@@ -71,10 +75,22 @@ impl Budget {
 
     /// Whether not even the gaps among them are.
     pub fn is_overdrawn(&self, calls: usize) -> bool {
-        self.spent[GAS] >= 2 * gas_max(calls).0
+        self.bytes >= GAPS_BYTES_MAX || self.spent[GAS] >= 2 * gas_max(calls).0
     }
 
     pub fn has_used_share(&self, customer: AccountId) -> bool {
         self.guessed.get(&customer).is_some_and(|it| reaches(*it, share()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn not_even_a_gap_is_planned_once_memory_is_well_past_its_bound() {
+        let after = |bytes| Budget { bytes, ..Budget::default() };
+        assert!(after(PLAN_BYTES_MAX).is_full(1_000) && !after(PLAN_BYTES_MAX).is_overdrawn(1_000));
+        assert!(after(PLAN_BYTES_MAX * 5 / 4).is_overdrawn(1_000));
     }
 }

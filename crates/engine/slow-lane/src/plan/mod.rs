@@ -267,17 +267,17 @@ impl Plan {
         row.is_some()
     }
 
-    /// Goes through a row, up to a call that must be planned again.
+    /// Goes through a row, up to a call that must be planned again or that fills it.
     fn run_and_adopt(&self, work: &Work, row: &Row) -> Vec<Offered> {
-        let mut offered = Vec::with_capacity(row.calls.len());
+        let (mut offered, mut bytes) = (Vec::with_capacity(row.calls.len()), 0);
         for &index in &row.calls {
             let note_head =
                 |is_running| (index == 0).then(|| self.0.at_head.store(is_running, Relaxed));
             note_head(true);
-            let verdict =
-                offered.push_mut(self.adopt(work, index, self.run(work, row, index))).verdict;
+            let last = offered.push_mut(self.adopt(work, index, self.run(work, row, index)));
             note_head(false);
-            if !matches!(verdict, Verdict::Right { .. }) {
+            bytes += last.bytes;
+            if !matches!(last.verdict, Verdict::Right { .. }) || bytes >= budget::ROW_BYTES_MAX {
                 break;
             }
         }
