@@ -25,7 +25,7 @@ So a bound action now knows its answer by the mark of either order.
 An answer does not say whether it is a first one. So until a socket has logged on, each fit action carries a cancel of a random id, which only its own answer can echo.
 Asking beforehand whether the nonce is spent would cost the first action a block, and trust one reply's age.
 
-We did not also require a recent nonce. An unused action that is stolen with the token can log on until the wallet has used 128 higher nonces.
+At first we did not also require a recent nonce. [That was a bug](bugs/old-action-logged-a-thief-on.md).
 
 The right needs no clock or watch of its own, since the engine checks the key and the token for every action. At first only the gateway watched the token, and verified
 everything while it was over a second behind. One that was paused for less then ran an order after the revocation. No bound on a gateway's lag can close that gap.

@@ -10,7 +10,7 @@ Reads, actions and subscriptions have the same rule.
 **Fix.** A sub-account's token draws on its master's share. The last address of `X-Forwarded-For` divides its peer's share, so making addresses up gains nothing, and no list of trusted proxies is needed.
 An address with a port, as some proxies write it, was ignored at first, and now counts too.
 
-**Still open.** A proxy's callers without a token take their turns at signature checks as one, since made-up addresses would each get a turn. A dozen addresses can still fill the half that strangers have. A token avoids both.
+**Since then,** a proxy's callers take turns at their proxy's turns: see [one type for what parties share](../one-type-for-what-parties-share.md). A dozen addresses can still fill the half that strangers have of sockets and subscriptions. A token avoids that.
 
 **Cost.** One look-up for each account that a gateway first sees. A customer's accounts have one turn at a busy gateway between them.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The gateway ends such a native connection with `Overloaded`, so the outcome is unknown and the client resends. A final `InDoubt` would not do, because `Client` then sends the request in a new session. No result of the rules changes.
 
-**Open** for wallets, as for their 1,024 nonces from the future. The gateway cannot tell those refusals from a revoked wallet's, which would get 504 for good. Nothing was built for them.
+**Wallets** get 504 for as long as the nonce is not spent: see [the same fault with other copies](told-err-for-another-copys-fate.md).
 
 **Test.** `a_request_whose_session_ahead_cannot_open_yet_is_not_refused_and_runs_once_later`.
 

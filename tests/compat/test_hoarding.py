@@ -14,8 +14,10 @@ from urllib.parse import urlparse
 
 import conftest
 import pytest
+import requests
 import websocket
 from conftest import Venue, eventually, running
+from eth_account import Account
 from test_rights import bound, send
 from test_self_service import Customer
 from trading import rest
@@ -110,8 +112,15 @@ def test_sockets_are_shared_by_customer_and_among_a_proxys_callers(
 
         ann, bare = Customer(venue), re.sub("/t/.*", "", venue.url)
         sub = ann.sdk.create_sub_account("desk")["response"]["data"]
-        made = send(bare, bound(ann.key, {"type": "kestrelNewToken", "secret": "5a" * 32}, sub))
-        subs = f"{bare}/t/{made.json()['response']['data']['token']}"
+
+        def new_token(secret: str, **kind: bool) -> str:
+            action = {"type": "kestrelNewToken", "secret": secret * 32, **kind}
+            made = send(bare, bound(ann.key, action, sub))
+            return f"{bare}/t/{made.json()['response']['data']['token']}"
+
+        subs, reader = new_token("5a", trade=True), new_token("5b")
+        assert not all(opens(reader) for _ in range(1_024))
+        assert opens(subs), "what only reads has taken the room for trading"
         assert not all(opens(ann.url) for _ in range(1_024))
         assert not opens(subs)
         assert not all(opens(bare, "X-Forwarded-For: 192.0.2.1") for _ in range(1_024))
@@ -162,3 +171,36 @@ def test_a_stranger_with_all_its_sockets_keeps_no_other_out(
         for listener in (earlier, listen()):
             listener.send(json.dumps({"method": "ping"}))
             assert json.loads(listener.recv())["channel"] == "pong"
+
+
+def test_subscriptions_and_reads_are_not_held_as_trees(venue: Venue) -> None:
+    before, nested = memory(venue, "VmRSS"), json.loads("[" * 100 + "]" * 100)
+    with ExitStack() as stack:
+        for _ in range(4):
+            stranger = open_socket(venue, stack)
+            for number in range(1_000):
+                feed = {"type": "notification", "user": f"0x{number:040x}", "x": [nested] * 4}
+                stranger.send(json.dumps({"method": "subscribe", "subscription": feed}))
+                assert json.loads(stranger.recv())["data"]["subscription"] == feed
+        refused = venue.post("/info", {"type": "meta", "x": [nested] * 5_000})
+        assert refused.status_code == 400 and "arrays and objects" in refused.text
+        assert memory(venue, "VmRSS") - before < 200 * MIB
+
+
+def test_a_revoked_wallets_actions_stay_out_of_the_log(venue: Venue) -> None:
+    def forwarded() -> int:
+        sleep(1)
+        metrics = requests.get(venue.url + "/metrics", timeout=30).text
+        return int(re.findall(r"(?m)^kestrel_gateway_ops_total\S* (\d+)", metrics)[0])
+
+    ann, thief = Customer(venue), Account.create()
+    own = ann.read("kestrelAccount")["address"]
+    for agent in thief, Account.create():
+        approval = {"type": "approveAgent", "agentAddress": agent.address, "agentName": "bot"}
+        assert send(venue.url, bound(ann.key, approval, own)).json()["status"] == "ok"
+    cancels = {"type": "cancel", "cancels": [{"a": 0, "o": 1}] * 999}
+    assert send(venue.url, bound(thief.key.hex(), cancels, own)).json()["status"] == "err"
+    before = forwarded()
+    for _ in range(20):
+        assert send(venue.url, bound(thief.key.hex(), cancels, own)).json()["status"] == "err"
+    assert forwarded() - before < 5 * 999

@@ -1,6 +1,7 @@
 """A token that asks for one logon for each socket. A forged action shows what is verified."""
 
 import asyncio
+import itertools
 import json
 import os
 import signal
@@ -16,12 +17,12 @@ from conftest import Venue, eventually, freeze, running
 from eth_account import Account
 from hyperliquid.utils.signing import sign_l1_action
 from sockets import post, send_action
-from test_makers import NONCES
 from trading import GTC, now, status
 
 BID = {"a": 1, "b": True, "p": "2400", "s": "0.01", "r": False, "t": GTC}
 ORDER = {"type": "order", "orders": [BID], "grouping": "na"}
 STRANGER = Account.create()
+NONCES = itertools.accumulate(iter(now, None), lambda last, time: max(last + 1, time))
 
 
 @pytest.fixture(scope="module")
@@ -51,8 +52,10 @@ class Customer:
         url = self.token["urls"][0].replace("http", "ws", 1) + "ws"
         return self.stack.enter_context(closing(websocket.create_connection(url, 60)))
 
-    def sign(self, action: Any = ORDER, wallet: Any = None, bound: bool = True) -> Any:
-        vault, nonce = self.address if bound else None, next(NONCES)
+    def sign(
+        self, action: Any = ORDER, wallet: Any = None, bound: bool = True, nonce: int = 0
+    ) -> Any:
+        vault, nonce = self.address if bound else None, nonce or next(NONCES)
         signature = sign_l1_action(wallet or self.wallet, action, vault, nonce, None, False)
         return {"action": action, "nonce": nonce, "signature": signature, "vaultAddress": vault}
 
@@ -245,3 +248,21 @@ def test_ccxt_trades_with_it_unchanged(maker: Customer) -> None:
     asyncio.run(trade())
     read = {"type": "openOrders", "user": maker.address}
     eventually(lambda: "0.07" in [it["sz"] for it in maker.post("info", read).json()])
+
+
+def test_an_action_that_was_left_lying_logs_nobody_on(maker: Customer) -> None:
+    socket = maker.connect()
+    assert runs(socket, maker.sign(nonce=now() - 3_600_000))
+    assert not runs(socket, maker.forge())
+
+
+def test_a_thief_who_spends_every_near_nonce_cannot_keep_its_token(maker: Customer) -> None:
+    maker.wallet = Account.from_key(maker.venue.wallets[0]["private_key"])
+    socket, nothing = maker.logged_on(), maker.forge({"type": "kestrelCancelAll", "asset": 2})
+    assert not runs(socket, nothing | {"nonce": now() + 3_600_000})
+    taken = now() + 8_000
+    assert runs(socket, nothing | {"nonce": taken})
+    revocation = maker.sign({"type": "kestrelRevokeToken", "id": maker.token["id"]}, nonce=taken)
+    for _ in "first", "resend":
+        assert maker.venue.post("/exchange", revocation).json()["status"] == "ok"
+    assert socket.recv() == ""

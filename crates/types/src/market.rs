@@ -128,3 +128,8 @@ impl Default for Limits {
         }
     }
 }
+
+impl crate::MarketId {
+    /// No market has this number or a higher one.
+    pub const END: Self = Self(4_096);
+}

@@ -35,6 +35,30 @@ pub enum Purpose {
     Other,
 }
 
+/// Which lane an operation takes through every queue that clients share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precedence {
+    /// It is refused first.
+    Usual,
+    /// It is [urgent](Purpose::is_urgent).
+    Urgent,
+    /// It ends a flood or a theft: a kill, a revocation or a veto. No flood of others gets it refused.
+    Stop,
+}
+
+impl Precedence {
+    /// That of a request from a key with this role.
+    #[inline]
+    pub fn of(ops: &[Op], role: Option<Role>) -> Self {
+        let is_stop = |op: &Op| op.precedence() == Self::Stop && op.class().senders.include(role);
+        match ops.iter().all(|op| op.precedence() > Self::Usual) {
+            false => Self::Usual,
+            true if ops.iter().any(is_stop) => Self::Stop,
+            true => Self::Urgent,
+        }
+    }
+}
+
 /// What a customer's operation may read or change. Threads run different accounts' operations out of log order as
 /// far as this allows, so too narrow a scope makes replicas disagree. Too wide a one only costs time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +105,7 @@ impl Senders {
 impl Purpose {
     /// Whether it keeps an overloaded venue safe, and so passes throttles and goes first.
     pub fn is_urgent(self) -> bool {
-        matches!(self, Self::Cancels | Self::Prices | Self::Operates)
+        matches!(self, Self::Cancels | Self::Revokes | Self::Prices | Self::Operates)
     }
 }
 
@@ -159,6 +183,19 @@ impl Op {
         match self {
             Self::Quote(ladder) => ladder.weight(),
             _ => 1,
+        }
+    }
+
+    /// Its lane.
+    #[inline]
+    pub fn precedence(&self) -> Precedence {
+        match self.class().purpose {
+            Purpose::Revokes => Precedence::Stop,
+            Purpose::Cancels if self.is_kill() => Precedence::Stop,
+            // A wallet has no other way to end an agent's rights.
+            _ if matches!(self, Self::ApproveAgent(_)) => Precedence::Stop,
+            purpose if purpose.is_urgent() => Precedence::Urgent,
+            _ => Precedence::Usual,
         }
     }
 

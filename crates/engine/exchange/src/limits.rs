@@ -6,7 +6,7 @@
 use kestrel_types::*;
 
 /// The most markets.
-pub const MARKETS_MAX: usize = 4_096;
+pub const MARKETS_MAX: usize = kestrel_types::MarketId::END.0 as usize;
 /// The most accounts, programs included.
 pub const ACCOUNTS_MAX: usize = 1 << 24;
 /// The largest order.

@@ -176,3 +176,32 @@ async fn a_maker_leaves_a_home_that_is_far_from_the_leader_and_stays_away() -> R
     assert!(home.leader != Some(leader) || home.leader_round_trip_ms >= 2_200, "{home:?}");
     Ok(())
 }
+
+/// An action that is not bound to the venue is passed over without spending its nonce.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_action_is_not_refused_for_the_fate_of_another_with_its_nonce() -> Result<()> {
+    use kestrel_types::{KeyGrant, Op, Permission, PublicKey, Role};
+    let (mut venue, delay_ms) = (Venue::start(&[]).await?, Delay::default());
+    venue.relay_links_with(|_| [delay_ms.clone(), Delay::default()]).await?;
+    let (key, wallet) = (venue.open_account().await?, kestrel_http::Wallet::generate());
+    let owner = venue.client(Some(&key), Some(2)).await?;
+    let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };
+    owner.run(Op::AddKey(grant.into())).await?;
+    let (config, http) = (venue.cluster.config(), reqwest::Client::builder().no_proxy().build()?);
+    let post = async |gateway, vault, nonce| {
+        let url = format!("http://{}/exchange", config.gateway(gateway)?.http);
+        let body = wallet.sign_for(vault, serde_json::json!({"type": "noop"}), nonce);
+        anyhow::Ok(http.post(url).json(&body).send().await?.text().await?)
+    };
+    let (own, first) =
+        (Some(kestrel_http::account_address(&config.id, key.account)), owner.venue_time().0);
+    post(1, own, first).await?;
+    post(2, None, first + 1).await?;
+    owner.run(Op::Permit { permission: Permission::UnboundActions, allowed: false }).await?;
+    slow_down(&delay_ms, 400).await;
+    for nonce in first + 2..first + 7 {
+        let (told, _) = tokio::try_join!(post(1, own, nonce), post(2, None, nonce))?;
+        assert!(!told.contains(r#""err""#), "{told}");
+    }
+    Ok(())
+}

@@ -16,6 +16,7 @@ mod message;
 mod rebuilt;
 mod settings;
 mod shard;
+mod shares;
 mod stats;
 mod uplink;
 
@@ -23,6 +24,7 @@ pub use message::{Leadership, Route, ToShard, ToUplink};
 pub use rebuilt::{Changes, Rebuilt};
 pub use settings::Settings;
 pub use shard::{ConnId, Shard, Urgency};
+pub use shares::{Full, Group, Lines, Party, Share, Shares, Waiter, network_of};
 pub use stats::{Counters, Latencies, Stats};
 pub use uplink::{Uplink, UplinkEffect};
 

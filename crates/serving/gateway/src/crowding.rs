@@ -5,19 +5,11 @@
 
 use kestrel_types::AccountId;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 /// One shortage closes this part of a holder's excess, which may well be enough.
 const EXCESS_DIVISOR: usize = 8;
-
-/// One host may have a whole /64.
-pub fn network_of(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    }
-}
 
 /// The network that a connection came from, and when.
 pub(crate) type Origin = (IpAddr, Duration);

@@ -3,11 +3,10 @@
 //! Until it is adopted, a connection has a [seat](crate::seats) as one of HTTP does, so strangers cannot keep
 //! anybody out.
 
-use crate::http::{HANDSHAKE_TIMEOUT, PlainListener};
+use crate::http::{HANDSHAKE_TIMEOUT, PlainListener, Stream, for_a_loop};
 use crate::{Codec, Handle, Wakers, seats::Seated};
-use axum::serve::Listener;
 use kestrel_net::Address;
-use kestrel_net::tokio_rustls::{TlsAcceptor, server::TlsStream};
+use kestrel_net::tokio_rustls::TlsAcceptor;
 use std::io;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -18,7 +17,7 @@ const TLS_HANDSHAKE: u8 = 22;
 
 /// A connection that has yet to log on.
 pub struct Visitor {
-    stream: Either<Seated, TlsStream<Seated>>,
+    stream: Stream,
     handle: Handle,
 }
 
@@ -39,14 +38,7 @@ impl Visitor {
 
     /// Hands it over to a poll loop. Its codec is given a handle to that loop's shard.
     pub fn adopt(self, codec: impl FnOnce(Handle, Wakers) -> Box<dyn Codec> + Send + 'static) {
-        let (seated, tls) = match self.stream {
-            Either::Left(seated) => (seated, None),
-            Either::Right(stream) => {
-                let (seated, tls) = stream.into_inner();
-                (seated, Some(tls))
-            }
-        };
-        if let Ok(tcp) = seated.into_std() {
+        if let Some((tcp, tls)) = for_a_loop(self.stream) {
             self.handle.adopt_socket(tcp, tls, codec);
         }
     }
@@ -64,7 +56,7 @@ impl Handle {
         let (handle, is_local, stop) = (self.clone(), address.is_loopback(), self.stop_notice());
         let accept = async move {
             loop {
-                let (tcp, _) = listener.accept().await;
+                let tcp = listener.accept().await;
                 let (greeted, serve) =
                     (Visitor::greet(tcp, handle.clone(), is_local), serve.clone());
                 tokio::spawn(async move {

@@ -3,16 +3,16 @@
 use crate::codec::{Arrival, Codec, Wakers};
 use crate::inbox::{Inbox, Input};
 use crate::locals::{LocalInput, Output};
+use crate::pipe::{Frames, Pipe};
 use crate::shared::Shared;
 use kestrel_client::{Ack, ClientError};
-use kestrel_gateway_core::Stats;
+use kestrel_gateway_core::{Party, Stats};
 use kestrel_net::ClusterConfig;
 use kestrel_net::rustls::{ServerConfig, ServerConnection};
 use kestrel_types::{client_wire::*, *};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::timeout;
 
 /// How long a request or a subscription's start is waited for.
@@ -161,8 +161,7 @@ impl Handle {
         });
         async move {
             let answered = answered.ok_or(ClientError::Refused(Refusal::TooLarge))?;
-            let mut frames =
-                Frames { bytes: answered.await.unwrap_or_default(), ..Frames::default() };
+            let mut frames = Frames::of(answered.await.unwrap_or_default());
             match frames.next() {
                 Some(Ok(FromGateway::Answered(update))) => Ok(Ack { head: frames.marker, update }),
                 Some(Ok(FromGateway::Refused { why, .. })) => Err(ClientError::Refused(why)),
@@ -182,8 +181,8 @@ impl Handle {
     pub async fn query(&self, at_least: BlockId, query: Query) -> QueryResult {
         let message = ToGateway::Query { id: 0, at_least, query: Box::new(query) };
         let (output, replied) = oneshot::channel();
-        self.open(&message, Output::Once(Some(output)));
-        match (Frames { bytes: replied.await.unwrap_or_default(), ..Frames::default() }).next() {
+        self.open(&message, Party::VENUE, Output::Once(Some(output)));
+        match Frames::of(replied.await.unwrap_or_default()).next() {
             Some(Ok(FromGateway::Reply { result, .. })) => result.map_err(|error| match error {
                 ReadError::Query(error) => error,
                 _ => QueryError::Rejected(Reject::NotPermitted),
@@ -193,18 +192,24 @@ impl Handle {
         }
     }
 
-    /// Follows a stream's items numbered above `after`, or those from now on.
-    pub async fn subscribe(&self, stream: Stream, after: Option<u64>) -> Result<Subscription> {
-        let (output, pipe) = Pipe::new();
-        self.open(&ToGateway::Subscribe { stream, after }, output);
+    /// Follows a stream's items numbered above `after`, or those from now on. What is left unread counts as a party's.
+    pub async fn subscribe(
+        &self,
+        party: Party,
+        stream: Stream,
+        after: Option<u64>,
+    ) -> Result<Subscription> {
+        let (inlet, pipe) = Pipe::with_room(WRITES_QUEUED);
+        self.open(&ToGateway::Subscribe { stream, after }, party, Output::Stream(inlet));
         let late = |_| ClientError::Read(QueryError::Unavailable.into());
         timeout(TIMEOUT, Subscription::start(pipe)).await.map_err(late)?
     }
 
     /// Looks up one of an account's live Ed25519 keys.
     pub async fn watch_key(&self, account: AccountId, key: [u8; 32]) -> Result<Option<KeyWatch>> {
-        let ((output, mut pipe), (life, alive)) = (Pipe::new(), watch::channel(()));
-        self.send(LocalInput::Watch { account, key, output, life });
+        let ((inlet, mut pipe), (life, alive)) =
+            (Pipe::with_room(WRITES_QUEUED), watch::channel(()));
+        self.send(LocalInput::Watch { account, key, output: Output::Stream(inlet), life });
         match pipe.next().await {
             Ok(FromGateway::Welcome(Some(key))) => {
                 Ok(Some(KeyWatch { key, alive, _connection: Arc::new(pipe) }))
@@ -215,10 +220,10 @@ impl Handle {
         }
     }
 
-    fn open(&self, message: &ToGateway, output: Output) {
+    fn open(&self, message: &ToGateway, party: Party, output: Output) {
         let mut frames = Vec::new();
         frame::put(message, &mut frames);
-        self.send(LocalInput::Open { frames, output });
+        self.send(LocalInput::Open { frames, party, output });
     }
 }
 
@@ -259,72 +264,10 @@ impl KeyWatch {
     }
 }
 
-/// One write of a shard, which is whole frames.
-#[derive(Default)]
-struct Frames {
-    bytes: Vec<u8>,
-    read: usize,
-    marker: BlockHead,
-}
-
-impl Frames {
-    fn next(&mut self) -> Option<std::result::Result<FromGateway, Goodbye>> {
-        loop {
-            let body = frame::first(&self.bytes[self.read..], usize::MAX).ok()??;
-            self.read += frame::HEADER_BYTES + body.len();
-            match codec::decode(body).expect("a shard writes valid messages") {
-                FromGateway::Block(head) => self.marker = head,
-                FromGateway::Bye(why) => return Some(Err(why)),
-                message => return Some(Ok(message)),
-            }
-        }
-    }
-}
-
-/// The reading end of a lasting connection to a shard.
-pub(crate) struct Pipe {
-    writes: mpsc::Receiver<Vec<u8>>,
-    frames: Frames,
-}
-
-impl Pipe {
-    fn new() -> (Output, Self) {
-        Self::with_room(WRITES_QUEUED)
-    }
-
-    pub fn with_room(writes: usize) -> (Output, Self) {
-        let (output, writes) = mpsc::channel(writes);
-        (Output::Stream(output), Self { writes, frames: Frames::default() })
-    }
-
-    /// The block that the last item was of.
-    pub fn marker(&self) -> BlockHead {
-        self.frames.marker
-    }
-
-    async fn next(&mut self) -> std::result::Result<FromGateway, Goodbye> {
-        std::future::poll_fn(|cx| self.poll_next(cx)).await
-    }
-
-    pub fn poll_next(
-        &mut self,
-        cx: &mut Context,
-    ) -> Poll<std::result::Result<FromGateway, Goodbye>> {
-        loop {
-            if let Some(message) = self.frames.next() {
-                return Poll::Ready(message);
-            }
-            // Only a full channel keeps a goodbye from arriving.
-            self.frames.bytes = ready!(self.writes.poll_recv(cx)).ok_or(Goodbye::SlowReader)?;
-            self.frames.read = 0;
-        }
-    }
-
-    async fn next_of_stream(&mut self) -> Result<FromGateway> {
-        match self.next().await.map_err(|why| ClientError::Ended(why.into()))? {
-            FromGateway::Ended { why, .. } => Err(why.into()),
-            message => Ok(message),
-        }
+async fn next_of_stream(pipe: &mut Pipe) -> Result<FromGateway> {
+    match pipe.next().await.map_err(|why| ClientError::Ended(why.into()))? {
+        FromGateway::Ended { why, .. } => Err(why.into()),
+        message => Ok(message),
     }
 }
 
@@ -341,9 +284,9 @@ impl Subscription {
     async fn start(mut pipe: Pipe) -> Result<Self> {
         let mut snapshot = None;
         loop {
-            match pipe.next_of_stream().await? {
+            match next_of_stream(&mut pipe).await? {
                 FromGateway::Snapshot(book) => {
-                    snapshot = Some((pipe.frames.marker, StreamItem::Book(book)))
+                    snapshot = Some((pipe.marker(), StreamItem::Book(book)))
                 }
                 FromGateway::Subscribed { after, .. } => {
                     return Ok(Self { pipe, after, snapshot, trades: Default::default() });
@@ -369,7 +312,7 @@ impl Subscription {
             if let Some(trade) = self.trades.next() {
                 break StreamItem::Trade(trade);
             }
-            match self.pipe.next_of_stream().await? {
+            match next_of_stream(&mut self.pipe).await? {
                 FromGateway::Item(item) => break item,
                 FromGateway::Trades(run) => {
                     self.trades = run.trades().expect("a shard writes valid runs").into_iter();
@@ -379,6 +322,6 @@ impl Subscription {
             }
         };
         self.after = item.place().1;
-        Ok((self.pipe.frames.marker, item))
+        Ok((self.pipe.marker(), item))
     }
 }

@@ -3,24 +3,28 @@
 use crate::draining::{Drain, unless_draining};
 use crate::listener::{FILES_MAX, has_room_for};
 use crate::seats::{Place, Seated, Seats};
-use axum::extract::{ConnectInfo, connect_info::Connected};
-use axum::middleware::{from_fn_with_state, map_response};
-use axum::serve::{IncomingStream, Listener};
-use axum::{Router, http::StatusCode, response::Response};
-use hyper::upgrade::Upgraded;
-use hyper_util::{rt::TokioIo, server::conn::auto::upgrade::downcast};
+use axum::middleware::from_fn_with_state;
+use axum::{Router, extract::ConnectInfo, http::StatusCode, serve::Listener};
+use futures_util::{FutureExt, TryFutureExt};
+use hyper::service::{Service, service_fn};
+use hyper::{server::conn::http1, upgrade::Upgraded};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use kestrel_net::{
     rustls::ServerConfig, rustls::ServerConnection, tokio_rustls::TlsAcceptor,
     tokio_rustls::server::TlsStream,
 };
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::net::TcpListener;
-use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::timeout;
+use std::{io, sync::Arc, time::Duration};
+use tokio::task::JoinHandle;
+use tokio::{net::TcpListener, sync::watch, time::timeout};
+use tokio_util::either::Either;
+
+pub(crate) type Stream = Either<Seated, TlsStream<Seated>>;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECTIONS_MAX: u64 = 16_384;
 const SOCKETS_MAX: u64 = 65_536;
+/// What a connection may keep for reading, and so the longest head of a request.
+const BUFFER_BYTES_MAX: usize = 32 << 10;
 
 /// How many HTTP connections there may be, other than WebSockets: a quarter of the open files.
 fn seats_max() -> usize {
@@ -40,57 +44,80 @@ pub fn spawn(
     router: Router,
     stop: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<()>>> {
-    let tcp = PlainListener::new(listener)?;
-    let drain = Arc::<Drain>::default();
-    let service = router.layer(from_fn_with_state(drain.clone(), unless_draining));
-    let stop = async move {
-        stop.await;
-        drain.run().await;
+    let (mut listener, drain) = (PlainListener::new(listener)?, Arc::<Drain>::default());
+    let router = router.layer(from_fn_with_state(drain.clone(), unless_draining));
+    let (tls, closing) = (tls.map(TlsAcceptor::from), watch::Sender::new(()));
+    Ok(tokio::spawn(async move {
+        let accept = async {
+            loop {
+                let tcp = listener.accept().await;
+                tokio::spawn(serve(tcp, tls.clone(), router.clone(), closing.subscribe()));
+            }
+        };
+        tokio::select! { () = accept => {}, () = stop.then(|()| drain.run()) => {} }
+        drop(listener);
+        closing.send_replace(());
+        closing.closed().await;
+        Ok(())
+    }))
+}
+
+/// Only HTTP/1.1, since a [seat](crate::seats) bounds one request at a time.
+async fn serve(
+    tcp: Seated,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    mut closing: watch::Receiver<()>,
+) {
+    let (place, routes) = (tcp.place.clone(), TowerToHyperService::new(router));
+    let stream: Stream = match tls {
+        None => Either::Left(tcp),
+        Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept(tcp)).await {
+            Ok(Ok(stream)) => Either::Right(stream),
+            _ => return,
+        },
     };
-    let service = service.layer(map_response(note_socket));
-    let service = service.into_make_service_with_connect_info::<Place>();
-    Ok(match tls {
-        None => tokio::spawn(axum::serve(tcp, service).with_graceful_shutdown(stop).into_future()),
-        Some(config) => {
-            let listener = TlsListener { tcp, acceptor: config.into(), handshakes: JoinSet::new() };
-            tokio::spawn(axum::serve(listener, service).with_graceful_shutdown(stop).into_future())
-        }
-    })
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        let place: Place = place.clone();
+        request.extensions_mut().insert(ConnectInfo(place.clone()));
+        routes.call(request).inspect_ok(move |response| {
+            if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                place.give_up_for_socket();
+            }
+        })
+    });
+    let connection = http1::Builder::new()
+        .max_buf_size(BUFFER_BYTES_MAX)
+        .serve_connection(TokioIo::new(stream), service);
+    let mut connection = std::pin::pin!(connection.with_upgrades());
+    tokio::select! {
+        _ = connection.as_mut() => return,
+        _ = closing.changed() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
 }
 
 /// A connection that has left HTTP: its socket, its TLS, and the bytes that were read after its request.
 pub(crate) fn take_apart(
     connection: Upgraded,
 ) -> Option<(std::net::TcpStream, Option<ServerConnection>, Vec<u8>)> {
-    let (seated, tls, early) = match downcast::<TokioIo<Seated>>(connection) {
-        Ok(plain) => (plain.io.into_inner(), None, plain.read_buf),
-        Err(other) => {
-            let parts =
-                downcast::<TokioIo<TlsStream<Seated>>>(other).expect("it has two listeners");
-            let (seated, tls) = parts.io.into_inner().into_inner();
-            (seated, Some(tls), parts.read_buf)
+    let parts = connection.downcast::<TokioIo<Stream>>().ok()?;
+    let (tcp, tls) = for_a_loop(parts.io.into_inner())?;
+    Some((tcp, tls, parts.read_buf.into()))
+}
+
+/// A connection's socket and its TLS.
+pub(crate) fn for_a_loop(
+    stream: Stream,
+) -> Option<(std::net::TcpStream, Option<ServerConnection>)> {
+    let (seated, tls) = match stream {
+        Either::Left(seated) => (seated, None),
+        Either::Right(stream) => {
+            let (seated, tls) = stream.into_inner();
+            (seated, Some(tls))
         }
     };
-    Some((seated.into_std().ok()?, tls, early.into()))
-}
-
-async fn note_socket(ConnectInfo(place): ConnectInfo<Place>, response: Response) -> Response {
-    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-        place.give_up_for_socket();
-    }
-    response
-}
-
-impl Connected<IncomingStream<'_, PlainListener>> for Place {
-    fn connect_info(stream: IncomingStream<'_, PlainListener>) -> Self {
-        stream.io().place.clone()
-    }
-}
-
-impl Connected<IncomingStream<'_, TlsListener>> for Place {
-    fn connect_info(stream: IncomingStream<'_, TlsListener>) -> Self {
-        stream.io().get_ref().0.place.clone()
-    }
+    Some((seated.into_std().ok()?, tls))
 }
 
 /// Keeps clients from taking the files that native clients and links need.
@@ -104,55 +131,14 @@ impl PlainListener {
         listener.set_nonblocking(true)?;
         Ok(Self { tcp: TcpListener::from_std(listener)?, seats: Seats::default() })
     }
-}
 
-impl Listener for PlainListener {
-    type Io = Seated;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+    pub async fn accept(&mut self) -> Seated {
         loop {
             let (tcp, peer) = Listener::accept(&mut self.tcp).await;
             if has_room_for(&tcp) {
-                return (self.seats.seat(tcp, peer.ip(), seats_max()), peer);
+                return self.seats.seat(tcp, peer.ip(), seats_max());
             }
         }
-    }
-
-    fn local_addr(&self) -> io::Result<Self::Addr> {
-        self.tcp.local_addr()
-    }
-}
-
-/// Shakes hands with many clients at once, so that a silent one delays nobody.
-struct TlsListener {
-    tcp: PlainListener,
-    acceptor: TlsAcceptor,
-    handshakes: JoinSet<io::Result<(TlsStream<Seated>, SocketAddr)>>,
-}
-
-impl Listener for TlsListener {
-    type Io = TlsStream<Seated>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
-        loop {
-            tokio::select! {
-                (tcp, peer) = self.tcp.accept() => {
-                    let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(tcp));
-                    self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
-                }
-                Some(done) = self.handshakes.join_next() => {
-                    if let Ok(Ok(accepted)) = done {
-                        return accepted;
-                    }
-                }
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<Self::Addr> {
-        self.tcp.local_addr()
     }
 }
 
@@ -208,6 +194,15 @@ mod tests {
         }
         busy.abort();
         server.await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn http_2_is_not_spoken() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        spawn(listener, None, Router::new(), std::future::pending()).unwrap();
+        client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+        assert!(client.read_u8().await.is_err(), "it has sent its settings");
     }
 
     #[tokio::test]

@@ -22,6 +22,7 @@ mod locals;
 mod members;
 mod natives;
 mod newcomers;
+mod pipe;
 mod pressure;
 mod seats;
 mod shard_thread;
@@ -30,12 +31,13 @@ mod socket;
 mod uplink_task;
 
 pub use codec::{Codec, Ending, Phase, Wakers};
-pub use crowding::network_of;
 pub use door::Visitor;
 pub use handle::{Handle, KeyWatch, StopNotice, Subscription};
 pub use http::{sockets_max, spawn as spawn_http};
 pub use kestrel_client::{Ack, ClientError};
-pub use kestrel_gateway_core::{Counters, Latencies, Stats};
+pub use kestrel_gateway_core::{
+    Counters, Full, Group, Latencies, Lines, Party, Share, Shares, Stats, network_of,
+};
 pub use line::{Line, LineLogon};
 pub use seats::Place as HttpConnection;
 

@@ -1,6 +1,7 @@
 //! A native session without a socket, for a [`Codec`](crate::Codec) that translates another protocol.
 
-use crate::{Handle, handle::Pipe, locals::LocalInput};
+use crate::locals::{LocalInput, Output};
+use crate::{Handle, pipe::Pipe};
 use kestrel_gateway_core::ConnId;
 use kestrel_types::{client_wire::*, *};
 use std::sync::{Arc, OnceLock};
@@ -32,9 +33,8 @@ pub struct Line {
 impl Handle {
     /// Opens a line, whose first message is its welcome.
     pub fn open_line(&self, logon: LineLogon) -> Line {
-        let ((output, pipe), conn) =
-            (Pipe::with_room(WRITES_QUEUED), Arc::<OnceLock<_>>::default());
-        self.send(LocalInput::Line { logon, output, conn: conn.clone() });
+        let ((inlet, pipe), conn) = (Pipe::with_room(WRITES_QUEUED), Arc::<OnceLock<_>>::default());
+        self.send(LocalInput::Line { logon, output: Output::Stream(inlet), conn: conn.clone() });
         Line { handle: self.clone(), conn, pipe }
     }
 }

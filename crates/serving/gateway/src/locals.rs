@@ -1,14 +1,14 @@
 //! A shard's connections from within the process, which a [`Handle`](crate::Handle) makes. They are channels
 //! that carry the native protocol.
 
-use crate::{LineLogon, handle::TIMEOUT};
-use kestrel_gateway_core::{ConnId, Shard};
+use crate::{LineLogon, handle::TIMEOUT, pipe::Inlet};
+use kestrel_gateway_core::{ConnId, Party, Shard};
 use kestrel_types::{AccountId, KeyInfo, Op, SessionId, client_wire::Updates};
 use slotmap::SecondaryMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
 /// How often full channels are tried again, and how often it looks for those that nobody reads.
 const TICK: Duration = Duration::from_millis(20);
@@ -22,7 +22,7 @@ pub(crate) enum LocalInput {
         answer: oneshot::Sender<Vec<u8>>,
     },
     /// A connection that sends `frames`.
-    Open { frames: Vec<u8>, output: Output },
+    Open { frames: Vec<u8>, party: Party, output: Output },
     /// A connection that is welcomed if a key is live, and ends with it. Then `life` is dropped.
     Watch { account: AccountId, key: [u8; 32], output: Output, life: watch::Sender<()> },
     /// A [`Line`](crate::Line), whose connection is noted in `conn`.
@@ -39,7 +39,7 @@ pub(crate) enum LocalInput {
 pub(crate) enum Output {
     /// It also ends with its first write.
     Once(Option<oneshot::Sender<Vec<u8>>>),
-    Stream(mpsc::Sender<Vec<u8>>),
+    Stream(Inlet),
 }
 
 impl Output {
@@ -55,7 +55,7 @@ impl Output {
 pub(crate) struct Locals {
     outputs: SecondaryMap<ConnId, Output>,
     lives: SecondaryMap<ConnId, watch::Sender<()>>,
-    /// Those whose channels were full.
+    /// Those whose pipes were full, or held much.
     blocked: BTreeSet<ConnId>,
     /// The connections of requests, with the times at which they are given up.
     deadlines: VecDeque<(Duration, ConnId)>,
@@ -71,8 +71,9 @@ impl Locals {
                 self.outputs.insert(conn, Output::Once(Some(answer)));
                 self.deadlines.push_back((now + TIMEOUT, conn));
             }
-            LocalInput::Open { frames, output } => {
+            LocalInput::Open { frames, party, output } => {
                 let conn = shard.connect_trusted(None);
+                shard.note_party(conn, party);
                 self.outputs.insert(conn, output);
                 shard.receive(now, conn, &frames);
             }
@@ -131,10 +132,8 @@ impl Locals {
         match self.outputs.get_mut(conn).filter(|_| !bytes.is_empty()) {
             None => return 0,
             Some(Output::Once(output)) => _ = output.take().map(|it| it.send(bytes.to_vec())),
-            Some(Output::Stream(output)) => match output.try_reserve() {
-                Ok(slot) => slot.send(bytes.to_vec()),
-                Err(_) => return 0,
-            },
+            Some(Output::Stream(inlet)) if inlet.send(bytes) => {}
+            Some(Output::Stream(_)) => return 0,
         }
         bytes.len()
     }
@@ -145,9 +144,18 @@ impl Locals {
             return;
         }
         self.end_watches(shard);
+        if let (Output::Stream(inlet), true) = (&self.outputs[conn], shard.was_too_slow(conn)) {
+            inlet.discard();
+            return self.end(shard, conn);
+        }
         let bytes = shard.output(conn);
         let count = self.send(conn, bytes);
         self.blocked.extend((count < bytes.len()).then_some(conn));
+        if let Output::Stream(inlet) = &self.outputs[conn] {
+            let queued = inlet.queued_bytes();
+            shard.note_queued(conn, queued);
+            self.blocked.extend((queued > 0).then_some(conn));
+        }
         let is_ending = shard.is_closing(conn) || self.outputs[conn].is_closed();
         shard.wrote(conn, count);
         if is_ending {
@@ -188,5 +196,34 @@ mod tests {
             assert_eq!(answers.each_mut().map(|it| it.try_recv().unwrap_err()), expected);
         }
         assert!(shard.is_empty() && locals.deadlines.is_empty());
+    }
+
+    #[test]
+    fn bytes_in_pipes_count_as_unread_and_go_with_the_party_that_has_most() {
+        use crate::pipe::Pipe;
+        use kestrel_gateway_core::Settings;
+        use kestrel_types::{client_wire::ToGateway, frame};
+        let settings = Settings { all_backlog_bytes_max: 100_000, ..Settings::default() };
+        let (mut locals, mut shard) = (Locals::default(), Shard::new(settings));
+        let mut open = |party, pings| {
+            let ((inlet, pipe), mut frames) = (Pipe::with_room(2), Vec::new());
+            (0..pings).for_each(|_| frame::put(&ToGateway::Ping, &mut frames));
+            let input = LocalInput::Open { frames, party, output: Output::Stream(inlet) };
+            locals.take(&mut shard, Duration::ZERO, input);
+            pipe
+        };
+        let mut modest = open(Party::customer(AccountId(1)), 5_000);
+        let mut hoard =
+            Vec::from_iter((0..100).map(|_| open(Party::customer(AccountId(2)), 1_000)));
+        for second in 0..2 {
+            shard.poll(Duration::from_secs(second));
+            while let Some(conn) = shard.next_dirty(kestrel_gateway_core::Urgency::Low) {
+                locals.write(&mut shard, conn);
+            }
+        }
+        let has_more =
+            |pipe: &mut Pipe| futures_util::FutureExt::now_or_never(pipe.next()).unwrap().is_ok();
+        assert!(has_more(&mut modest));
+        assert_eq!(hoard.iter_mut().map(has_more).filter(|it| *it).count(), 11);
     }
 }

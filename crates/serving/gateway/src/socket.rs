@@ -3,7 +3,8 @@
 //! It makes no system call that is bound to fail: a short read has emptied the socket, and a full one
 //! stays so, until the poll says otherwise.
 
-use crate::crowding::{Origin, network_of};
+use crate::crowding::Origin;
+use kestrel_gateway_core::network_of;
 use kestrel_net::rustls::ServerConnection;
 use mio::{event::Event, net::TcpStream};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};

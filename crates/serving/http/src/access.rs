@@ -1,10 +1,10 @@
 //! Whose account data a caller may see. `docs/operators/security.md` has the same in words.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, Hex, TokenKind, exchange::Scope, shares::Party, tokens, venue::ask};
+use crate::{Api, Hex, TokenKind, exchange::Scope, tokens, venue::ask};
 use axum::extract::{ConnectInfo, FromRequestParts, Path};
 use axum::http::{HeaderMap, Uri, header, request::Parts};
-use kestrel_gateway::{Handle, HttpConnection, KeyWatch};
+use kestrel_gateway::{Group, Handle, HttpConnection, KeyWatch, Party};
 use kestrel_types::*;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{net::IpAddr, net::SocketAddr, sync::Arc};
@@ -63,29 +63,44 @@ pub struct Sender {
     pub party: Party,
     /// What gave it that scope. It may have been revoked, even while the action was on its way.
     token: Option<tokens::Name>,
+    /// That token's key, if it was live.
+    credential: Option<(AccountId, KeyId)>,
     /// Which unbound actions it may bring for that scope.
     pub may_bring: TokenKind,
 }
 
 impl Sender {
-    fn new(api: &Api, scope: Scope, token: Option<tokens::Name>, parts: &Parts) -> Self {
+    /// Only a live token that may trade draws on its customer's share. A sub-account's customer is its master, but it
+    /// has its own share while nobody can say whose it is.
+    async fn new(
+        api: &Api,
+        scope: Scope,
+        (token, live): (Option<tokens::Name>, Option<KeyInfo>),
+        parts: &Parts,
+    ) -> Self {
         let is_local = || api.account_data.scope_of(&parts.headers) == Scope::Any;
         let may_bring = match (scope, token) {
             (Scope::Account(_), Some((_, key))) => TokenKind::of_key(PublicKey::Ed25519(key)),
             (Scope::Any, Some(_)) if !is_local() => api.operators_tokens,
             _ => TokenKind::Trade,
         };
-        Self { scope, party: party_of(scope, parts), token, may_bring }
+        let party = match (scope, live) {
+            (Scope::Any, _) if may_bring >= TokenKind::Trade => Party::VENUE,
+            (Scope::Any, _) => Group::Readers(AccountId::VENUE).into(),
+            (Scope::Account(account), Some(_)) => {
+                let customer = api.venue.master_of(account).await.ok().flatten().unwrap_or(account);
+                let group =
+                    if may_bring >= TokenKind::Trade { Group::Customer } else { Group::Readers };
+                group(customer).into()
+            }
+            (Scope::Account(_), None) | (Scope::Named, _) => stranger(parts),
+        };
+        Self { scope, party, token, credential: live.map(|it| (it.account, it.id)), may_bring }
     }
 
-    /// A sub-account's token draws on its master's share. While nobody can say whose it is, it has its own.
-    async fn of_customer(mut self, api: &Api) -> Self {
-        if let Scope::Account(account) = self.scope
-            && let Ok(Some(master)) = api.venue.master_of(account).await
-        {
-            self.party = Party::Known(Scope::Account(master));
-        }
-        self
+    /// The same in the lane for stops.
+    pub fn stopping(self) -> Self {
+        Self { party: self.party.stopping(self.credential), ..self }
     }
 
     /// Whether it has its scope from a token that counts no more.
@@ -108,15 +123,11 @@ fn forwarded_for(headers: &HeaderMap) -> Option<IpAddr> {
     last.parse().map(|it: SocketAddr| it.ip()).or(last.trim_matches(['[', ']']).parse()).ok()
 }
 
-fn party_of(scope: Scope, parts: &Parts) -> Party {
-    let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
-        parts.extensions.get().expect("a gateway serves these routes");
-    Party::of(scope, connection.peer(), forwarded_for(&parts.headers))
-}
-
 /// What a caller is until its token has been looked up.
 fn stranger(parts: &Parts) -> Party {
-    party_of(Scope::Named, parts)
+    let ConnectInfo(connection): &ConnectInfo<HttpConnection> =
+        parts.extensions.get().expect("a gateway serves these routes");
+    Party::stranger(connection.peer(), forwarded_for(&parts.headers))
 }
 
 async fn token_in(parts: &mut Parts, api: &Api) -> Result<Option<tokens::Name>> {
@@ -135,16 +146,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
             None if api.account_data.is_shown_to(&parts.headers) => Sight::All,
             None => Sight::Public,
         };
-        let scope = match &sight {
-            Sight::Token(pass, _) => Scope::of_token(pass.key.account),
-            Sight::Public | Sight::All => api.account_data.scope_of(&parts.headers),
+        let (scope, live) = match &sight {
+            Sight::Token(pass, _) => (Scope::of_token(pass.key.account), Some(pass.key)),
+            Sight::Public | Sight::All => (api.account_data.scope_of(&parts.headers), None),
         };
-        Ok(Self {
-            api: api.clone(),
-            sight,
-            has_read_as_owner: Arc::default(),
-            sender: Sender::new(api, scope, token, parts).of_customer(api).await,
-        })
+        let sender = Sender::new(api, scope, (token, live), parts).await;
+        Ok(Self { api: api.clone(), sight, has_read_as_owner: Arc::default(), sender })
     }
 }
 
@@ -154,24 +161,20 @@ impl FromRequestParts<Arc<Api>> for Sender {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self> {
         let token = token_in(parts, api).await?;
-        let scope = match token {
-            None => api.account_data.scope_of(&parts.headers),
+        let (scope, live) = match token {
+            None => (api.account_data.scope_of(&parts.headers), None),
             Some(name @ (AccountId::VENUE, _)) => {
                 match api.tokens.check(api, name, stranger(parts)).await {
-                    Err(ApiError::BadToken) => Scope::Named,
-                    live => live.map(|_| Scope::Any)?,
+                    Err(ApiError::BadToken) => (Scope::Named, None),
+                    live => (Scope::Any, Some(live?.key)),
                 }
             }
-            Some((account, key)) => {
-                let (account, key) = (Some(account), PublicKey::Ed25519(key));
-                let is_new = api.venue.directory.known(account, key).is_none();
-                let _permit = is_new.then(|| api.strangers.take(stranger(parts))).transpose()?;
-                let key = api.venue.key(account, key).await?;
-                let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
-                Scope::Account(key.account)
+            Some(name) => {
+                let (key, is_live) = api.tokens.find(api, name, stranger(parts)).await?;
+                (Scope::Account(key.account), is_live.then_some(key))
             }
         };
-        Ok(Self::new(api, scope, token, parts).of_customer(api).await)
+        Ok(Self::new(api, scope, (token, live), parts).await)
     }
 }
 

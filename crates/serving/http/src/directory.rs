@@ -36,11 +36,17 @@ pub struct Directory {
     keys: Mutex<LruCache<(Option<AccountId>, PublicKey), KeyInfo>>,
     /// An account's master, or its lack of one, never changes either.
     masters: Mutex<LruCache<AccountId, Option<AccountId>>>,
+    /// Those that have been found revoked, which is for good.
+    revoked: Mutex<LruCache<(AccountId, KeyId), ()>>,
 }
 
 impl Default for Directory {
     fn default() -> Self {
-        Self { keys: LruCache::new(KEYS_MAX).into(), masters: LruCache::new(KEYS_MAX).into() }
+        Self {
+            keys: LruCache::new(KEYS_MAX).into(),
+            masters: LruCache::new(KEYS_MAX).into(),
+            revoked: LruCache::sparse(KEYS_MAX).into(),
+        }
     }
 }
 
@@ -49,7 +55,15 @@ impl Directory {
         self.keys.lock().get(&(account, key)).copied()
     }
 
-    /// The same for a signer. Without an account, a nonce that it may have used in another needs a look-up.
+    pub fn is_revoked(&self, key: KeyInfo) -> bool {
+        self.revoked.lock().get(&(key.account, key.id)).is_some()
+    }
+
+    pub fn note_revoked(&self, key: KeyInfo) {
+        self.revoked.lock().put((key.account, key.id), ());
+    }
+
+    /// A known signer. Without an account, a nonce that it may have used in another needs a look-up.
     pub fn known_signer(&self, (account, nonce): Signing, address: PublicKey) -> Option<KeyInfo> {
         self.known(account, address).filter(|home| account.is_some() || nonce > home.session_floor)
     }

@@ -86,6 +86,12 @@ impl From<serde_json::Error> for ApiError {
     }
 }
 
+impl From<kestrel_gateway::Full> for ApiError {
+    fn from(_: kestrel_gateway::Full) -> Self {
+        Self::Busy
+    }
+}
+
 impl From<DecimalError> for ApiError {
     fn from(error: DecimalError) -> Self {
         Self::Invalid(brief(&error))

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 #[serde(deny_unknown_fields)]
 pub struct KillSwitchWire {
     user: Option<Hex<20>>,
-    on: bool,
+    pub on: bool,
 }
 
 /// A limit that is left out stays, and `null` ends one.

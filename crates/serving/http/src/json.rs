@@ -6,6 +6,25 @@ use serde_json::value::RawValue;
 /// Finished text, which can be a part of other JSON.
 pub type Json = Box<RawValue>;
 
+/// A call's longest input has half as many bytes.
+const VALUES_MAX: usize = 1 << 17;
+/// These take most of a tree. The largest batch has a quarter as many.
+const CONTAINERS_MAX: usize = 1 << 14;
+
+/// Call it before parsing a client's text into a tree, which can be 150 times as large. Serde also builds one to
+/// find an enum's variant.
+pub fn check_fits_a_tree(text: &[u8]) -> crate::Result<()> {
+    let has_over = |limit, marks: &[u8]| {
+        text.len() > limit && text.iter().filter(|it| marks.contains(it)).count() > limit
+    };
+    if has_over(CONTAINERS_MAX, b"[{") || has_over(VALUES_MAX, b",") {
+        return crate::invalid(format!(
+            "A request has at most {VALUES_MAX} values, and {CONTAINERS_MAX} arrays and objects."
+        ));
+    }
+    Ok(())
+}
+
 pub fn text(value: &impl Serialize) -> Json {
     serde_json::value::to_raw_value(value).expect("all keys are text")
 }

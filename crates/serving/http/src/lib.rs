@@ -20,7 +20,7 @@ mod pages;
 mod past;
 mod progress;
 mod shapes;
-mod shares;
+mod shared_reads;
 mod signing;
 mod tokens;
 mod vaults;
@@ -44,10 +44,9 @@ use axum::routing::{get, post};
 use axum::{Router, http::header};
 use error::{ApiError, Result, invalid};
 use exchange::Admitted;
-use kestrel_gateway::Handle;
-use shares::Shares;
+use kestrel_gateway::{Handle, Shares};
+use signing::Signed;
 use std::sync::Arc;
-use tokio::sync::Semaphore;
 use venue::Venue;
 
 /// The largest request: room for a deployment's code in hex.
@@ -71,8 +70,8 @@ const TURNS_MAX: usize = 64;
 const FOLLOWED_ORDERS_MAX: usize = 1_000_000;
 /// Large answers that have yet to be read.
 const UNREAD_BYTES_MAX: usize = 256 << 20;
-/// Subscriptions of all callers that have a coin or a cursor checked at once.
-const CHECKS_MAX: usize = 64;
+/// Subscriptions that have a cursor checked at once.
+const CURSOR_CHECKS_MAX: usize = 64;
 /// Wallets that have tables, of 52 KiB each. The others' signatures are recovered.
 const TABLES_MAX: usize = 4_096;
 
@@ -91,6 +90,7 @@ struct Api {
     actions: Shares,
     cancels: Shares,
     checks: exchange::Checks,
+    parsers: exchange::Parsers,
     tables: Shares,
     table_pace: signing::Pace,
     sockets: Shares,
@@ -100,12 +100,13 @@ struct Api {
     turns: Shares,
     followed_orders: Shares,
     unread_bytes: Shares,
-    subscription_checks: Semaphore,
+    cursor_checks: Shares,
 }
 
 /// Serves `/info`, `/exchange` and `/ws`, also under `/t/TOKEN`. The operator's tokens count as tokens of
 /// the given kind for every account.
 pub fn router(handle: Handle, account_data: AccountData, operators_tokens: TokenKind) -> Router {
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let api = Api {
         venue: Venue::new(handle),
         broadcasts: ws::Broadcasts::start(),
@@ -118,7 +119,8 @@ pub fn router(handle: Handle, account_data: AccountData, operators_tokens: Token
         decoders: Shares::new(2),
         actions: Shares::new(ACTIONS_MAX),
         cancels: Shares::new(ACTIONS_MAX),
-        checks: exchange::Checks::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        checks: exchange::Checks::new(threads),
+        parsers: exchange::Parsers::new(threads),
         tables: Shares::new(TABLES_MAX),
         table_pace: <_>::default(),
         sockets: Shares::new(kestrel_gateway::sockets_max() / 2),
@@ -128,7 +130,7 @@ pub fn router(handle: Handle, account_data: AccountData, operators_tokens: Token
         turns: Shares::new(TURNS_MAX),
         followed_orders: Shares::new(FOLLOWED_ORDERS_MAX),
         unread_bytes: Shares::new(UNREAD_BYTES_MAX),
-        subscription_checks: Semaphore::new(CHECKS_MAX),
+        cursor_checks: Shares::new(CURSOR_CHECKS_MAX),
     };
     // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.
     let bases = ["", "/", "/t/{token}", "/t/{token}/"].into_iter();
@@ -142,7 +144,9 @@ pub fn router(handle: Handle, account_data: AccountData, operators_tokens: Token
 }
 
 async fn post_info(caller: Caller, body: Bytes) -> Result<Response> {
-    let answer = info::answer(&caller, serde_json::from_slice(&body)?).await;
+    let (parsers, party) = (&caller.api.parsers, caller.sender.party);
+    let request = parsers.parse(party, body.len(), move || info::Request::of(&body)).await?;
+    let answer = info::answer(&caller, request.info).await;
     let answer = caller.check_live().await.and(answer)?;
     answer.into_response(caller.api.unread_bytes.nothing(caller.sender.party))
 }
@@ -152,8 +156,13 @@ async fn post_exchange(
     sender: Sender,
     body: Bytes,
 ) -> Result<Response> {
-    let (action, _room) = Admitted::new(&api, sender, serde_json::from_slice(&body)?)?;
-    drop(body);
+    let signed = match body.len() <= exchange::BRIEF_BYTES_MAX {
+        true => Signed::of(&{ body })?,
+        false => {
+            Box::pin(api.parsers.parse(sender.party, body.len(), move || Signed::of(&body))).await?
+        }
+    };
+    let (action, _room) = Admitted::new(&api, sender, signed)?;
     if action.takes_lease() {
         return invalid("A cancel on disconnect must be posted on the socket that it is to watch.");
     }

@@ -7,18 +7,20 @@
 //! of a public half. So lists can tell the kinds apart, and no token leads to one of another kind.
 
 use crate::error::{ApiError, Result};
-use crate::{Api, shares::Party, signing::keccak};
-use kestrel_gateway::KeyWatch;
+use crate::{Api, signing::keccak, venue::in_time};
+use kestrel_gateway::{KeyWatch, Party};
 use kestrel_net::KeyFile;
-use kestrel_types::{AccountId, PublicKey, Role};
+use kestrel_types::{AccountId, KeyInfo, PublicKey, Role};
 use lru::LruCache;
 use parking_lot::Mutex;
-use std::num::NonZero;
 use std::time::{Duration, Instant};
+use std::{num::NonZero, sync::Arc};
 
 const REMEMBERED_MAX: NonZero<usize> = NonZero::new(1 << 17).unwrap();
 /// How old the news of a token may be on which an action is let in.
 const NEWS_AGE_MAX: Duration = Duration::from_secs(1);
+/// How long an action waits to learn whether its token is live, if only its share depends on that.
+const LIVENESS_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A token's account and public key.
 pub type Name = (AccountId, [u8; 32]);
@@ -149,16 +151,49 @@ impl Tokens {
         Ok(name)
     }
 
+    fn live_pass(&self, name: Name) -> Option<KeyWatch> {
+        self.passes.lock().get(&name).filter(|it| it.0.is_live()).map(|it| it.0.clone())
+    }
+
+    /// A token's key, even if it is revoked, and whether it is known to be live.
+    pub async fn find(&self, api: &Arc<Api>, name: Name, asker: Party) -> Result<(KeyInfo, bool)> {
+        match self.live_pass(name) {
+            Some(pass) => Ok((pass.key, true)),
+            None => Box::pin(Self::look_up(api.clone(), name, asker)).await,
+        }
+    }
+
+    async fn look_up(api: Arc<Api>, name: Name, asker: Party) -> Result<(KeyInfo, bool)> {
+        let (account, public) = (Some(name.0), PublicKey::Ed25519(name.1));
+        let is_new = api.venue.directory.known(account, public).is_none();
+        let turn = if is_new { Some(in_time(api.strangers.wait(asker)).await?) } else { None };
+        let key = api.venue.key(account, public).await?;
+        let key = key.filter(|it| it.role == Role::Reader).ok_or(ApiError::BadToken)?;
+        drop(turn);
+        if api.venue.directory.is_revoked(key) {
+            return Ok((key, false));
+        }
+        // It goes on for later requests, if this one cannot wait.
+        let check = tokio::spawn(async move {
+            let found = api.tokens.check(&api, name, asker).await;
+            if let Err(ApiError::BadToken) = found {
+                api.venue.directory.note_revoked(key);
+            }
+            found.is_ok()
+        });
+        Ok((key, matches!(tokio::time::timeout(LIVENESS_PATIENCE, check).await, Ok(Ok(true)))))
+    }
+
     pub async fn check(
         &self,
         api: &Api,
         name @ (account, key): Name,
         asker: Party,
     ) -> Result<KeyWatch> {
-        if let Some((pass, _)) = self.passes.lock().get(&name).filter(|it| it.0.is_live()) {
-            return Ok(pass.clone());
+        if let Some(pass) = self.live_pass(name) {
+            return Ok(pass);
         }
-        let (_permit, asked_at) = (api.strangers.take(asker)?, Instant::now());
+        let (_permit, asked_at) = (in_time(api.strangers.wait(asker)).await?, Instant::now());
         let found = Box::pin(api.venue.handle.watch_key(account, key)).await?;
         // The secret of a key that can trade must never get into the habit of travelling in URLs.
         let pass = found.filter(|it| it.key.role == Role::Reader).ok_or(ApiError::BadToken)?;

@@ -6,22 +6,21 @@ use crate::info::{Days, RecentDays};
 use crate::pages::Pages;
 use crate::past::FirstSizes;
 use crate::progress::{Progress, Reads};
-use crate::shares::{Party, Share, Shares};
+use crate::shared_reads::{Fresh, Recent};
 use crate::{Hex, coins};
 use kestrel_client::ClientError;
-use kestrel_gateway::Handle;
+use kestrel_gateway::{Handle, Party, Share, Shares};
 use kestrel_types::*;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Lists of more than [`OPEN_PAGE_MAX`] orders or fills that are held for one caller at once.
 const LONG_LISTS_MAX: usize = 4;
 /// How long one waits for its turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
-/// Look-ups of signers and listings at once. Thousands of actions could otherwise take all places for queries.
-const LOOK_UPS_MAX: usize = 1_024;
+/// One customer's look-ups of signers at once. Thousands of actions could otherwise take all places for queries.
+const LOOK_UPS_MAX: usize = 512;
 /// Accounts share their [`Pages`] and their [`Pen`] if their numbers are equal modulo this.
 const PAGE_QUEUES: usize = 1_024;
 /// Levels on each side of a book.
@@ -60,23 +59,6 @@ impl Markets {
     }
 }
 
-/// An answer that any number of callers share for a block's time.
-#[derive(Default)]
-struct Recent<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
-
-impl<T: Clone> Recent<T> {
-    async fn get(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut kept = self.0.lock().await;
-        if let Some((_, it)) =
-            kept.as_ref().filter(|it| it.0.elapsed().as_millis() <= BLOCK_MS.into())
-        {
-            return Ok(it.clone());
-        }
-        let fresh = read.await?;
-        Ok(kept.insert((Instant::now(), fresh)).1.clone())
-    }
-}
-
 pub struct Venue {
     pub handle: Handle,
     pub started: tokio::time::Instant,
@@ -92,7 +74,9 @@ pub struct Venue {
     pub directory: Directory,
     pub first_sizes: FirstSizes,
     pub long_lists: Shares,
-    look_ups: Arc<Semaphore>,
+    look_ups: Shares,
+    fresh_markets: Fresh<Markets>,
+    fresh_rules: Fresh<Rules>,
     pages: Vec<Pages>,
     pens: Vec<Pen>,
 }
@@ -112,7 +96,9 @@ impl Venue {
             directory: Directory::default(),
             first_sizes: FirstSizes::default(),
             long_lists: Shares::new(LONG_LISTS_MAX),
-            look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
+            look_ups: Shares::new(LOOK_UPS_MAX),
+            fresh_markets: Fresh::default(),
+            fresh_rules: Fresh::default(),
             pens: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pen::default())),
             pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pages::default())),
         }
@@ -249,14 +235,11 @@ impl Venue {
     /// The markets, recent enough to include `ids` if those exist.
     pub async fn listings(&self, ids: impl IntoIterator<Item = MarketId>) -> Result<Markets> {
         let last = ids.into_iter().max();
-        let known = || {
-            Some(self.markets.read().clone()).filter(|it| last.is_none_or(|id| it.get(id).is_ok()))
-        };
-        if let Some(known) = known() {
+        let known = self.markets.read().clone();
+        if last.is_none_or(|id| known.get(id).is_ok()) {
             return Ok(known);
         }
-        let _turn = self.look_up_turn().await?;
-        if let Some(known) = known() { Ok(known) } else { self.markets().await }
+        Box::pin(self.fresh_markets.get(self.markets())).await
     }
 
     pub fn known_listing(&self, coin: &str) -> Option<MarketInfo> {
@@ -266,7 +249,7 @@ impl Venue {
     /// A market's listing, by name.
     pub async fn listing(&self, coin: &str) -> Result<MarketInfo> {
         let found = match self.known_listing(coin) {
-            None => coins::find(&self.markets().await?.0, coin).cloned(),
+            None => coins::find(&self.fresh_markets.get(self.markets()).await?.0, coin).cloned(),
             known => known,
         };
         found.map_or_else(|| invalid(format!("Unknown coin {coin:?}.")), Ok)
@@ -286,12 +269,9 @@ impl Venue {
         if heard >= Rules::NEWEST || !matches!(refusal, ApiError::Invalid(_)) {
             return refusal;
         }
-        let present = async {
-            let _turn = self.look_up_turn().await?;
-            ask!(self, Query::Rules, Reply::Rules(it) => it)
-        };
-        match present.await {
-            Ok((_, rules)) if rules <= heard => refusal,
+        let present = async { Ok(ask!(self, Query::Rules, Reply::Rules(it) => it)?.1) };
+        match self.fresh_rules.get(present).await {
+            Ok(rules) if rules <= heard => refusal,
             Ok(_) => ClientError::Read(QueryError::Unavailable.into()).into(),
             Err(error) => error,
         }
@@ -303,8 +283,8 @@ impl Venue {
     }
 
     /// A turn to look up what no cache has. An earlier turn may have brought it meanwhile.
-    pub async fn look_up_turn(&self) -> Result<OwnedSemaphorePermit> {
-        in_time(self.look_ups.clone().acquire_owned()).await?.or(Err(ApiError::Busy))
+    pub async fn look_up_turn(&self, party: Party) -> Result<Share> {
+        in_time(self.look_ups.wait(party)).await
     }
 
     /// The best bids and asks, each level with its number of orders, as of a block or later.
@@ -336,7 +316,7 @@ impl Venue {
     }
 }
 
-async fn in_time<T>(turn: impl Future<Output = T>) -> Result<T> {
+pub async fn in_time<T>(turn: impl Future<Output = T>) -> Result<T> {
     tokio::time::timeout(TURN_PATIENCE, turn).await.or(Err(ApiError::Busy))
 }
 

@@ -78,6 +78,8 @@ pub(super) struct Connection {
     pub phase: Phase,
     /// Set for the gateway's own process, which checks its users' rights to read by itself.
     pub trusted: bool,
+    /// On whose behalf that reads.
+    pub serves: Option<crate::Group>,
     /// The last block that its client has heard of. Its cursors may be that far on.
     pub seen: BlockId,
     /// Whether that waits for the [check](super::rollback) of its time.
@@ -92,6 +94,8 @@ pub(super) struct Connection {
     pub usage: Option<(super::senders::Name, super::senders::Usage)>,
     /// Whether it is there for [one request](super::singles).
     pub is_single: bool,
+    /// Whether that came beside another of its identity, and has yet to be let go.
+    pub is_copy: bool,
     /// Whether its session had a lease at its logon, or it has asked for one since.
     pub has_lease: bool,
     /// The request that had last renewed that lease at its logon, as far as is known.
@@ -110,6 +114,10 @@ pub(super) struct Connection {
     pub owning: Option<Box<super::owning::Owning>>,
     /// As of the watchdog's last round.
     pub awaited: Awaited,
+    /// Its bytes that have been written, but still wait within the process.
+    pub queued: usize,
+    /// Whether it was closed for leaving too much unread.
+    pub was_too_slow: bool,
     output: Vec<u8>,
     written: usize,
     marker: Option<BlockId>,
@@ -123,6 +131,7 @@ impl Connection {
         Self {
             phase,
             trusted: false,
+            serves: None,
             seen: BlockId::default(),
             is_unchecked: false,
             knew_no_block: false,
@@ -131,6 +140,7 @@ impl Connection {
             last_seq: 0,
             usage: None,
             is_single: false,
+            is_copy: false,
             has_lease: false,
             renewed_by: 0,
             pending: VecDeque::new(),
@@ -143,6 +153,8 @@ impl Connection {
             questions: 0,
             owning: None,
             awaited: Awaited::default(),
+            queued: 0,
+            was_too_slow: false,
             output: Vec::new(),
             written: 0,
             marker: None,
@@ -195,6 +207,10 @@ impl Connection {
 
     pub fn unwritten(&self) -> &[u8] {
         &self.output[self.written..]
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.unwritten().len() + self.queued
     }
 
     pub fn wrote(&mut self, count: usize) {

@@ -5,6 +5,7 @@
 
 use super::ConnId;
 use super::parked::{Parked, is_parked};
+use crate::Share;
 use kestrel_types::{Request, codec::*};
 use smallvec::SmallVec;
 use std::{collections::VecDeque, time::Duration};
@@ -24,10 +25,21 @@ pub(super) struct Flight {
     pub ops: u32,
     /// Whether it goes first under overload.
     pub urgent: bool,
+    /// Its places in the lane for stops, by which it passes the window.
+    pub lane: Option<Box<Share>>,
     /// Whether it can no longer be refused, as when it may have reached a leader through any gateway.
     pub exposed: bool,
     /// The encoded [`Request`].
     pub bytes: SmallVec<[u8; 48]>,
+}
+
+/// The load of a connection that has ended, which the leader may still have.
+#[derive(Debug)]
+struct Abandoned {
+    since: Duration,
+    ops: u32,
+    urgent: bool,
+    _lane: Option<Box<Share>>,
 }
 
 #[derive(Debug, Default)]
@@ -39,9 +51,7 @@ pub(super) struct InFlight {
     unsent: Ticket,
     /// Those before this one wait only for a second replica, and are no load.
     loads_from: Ticket,
-    /// The loads of connections that have ended, which the leader may still have: since when, their
-    /// operations, and whether they are urgent.
-    abandoned: VecDeque<(Duration, u32, bool)>,
+    abandoned: VecDeque<Abandoned>,
     pub parked: Parked,
     ops: u64,
     urgent_ops: u64,
@@ -132,14 +142,16 @@ impl InFlight {
     /// The same for one whose connection has ended. It stays a load if it was forwarded.
     pub fn abandon(&mut self, ticket: Ticket, now: Duration) {
         let stays = self.is_load(ticket) && ticket < self.unsent;
-        if let Some(Flight { ops, urgent, .. }) = self.release(ticket).filter(|_| stays) {
+        if let Some(Flight { ops, urgent, lane, .. }) = self.release(ticket).filter(|_| stays) {
             self.load(ops, urgent);
-            self.abandoned.push_back((now, ops, urgent));
+            self.abandoned.push_back(Abandoned { since: now, ops, urgent, _lane: lane });
         }
     }
 
     pub fn forget_abandoned_before(&mut self, time: Duration) {
-        while let Some((_, ops, urgent)) = self.abandoned.pop_front_if(|it| it.0 < time) {
+        while let Some(Abandoned { ops, urgent, .. }) =
+            self.abandoned.pop_front_if(|it| it.since < time)
+        {
             self.unload(ops, urgent);
         }
     }

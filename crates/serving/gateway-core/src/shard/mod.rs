@@ -1,6 +1,7 @@
 //! The half of a gateway that faces clients. Shards share nothing, so each can have a thread.
 
 mod admission;
+mod backlogs;
 mod connection;
 mod farewells;
 mod followed;
@@ -67,6 +68,7 @@ pub struct Shard {
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
     senders: senders::Senders,
+    spent: singles::Spent,
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
     admission: admission::Admission,
@@ -96,7 +98,11 @@ pub struct Shard {
 impl Shard {
     /// A shard without connections.
     pub fn new(settings: Settings) -> Self {
-        Self { settings, ..Self::default() }
+        Self {
+            settings,
+            senders: senders::Senders::new(settings.window_ops_min),
+            ..Self::default()
+        }
     }
 
     /// Takes a new connection. `challenge` must be unpredictable.
@@ -238,24 +244,6 @@ impl Shard {
         self.connections.all.get(conn).is_none_or(|it| matches!(it.phase, Phase::Closing))
     }
 
-    /// Drops the worst readers until the others' unread output is within the shard's limit.
-    fn trim_backlogs(&mut self) {
-        let connections = &self.connections.all;
-        let size = |conn: &ConnId| connections.get(*conn).map_or(0, |it| it.unwritten().len());
-        self.backlogged.retain(|conn| size(conn) > 0);
-        let mut sizes: Vec<_> = self.backlogged.iter().map(|conn| (size(conn), *conn)).collect();
-        let mut total: usize = sizes.iter().map(|(size, _)| size).sum();
-        if total > self.settings.all_backlog_bytes_max {
-            sizes.sort_unstable();
-        }
-        while total > self.settings.all_backlog_bytes_max
-            && let Some((size, conn)) = sizes.pop()
-        {
-            total -= size;
-            self.shut(conn, Goodbye::SlowReader);
-        }
-    }
-
     fn shut(&mut self, conn: ConnId, why: Goodbye) {
         if self.is_closing(conn) {
             return;
@@ -264,6 +252,7 @@ impl Shard {
         self.stats.counters.stuck += u64::from(why == Goodbye::Stuck);
         self.stats.counters.bad_clients += u64::from(!why.is_transient());
         if why == Goodbye::SlowReader {
+            self.connections.all[conn].was_too_slow = true;
             self.say_farewell(conn);
         }
         self.connections.send(conn, &FromGateway::Bye(why));

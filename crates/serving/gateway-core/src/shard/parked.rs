@@ -65,7 +65,7 @@ impl Shard {
                 self.in_flight.parked.lines.remove(&conn);
                 continue;
             };
-            if self.has_room_to_forward(conn, urgent, ops) {
+            if !self.is_behind_a_copy(conn) && self.has_room_to_forward(conn, urgent, ops) {
                 self.unpark(ticket);
                 self.in_flight.parked.turns.push_back(conn);
             } else {

@@ -178,6 +178,7 @@ impl Shard {
         if self.open.replace(block).is_some() {
             self.staged = Staged::default();
             self.recent.clear();
+            self.spent = <_>::default();
             for conn in self.connections.all.keys().collect::<Vec<_>>() {
                 self.shut(conn, Goodbye::FeedLost);
             }
@@ -430,6 +431,9 @@ impl Shard {
         let Some(channel) = self.streams.channels.get(&Stream::Account(lead.account)) else {
             return;
         };
+        if channel.singles.awaiting(lead.id).next().is_some() {
+            self.spent.note(lead);
+        }
         let followers = channel.followers.iter().map(|it| it.conn);
         for conn in Vec::from_iter(followers.chain(channel.singles.awaiting(lead.id))) {
             let connection = &self.connections.all[conn];

@@ -24,10 +24,6 @@ pub(super) struct Incoming<'a> {
 }
 
 impl Incoming<'_> {
-    fn is_urgent(&self) -> bool {
-        self.ops.iter().all(|op| op.class().purpose.is_urgent())
-    }
-
     fn weight(&self) -> u32 {
         self.ops.iter().map(Op::weight).sum()
     }
@@ -48,9 +44,15 @@ impl Shard {
         let connection = &mut self.connections.all[conn];
         let caller = connection.caller().filter(|caller| caller.role != Role::Reader);
         let used = self.senders.join(connection);
-        let (urgent, weight) = (request.is_urgent(), request.weight());
+        let (precedence, weight) =
+            (Precedence::of(ops, caller.map(|it| it.role)), request.weight());
+        let urgent = precedence >= Precedence::Urgent;
+        let lane = caller
+            .filter(|_| precedence == Precedence::Stop)
+            .and_then(|it| self.senders.lane_for(it, weight));
         self.admission.offered(weight as usize);
-        let is_full = self.lacks_bytes_for(used.bytes + body.len()) || self.reads.is_full();
+        let is_full = lane.is_none()
+            && (self.lacks_bytes_for(used.bytes + body.len()) || self.reads.is_full());
         let is_too_new = Rules::needed_for(ops).max(self.settings.oldest_rules) > self.route.rules;
         let is_farewell = self.stand_ins.contains_key(&conn);
         let admitted = match caller {
@@ -70,6 +72,7 @@ impl Shard {
             Some(caller) if resend => Ok(caller),
             _ if self.route.leadership == Leadership::NoMajority => Err(Refusal::NoMajority),
             _ if ops.iter().any(|op| self.route.shortage.refuses(op)) => Err(Refusal::RecordsFull),
+            Some(caller) if lane.is_some() => Ok(caller),
             _ if is_full || !self.has_room(urgent, used.ops + u64::from(weight)) => {
                 Err(Refusal::Overloaded)
             }
@@ -94,9 +97,10 @@ impl Shard {
         self.stats.counters.ops += ops.len() as u64;
         let (ops, bytes) = (weight, SmallVec::from_slice(&self.scratch));
         let (admitted, exposed) = (self.now, resend || is_farewell);
-        let flight = Flight { conn, seq, admitted, ops, urgent, exposed, bytes };
-        let is_behind_parked = self.in_flight.parked.first(conn).is_some();
-        let must_wait = is_behind_parked || resend && !self.has_room_to_forward(conn, urgent, ops);
+        let must_wait = self.in_flight.parked.first(conn).is_some()
+            || self.is_behind_a_copy(conn)
+            || resend && lane.is_none() && !self.has_room_to_forward(conn, urgent, ops);
+        let flight = Flight { conn, seq, admitted, ops, urgent, lane, exposed, bytes };
         let ticket = self.take_on(flight, must_wait);
         let connection = &mut self.connections.all[conn];
         connection.pending.push_back((seq, ticket));
@@ -119,6 +123,7 @@ impl Shard {
             return self.in_flight.park(flight);
         }
         self.count_brought(flight.conn, load);
+        self.let_go(flight.conn);
         self.in_flight.admit(flight)
     }
 
@@ -145,7 +150,7 @@ impl Shard {
         }
         let used = self.senders.join(connection);
         let is_excess = seq > connection.last_seq
-            && ops.any(|op| !op.class().purpose.is_urgent())
+            && ops.any(|op| op.precedence() == Precedence::Usual)
             && !self.has_room(false, used.ops + count as u64);
         if is_excess {
             self.connections.all[conn].last_seq = seq;

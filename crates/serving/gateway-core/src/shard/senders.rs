@@ -1,7 +1,9 @@
 //! Who shares a shard's room for requests. A customer has one share, however many sub-accounts and
 //! connections it has.
 
-use super::{ConnId, Shard, connection::Connection};
+use super::connection::{Caller, Connection};
+use super::{ConnId, Shard};
+use crate::{Group, Party, Share, Shares};
 use kestrel_types::*;
 use rustc_hash::FxHashMap;
 
@@ -15,7 +17,7 @@ pub(super) struct Usage {
 /// Each of the venue's keys has a share of its own, so that no operator's work gets prices refused.
 pub(super) type Name = (AccountId, Option<KeyId>);
 
-/// A customer's risk keys have one more between them, so that its bots' flood never gets its kill switch refused.
+/// A customer's risk keys have one more between them, so that its bots' flood never gets their cancels refused.
 const RISK_KEYS: KeyId = KeyId(u32::MAX);
 
 #[derive(Debug, Default)]
@@ -24,9 +26,31 @@ pub(super) struct Senders {
     all: FxHashMap<Name, (usize, Usage)>,
     /// Those of the sub-accounts that have come here. A sub-account never gets another.
     masters: FxHashMap<AccountId, AccountId>,
+    /// Operations. Only its room for stops is used.
+    lane: Shares,
 }
 
 impl Senders {
+    pub fn new(window_ops: u64) -> Self {
+        Self { lane: Shares::new(window_ops as usize), ..Self::default() }
+    }
+
+    /// Places for a [stop](Precedence::Stop) of this weight.
+    pub fn lane_for(&self, Caller { account, key, .. }: Caller, ops: u32) -> Option<Box<Share>> {
+        let party = Party::customer(self.customer_of(account)).stopping(Some((account, key)));
+        self.lane.take_many(party, ops as usize).ok().map(Box::new)
+    }
+
+    /// Whose a connection is. Strangers are one group.
+    pub fn group_of(&self, connection: &Connection) -> Group {
+        let own = connection.caller().map(|Caller { account, role, .. }| match role {
+            Role::Reader => Group::Readers(self.customer_of(account)),
+            _ => Group::Customer(self.customer_of(account)),
+        });
+        let known = connection.serves.or(own).filter(|it| !Party::from(*it).is_stranger());
+        known.unwrap_or(Group::Stranger(std::net::Ipv4Addr::UNSPECIFIED.into()))
+    }
+
     pub fn count(&self) -> usize {
         self.all.len()
     }

@@ -11,7 +11,7 @@ use kestrel_types::{client_wire::*, *};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-/// A connection with this much unwritten gets no more history yet.
+/// A connection with this much unread gets no more history yet.
 const PACE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -280,9 +280,12 @@ impl Shard {
         self.start_at(conn, stream, after, false);
     }
 
+    pub(super) fn pace_bytes(&self) -> usize {
+        PACE_BYTES.min(self.settings.backlog_bytes_max / 4)
+    }
+
     pub(super) fn has_much_unread(&self, conn: ConnId) -> bool {
-        let pace = PACE_BYTES.min(self.settings.backlog_bytes_max / 4);
-        self.connections.all.get(conn).is_some_and(|it| it.unwritten().len() > pace)
+        self.connections.all.get(conn).is_some_and(|it| it.unread_bytes() > self.pace_bytes())
     }
 
     /// Goes on with a follower's history from recent blocks, or returns the query for the archive.

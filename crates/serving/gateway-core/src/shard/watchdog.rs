@@ -4,7 +4,7 @@
 //! Its time is counted in blocks, which stand still whenever the whole cluster does. Those that
 //! come in a burst count once, as nobody could have been served between them.
 //! One that queues for archives which do answer would only lose its place, and so stays. It is told
-//! which of its streams are behind.
+//! which of its streams are behind. One that waits for its own client to read stays too.
 
 use super::{ConnId, Shard};
 use kestrel_types::{BLOCK_MS, client_wire::FromGateway, client_wire::Goodbye};
@@ -39,7 +39,8 @@ impl Shard {
             return;
         }
         let (mut stuck, hopeful) = (Vec::<ConnId>::new(), self.reads.lookups.take_hopeful());
-        let mut behind = Vec::new();
+        let (mut behind, pace) = (Vec::new(), self.pace_bytes());
+        self.spent.age();
         for (conn, connection) in &mut self.connections.all {
             for &stream in connection.streams.iter().filter(|_| !connection.trusted) {
                 let notice = |after| (conn, FromGateway::Subscribed { stream, after });
@@ -52,6 +53,7 @@ impl Shard {
                 oldest_request: connection.pending.front().map(|(seq, _)| *seq),
                 cursors: lags.reduce(u64::wrapping_add),
             };
+            let awaited = if connection.unread_bytes() > pace { <_>::default() } else { awaited };
             if std::mem::replace(&mut connection.awaited, awaited) == awaited
                 && awaited != Awaited::default()
                 && !hopeful.contains(&conn)

@@ -136,6 +136,8 @@ impl Shard {
         // A book's orders make the gateway take and decode the whole feed.
         let why = if watch != Watch::Marks && !connection.is_known() {
             ReadError::NotPermitted
+        } else if watch >= Watch::Orders(MarketId::END) {
+            QueryError::Rejected(Reject::UnknownMarket).into()
         } else if own.len() >= SUBSCRIPTIONS_MAX {
             ReadError::TooManyStreams
         } else if !own.insert(watch) {

@@ -9,9 +9,13 @@ fn submit(rig: &mut Rig, account: u32, session: u64, op: Op) -> ConnId {
 }
 
 fn submit_all(rig: &mut Rig, account: u32, session: u64, ops: &[Op]) -> ConnId {
+    submit_as(rig, (account, 0), session, ops)
+}
+
+fn submit_as(rig: &mut Rig, (account, key): (u32, u32), session: u64, ops: &[Op]) -> ConnId {
     let key = KeyInfo {
         account: AccountId(account),
-        id: KeyId(0),
+        id: KeyId(key),
         role: Role::Owner,
         session_floor: SessionId(0),
         last_update: UpdateSeq(0),
@@ -66,4 +70,50 @@ fn an_accounts_share_counts_each_single_request_at_its_own_size() {
     let small = submit_all(&mut rig, 2, 61, &cancels);
     let large = submit_all(&mut rig, 1, 61, &cancels[..1]);
     assert_eq!([small, large].map(|conn| answers(&rig, conn).len()), [0, 1]);
+}
+
+#[test]
+fn copies_of_one_request_reach_the_log_twice_however_many_come() {
+    let mut rig = Rig::new(1, Settings::default());
+    let mut conns = Vec::new();
+    for _ in 0..100 {
+        conns.extend([(); 3].map(|()| submit(&mut rig, 1, 7, order())));
+        rig.run_ms(20);
+    }
+    rig.run_ms(500);
+    assert_eq!(rig.venue.logged, 2);
+    let first = answers(&rig, conns[0]);
+    assert!(matches!(first[..], [FromGateway::Answered(_)]));
+    assert!(conns.iter().all(|it| answers(&rig, *it) == first));
+}
+
+#[test]
+fn a_copy_goes_in_the_place_of_one_whose_sender_has_left() {
+    let mut rig = Rig::new(1, Settings::default());
+    let [first, copy] = [(); 2].map(|()| submit(&mut rig, 1, 7, order()));
+    rig.gateway.shard.disconnect(first);
+    rig.run_ms(500);
+    assert!(matches!(answers(&rig, copy)[..], [FromGateway::Answered(_)]));
+}
+
+#[test]
+fn no_flood_of_a_firms_own_keys_gets_a_kill_a_revocation_or_a_veto_refused() {
+    let stops = [Op::kill_switch(None, true), Op::RevokeKey(KeyId(1)), Op::VetoRecovery];
+    for flood in [order(), Op::cancel(ClientOrderId(1))].iter().chain(&stops) {
+        let mut rig = Rig::new(1, Settings { window_ops_min: 1_000, ..Settings::default() });
+        rig.activate(Rules::NEWEST);
+        rig.run_ms(300);
+        rig.capacity = 0;
+        let thief =
+            |rig: &mut Rig, session| submit_as(rig, (1, 1), session, std::slice::from_ref(flood));
+        (1..=2_000).for_each(|session| _ = thief(&mut rig, session));
+        rig.run_ms(400);
+        let more = thief(&mut rig, 2_001);
+        assert_eq!(answers(&rig, more).len(), 1, "{flood:?} has passed the window");
+        for (session, stop) in (1..).zip(&stops) {
+            let conn =
+                submit_all(&mut rig, 1, session, &[stop.clone(), Op::cancel(ClientOrderId(2))]);
+            assert_eq!(answers(&rig, conn), [], "{stop:?} under {flood:?}");
+        }
+    }
 }

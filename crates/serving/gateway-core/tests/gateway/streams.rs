@@ -200,6 +200,20 @@ fn a_client_whose_history_never_comes_is_sent_on_and_no_other() {
 }
 
 #[test]
+fn a_client_whose_history_waits_only_for_its_own_reading_is_not_taken_for_stuck() {
+    let mut rig = Rig::new(1, Settings::default());
+    (0..3 * PAGE_MAX).for_each(|_| rig.venue.emit(ACCOUNT, None, vec![Event::Done; 100]));
+    let user = rig.log_on(1, 0, Updates::AnswersOnly);
+    rig.users[user].reads = false;
+    rig.users[user].session.subscribe(Stream::Account(ACCOUNT), Some(0));
+    rig.run_ms(35_000);
+    rig.users[user].reads = true;
+    rig.run_ms(2_000);
+    assert_eq!(rig.users[user].error, None);
+    assert_eq!(rig.users[user].updates().len(), 3 * PAGE_MAX as usize);
+}
+
+#[test]
 fn an_item_of_the_open_block_that_passed_before_a_subscription_is_not_lost() {
     for recent_bytes_max in [0, 1 << 20] {
         let mut rig = Rig::new(1, Settings { recent_bytes_max, ..Settings::default() });

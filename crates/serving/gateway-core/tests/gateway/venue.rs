@@ -65,6 +65,8 @@ pub struct Venue {
     /// Logged, and not yet run.
     pub queue: VecDeque<Request>,
     pub ran: Vec<Request>,
+    /// How many requests have left the queue, whether or not they ran.
+    pub logged: usize,
     passed: BTreeMap<(AccountId, KeyId, SessionId), u64>,
     streams: BTreeMap<AccountId, Vec<(usize, Update)>>,
     revoked: BTreeSet<(AccountId, KeyId)>,
@@ -100,6 +102,7 @@ impl Venue {
             blocks: vec![Block { head, ..Block::default() }],
             queue: VecDeque::new(),
             ran: Vec::new(),
+            logged: 0,
             passed: BTreeMap::new(),
             streams: BTreeMap::new(),
             revoked: BTreeSet::new(),
@@ -124,6 +127,7 @@ impl Venue {
     }
 
     pub fn run(&mut self, request: Request) {
+        self.logged += 1;
         let (account, id, open) = (request.account, request.id, self.open());
         let passed = self.passed.entry((account, id.key, id.session)).or_default();
         let is_put_off = *passed == 0 && self.opens_no_session;

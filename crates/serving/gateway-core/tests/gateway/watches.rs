@@ -273,3 +273,13 @@ fn time_a_million_events_a_second() {
         );
     }
 }
+
+#[test]
+fn a_watch_of_any_market_that_is_not_listed_is_refused() {
+    let mut stage = Stage::new(Rules::NEWEST);
+    let watches = [u16::MAX, 4_096, 250, 4_095].map(|it| Watch::Orders(MarketId(it)));
+    let conn = stage.watch(watches);
+    stage.answer(&[], None);
+    let why = ReadError::from(QueryError::Rejected(Reject::UnknownMarket));
+    assert_eq!(stage.heard(conn), watches.map(|watch| Watched::Ended { watch, why: why.clone() }));
+}

@@ -124,8 +124,11 @@ pub struct ModifiesWire {
 impl Action {
     pub fn of(signed: &Signed) -> Result<Self> {
         let (kind, json) = (signed.kind()?, signed.action.get());
+        if kind != "kestrelQuote" {
+            crate::json::check_fits_a_tree(json.as_bytes())?;
+        }
         // To find a tag, serde would first copy a batch into a tree.
-        let action = match &*kind {
+        let action = match kind {
             "order" => Self::Order(serde_json::from_str(json)?),
             "cancel" | "cancelByCloid" => Self::Cancel(serde_json::from_str(json)?),
             "batchModify" => Self::BatchModify(serde_json::from_str(json)?),
@@ -140,7 +143,7 @@ impl Action {
             Self::ScheduleCancel(wire) if wire.time == Some(Millis(signed.nonce)) => {
                 Ok(Self::ScheduleCancel(SwitchWire { time: None }))
             }
-            Self::Unsupported => invalid(format!("Unsupported action {kind:?}.{}", why_not(&kind))),
+            Self::Unsupported => invalid(format!("Unsupported action {kind:?}.{}", why_not(kind))),
             action => Ok(action),
         }
     }

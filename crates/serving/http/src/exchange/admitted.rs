@@ -1,26 +1,15 @@
 //! An action's way through the gateway, from its admission to its response.
 
-use super::{Checked, Cover, Logon, Turn, checks::Ticket, statuses};
+use super::{Checked, Cover, Logon, Turn, checks::Ticket, checks::weight_of, statuses};
 use crate::error::{ApiError, Result};
 use crate::json::{Json, object};
-use crate::{Api, Caller, Sender, shares::Share, signing::Signed};
-use kestrel_gateway::Handle;
-use kestrel_types::REQUEST_OPS_MAX;
+use crate::{Api, Caller, Sender, signing::Signed};
+use kestrel_gateway::{Handle, Party, Share};
+use kestrel_types::{Precedence, REQUEST_OPS_MAX};
 use std::sync::Arc;
 
-/// An action weighs 1, and 1 more for each so many bytes. Those cost about as much as its signature.
-const BYTES_PER_WEIGHT: usize = 2 << 10;
 /// A heavier one is not checked on a socket's loop.
 const BRIEF_WEIGHT_MAX: usize = 4;
-const TAKES_LEASE: &str = "kestrelCancelOnDisconnect";
-const CANCELS: [&str; 6] = [
-    "cancel",
-    "cancelByCloid",
-    "kestrelCancelAll",
-    "kestrelKillSwitch",
-    "scheduleCancel",
-    TAKES_LEASE,
-];
 
 /// An action that has a place in the queue for checks.
 pub struct Admitted {
@@ -56,21 +45,11 @@ impl From<Json> for Outcome {
     }
 }
 
-impl Signed {
-    pub fn is_cancel(&self) -> bool {
-        self.kind().is_ok_and(|it| CANCELS.contains(&&*it))
-    }
-
-    pub fn takes_lease(&self) -> bool {
-        self.kind().is_ok_and(|it| it == TAKES_LEASE)
-    }
-}
-
 impl Admitted {
     /// It never waits. The share stands for the action's memory, and then for its response's.
     pub fn new(api: &Api, sender: Sender, signed: Box<Signed>) -> Result<(Box<Self>, Share)> {
-        Self::with(api, sender, signed, |weight, is_cancel| {
-            api.checks.join(sender.party, is_cancel, weight, true)
+        Self::with(api, sender, signed, |party, is_cancel, weight| {
+            api.checks.join(party, is_cancel, weight, true)
         })
     }
 
@@ -83,9 +62,11 @@ impl Admitted {
     ) -> Result<(Box<Self>, Share)> {
         signed.vouched = socket.logon.as_ref().and_then(|it| it.vouch_for(&signed));
         let is_vouched = signed.vouched.is_some();
-        Self::with(api, *sender, signed, |weight, is_cancel| match weight <= BRIEF_WEIGHT_MAX {
-            true if is_vouched => Ok(Ticket::Free),
-            is_brief => api.checks.join(sender.party, is_cancel, weight, is_brief && has_time),
+        Self::with(api, *sender, signed, |party, is_cancel, weight| {
+            match weight <= BRIEF_WEIGHT_MAX {
+                true if is_vouched => Ok(Ticket::Free),
+                is_brief => api.checks.join(party, is_cancel, weight, is_brief && has_time),
+            }
         })
     }
 
@@ -93,13 +74,15 @@ impl Admitted {
         api: &Api,
         sender: Sender,
         signed: Box<Signed>,
-        ticket: impl FnOnce(usize, bool) -> Result<Ticket>,
+        ticket: impl FnOnce(Party, bool, usize) -> Result<Ticket>,
     ) -> Result<(Box<Self>, Share)> {
-        let is_cancel = CANCELS.contains(&&*signed.kind()?);
-        let weight = 1 + signed.action.get().len() / BYTES_PER_WEIGHT;
+        let precedence = signed.kind().map(|_| signed.class().precedence)?;
+        let sender = if precedence == Precedence::Stop { sender.stopping() } else { sender };
+        let (is_cancel, weight) =
+            (precedence >= Precedence::Urgent, weight_of(signed.action.get().len()));
         let room =
             if is_cancel { &api.cancels } else { &api.actions }.take_many(sender.party, weight)?;
-        let ticket = ticket(weight, is_cancel)?;
+        let ticket = ticket(sender.party, is_cancel, weight)?;
         Ok((Self { sender, signed, ticket, weight }.into(), room))
     }
 
@@ -140,7 +123,7 @@ impl Admitted {
                 let answer = answer.await;
                 logon.inspect(|it| it.note_answer(&checked, &answer));
                 match answer {
-                    Ok(ack) if checked.batch.owners.is_none() => checked.worded(venue, &ack),
+                    Ok(ack) if checked.is_plain() => checked.worded(venue, &ack),
                     other => Box::pin(checked.response(venue, other)).await,
                 }
             }

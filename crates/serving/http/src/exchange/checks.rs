@@ -1,4 +1,5 @@
-//! Shares the gateway's cores between the actions that wait to have their signatures checked.
+//! Shares the gateway's cores between the actions that wait to have their signatures checked, and the long
+//! messages that wait to be parsed.
 //!
 //! While nobody waits, each is checked where it was read, if that thread has time. The rest wait here, each
 //! party in its own line, and the parties take turns at a few passes. Those who have one run on threads
@@ -6,15 +7,19 @@
 //! all the time there.
 
 use crate::error::{ApiError, Result};
-use crate::shares::Party;
-use foldhash::HashMap;
+use kestrel_gateway::{Lines, Party};
 use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock};
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
+/// Work weighs 1, and 1 more for each so many bytes. Those cost about as much as a signature.
+const BYTES_PER_WEIGHT: usize = 2 << 10;
+/// An action of up to this size is parsed where it was read.
+pub const BRIEF_BYTES_MAX: usize = 16 << 10;
 /// Enough that no thread waits for a pass to be handed on.
 const PASSES_PER_THREAD: usize = 8;
 /// A party that has had an action waiting for longer sends more than its turns take. A limit on their
@@ -26,10 +31,13 @@ const FEW_CANCELS: usize = 64;
 /// Anything but a cancel that has waited for longer is refused in its turn. Its prices are stale.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
-/// The lanes are the cancels of accounts and of strangers, and then their other actions.
-const LANES: usize = 4;
+/// The lanes of customers. That of strangers follows each.
+const STOPS: usize = 0;
+const CANCELS: usize = 2;
+const OTHERS: usize = 4;
+const LANES: usize = 6;
 /// Whose turns follow each other. Cancels get most, but a flood of them stops no orders.
-const ROTA: [usize; 16] = [0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 1, 0, 0, 2, 3];
+const ROTA: [usize; 19] = [2, 2, 2, 3, 0, 2, 2, 2, 4, 1, 2, 2, 2, 3, 0, 2, 2, 4, 5];
 
 static BACKLOG: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = Handle::current().metrics().num_workers();
@@ -44,29 +52,20 @@ static BACKLOG: LazyLock<Runtime> = LazyLock::new(|| {
 #[derive(Clone)]
 pub struct Checks(Arc<Mutex<Lanes>>);
 
+/// A message can take milliseconds to parse. So those have passes of their own, for only half of the threads.
+pub struct Parsers(Checks);
+
 struct Lanes {
     on_the_spot: Arc<Semaphore>,
     /// While there are any, nobody waits.
     passes: usize,
-    lanes: [Lane; LANES],
+    lanes: [Lines<Waiting>; LANES],
     turn: usize,
-}
-
-#[derive(Default)]
-struct Lane {
-    lines: HashMap<Party, Line>,
-    turns: VecDeque<Party>,
-}
-
-#[derive(Default)]
-struct Line {
-    waiting: VecDeque<Waiting>,
-    /// The turns that it has saved up. An action takes one for each unit of its weight.
-    saved: usize,
 }
 
 struct Waiting {
     since: Instant,
+    /// The turns that it has yet to wait: one for each unit of its weight.
     weight: usize,
     grant: oneshot::Sender<Pass>,
 }
@@ -83,9 +82,16 @@ pub enum Ticket {
     Later(oneshot::Receiver<Pass>, Option<Instant>),
 }
 
+pub fn weight_of(bytes: usize) -> usize {
+    1 + bytes / BYTES_PER_WEIGHT
+}
+
 impl Checks {
     pub fn new(threads: usize) -> Self {
-        let passes = PASSES_PER_THREAD * threads;
+        Self::with_passes(PASSES_PER_THREAD * threads)
+    }
+
+    fn with_passes(passes: usize) -> Self {
         let on_the_spot = Arc::new(Semaphore::new(passes));
         Self(Arc::new(Mutex::new(Lanes { on_the_spot, passes, lanes: <_>::default(), turn: 0 })))
     }
@@ -98,56 +104,78 @@ impl Checks {
         weight: usize,
         has_time: bool,
     ) -> Result<Ticket> {
-        let Lanes { on_the_spot, passes, lanes, .. } = &mut *self.0.lock();
-        if *passes > 0 {
-            if has_time && let Ok(permit) = on_the_spot.clone().try_acquire_owned() {
-                return Ok(Ticket::OnTheSpot(permit));
-            }
-            *passes -= 1;
-            return Ok(Ticket::Now(Pass(Some(self.clone()))));
+        let mut lanes = self.0.lock();
+        if lanes.passes > 0
+            && has_time
+            && let Ok(permit) = lanes.on_the_spot.clone().try_acquire_owned()
+        {
+            return Ok(Ticket::OnTheSpot(permit));
         }
-        // Anybody can name any number of callers that it forwards for.
-        let party = party.proxy().unwrap_or(party);
-        let lane = &mut lanes[2 * usize::from(!is_cancel) + usize::from(party.is_stranger())];
-        let (line, since) = (lane.lines.entry(party).or_default(), Instant::now());
-        match line.waiting.front() {
-            None => lane.turns.push_back(party),
-            Some(_) if is_cancel && line.waiting.len() < FEW_CANCELS => {}
-            Some(first) if since > first.since + WAIT_MAX => return Err(ApiError::Busy),
-            Some(_) => {}
+        let lane = match is_cancel {
+            true if party.is_stopping() => STOPS,
+            true => CANCELS,
+            false => OTHERS,
+        };
+        if let Some(line) = lanes.lines_of(lane, party).of(party)
+            && !(is_cancel && line.len() < FEW_CANCELS)
+            && line.values().next().is_some_and(|first| first.since.elapsed() > WAIT_MAX)
+        {
+            return Err(ApiError::Busy);
         }
-        let (grant, granted) = oneshot::channel();
-        line.waiting.push_back(Waiting { since, weight, grant });
-        Ok(Ticket::Later(granted, (!is_cancel).then_some(since + STALE_AFTER)))
+        Ok(self.line_up(&mut lanes, lane, party, weight))
+    }
+
+    fn line_up(&self, lanes: &mut Lanes, lane: usize, party: Party, weight: usize) -> Ticket {
+        if lanes.passes > 0 {
+            lanes.passes -= 1;
+            return Ticket::Now(Pass(Some(self.clone())));
+        }
+        let ((grant, granted), since) = (oneshot::channel(), Instant::now());
+        lanes.lines_of(lane, party).push(party, Waiting { since, weight, grant });
+        Ticket::Later(granted, (lane == OTHERS).then_some(since + STALE_AFTER))
+    }
+}
+
+impl Parsers {
+    pub fn new(threads: usize) -> Self {
+        Self(Checks::with_passes(threads.div_ceil(2)))
+    }
+
+    /// Parses so many bytes in a party's turn, unless they are few. It is never refused, so its caller must read nothing
+    /// further meanwhile.
+    pub async fn parse<T: Send + 'static>(
+        &self,
+        party: Party,
+        bytes: usize,
+        parse: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let weight @ 2.. = weight_of(bytes) else { return parse() };
+        let ticket = self.0.line_up(&mut self.0.0.lock(), CANCELS, party, weight);
+        let parsed = AbortOnDropHandle::new(BACKLOG.spawn(ticket.run(async || parse())));
+        parsed.await.expect("a panic ends the process")
     }
 }
 
 impl Lanes {
+    fn lines_of(&mut self, lane: usize, party: Party) -> &mut Lines<Waiting> {
+        &mut self.lanes[lane + usize::from(party.is_stranger())]
+    }
+
     /// Whom to give a pass to. If there is nobody, it keeps it.
     fn next(&mut self) -> Option<oneshot::Sender<Pass>> {
-        let next = (0..ROTA.len()).find_map(|_| {
-            self.turn = (self.turn + 1) % ROTA.len();
-            self.lanes[ROTA[self.turn]].next()
-        });
-        self.passes += usize::from(next.is_none());
-        next
-    }
-}
-
-impl Lane {
-    fn next(&mut self) -> Option<oneshot::Sender<Pass>> {
+        if self.lanes.iter().all(Lines::is_empty) {
+            self.passes += 1;
+            return None;
+        }
         loop {
-            let party = self.turns.pop_front()?;
-            let line = self.lines.get_mut(&party).expect("a party with a turn has a line");
-            line.saved += 1;
-            let due = line.waiting.pop_front_if(|it| it.weight <= line.saved);
-            line.saved -= due.as_ref().map_or(0, |it| it.weight);
-            match line.waiting.is_empty() {
-                true => _ = self.lines.remove(&party),
-                false => self.turns.push_back(party),
-            }
-            if let Some(Waiting { grant, .. }) = due {
-                return Some(grant);
+            self.turn = (self.turn + 1) % ROTA.len();
+            let lines = &mut self.lanes[ROTA[self.turn]];
+            let Some(party) = lines.turn() else { continue };
+            let first =
+                lines.of(party).and_then(|it| it.values_mut().next()).expect("it has a turn");
+            first.weight -= 1;
+            if first.weight == 0 {
+                return lines.pop(party).map(|it| it.grant);
             }
         }
     }
@@ -196,11 +224,10 @@ impl Ticket {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::exchange::Scope;
     use kestrel_types::AccountId;
 
     fn account(number: u32) -> Party {
-        Party::Known(Scope::Account(AccountId(number)))
+        Party::customer(AccountId(number))
     }
 
     /// One thread's, with all its passes out.
@@ -232,6 +259,40 @@ mod tests {
         assert_eq!(served(&[('a', 5, 1), ('b', 2, 1)]), "ababaaa");
         assert_eq!(served(&[('a', 2, 3), ('b', 7, 1)]), "bbabbbabb");
         assert_eq!(served(&[('a', 3, 1), ('B', 12, 1)]), "BBBBBaBBBBBaBBa");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_waits_behind_neither_its_firms_cancels_nor_the_stops_of_another_token() {
+        let ((checks, mut out), firm) = (busy(), account(1));
+        let token = |id| firm.stopping(Some((AccountId(1), kestrel_types::KeyId(id))));
+        let join = |party| checks.join(party, true, 1, true);
+        let _flood = Vec::from_iter((0..1_000).flat_map(|_| [join(firm), join(token(1))]));
+        tokio::time::advance(2 * WAIT_MAX).await;
+        assert!(join(firm).is_err() && join(token(1)).is_err());
+        let Ok(Ticket::Later(mut granted, _)) = join(token(2)) else { panic!("it must wait") };
+        out.truncate(PASSES_PER_THREAD);
+        let _more = Vec::from_iter(
+            (0..8).filter_map(|_| checks.0.lock().next()).map(|it| it.send(Pass(None))),
+        );
+        assert!(granted.try_recv().is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_long_message_is_parsed_in_its_partys_turn() {
+        let (parsers, stranger) = (Parsers::new(2), Party::stranger([192, 0, 2, 1].into(), None));
+        let checks = &parsers.0;
+        let out = checks.join(stranger, false, 1, false);
+        let parse = |bytes| parsers.parse(stranger, bytes, || Ok(std::thread::current().id()));
+        assert_eq!(parse(100).await.unwrap(), std::thread::current().id());
+        let mut long = pin!(parse(190_000));
+        assert!(futures_util::poll!(long.as_mut()).is_pending());
+        let Ok(Ticket::Later(mut granted, _)) = checks.join(account(1), false, 10, true) else {
+            panic!()
+        };
+        _ = checks.0.lock().next().unwrap().send(Pass(None));
+        assert!(granted.try_recv().is_ok(), "a lighter one that came later goes first");
+        drop(out);
+        assert_ne!(long.await.unwrap(), std::thread::current().id());
     }
 
     #[tokio::test(start_paused = true)]
@@ -272,6 +333,6 @@ mod tests {
         assert_eq!([order.await.is_ok(), cancel.await.is_ok()], [false, true]);
         let lanes = checks.0.lock();
         assert_eq!(lanes.passes, PASSES_PER_THREAD, "those that gave up take no pass with them");
-        assert!(lanes.lanes.iter().all(|it| it.lines.is_empty()));
+        assert!(lanes.lanes.iter().all(Lines::is_empty));
     }
 }

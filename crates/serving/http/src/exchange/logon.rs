@@ -1,8 +1,8 @@
 //! One logon for a socket whose token has opted in. Its later orders, cancels and modifies are not verified.
 //!
 //! The token alone gains nothing. A logon takes a verified action of the token's own account or of a sub-account,
-//! which names this venue and has run as new on this socket. So a signature from elsewhere will not do, and neither
-//! will one that has been used. The engine checks the key and the token for every action, and so ends the right with either.
+//! which names this venue, is recent, and has run as new on this socket. So a signature from elsewhere will not do, and
+//! neither will one that has been used or left lying. The engine checks the key and the token for every action, and so ends the right with either.
 
 use super::{Checked, Ids, Submitted, statuses};
 use crate::error::{ApiError, Result};
@@ -10,17 +10,6 @@ use crate::signing::{Signed, Vouched};
 use crate::{Caller, TokenKind, venue::Venue};
 use kestrel_types::*;
 use std::sync::OnceLock;
-
-/// Nothing that moves money or grants a right may be among them.
-const KINDS: [&str; 7] = [
-    "order",
-    "cancel",
-    "cancelByCloid",
-    "modify",
-    "batchModify",
-    "kestrelQuote",
-    "kestrelCancelAll",
-];
 
 pub struct Logon {
     caller: Caller,
@@ -44,7 +33,9 @@ impl Logon {
     pub(super) fn vouch_for(&self, signed: &Signed) -> Option<Vouched> {
         let (wallet, venue) = (self.wallet.get()?, &self.caller.api.venue);
         let is_own_account = signed.vault_address == Some(venue.address_of(wallet.key.account));
-        (is_own_account && is_trading(signed)).then_some(*wallet)
+        // The nonces further ahead are left to the wallet itself, whoever has the socket.
+        let is_early = signed.nonce > (venue.time() + NONCE_LEAD).0;
+        (is_own_account && !is_early && signed.class().is_trading).then_some(*wallet)
     }
 
     /// Keeps other wallets off a socket that has logged on. Until it has, makes an attempt of any action that is fit.
@@ -61,7 +52,8 @@ impl Logon {
             };
         }
         let has_room = action.batch.ops.len() < REQUEST_OPS_MAX;
-        let is_fit = action.ids.is_bound && has_room && is_trading(signed);
+        let is_recent = signed.nonce.abs_diff(venue.time().0) <= NONCE_LEAD.0;
+        let is_fit = action.ids.is_bound && has_room && is_recent && action.class.is_trading;
         if !is_fit || !action.ids.rules.ties_actions_to_tokens() {
             return Ok(action);
         }
@@ -94,8 +86,4 @@ pub(super) async fn check_token(venue: &Venue, action: &Checked) -> Result<()> {
     };
     let is_live = venue.keys(key.account).await?.iter().any(|it| it.0 == token);
     if is_live { Ok(()) } else { Err(ApiError::BadToken) }
-}
-
-fn is_trading(signed: &Signed) -> bool {
-    signed.kind().is_ok_and(|kind| KINDS.contains(&&*kind))
 }

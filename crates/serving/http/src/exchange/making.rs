@@ -25,6 +25,12 @@ pub struct LadderWire {
     asks: Vec<(String, String)>,
 }
 
+impl LadderWire {
+    pub fn is_empty(&self) -> bool {
+        self.bids.is_empty() && self.asks.is_empty()
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ProtectWire {

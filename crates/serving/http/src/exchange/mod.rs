@@ -7,6 +7,8 @@
 pub mod action;
 mod admitted;
 mod checks;
+mod class;
+mod fate;
 mod items;
 mod leasing;
 mod logon;
@@ -18,7 +20,7 @@ mod statuses;
 mod turn;
 
 pub use admitted::{Admitted, LeaseOutcome, OnSocket, Outcome};
-pub use checks::Checks;
+pub use checks::{BRIEF_BYTES_MAX, Checks, Parsers};
 pub use leasing::{Cover, Leased};
 pub use logon::Logon;
 pub use signer::Scope;
@@ -29,9 +31,10 @@ use crate::json::object;
 use crate::signing::Signed;
 use crate::{Api, Sender, vaults, venue::Venue};
 use action::Action;
+use class::Class;
 use items::Batch;
 use kestrel_client::{Ack, ClientError, Refusal};
-use kestrel_gateway::Handle;
+use kestrel_gateway::{Handle, Party, Share};
 use kestrel_types::*;
 use self_service::OwnersAction;
 use signer::{Signer, UNNAMED};
@@ -44,8 +47,6 @@ const NONCE_MAY_PREDATE: &str = "Invalid nonce: it is over 5 s ahead of the venu
     have been signed before the venue was restored. Set this machine's clock.";
 const NONCE_OUT_OF_RANGE: &str =
     "Invalid nonce: it must be a time in milliseconds, within the last two days or the next one.";
-const UNBOUND: &str = "This account takes only actions that are signed for this venue. Give its own \
-    address as vaultAddress; see `kestrel permission list`.";
 const LEASE_RESENT: &str =
     "A cancel on disconnect serves only the socket that first brought it. Sign a new one.";
 /// One operation of a request is kept for the mark.
@@ -107,6 +108,9 @@ fn may_predate(venue: &Venue, nonce: u64) -> bool {
 struct Checked {
     signer: Signer,
     nonce: u64,
+    class: Class,
+    /// Set if its key is revoked, so that it only looks for its first answer. It is a turn of whoever has brought it.
+    look_up: Option<Box<Share>>,
     /// Whether its nonce lies so far ahead that it needs room.
     is_early: bool,
     /// Why it must not run now, although it may have before.
@@ -149,21 +153,26 @@ impl Checked {
     /// An account's revoked token still lets its bot cancel, and learn what became of an action that
     /// has run. The operator's counts as no token.
     async fn by_token(api: &Api, sender: Sender, signed: &Signed) -> Result<Box<Self>> {
-        let (venue, scope) = (&api.venue, sender.scope);
-        let only_cancels =
-            matches!(&*signed.kind()?, "cancel" | "cancelByCloid" | "kestrelCancelAll" | "noop");
-        let needs_live_token =
-            signed.vault_address.is_none() && (scope == Scope::Any || !only_cancels);
+        let (venue, Sender { scope, party, .. }) = (&api.venue, sender);
+        let needs_live_token = signed.vault_address.is_none()
+            && (scope == Scope::Any || !signed.class().only_takes_away);
         if !(needs_live_token && sender.is_revoked(api).await?) {
-            return Self::of(venue, scope, signed).await;
+            return Self::of(venue, (scope, party), signed).await;
         } else if scope == Scope::Any {
-            return Self::of(venue, Scope::Named, signed).await;
+            return Self::of(venue, (Scope::Named, party), signed).await;
         }
-        Self::of(venue, scope, signed).await?.only_as_resend(venue, ApiError::RevokedToken).await
+        Self::of(venue, (scope, party), signed)
+            .await?
+            .only_as_resend(venue, ApiError::RevokedToken)
+            .await
     }
 
     /// One that names no account is refused before anything else, so that no refusal shows who is a customer.
-    async fn of(venue: &Venue, scope: Scope, signed: &Signed) -> Result<Box<Self>> {
+    async fn of(
+        venue: &Venue,
+        (scope, party): (Scope, Party),
+        signed: &Signed,
+    ) -> Result<Box<Self>> {
         if scope == Scope::Named && signed.vault_address.is_none() {
             return invalid(UNNAMED);
         }
@@ -182,7 +191,11 @@ impl Checked {
             now = venue.next_time().await?.0;
         }
         let bar = bar_at(now);
-        let signer = Signer::of(venue, scope, signed).await?;
+        let signer = Signer::of(venue, (scope, party), signed).await?;
+        let look_up = match signer.is_named && venue.directory.is_revoked(signer.key) {
+            true => Some(Box::pin(fate::turn_of_the_revoked(venue, party, &signer, nonce)).await?),
+            false => None,
+        };
         if scope != Scope::Account(signer.key.account) {
             // So that it draws on its master's share. While nobody can say whose it is, it has its own.
             _ = venue.master_of(signer.key.account).await;
@@ -196,9 +209,16 @@ impl Checked {
         let expires =
             if bar.is_some() { Some(Millis::ZERO) } else { signed.expires_after.map(Millis) };
         let is_early = nonce > now + NONCE_LEAD.0;
+        let class = signed.class();
+        debug_assert!(
+            class.precedence == Precedence::Usual
+                || Precedence::of(&batch.ops, None) > Precedence::Usual
+        );
         let checked = Box::new(Self {
             signer,
             nonce,
+            class,
+            look_up,
             is_early,
             bar,
             expires,
@@ -220,30 +240,22 @@ impl Checked {
     }
 
     fn submit(&self, handle: &Handle) -> impl Future<Output = Submitted> + use<> {
-        let ops = self.batch.ops.clone();
-        handle.submit(self.signer.key, SessionId(self.nonce), 1, self.expires, ops)
+        self.submit_as(handle, (self.nonce, self.expires))
     }
 
-    /// After a step back, a wallet's floor can lie in the future. Its new cancels then run under their nonce
-    /// plus a day, which is the same at every gateway, so a resend finds the first answer there.
-    /// Gives the expiry of such a cancel, after which no gateway would pass it on.
-    async fn expiry_below_the_floor(&self, venue: &Venue) -> Result<Option<Millis>> {
-        let (now, nonce) = (venue.head().await?.time.0, self.nonce);
-        let first = &self.batch.ops[0];
-        let is_cancel =
-            self.batch.kind == "cancel" || matches!(first, Op::CancelAll { .. }) || first.is_kill();
-        let is_recent = (nonce.saturating_sub(NONCE_LEAD.0)..nonce + DAY_MS).contains(&now);
-        if !is_cancel || !is_recent || may_predate(venue, nonce) {
-            return Ok(None);
-        }
-        let last = match self.signer.floor(venue).await {
-            Err(error) if error.rejection() == Some(Reject::UnknownKey) => Millis::ZERO,
-            // Only its own nonce shows whether its maker has moved on.
-            _ if Request::lease_named_by(&self.batch.ops).is_some() => Millis::ZERO,
-            floor => Millis(floor?.0.min(nonce + NONCE_LEAD.0)),
-        };
-        let passes = now <= last.0 || self.signer.has_spent(venue, nonce + DAY_MS).await?;
-        Ok(passes.then(|| self.expires.map_or(last, |own| own.min(last))))
+    fn submit_as(
+        &self,
+        handle: &Handle,
+        (session, expires): (u64, Option<Millis>),
+    ) -> impl Future<Output = Submitted> + use<> {
+        let ops =
+            if self.look_up.is_some() { [self.ids.mark()].into() } else { self.batch.ops.clone() };
+        handle.submit(self.signer.key, SessionId(session), 1, expires, ops)
+    }
+
+    /// Whether [`Self::worded`] is all that an answer needs.
+    fn is_plain(&self) -> bool {
+        self.batch.owners.is_none() && self.class.precedence < Precedence::Stop
     }
 
     /// Without its signature, a gateway can only guess in which order an action's fields were signed. So a copy
@@ -255,38 +267,8 @@ impl Checked {
         self.ids.appear_in(answer) || others.any(|it| it.appear_in(answer))
     }
 
-    async fn response(&mut self, venue: &Venue, mut submitted: Submitted) -> Result<Outcome> {
-        let never_ran =
-            |it: &Submitted| matches!(it, Err(ClientError::Refused(Refusal::Superseded)));
-        if never_ran(&submitted) {
-            Box::pin(logon::check_token(venue, self)).await?;
-        }
-        if never_ran(&submitted)
-            && let expires @ Some(_) = self.expiry_below_the_floor(venue).await?
-        {
-            let (session, ops) = (SessionId(self.nonce + DAY_MS), self.batch.ops.clone());
-            submitted = venue.handle.submit(self.signer.key, session, 1, expires, ops).await;
-        }
-        if never_ran(&submitted) && self.signer.is_revoked(venue).await {
-            if !self.signer.find_new_home(venue, self.nonce).await? {
-                return invalid(statuses::rejection(Reject::NotPermitted));
-            }
-            submitted = self.submit(&venue.handle).await;
-        }
-        if never_ran(&submitted) && !self.ids.is_bound && self.signer.must_bind(venue).await? {
-            return invalid(UNBOUND);
-        }
-        if never_ran(&submitted) && self.is_early {
-            // Any copy that is still on its way can find room, so a refusal is final only once the nonce is spent.
-            if !matches!(self.signer.has_spent(venue, self.nonce).await, Ok(true)) {
-                return Err(ApiError::Early);
-            }
-            submitted = self.submit(&venue.handle).await;
-            if submitted.is_err() && !never_ran(&submitted) {
-                return Err(ApiError::Early);
-            }
-        }
-        let ack = match submitted {
+    async fn response(&mut self, venue: &Venue, submitted: Submitted) -> Result<Outcome> {
+        let ack = match self.fate(venue, submitted).await? {
             Err(ClientError::Refused(Refusal::Superseded)) => {
                 if let [Op::Move(sent), ..] = &*self.batch.ops
                     && self_service::was_redone(venue, &self.signer, self.nonce, sent).await?

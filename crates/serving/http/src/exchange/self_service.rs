@@ -97,7 +97,7 @@ pub fn is_about_tokens(kind: &str) -> bool {
 
 /// Refuses an unbound action for which nothing that the sender has could vouch.
 pub fn check_unbound(sender: Sender, signed: &Signed) -> Result<()> {
-    let kind = &*signed.kind()?;
+    let kind = signed.kind()?;
     if is_about_tokens(kind) {
         invalid(
             "Sign this with a vaultAddress: your account's, or the one that kestrelVenue gives.",

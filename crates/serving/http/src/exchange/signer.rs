@@ -8,6 +8,7 @@ use crate::directory::Signing;
 use crate::error::{Result, invalid};
 use crate::signing::{Dialect, Reading, Signed, Vouched};
 use crate::venue::{Venue, ask};
+use kestrel_gateway::Party;
 use kestrel_types::*;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -75,8 +76,13 @@ fn guess(
     Ok((guesses, None))
 }
 
-async fn look_up(venue: &Venue, signing: Signing, guesses: &[Guess]) -> Result<(KeyInfo, Guess)> {
-    let _turn = venue.look_up_turn().await?;
+async fn look_up(
+    venue: &Venue,
+    party: Party,
+    signing: Signing,
+    guesses: &[Guess],
+) -> Result<(KeyInfo, Guess)> {
+    let _turn = venue.look_up_turn(party).await?;
     let known = |it: &Guess| Some((venue.directory.known_signer(signing, it.address.into())?, *it));
     if let Some(found) = guesses.iter().find_map(known) {
         return Ok(found);
@@ -90,15 +96,18 @@ async fn look_up(venue: &Venue, signing: Signing, guesses: &[Guess]) -> Result<(
 }
 
 impl Signer {
-    pub async fn of(venue: &Venue, scope: Scope, signed: &Signed) -> Result<Self> {
+    pub async fn of(
+        venue: &Venue,
+        (scope, party): (Scope, Party),
+        signed: &Signed,
+    ) -> Result<Self> {
         if let Some(Vouched { key, address, reorders, .. }) = signed.vouched {
             return Ok(Self { key, hash: signed.hash(reorders)?, address, is_named: true });
         }
         let mut account = named_account(venue, scope, signed.vault_address)?;
         // A wallet without a token cannot look its account up, so it may name only the venue.
         account.take_if(|it| {
-            *it == AccountId::VENUE
-                && signed.kind().is_ok_and(|it| super::self_service::is_about_tokens(&it))
+            *it == AccountId::VENUE && signed.kind().is_ok_and(super::self_service::is_about_tokens)
         });
         let last = &DIALECTS[account.unwrap_or_default().0 as usize % DIALECTS.len()];
         let signing = (account, SessionId(signed.nonce));
@@ -107,7 +116,7 @@ impl Signer {
         });
         let (key, Guess { dialect, reading, address }) = match guess(signed, first, known)? {
             (guesses, Some(key)) => (key, guesses[guesses.len() - 1]),
-            (guesses, None) => Box::pin(look_up(venue, signing, &guesses)).await?,
+            (guesses, None) => Box::pin(look_up(venue, party, signing, &guesses)).await?,
         };
         if dialect != first {
             last.store(dialect.0, Relaxed);
@@ -142,7 +151,11 @@ impl Signer {
     }
 
     pub async fn is_revoked(&self, venue: &Venue) -> bool {
-        self.floor(venue).await.is_err_and(|it| it.rejection() == Some(Reject::UnknownKey))
+        let is_unknown = |it: crate::ApiError| it.rejection() == Some(Reject::UnknownKey);
+        if !venue.directory.is_revoked(self.key) && self.floor(venue).await.is_err_and(is_unknown) {
+            venue.directory.note_revoked(self.key);
+        }
+        venue.directory.is_revoked(self.key)
     }
 
     /// Moves it to the best claim to its address, if it named no account and that is now another's.

@@ -4,11 +4,12 @@
 use crate::error::{Result, invalid};
 use crate::json::{Json, text};
 use crate::past::Partial;
-use crate::{shares::Share, shares::Shares, venue::Pen};
+use crate::venue::Pen;
 use axum::body::{Body, Bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
+use kestrel_gateway::{Share, Shares};
 use kestrel_types::OPEN_PAGE_MAX;
 use serde_json::value::RawValue;
 use std::{convert::Infallible, sync::Arc};
@@ -129,7 +130,7 @@ impl Partial<Answer> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{exchange::Scope, shares::Party, shares::Shares};
+    use kestrel_gateway::{Party, Shares};
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     #[tokio::test]
@@ -139,7 +140,7 @@ mod tests {
         let send = |pen| {
             let written = written.clone();
             let rows = (0..ROWS).map(move |_| text(&written.fetch_add(1, Relaxed)));
-            let room = Shares::new(1 << 20).nothing(Party::Known(Scope::Any));
+            let room = Shares::new(1 << 20).nothing(Party::VENUE);
             let body = Answer::Rows(Box::new(rows), pen, Shares::new(1)).into_body(room).unwrap();
             axum::body::to_bytes(body, usize::MAX)
         };

@@ -177,15 +177,28 @@ pub fn check_dex(request: &Value) -> Result<()> {
     }
 }
 
-pub async fn answer(caller: &Caller, request: Value) -> Result<Partial<Answer>> {
-    let _permit = caller.api.reads.take(caller.sender.party)?;
-    let info = Info::deserialize(&request)?;
-    check_dex(&request)?;
-    if let Info::Unsupported = info {
-        return invalid(format!("Unsupported info request {}.", request["type"]));
+/// What is kept of a request while it waits. Its tree can be many times its text.
+pub struct Request {
+    /// Its `type`, as it was spelt.
+    pub kind: String,
+    pub info: Info,
+}
+
+impl Request {
+    pub fn of(text: &[u8]) -> Result<Self> {
+        crate::json::check_fits_a_tree(text)?;
+        let tree: Value = serde_json::from_slice(text)?;
+        let info = Info::deserialize(&tree)?;
+        check_dex(&tree)?;
+        match info {
+            Info::Unsupported => invalid(format!("Unsupported info request {}.", tree["type"])),
+            info => Ok(Self { kind: tree["type"].as_str().unwrap_or_default().into(), info }),
+        }
     }
-    // Parsed JSON can be many times its text, so it does not wait with the read.
-    drop(request);
+}
+
+pub async fn answer(caller: &Caller, info: Info) -> Result<Partial<Answer>> {
+    let _permit = caller.api.reads.take(caller.sender.party)?;
     read(caller, info).await
 }
 

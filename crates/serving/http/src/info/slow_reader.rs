@@ -1,8 +1,8 @@
 //! Ends a long list that is hardly being read, once its turn is all that keeps another caller out.
 
-use crate::shares::Shares;
 use axum::body::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use kestrel_gateway::Shares;
 use std::{io, pin::pin, time::Duration};
 use tokio::{sync::mpsc, time::timeout};
 
@@ -37,13 +37,14 @@ pub fn giving_way(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{exchange::Scope, shares::Party, venue::holding};
+    use crate::venue::holding;
     use futures_util::TryStreamExt;
+    use kestrel_gateway::Party;
     use kestrel_types::AccountId;
 
     #[tokio::test(start_paused = true)]
     async fn unread_long_lists_give_a_turn_up_only_to_an_account_that_has_none() {
-        let (turns, party) = (Shares::new(4), |id| Party::Known(Scope::Account(AccountId(id))));
+        let (turns, party) = (Shares::new(4), |id| Party::customer(AccountId(id)));
         let lists = [1, 1, 1, 1, 2, 2, 3, 4].map(|id| {
             let pieces = holding(
                 Some(turns.take(party(id)).unwrap()),

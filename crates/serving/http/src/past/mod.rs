@@ -15,8 +15,8 @@ pub use removal::UNKNOWN_SIZE;
 
 use crate::error::{ApiError, Result};
 use crate::shapes::Traded;
-use crate::shares::Party;
 use crate::venue::{Venue, ask};
+use kestrel_gateway::Party;
 use kestrel_types::*;
 use std::collections::{HashMap, HashSet};
 

@@ -2,8 +2,8 @@
 
 use super::{PAGE_ROWS, Partial, Past};
 use crate::error::Result;
-use crate::shares::Share;
 use crate::venue::{ask, holding};
+use kestrel_gateway::Share;
 use kestrel_types::*;
 use std::collections::{HashMap, HashSet};
 

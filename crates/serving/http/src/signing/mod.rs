@@ -15,7 +15,7 @@ use secp256k1::{Message, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha3::{Digest, Keccak256};
-use std::{borrow::Cow, sync::Arc, sync::LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 /// Which network a client believes it is on. With a custom URL, the official SDK signs for the
 /// test network and ccxt for the main one, so both are accepted.
@@ -32,6 +32,9 @@ pub struct Signed {
     pub signature: Signature,
     pub vault_address: Option<Hex<20>>,
     pub expires_after: Option<u64>,
+    /// The action's `type`, if that does not come first.
+    #[serde(skip)]
+    kind: OnceLock<Result<String>>,
     /// That of the socket that brought it.
     #[serde(skip)]
     pub regular: Option<Arc<Regular>>,
@@ -91,19 +94,28 @@ pub fn keccak(parts: &[&[u8]]) -> [u8; 32] {
 }
 
 impl Signed {
+    /// Does all the passes over a body that its admission needs.
+    pub fn of(body: &[u8]) -> Result<Box<Self>> {
+        let signed: Box<Self> = serde_json::from_slice(body)?;
+        _ = signed.kind();
+        Ok(signed)
+    }
+
     /// The action's `type`.
-    pub fn kind(&self) -> Result<Cow<'_, str>> {
+    pub fn kind(&self) -> Result<&str> {
         #[derive(Deserialize)]
-        struct Typed<'a> {
-            #[serde(borrow)]
-            r#type: Cow<'a, str>,
+        struct Typed {
+            r#type: String,
         }
         // Most clients put it first, which spares a pass over the rest.
         let rest = self.action.get().strip_prefix(r#"{"type":""#).unwrap_or_default();
         let letters = rest.bytes().take_while(u8::is_ascii_alphanumeric).count();
         match rest.split_at(letters) {
-            (kind, after) if after.starts_with('"') => Ok(kind.into()),
-            _ => Ok(serde_json::from_str::<Typed>(self.action.get())?.r#type),
+            (kind, after) if after.starts_with('"') => Ok(kind),
+            _ => {
+                let find = || Ok(serde_json::from_str::<Typed>(self.action.get())?.r#type);
+                self.kind.get_or_init(find).as_deref().map_err(Clone::clone)
+            }
         }
     }
 
@@ -215,6 +227,7 @@ impl Wallet {
             signature: blank,
             vault_address,
             expires_after: None,
+            kind: OnceLock::new(),
             regular: None,
             vouched: None,
         };

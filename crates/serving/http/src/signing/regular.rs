@@ -1,7 +1,8 @@
 //! The wallets that usually sign a socket's actions. A signature whose signer is foreseen needs no recovery.
 
 use super::{Signature, address_of, multiples::Multiples};
-use crate::{Hex, shares::Share};
+use crate::Hex;
+use kestrel_gateway::Share;
 use parking_lot::Mutex;
 use secp256k1::{Message, PublicKey};
 use std::{sync::Arc, time::Duration};
@@ -117,15 +118,15 @@ impl Seen {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shares::{Party, Shares};
-    use crate::{Wallet, exchange::Scope};
+    use crate::Wallet;
+    use kestrel_gateway::{Party, Shares};
 
     /// The first two show no pattern, and the table comes with the last of them.
     const RUN_FOR_TABLE: u32 = 1 + RUN_FOR_GUESS + COUNT_FOR_TABLE;
 
     fn sockets<const N: usize>(tables: usize) -> [Regular; N] {
         let (room, pace) = (Shares::new(tables), Pace::default());
-        [(); N].map(|()| Regular::new(room.nothing(Party::Known(Scope::Any)), pace.clone()))
+        [(); N].map(|()| Regular::new(room.nothing(Party::VENUE), pace.clone()))
     }
 
     /// How many of a hundred actions are recovered, if these wallets sign them in turn.

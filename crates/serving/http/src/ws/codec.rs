@@ -1,24 +1,21 @@
 //! A WebSocket as its poll loop sees it.
 
-use super::{Session, frames, outbox::Outbox, running::Running, wire::Wire};
+use super::{Session, Taken, frames, outbox::Outbox, running::Running, wire::Wire};
+use crate::Caller;
 use crate::error::{Result, invalid};
-use crate::{Caller, shares::Share};
 use axum::body::{Body, Bytes};
 use axum::{extract::Request, response::Response};
 use futures_util::{FutureExt, future::BoxFuture};
-use kestrel_gateway::{Codec, Ending, Handle, Phase, StopNotice, Wakers};
+use kestrel_gateway::{Codec, Ending, Handle, Phase, Share, StopNotice, Wakers};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tokio_tungstenite::tungstenite::{Error, Message, Utf8Bytes};
-use tokio_util::task::AbortOnDropHandle;
 
 /// After so many, other sockets get their turn.
 const MESSAGES_PER_TURN: usize = 64;
-/// A longer message is parsed on the runtime, since that could take the loop milliseconds.
-const BRIEF_BYTES_MAX: usize = 16 << 10;
 
 /// The answer to a request for a socket whose messages may have so many bytes. A loop then gets its connection.
 pub fn open(request: Request, caller: Caller, place: Share, bytes_max: usize) -> Result<Response> {
@@ -53,7 +50,7 @@ struct WebSocket {
 enum Reader {
     Idle(Box<Session>),
     /// With a message that must wait, as for room. Later ones wait with it.
-    Busy(BoxFuture<'static, Option<Box<Session>>>),
+    Busy(BoxFuture<'static, Box<Session>>),
     Ended,
 }
 
@@ -74,21 +71,12 @@ impl WebSocket {
     }
 
     fn take(&mut self, text: Utf8Bytes) {
-        let Reader::Idle(mut session) = std::mem::replace(&mut self.reader, Reader::Ended) else {
+        let Reader::Idle(session) = std::mem::replace(&mut self.reader, Reader::Ended) else {
             unreachable!("only an idle reader reads")
         };
-        self.reader = if text.len() > BRIEF_BYTES_MAX {
-            let work = async move {
-                match session.take(text) {
-                    Some(rest) => session.finish(rest).await,
-                    None => session,
-                }
-            };
-            Reader::Busy(AbortOnDropHandle::new(tokio::spawn(work)).map(|it| it.ok()).boxed())
-        } else if let Some(rest) = session.take(text) {
-            Reader::Busy(session.finish(rest).map(Some).boxed())
-        } else {
-            Reader::Idle(session)
+        self.reader = match session.take(text) {
+            Taken::Done(session) => Reader::Idle(session),
+            Taken::Later(work) => Reader::Busy(work),
         };
         self.resume();
     }
@@ -102,10 +90,8 @@ impl WebSocket {
 
     fn resume(&mut self) {
         let Reader::Busy(work) = &mut self.reader else { return };
-        match work.poll_unpin(&mut Context::from_waker(&self.waker)) {
-            Poll::Ready(Some(session)) => self.reader = Reader::Idle(session),
-            Poll::Ready(None) => self.end(Ending::Closed),
-            Poll::Pending => {}
+        if let Poll::Ready(session) = work.poll_unpin(&mut Context::from_waker(&self.waker)) {
+            self.reader = Reader::Idle(session);
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::{Caller, Hex, coins, info::Grouping, json::object, past::Past, shapes
 use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 use std::sync::{Arc, Weak};
 use std::{collections::HashMap, convert::Infallible};
 
@@ -91,12 +91,12 @@ pub struct Subscriber {
     pub caller: Caller,
     pub outbox: Outbox,
     /// As its client wrote it.
-    pub subscription: Arc<Value>,
+    pub subscription: Arc<RawValue>,
     pub asked: Asked,
     pub place: Place,
     pub followers: Arc<Followers>,
     /// The subscription, until it is confirmed.
-    pub unconfirmed: Arc<parking_lot::Mutex<Option<Arc<Value>>>>,
+    pub unconfirmed: Arc<parking_lot::Mutex<Option<Arc<RawValue>>>>,
 }
 
 impl Subscriber {
@@ -198,10 +198,7 @@ impl Subscriber {
     }
 
     async fn market_of(&self, coin: &str) -> Result<MarketId> {
-        let (venue, checks) = (&self.caller.api.venue, &self.caller.api.subscription_checks);
-        let is_new = venue.known_listing(coin).is_none();
-        let _turn = if is_new { Some(checks.acquire().await) } else { None };
-        Ok(venue.listing(coin).await?.id)
+        Ok(self.caller.api.venue.listing(coin).await?.id)
     }
 
     /// With a turn to read its past.
@@ -237,8 +234,13 @@ impl Subscriber {
             self.market_of(coin).await?;
         }
         let (account, turn) = self.account_of(user).await?;
-        let updates =
-            self.caller.api.venue.handle.subscribe(Stream::Account(account), None).await?;
+        let updates = self
+            .caller
+            .api
+            .venue
+            .handle
+            .subscribe(self.caller.sender.party, Stream::Account(account), None)
+            .await?;
         drop(turn);
         self.confirmation()(None);
         view.follow(&self.caller, user, updates, &self.outbox).await
@@ -247,22 +249,24 @@ impl Subscriber {
     /// For what this venue does not have. It may begin with a message that says so.
     async fn nothing(&mut self, empty: Option<Value>) -> Result<Infallible> {
         self.confirmation()(None);
-        if let Some((channel, data)) = self.subscription["type"].as_str().zip(empty) {
-            self.outbox.send(channel, &data).await;
+        if let Some(data) = empty {
+            let kind = serde_json::from_str::<Value>(self.subscription.get())?["type"].take();
+            self.outbox.send(kind.as_str().unwrap_or_default(), &data).await;
         }
         std::future::pending().await
     }
 
     async fn stream(&mut self, stream: Stream, cursor: Option<StreamCursor>) -> Result<Infallible> {
         self.caller.check_may_read(stream).await?;
-        let api = self.caller.api.clone();
+        let (api, party) = (self.caller.api.clone(), self.caller.sender.party);
         if let Some(cursor) = cursor {
             // A subscription would find a bad cursor only after it was confirmed.
-            let _turn = api.subscription_checks.acquire().await;
+            let _turn = api.cursor_checks.wait(party).await;
             api.venue.check_cursor(stream, cursor).await?;
             api.venue.history(stream, cursor.after, 1).await?;
         }
-        let mut items = api.venue.handle.subscribe(stream, cursor.map(|it| it.after)).await?;
+        let mut items =
+            api.venue.handle.subscribe(party, stream, cursor.map(|it| it.after)).await?;
         self.confirmation()(None);
         let mut lag =
             cursor.map_or(Lag::Current, |_| Lag::from_cursor(tokio::time::Instant::now()));
@@ -276,7 +280,7 @@ impl Subscriber {
 
 fn respond(
     outbox: &Outbox,
-    subscription: &Value,
+    subscription: &RawValue,
     field: &'static str,
     value: Option<impl Serialize>,
 ) {

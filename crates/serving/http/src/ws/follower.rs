@@ -9,7 +9,7 @@ use super::{Outbox, lag::Lag, orders::decline_rejected, running::Tasks};
 use crate::error::{ApiError, Result};
 use crate::{Api, Caller};
 use futures_util::FutureExt;
-use kestrel_gateway::{Handle, KeyWatch, Subscription};
+use kestrel_gateway::{Handle, KeyWatch, Party, Subscription};
 use kestrel_types::*;
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
@@ -79,6 +79,7 @@ impl Followers {
         let seat = Seat::at(desk.clone(), kind, true).expect("it is the first");
         let follower = Follower {
             api: self.caller.api.clone(),
+            party: self.caller.sender.party,
             outbox: self.outbox.clone(),
             handle: self.handle.clone(),
             token: token.clone(),
@@ -154,6 +155,7 @@ impl Drop for Seat {
 
 struct Follower {
     api: Arc<Api>,
+    party: Party,
     outbox: Outbox,
     handle: Handle,
     token: Option<KeyWatch>,
@@ -248,7 +250,10 @@ impl Follower {
     /// Goes back to an update, if it has passed that. Each feed leaves out what it has told already.
     async fn read_after(&mut self, cursor: u64) -> Result<()> {
         if self.reader.as_ref().is_none_or(|it| it.last > cursor) {
-            let items = self.handle.subscribe(Stream::Account(self.account), Some(cursor)).await?;
+            let items = self
+                .handle
+                .subscribe(self.party, Stream::Account(self.account), Some(cursor))
+                .await?;
             let (next, head, events) = Default::default();
             self.reader = Some(Reader { items, next, last: cursor, head, events });
         }

@@ -12,6 +12,7 @@ mod follower;
 mod frames;
 mod lag;
 mod leases;
+mod messages;
 mod orders;
 mod outbox;
 mod posts;
@@ -27,16 +28,17 @@ pub use broadcast::Broadcasts;
 pub use codec::open;
 
 use crate::error::{ApiError, Result, invalid};
-use crate::{Caller, progress::Progress};
+use crate::json::{Json, object};
+use crate::{Caller, exchange::BRIEF_BYTES_MAX, progress::Progress};
 use feeds::{ALREADY_SUBSCRIBED, Feed, Place, Places, Subscriber};
 use follower::Followers;
-use futures_util::FutureExt;
-use kestrel_gateway::Handle;
+use futures_util::{FutureExt, future::BoxFuture};
+use kestrel_gateway::{Handle, Share};
+use messages::Message;
 use outbox::Outbox;
 use posts::Posts;
 use running::Running;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::value::RawValue;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
 use std::{collections::HashMap, convert::Infallible, time::Duration};
@@ -46,31 +48,12 @@ use tokio_tungstenite::tungstenite::Utf8Bytes;
 use user::Asked;
 
 const FEEDS_MAX: usize = 1_000;
-/// A subscription is kept for as long as it lasts, and echoed.
-const SUBSCRIBE_BYTES_MAX: usize = 1 << 10;
 /// A subscription waits for a venue that is busy or away, since clients do not ask again.
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// One that has waited so long is said to be pending, since nktkas gives it up for good after 10 s.
 const PENDING_AFTER: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const NO_BLOCKS: &str = "This gateway gets no blocks or no answers in time, so subscriptions are behind until it does. Another may be level.";
-
-#[derive(Deserialize)]
-#[serde(tag = "method", rename_all = "camelCase")]
-enum Method {
-    Ping,
-    Subscribe {
-        subscription: Value,
-    },
-    Unsubscribe {
-        subscription: Value,
-    },
-    Post {
-        id: u64,
-        #[serde(default)]
-        request: Value,
-    },
-}
 
 /// What takes a socket's messages.
 struct Session {
@@ -86,10 +69,9 @@ struct Session {
     stuck_at: StuckAt,
 }
 
-/// What is left to do for a message.
-enum Rest {
-    Action(posts::Delayed),
-    Other(Utf8Bytes),
+enum Taken {
+    Done(Box<Session>),
+    Later(BoxFuture<'static, Box<Session>>),
 }
 
 struct Followed {
@@ -139,22 +121,24 @@ impl Session {
         Self { caller, outbox, tasks, followers, feeds, places, posts, stuck_at }
     }
 
-    /// Most messages are actions that can begin at once, and leave nothing to [finish](Self::finish).
-    fn take(&mut self, text: Utf8Bytes) -> Option<Rest> {
-        match posts::action_in(&text) {
-            Some((id, signed)) => self.posts.act_at_once(id, signed).map(Rest::Action),
-            None => Some(Rest::Other(text)),
-        }
+    /// Most messages are actions that can begin at once. Any other leaves something to await before the next.
+    fn take(mut self: Box<Self>, text: Utf8Bytes) -> Taken {
+        let action = (text.len() <= BRIEF_BYTES_MAX).then(|| messages::action_in(&text)).flatten();
+        let Some((id, signed)) = action else {
+            return Taken::Later(self.parse_and_handle(text).boxed());
+        };
+        let Some(delayed) = self.posts.act_at_once(id, signed) else { return Taken::Done(self) };
+        Taken::Later(Box::pin(async move {
+            self.posts.finish(delayed).await;
+            self
+        }))
     }
 
-    async fn finish(mut self: Box<Self>, rest: Rest) -> Box<Self> {
-        match rest {
-            Rest::Action(delayed) => self.posts.finish(delayed).await,
-            Rest::Other(text) => {
-                if let Err(error) = self.handle(&text).await {
-                    self.outbox.fail(&error).await;
-                }
-            }
+    async fn parse_and_handle(mut self: Box<Self>, text: Utf8Bytes) -> Box<Self> {
+        let (parsers, party) = (&self.caller.api.parsers, self.caller.sender.party);
+        let message = parsers.parse(party, text.len(), move || Message::of(&text)).await;
+        if let Err(error) = async { self.handle(message?).await }.await {
+            self.outbox.fail(&error).await;
         }
         self
     }
@@ -163,51 +147,49 @@ impl Session {
         self.stuck_at.lock().is_some_and(|at| self.caller.api.venue.progress().is_none_since(at))
     }
 
-    async fn handle(&mut self, text: &str) -> Result<()> {
+    async fn handle(&mut self, message: Message) -> Result<()> {
         while self.tasks.try_join_next().is_some() {}
-        let method = serde_json::from_str(text)?;
-        if matches!(method, Method::Subscribe { .. } | Method::Unsubscribe { .. }) {
+        if matches!(message, Message::Subscribe(..) | Message::Unsubscribe(..)) {
             self.feeds.retain(|_, it| !it.is_refused.load(Acquire));
         }
         let outbox = &self.outbox;
-        match method {
+        match message {
             // ccxt connects again when its pings go unanswered.
-            Method::Ping if self.is_stuck() => {}
-            Method::Ping => outbox.send("pong", &()).await,
-            Method::Subscribe { .. } | Method::Unsubscribe { .. }
-                if text.len() > SUBSCRIBE_BYTES_MAX =>
-            {
-                return invalid(format!("A subscription has at most {SUBSCRIBE_BYTES_MAX} bytes."));
-            }
-            Method::Unsubscribe { subscription } => {
-                let Some(followed) = self.feeds.remove(&Feed::deserialize(&subscription)?.name())
-                else {
+            Message::Ping if self.is_stuck() => {}
+            Message::Ping => outbox.send("pong", &()).await,
+            Message::Unsubscribe(subscription, feed) => {
+                let Some(followed) = self.feeds.remove(&feed.name()) else {
                     return invalid(format!("Already unsubscribed: {subscription}"));
                 };
                 followed.task.abort();
                 drop(followed);
-                let echo = json!({"method": "unsubscribe", "subscription": subscription});
+                let echo = object! {"method": "unsubscribe", "subscription": &*subscription};
                 outbox.send("subscriptionResponse", &echo).await;
             }
-            Method::Subscribe { .. }
+            Message::Subscribe(..)
                 if self.feeds.len() >= FEEDS_MAX || self.tasks.len() >= 2 * FEEDS_MAX =>
             {
                 return Err(ApiError::Busy);
             }
-            Method::Subscribe { subscription } => self.subscribe(subscription)?,
-            Method::Post { id, request } => self.posts.take(id, request).await,
+            Message::Subscribe(subscription, feed) => {
+                match self.caller.api.feeds.take(self.caller.sender.party) {
+                    Ok(room) => self.subscribe(subscription, feed, room)?,
+                    Err(full) => refuse(outbox, &subscription, &full.into(), async {}).await,
+                }
+            }
+            Message::Post(id, post) => self.posts.take(id, post).await,
         }
         Ok(())
     }
 
-    fn subscribe(&mut self, subscription: Value) -> Result<()> {
+    /// One that is refused keeps its room until its client has been told.
+    fn subscribe(&mut self, subscription: Json, feed: Result<Feed>, room: Share) -> Result<()> {
         let (caller, outbox, lull) = (self.caller.clone(), self.outbox.clone(), self.posts.lull());
-        let feed = crate::info::check_dex(&subscription)
-            .and_then(|()| Ok(Feed::deserialize(&subscription)?));
         let feed = match feed {
             Ok(feed) => feed,
             Err(error) => {
-                self.tasks.spawn(async move { refuse(&outbox, &subscription, &error, lull).await });
+                let refusal = async move { refuse(&outbox, &subscription, &error, lull).await };
+                self.tasks.spawn(refusal.map(|()| drop(room)));
                 return Ok(());
             }
         };
@@ -217,12 +199,15 @@ impl Session {
         }
         let place = Place { all: self.places.clone(), life: Arc::downgrade(&life) };
         let asked = Asked::now(&caller.api.venue);
-        let (followers, subscription) = (self.followers.clone(), Arc::new(subscription));
+        let (followers, subscription) =
+            (self.followers.clone(), Arc::<RawValue>::from(subscription));
         let unconfirmed = Arc::new(Some(subscription.clone()).into());
         let subscriber =
             Subscriber { caller, outbox, subscription, asked, place, followers, unconfirmed };
         let is_refused = Arc::<AtomicBool>::default();
-        let task = self.tasks.spawn(follow(subscriber, feed, lull, is_refused.clone()));
+        let task = self
+            .tasks
+            .spawn(follow(subscriber, feed, lull, is_refused.clone()).map(|()| drop(room)));
         self.feeds.insert(name, Followed { task, _life: life, is_refused });
         Ok(())
     }
@@ -237,7 +222,6 @@ async fn follow(
     let notice = subscriber.notice_of_waiting();
     let waiting = sleep(PENDING_AFTER).map(|()| notice()).then(|()| std::future::pending());
     let run = async {
-        let _permit = subscriber.caller.api.feeds.take(subscriber.caller.sender.party)?;
         loop {
             let Err(error) = subscriber.run(feed.clone()).await;
             if subscriber.is_confirmed() || !error.may_pass() {
@@ -262,7 +246,7 @@ async fn follow(
 /// actions at any error, so this waits for a `lull` in those.
 async fn refuse(
     outbox: &Outbox,
-    subscription: &Value,
+    subscription: &RawValue,
     error: &ApiError,
     lull: impl Future<Output = ()>,
 ) {

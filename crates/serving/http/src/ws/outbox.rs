@@ -7,9 +7,9 @@
 
 use super::{broadcast::Topic, frames};
 use crate::error::ApiError;
-use crate::shares::{Party, Shares};
 use axum::body::Bytes;
 use foldhash::HashMap;
+use kestrel_gateway::{Party, Shares};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::{any::Any, collections::VecDeque, sync::Arc, task::Waker};
@@ -215,10 +215,9 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::exchange::Scope;
     use futures_util::FutureExt;
 
-    const PARTY: Party = Party::Known(Scope::Any);
+    const PARTY: Party = Party::VENUE;
 
     fn outbox(turns: &Shares) -> Outbox {
         Outbox::new(turns.clone(), PARTY, [(); 2].map(|()| Waker::noop().clone()))

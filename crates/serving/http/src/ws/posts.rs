@@ -1,7 +1,7 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
-use super::{frames, leases::Leases, running::Running};
+use super::{frames, leases::Leases, messages::Post, running::Running};
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::{Admitted, LeaseOutcome, Line, Logon, OnSocket, Outcome};
 use crate::signing::{Regular, Signed};
@@ -9,8 +9,8 @@ use crate::{Caller, info, json::object};
 use axum::{body::Bytes, http::StatusCode};
 use futures_util::FutureExt;
 use kestrel_gateway::Handle;
-use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use kestrel_types::Precedence;
+use serde::Serialize;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{sync::Arc, time::Duration, time::Instant};
 use tokio::{sync::OwnedSemaphorePermit, sync::Semaphore, task::JoinSet};
@@ -23,32 +23,6 @@ const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// How often, and how far apart, a moment without actions is looked for.
 const LULL_LOOKS: u32 = 200;
 const LULL_GAP: Duration = Duration::from_millis(10);
-
-#[derive(Deserialize)]
-#[serde(tag = "type", content = "payload", rename_all = "camelCase")]
-enum Post {
-    Info(Value),
-    Action(Value),
-}
-
-/// A whole message that posts an action. It is read in one pass, and others take the slow way.
-#[derive(Deserialize)]
-struct Posted<'a> {
-    method: &'a str,
-    id: u64,
-    request: PostedAction<'a>,
-}
-
-#[derive(Deserialize)]
-struct PostedAction<'a> {
-    r#type: &'a str,
-    payload: Box<Signed>,
-}
-
-pub fn action_in(message: &str) -> Option<(u64, Box<Signed>)> {
-    let Posted { method, id, request } = serde_json::from_str(message).ok()?;
-    ((method, request.r#type) == ("post", "action")).then_some((id, request.payload))
-}
 
 /// What is left to do for a posted action that could not begin at once.
 pub enum Delayed {
@@ -154,26 +128,23 @@ impl Posts {
     }
 
     /// Waits until the socket has room for a post.
-    pub async fn take(&mut self, id: u64, request: Value) {
-        match serde_json::from_value(request) {
+    pub async fn take(&mut self, id: u64, post: Result<Post>) {
+        match post {
             Ok(Post::Info(request)) => self.read(id, request).await,
-            Ok(Post::Action(signed)) => match serde_json::from_value(signed) {
-                Ok(signed) => self.act(id, signed).await,
-                Err(error) => self.refuse(id, error.into()).await,
-            },
-            Err(error) => self.refuse(id, error.into()).await,
+            Ok(Post::Action(signed)) => self.act(id, signed).await,
+            Err(error) => self.refuse(id, error).await,
         }
     }
 
-    async fn read(&mut self, id: u64, request: Value) {
+    async fn read(&mut self, id: u64, request: Box<info::Request>) {
         while self.reading.try_join_next().is_some() {}
         let Some(place) = self.place_among(&self.reads, id).await else { return };
         let common = self.common.clone();
         self.reading.spawn(async move {
             let Common { caller, outbox, .. } = &*common;
             let read = async {
-                let kind = request["type"].clone();
-                let read = info::answer(caller, request).await?;
+                let info::Request { kind, info } = *request;
+                let read = info::answer(caller, info).await?;
                 let frames = {
                     let data = read.value.into_json()?;
                     let payload = object! {"type": kind, "data": &*data};
@@ -207,7 +178,7 @@ impl Posts {
 
     async fn act(&mut self, id: u64, signed: Box<Signed>) {
         let Some(place) = self.place_among(&self.actions, id).await else { return };
-        if !signed.is_cancel() {
+        if signed.class().precedence == Precedence::Usual {
             self.leases.revive(&mut self.line).await;
         }
         let begun = match signed.takes_lease() {

@@ -8,6 +8,7 @@ use crate::venue::{BOOK_DEPTH, Venue};
 use crate::{Api, info, shapes};
 use axum::body::Bytes;
 use futures_util::FutureExt;
+use kestrel_gateway::Party;
 use kestrel_types::*;
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -107,7 +108,7 @@ async fn book(
     only_best: bool,
     audience: &Arc<Audience>,
 ) -> Result<Infallible> {
-    let mut deltas = venue.handle.subscribe(Stream::Book(market.id), None).await?;
+    let mut deltas = venue.handle.subscribe(Party::VENUE, Stream::Book(market.id), None).await?;
     let mut changed = deltas.next().await?.0.id;
     let (mut told, mut wanted, mut repeat_at) = (None, changed, Instant::now());
     loop {
@@ -159,7 +160,7 @@ async fn trades(
     market: &MarketInfo,
     audience: &Arc<Audience>,
 ) -> Result<Infallible> {
-    let mut items = venue.handle.subscribe(Stream::Trades(market.id), None).await?;
+    let mut items = venue.handle.subscribe(Party::VENUE, Stream::Trades(market.id), None).await?;
     audience.begin_round();
     loop {
         let (mut next, mut trades) = (Some(items.next().await?), Vec::new());

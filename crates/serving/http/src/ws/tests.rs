@@ -2,8 +2,8 @@
 
 use super::broadcast::{Audience, Broadcasts, Seat, Topic};
 use super::{frames::last_words, frames::message, outbox::Outbox, wire::Wire};
-use crate::{exchange::Scope, shares::Party, shares::Shares};
 use kestrel_gateway::Ending;
+use kestrel_gateway::{Party, Shares};
 use kestrel_types::MarketId;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Wake, Waker};
@@ -41,7 +41,7 @@ impl Socket {
         };
         let (for_market_data, mut _seats) = (Arc::<Rings>::default(), Vec::new());
         let wakers = [Waker::noop().clone(), for_market_data.clone().into()];
-        let outbox = Outbox::new(Shares::new(1), Party::Known(Scope::Any), wakers);
+        let outbox = Outbox::new(Shares::new(1), Party::VENUE, wakers);
         for topic in topics {
             _seats.push(broadcasts.join(*topic, source, &outbox, || ()).await.unwrap());
         }
